@@ -1,0 +1,22 @@
+//! The kinds of failure, named for what the caller should do next.
+
+/// Every crate's error has a `kind`. HTTP statuses and exit codes derive from it alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// Nothing is wrong with the request: send it again. A write may or may not have happened.
+    Retry,
+    /// Someone else got there first: read again, then decide.
+    Conflict,
+    /// What the request names is not there.
+    NotFound,
+    /// The caller may not do this.
+    Denied,
+    /// The request is wrong, and will be wrong if sent again.
+    Invalid,
+    /// There is no room: an operator must add some.
+    Full,
+    /// Stored data is damaged: an operator should run `tessera check`.
+    Corrupt,
+    /// A bug or a wrong setting: the log says more.
+    Internal,
+}

@@ -1,0 +1,41 @@
+//! Hooks for tests. A release build compiles them to nothing.
+
+use std::path::PathBuf;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use crate::simulation;
+
+/// Whether a test has planted the named bug, to show that the checks catch it.
+///
+/// The names are those of `models/`. A simulation chooses one on entry; a process takes it from
+/// `TESSERA_PLANT`.
+#[inline]
+pub fn planted(bug: &'static str) -> bool {
+    static PLANTED: LazyLock<Option<String>> =
+        LazyLock::new(|| std::env::var("TESSERA_PLANT").ok());
+    cfg!(debug_assertions)
+        && simulation::with(|world| world.planted == Some(bug))
+            .unwrap_or_else(|| PLANTED.as_deref() == Some(bug))
+}
+
+/// A named place between two steps of a protocol, where a test can hold a real process.
+///
+/// While the folder `TESSERA_GATES` has a file called `name`, whoever arrives creates
+/// `name.reached` beside it and waits.
+#[inline]
+pub async fn gate(name: &'static str) {
+    static GATES: LazyLock<Option<PathBuf>> =
+        LazyLock::new(|| std::env::var_os("TESSERA_GATES").map(PathBuf::from));
+    if !cfg!(debug_assertions) {
+        return;
+    }
+    let Some(folder) = GATES.as_ref() else { return };
+    let closed = folder.join(name);
+    if closed.exists() {
+        std::fs::write(folder.join(format!("{name}.reached")), "").expect("gates are writable");
+    }
+    while closed.exists() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}

@@ -1,0 +1,39 @@
+//! Time, randomness, threads and failure: everything that a simulation must control.
+//!
+//! Code that keeps a promise reads the clock, draws random numbers and leaves its thread only
+//! through this crate. Inside [`simulation::enter`] all three become functions of a seed.
+
+mod clock;
+mod error;
+mod throttle;
+
+pub mod fault;
+pub mod simulation;
+
+pub use clock::Timestamp;
+pub use error::ErrorKind;
+pub use throttle::Throttle;
+
+use rand::Rng;
+use rand::distr::{Distribution, StandardUniform};
+
+/// A random value, fit for secrets outside a simulation.
+pub fn random<T>() -> T
+where
+    StandardUniform: Distribution<T>,
+{
+    simulation::with(|world| world.random.random()).unwrap_or_else(rand::random)
+}
+
+/// Runs `work` where it cannot delay other requests. A simulation runs it in place.
+pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    if simulation::is_active() {
+        return work();
+    }
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}
