@@ -1,0 +1,19 @@
+//! Real processes for tests and benchmarks: nodes, the legacy hub and whole clusters.
+//!
+//! Everything listens on loopback, and dies with the process that started it.
+
+mod binaries;
+mod gates;
+mod legacy_hub;
+mod node;
+mod operator;
+mod ports;
+mod process;
+
+pub use binaries::binary;
+pub use gates::{Gate, Gates};
+pub use legacy_hub::{LEGACY_TOKEN, LegacyHub};
+pub use node::{ADMIN_TOKEN, Node, NodeOptions};
+pub use operator::Operator;
+pub use ports::free_address;
+pub use process::{Launch, Process, Ready};

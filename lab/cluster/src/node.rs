@@ -1,0 +1,116 @@
+//! `tessera serve` on the embedded engines, in a temporary folder.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use tempfile::TempDir;
+
+use crate::{Gates, LEGACY_TOKEN, Launch, Operator, Process, Ready, binary, free_address};
+
+/// The operator's token of every [`Node`].
+pub const ADMIN_TOKEN: &str = "laboratory-operator-token-0123456789";
+
+/// How a [`Node`] differs from the default.
+#[derive(Clone, Debug, Default)]
+pub struct NodeOptions {
+    arguments: Vec<String>,
+    environment: Vec<(String, String)>,
+    data: Option<Arc<TempDir>>,
+}
+
+impl NodeOptions {
+    /// Stands in front of the legacy hub at `url`, whose operator's token is [`LEGACY_TOKEN`].
+    pub fn legacy(self, url: &str) -> Self {
+        self.args(&["--legacy", url]).env("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN)
+    }
+
+    /// Shares the data directory of `node`, so that both serve one store.
+    pub fn beside(self, node: &Node) -> Self {
+        Self { data: Some(node.data.clone()), ..self }
+    }
+
+    /// Plants one of the bugs that `models/` names.
+    pub fn plant(self, bug: &str) -> Self {
+        self.env("TESSERA_PLANT", bug)
+    }
+
+    /// Adds arguments to `tessera serve`.
+    pub fn args(mut self, arguments: &[&str]) -> Self {
+        self.arguments.extend(arguments.iter().map(|&argument| argument.to_owned()));
+        self
+    }
+
+    /// Sets a variable.
+    pub fn env(mut self, name: &str, value: &str) -> Self {
+        self.environment.push((name.to_owned(), value.to_owned()));
+        self
+    }
+
+    /// Starts the node and waits until it is ready.
+    pub async fn start(self) -> Result<Node> {
+        let folder = TempDir::with_prefix("tessera-node-")?;
+        let data = match self.data {
+            Some(shared) => shared,
+            None => Arc::new(TempDir::with_prefix("tessera-data-")?),
+        };
+        let gates = Gates::new(folder.path().join("gates"))?;
+        let (address, admin_address) = (free_address()?, free_address()?);
+        let url = format!("http://{address}");
+        let process = Launch::new(
+            &format!("node-{}", address.port()),
+            binary("tessera")?,
+            folder.path().join("log"),
+        )
+        .args(["serve", "--listen", &address.to_string()])
+        .args(["--admin-listen", &admin_address.to_string(), "--data"])
+        .arg(data.path())
+        .args(self.arguments)
+        .env("TESSERA_ADMIN_TOKEN", ADMIN_TOKEN)
+        .env("TESSERA_GATES", gates.folder())
+        .envs(self.environment)
+        .ready_when(Ready::Answering(format!("{url}/health/ready")))
+        .start()
+        .await?;
+        let operator = Operator {
+            admin_url: format!("http://{admin_address}"),
+            token: ADMIN_TOKEN.to_owned(),
+        };
+        Ok(Node { url, address, operator, gates, process, data, _folder: folder })
+    }
+}
+
+/// A running node. It keeps its addresses and its data over restarts.
+#[derive(Debug)]
+pub struct Node {
+    /// Where clients connect, with no slash at the end.
+    pub url: String,
+    /// The same, as an address.
+    pub address: SocketAddr,
+    /// Runs the operator's commands against it.
+    pub operator: Operator,
+    /// Holds it between two steps of a protocol.
+    pub gates: Gates,
+    /// Crashes, freezes and restarts it.
+    pub process: Process,
+    data: Arc<TempDir>,
+    _folder: TempDir,
+}
+
+impl Node {
+    /// Starts an empty store with the default settings.
+    pub async fn start() -> Result<Self> {
+        Self::options().start().await
+    }
+
+    /// The way to any other kind of node.
+    pub fn options() -> NodeOptions {
+        NodeOptions::default()
+    }
+
+    /// Its data directory.
+    pub fn data(&self) -> PathBuf {
+        self.data.path().to_owned()
+    }
+}

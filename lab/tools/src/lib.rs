@@ -1,0 +1,27 @@
+//! Fetches the real clients and daemons that tests run, without installing anything.
+//!
+//! Each tool is fetched on first use into `target/tools`, or `$TESSERA_TOOLS`. Any number of
+//! processes may ask for the same tool at once: one fetches it while the others wait.
+
+mod debian;
+mod shelf;
+
+pub mod python;
+
+pub use debian::{Debian, debian};
+pub use shelf::{directory, provide, run};
+
+/// Git with its large-file extension.
+pub fn git_lfs() -> anyhow::Result<Debian> {
+    debian("git-lfs", &["git", "git-lfs"])
+}
+
+/// `curl` and `wget`.
+pub fn downloaders() -> anyhow::Result<Debian> {
+    debian("downloaders", &["curl", "wget"])
+}
+
+/// The model checker that `models/check` runs.
+pub fn spin() -> anyhow::Result<Debian> {
+    debian("spin", &["spin"])
+}

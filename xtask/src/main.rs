@@ -1,0 +1,35 @@
+//! The project's chores. Each does its own set-up, so that it works on a fresh machine.
+
+mod setup;
+mod step;
+mod test;
+
+use clap::Parser;
+
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Run every check: format, lints, documentation, models and tests.
+    Test,
+    /// Build the binaries that scenarios start, then run some tests.
+    #[command(after_help = "Example: cargo xtask nextest -E 'binary(clients)'")]
+    Nextest {
+        /// Arguments for `cargo nextest run`.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
+    /// Check the models in models/, and that each of their planted bugs is caught.
+    Models,
+    /// Fetch the clients and daemons that the tests run.
+    Setup,
+}
+
+fn main() -> anyhow::Result<()> {
+    std::env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."))?;
+    match Task::parse() {
+        Task::Test => test::everything(),
+        Task::Nextest { arguments } => test::nextest(&arguments),
+        Task::Models => test::models(),
+        Task::Setup => setup::fetch_tools(),
+    }
+}

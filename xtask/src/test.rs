@@ -1,0 +1,35 @@
+//! Every check, cheapest first.
+
+use std::process::Command;
+
+use anyhow::Result;
+
+use crate::setup;
+use crate::step::{cargo, step};
+
+pub(crate) fn everything() -> Result<()> {
+    setup::add_components()?;
+    step("format", &mut cargo(&["fmt", "--all", "--check"]))?;
+    setup::fetch_tools()?;
+    let clippy = ["clippy", "--workspace", "--all-targets", "--locked", "--", "--deny=warnings"];
+    step("lints", &mut cargo(&clippy))?;
+    let documentation = ["doc", "--workspace", "--no-deps", "--lib"];
+    step("documentation", cargo(&documentation).env("RUSTDOCFLAGS", "--deny=warnings"))?;
+    models()?;
+    step("examples in documentation", &mut cargo(&["test", "--workspace", "--doc", "--quiet"]))?;
+    nextest(&[])
+}
+
+pub(crate) fn models() -> Result<()> {
+    // Spin calls the machine's C compiler, so it is put after the machine's programs.
+    let inherited = std::env::var_os("PATH").unwrap_or_default();
+    let spin = lab_tools::spin()?.root().join("usr/bin");
+    let path = std::env::join_paths(std::env::split_paths(&inherited).chain([spin]))?;
+    step("models", Command::new("bash").arg("models/check").env("PATH", path))
+}
+
+pub(crate) fn nextest(arguments: &[String]) -> Result<()> {
+    // Building the tests too gives the binaries the same features, so nothing is compiled twice.
+    step("build", &mut cargo(&["build", "--workspace", "--bins", "--tests"]))?;
+    step("tests", setup::nextest()?.args(["run", "--workspace"]).args(arguments))
+}
