@@ -1,0 +1,106 @@
+//! The contract between Tessera and whatever keeps its metadata.
+//!
+//! Invariant (fresh): every call is linearizable. It takes effect at one instant after it began,
+//! so an engine may gather waiting calls into a batch, but never adds one to a batch in flight.
+//!
+//! Invariant (saved): a commit is reported only once it would survive a loss of power.
+
+use std::fmt;
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+
+/// The most keys in one read; and the most conditions, and the most writes, in one transaction.
+pub const MAX_OPERATIONS: usize = 500;
+
+/// The most bytes of keys and values in one transaction.
+pub const MAX_BYTES: usize = 1 << 20;
+
+/// The unit of atomicity. A store has a fixed number of them, and no call spans two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Partition(pub u16);
+
+/// Names the attempt that wrote a record. Its writer draws it at random, so it is never reused,
+/// even after a delete or a restore, and says nothing about order.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Version(pub [u8; 16]);
+
+impl Version {
+    /// A version that nothing has had before.
+    pub fn random() -> Self {
+        Self(tessera_runtime::random())
+    }
+}
+
+impl fmt::Debug for Version {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+/// What is stored under a key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// The version of the change that put it.
+    pub version: Version,
+    /// The bytes that it put.
+    pub value: Bytes,
+}
+
+/// One attempt at a transaction.
+#[derive(Clone, Debug)]
+pub struct Change {
+    /// Stored with every value that this attempt puts.
+    pub version: Version,
+    /// Keys and the version that each must have; `None` demands that the key be absent.
+    pub conditions: Vec<(Bytes, Option<Version>)>,
+    /// Distinct keys and their new values; `None` deletes.
+    pub writes: Vec<(Bytes, Option<Bytes>)>,
+}
+
+impl Change {
+    /// The size that [`MAX_BYTES`] limits.
+    pub fn bytes(&self) -> usize {
+        let conditions = self.conditions.iter().map(|(key, _)| key.len());
+        let writes = self.writes.iter();
+        let writes = writes.map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
+        conditions.chain(writes).sum()
+    }
+}
+
+/// What became of a [`Change`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Every condition held, and every write is durable.
+    Committed,
+    /// A condition failed, and nothing was written.
+    Conflict,
+    /// It may have been applied, or may yet be, at any later time when its conditions hold.
+    Unknown,
+}
+
+/// A transactional, ordered map of bytes for each partition.
+///
+/// Callers keep within [`MAX_OPERATIONS`] and [`MAX_BYTES`]. Dropping a call does not cancel it.
+#[async_trait]
+pub trait Engine: Send + Sync + 'static {
+    /// The entries under `keys`, in the same order, all as of one instant.
+    async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>>;
+
+    /// The first `limit` entries in `range`, in order of key, all as of one instant. It returns
+    /// fewer only if there are no more.
+    async fn scan(
+        &self,
+        partition: Partition,
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Entry)>>;
+
+    /// Applies all of `change` or none of it. An error means that it was not applied and never
+    /// will be; any doubt is [`Verdict::Unknown`].
+    async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict>;
+}

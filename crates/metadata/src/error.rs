@@ -1,0 +1,58 @@
+//! The ways in which the metadata store fails.
+
+use tessera_runtime::ErrorKind;
+
+use crate::{MAX_BYTES, MAX_OPERATIONS};
+
+/// The result of a call to the metadata store.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failure of the metadata store.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its variant and fields mean")]
+pub enum Error {
+    #[error("the metadata store is unavailable ({cause}); try again")]
+    Unavailable { cause: String },
+    #[error("the metadata store has too many requests waiting; try again")]
+    Overloaded,
+    #[error("the metadata store did not say whether a write took effect; try again")]
+    Unsettled,
+    #[error("the metadata store is full; free some space or raise its quota")]
+    Full,
+    #[error(
+        "a transaction of {operations} operations and {bytes} bytes exceeds the limit of \
+         {MAX_OPERATIONS} operations and {MAX_BYTES} bytes"
+    )]
+    TooLarge { operations: usize, bytes: usize },
+    #[error("the metadata record {key} is damaged; run `tessera check`")]
+    DamagedRecord { key: String },
+    #[error("the metadata store is damaged ({cause}); restore it from a backup")]
+    DamagedStore { cause: String },
+    #[error("the metadata record {key} has format {found}, not {known}; upgrade this node")]
+    UnknownFormat { key: String, found: u8, known: u8 },
+    #[error("the metadata store has {stored} partitions, not {configured}; correct the setting")]
+    PartitionCount { stored: u16, configured: u16 },
+    #[error(
+        "partition {partition} is empty or belongs to another store; check the list of etcd \
+         groups, or restore from a backup"
+    )]
+    ForeignPartition { partition: u16 },
+    #[error("the metadata store cannot be used as configured: {cause}")]
+    Misconfigured { cause: String },
+}
+
+impl Error {
+    /// What the caller should do next.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Unavailable { .. } | Self::Overloaded | Self::Unsettled => ErrorKind::Retry,
+            Self::Full => ErrorKind::Full,
+            Self::TooLarge { .. } => ErrorKind::Invalid,
+            Self::DamagedRecord { .. } | Self::DamagedStore { .. } => ErrorKind::Corrupt,
+            Self::UnknownFormat { .. }
+            | Self::PartitionCount { .. }
+            | Self::ForeignPartition { .. }
+            | Self::Misconfigured { .. } => ErrorKind::Internal,
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! The handle through which everyone reads records.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt, future};
+
+use crate::engine::{Engine, Entry};
+use crate::record::decode;
+use crate::{Key, MAX_OPERATIONS, MemoryEngine, Partition, Record, Result, Versioned};
+
+/// How many calls one `get_many` keeps in flight.
+const CONCURRENT_READS: usize = 256;
+
+/// How many records `scan_all` reads at a time.
+const PAGE_RECORDS: usize = 500;
+
+/// The metadata store. Every read is linearizable. Clones are cheap, and share one engine.
+#[derive(Clone)]
+pub struct Metadata {
+    engine: Arc<dyn Engine>,
+    partitions: u16,
+}
+
+impl Metadata {
+    /// Takes an engine on trust, as a simulation does. A node calls [`Self::open`] instead.
+    pub fn new(engine: Arc<dyn Engine>, partitions: u16) -> Self {
+        assert!(partitions > 0, "a store has at least one partition");
+        Self { engine, partitions }
+    }
+
+    /// An empty store that forgets everything when dropped.
+    pub fn in_memory(partitions: u16) -> Self {
+        Self::new(Arc::new(MemoryEngine::default()), partitions)
+    }
+
+    /// Every partition, in order.
+    pub fn partitions(&self) -> impl ExactSizeIterator<Item = Partition> + Clone + use<> {
+        (0..self.partitions).map(Partition)
+    }
+
+    /// The partition for a name or a hash. This mapping is part of the stored format.
+    pub fn partition_of(&self, bytes: &[u8]) -> Partition {
+        // A checksum is linear, so similar names need the multiplication to part them.
+        let mixed = crc32fast::hash(bytes).wrapping_mul(0x9e37_79b1);
+        Partition(((u64::from(mixed) * u64::from(self.partitions)) >> 32) as u16)
+    }
+
+    /// One record.
+    pub async fn get<R: Record>(&self, key: &Key<R>) -> Result<Option<Versioned<R>>> {
+        Ok(self.get_together((key,)).await?.0)
+    }
+
+    /// Records of different types from one partition, all as of one instant.
+    pub async fn get_together<K: KeyTuple>(&self, keys: K) -> Result<K::Records> {
+        let (partition, encoded) = keys.encode();
+        keys.decode(self.engine.get_many(self.checked(partition), encoded).await?)
+    }
+
+    /// Any number of records from any partitions, in the order of `keys`. Up to
+    /// [`MAX_OPERATIONS`] in one partition are read as of one instant.
+    pub async fn get_many<R: Record>(&self, keys: &[Key<R>]) -> Result<Vec<Option<Versioned<R>>>> {
+        let mut places_by_partition = BTreeMap::<_, Vec<_>>::new();
+        for (place, key) in keys.iter().enumerate() {
+            places_by_partition.entry(self.checked(key.partition())).or_default().push(place);
+        }
+        let mut calls = Vec::new();
+        for (&partition, places) in &places_by_partition {
+            for places in places.chunks(MAX_OPERATIONS) {
+                let encoded = places.iter().map(|&place| keys[place].to_bytes()).collect();
+                calls.push(self.engine.get_many(partition, encoded));
+            }
+        }
+        let mut found = Vec::with_capacity(keys.len());
+        for calls in calls.chunks_mut(CONCURRENT_READS) {
+            found.extend(future::try_join_all(calls).await?.into_iter().flatten());
+        }
+        let mut records: Vec<_> = keys.iter().map(|_| None).collect();
+        for (&place, entry) in places_by_partition.values().flatten().zip(found) {
+            records[place] = entry.map(|entry| decode(&keys[place], &entry)).transpose()?;
+        }
+        Ok(records)
+    }
+
+    /// The first `limit` records whose keys start with `prefix` and sort after `after`, all as of
+    /// one instant. On etcd this costs the whole range whatever the limit, so keep ranges to
+    /// thousands of keys.
+    pub async fn scan<R: Record>(
+        &self,
+        prefix: &Key<R>,
+        after: Option<&Key<R>>,
+        limit: usize,
+    ) -> Result<Vec<(Key<R>, Versioned<R>)>> {
+        let (partition, range) = (self.checked(prefix.partition()), prefix.range(after));
+        if limit == 0 || range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let entries = self.engine.scan(partition, range, limit).await?.into_iter();
+        entries
+            .map(|(key, entry)| {
+                let key = Key::from_bytes(partition, key.to_vec());
+                decode(&key, &entry).map(|record| (key, record))
+            })
+            .collect()
+    }
+
+    /// Every record under `prefix`, in order, a page at a time. It is no snapshot, but it never
+    /// misses a record that stands from its first poll to its last.
+    pub fn scan_all<R: Record + Send + 'static>(
+        &self,
+        prefix: Key<R>,
+    ) -> BoxStream<'static, Result<(Key<R>, Versioned<R>)>> {
+        let pages = stream::try_unfold(Some((self.clone(), prefix, None)), |cursor| async move {
+            let Some((metadata, prefix, after)) = cursor else { return Result::Ok(None) };
+            let page = metadata.scan(&prefix, after.as_ref(), PAGE_RECORDS).await?;
+            let last = page.get(PAGE_RECORDS - 1).map(|(key, _)| key.clone());
+            let cursor = last.map(|last| (metadata, prefix, Some(last)));
+            Ok(Some((stream::iter(page).map(Ok), cursor)))
+        });
+        pages.try_flatten().boxed()
+    }
+
+    pub(crate) fn engine(&self) -> &dyn Engine {
+        &*self.engine
+    }
+
+    pub(crate) fn partition_count(&self) -> u16 {
+        self.partitions
+    }
+
+    pub(crate) fn checked(&self, partition: Partition) -> Partition {
+        assert!(partition.0 < self.partitions, "{partition:?} is outside the store");
+        partition
+    }
+}
+
+impl fmt::Debug for Metadata {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Metadata({} partitions)", self.partitions)
+    }
+}
+
+/// A tuple of references to keys in one partition, for [`Metadata::get_together`].
+pub trait KeyTuple {
+    /// The matching tuple of records, each of which may be absent.
+    type Records;
+
+    #[doc(hidden)]
+    fn encode(&self) -> (Partition, Vec<Bytes>);
+
+    #[doc(hidden)]
+    fn decode(&self, entries: Vec<Option<Entry>>) -> Result<Self::Records>;
+}
+
+macro_rules! key_tuple {
+    ($($place:tt $record:ident),+) => {
+        impl<$($record: Record),+> KeyTuple for ($(&Key<$record>,)+) {
+            type Records = ($(Option<Versioned<$record>>,)+);
+
+            fn encode(&self) -> (Partition, Vec<Bytes>) {
+                let partition = self.0.partition();
+                $(assert_eq!(self.$place.partition(), partition, "no read spans partitions");)+
+                (partition, vec![$(self.$place.to_bytes()),+])
+            }
+
+            fn decode(&self, entries: Vec<Option<Entry>>) -> Result<Self::Records> {
+                Ok(($(entries[$place].as_ref().map(|entry| decode(self.$place, entry)).transpose()?,)+))
+            }
+        }
+    };
+}
+
+key_tuple!(0 A);
+key_tuple!(0 A, 1 B);
+key_tuple!(0 A, 1 B, 2 C);
+key_tuple!(0 A, 1 B, 2 C, 3 D);
+key_tuple!(0 A, 1 B, 2 C, 3 D, 4 E);

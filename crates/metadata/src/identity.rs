@@ -1,0 +1,162 @@
+//! Tells one store from another, and a whole store from one that has lost a part.
+//!
+//! Invariant (reachable): a node starts only if every partition bears the stamp of one store. To
+//! the collector, a partition that is empty by mistake would look like one with nothing to keep.
+//! A store that is new altogether is stopped by its buckets instead, which name their owner.
+
+use std::sync::Arc;
+
+use futures::future;
+use serde::{Deserialize, Serialize};
+use tessera_runtime::Timestamp;
+
+use crate::engine::Engine;
+use crate::{Error, Key, Metadata, Partition, Record, Result, Transaction, Versioned};
+
+/// Creation has three steps, and each may be seen half done once.
+const MAX_STEPS: usize = 8;
+
+/// Which store this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Drawn at random when the store was created, and kept by a restore.
+    pub store: u128,
+    /// Zero at creation, and greater after each restore.
+    pub generation: u64,
+    /// Fixed at creation.
+    pub partitions: u16,
+}
+
+/// The identity, as every partition holds it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Stamp(pub(crate) Identity);
+
+impl Record for Stamp {
+    const TABLE: &'static str = "stamp";
+}
+
+/// The one record, in the first partition, that says how far the store has come.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub(crate) identity: Identity,
+    pub(crate) phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    /// Some partitions may lack their stamp. Any node finishes the job.
+    Creating,
+    /// In use.
+    Open,
+    /// A restore has begun and not ended. Nothing may use the store.
+    Restoring,
+    /// In use, but restored from a backup of this date, so nothing may be collected.
+    Held(Timestamp),
+}
+
+impl Record for Origin {
+    const TABLE: &'static str = "origin";
+}
+
+impl Origin {
+    pub(crate) fn key() -> Key<Self> {
+        Key::new(Partition(0))
+    }
+}
+
+impl Metadata {
+    /// Opens the store in `engine`, creating it if the engine is empty. Many nodes may do so at
+    /// once. It refuses a store with another number of partitions, or with any of them missing.
+    pub async fn open(engine: Arc<dyn Engine>, partitions: u16) -> Result<(Self, Identity)> {
+        let metadata = Self::new(engine, partitions);
+        for _ in 0..MAX_STEPS {
+            match metadata.get(&Origin::key()).await? {
+                None => metadata.begin_creation().await?,
+                Some(origin) => {
+                    let Origin { identity, phase } = origin.value;
+                    if identity.partitions != partitions {
+                        let stored = identity.partitions;
+                        return Err(Error::PartitionCount { stored, configured: partitions });
+                    }
+                    match phase {
+                        Phase::Creating => metadata.finish_creation(origin).await?,
+                        Phase::Restoring => {
+                            let cause = "a restore into it has not finished".into();
+                            return Err(Error::Misconfigured { cause });
+                        }
+                        Phase::Open | Phase::Held(_) => {
+                            metadata.check_stamps(Some(identity)).await?;
+                            return Ok((metadata, identity));
+                        }
+                    }
+                }
+            }
+        }
+        Err(Error::Unsettled)
+    }
+
+    /// The date of the backup that this store was restored from, until an operator
+    /// [releases the hold](Self::release_hold). While there is one, the collector must delete
+    /// nothing: objects written or reused after that date look like garbage, and are not.
+    pub async fn hold(&self) -> Result<Option<Timestamp>> {
+        Ok(match self.get(&Origin::key()).await?.map(|origin| origin.value.phase) {
+            Some(Phase::Held(backup_date)) => Some(backup_date),
+            _ => None,
+        })
+    }
+
+    /// Gives up whatever the backup did not know of, so that collection can resume.
+    pub async fn release_hold(&self) -> Result<()> {
+        match self.get(&Origin::key()).await? {
+            Some(origin) if matches!(origin.value.phase, Phase::Held(_)) => {
+                self.advance(origin, Phase::Open).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn begin_creation(&self) -> Result<()> {
+        if let Err(error) = self.check_stamps(None).await {
+            // The stamps are innocent if another node has just begun.
+            return self.get(&Origin::key()).await?.map(drop).ok_or(error);
+        }
+        let (store, partitions) = (tessera_runtime::random(), self.partition_count());
+        let identity = Identity { store, generation: 0, partitions };
+        self.put_if_absent(Origin::key(), Origin { identity, phase: Phase::Creating }).await
+    }
+
+    async fn finish_creation(&self, origin: Versioned<Origin>) -> Result<()> {
+        self.stamp_partitions(origin.value.identity).await?;
+        self.advance(origin, Phase::Open).await
+    }
+
+    pub(crate) async fn stamp_partitions(&self, identity: Identity) -> Result<()> {
+        let stamp = |partition| self.put_if_absent(Key::new(partition), Stamp(identity));
+        future::try_join_all(self.partitions().map(stamp)).await.map(drop)
+    }
+
+    pub(crate) async fn check_stamps(&self, expected: Option<Identity>) -> Result<()> {
+        let keys: Vec<Key<Stamp>> = self.partitions().map(Key::new).collect();
+        for (key, stamp) in keys.iter().zip(self.get_many(&keys).await?) {
+            if stamp.map(|stamp| stamp.value.0) != expected {
+                return Err(Error::ForeignPartition { partition: key.partition().0 });
+            }
+        }
+        Ok(())
+    }
+
+    /// A conflict means that someone else has taken the same step.
+    pub(crate) async fn advance(&self, origin: Versioned<Origin>, phase: Phase) -> Result<()> {
+        let mut transaction = Transaction::new(Partition(0));
+        transaction.require(&Origin::key(), Some(origin.version));
+        transaction.put(&Origin::key(), &Origin { phase, ..origin.value });
+        self.commit(transaction).await.map(drop)
+    }
+
+    pub(crate) async fn put_if_absent<R: Record>(&self, key: Key<R>, record: R) -> Result<()> {
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, None);
+        transaction.put(&key, &record);
+        self.commit(transaction).await.map(drop)
+    }
+}

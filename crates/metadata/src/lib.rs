@@ -1,0 +1,46 @@
+//! Typed records over three linearizable calls: get, scan and commit, each within one partition.
+//!
+//! Everyone uses the handle [`Metadata`]. Beneath it an [`Engine`](engine::Engine) moves bytes and
+//! knows nothing of what they mean.
+//!
+//! ```
+//! # use tessera_metadata::{Key, Metadata, Outcome, Record, Transaction};
+//! #[derive(serde::Serialize, serde::Deserialize)]
+//! struct Visits(u64);
+//!
+//! impl Record for Visits {
+//!     const TABLE: &'static str = "visits";
+//! }
+//!
+//! # #[tokio::main] async fn main() -> Result<(), tessera_metadata::Error> {
+//! let metadata = Metadata::in_memory(4);
+//! let key = Key::<Visits>::new(metadata.partition_of(b"ada")).with("ada");
+//!
+//! let seen = metadata.get(&key).await?;
+//! let mut transaction = Transaction::new(key.partition());
+//! transaction.require(&key, seen.as_ref().map(|seen| seen.version));
+//! transaction.put(&key, &Visits(seen.map_or(0, |seen| seen.value.0) + 1));
+//! assert!(matches!(metadata.commit(transaction).await?, Outcome::Committed(_)));
+//! # Ok(()) }
+//! ```
+
+mod commit;
+mod error;
+mod handle;
+mod identity;
+mod key;
+mod memory;
+mod record;
+mod transaction;
+
+pub mod engine;
+
+pub use commit::Outcome;
+pub use engine::{MAX_BYTES, MAX_OPERATIONS, Partition, Version};
+pub use error::{Error, Result};
+pub use handle::{KeyTuple, Metadata};
+pub use identity::Identity;
+pub use key::Key;
+pub use memory::MemoryEngine;
+pub use record::{Record, Versioned};
+pub use transaction::Transaction;

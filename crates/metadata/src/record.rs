@@ -1,0 +1,65 @@
+//! How a record is stored: a format byte, its fields in postcard, and a checksum.
+//!
+//! Invariant (saved): the checksum covers the key too, so neither a flipped bit nor a value filed
+//! under the wrong key is ever believed.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::engine::Entry;
+use crate::{Error, Key, Result, Version};
+
+/// A type that is kept in the metadata store.
+pub trait Record: Serialize + DeserializeOwned {
+    /// Leads every key of this type. It is short, unique, and has no slash.
+    const TABLE: &'static str;
+
+    /// Postcard does not describe itself, so any change to the fields needs a new number here.
+    const FORMAT: u8 = 1;
+
+    /// Reads the postcard `fields` that an earlier release stored under an earlier `format`.
+    fn upgrade(format: u8, fields: &[u8]) -> Option<Self> {
+        let _ = (format, fields);
+        None
+    }
+}
+
+/// A record as it was read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Versioned<R> {
+    /// The record.
+    pub value: R,
+    /// What a transaction requires in order to be sure that the record has not changed since.
+    pub version: Version,
+}
+
+pub(crate) fn encode<R: Record>(key: &Key<R>, record: &R) -> Bytes {
+    let mut bytes = postcard::to_extend(record, vec![R::FORMAT]).expect("records serialize");
+    bytes.extend(checksum(key, &bytes));
+    bytes.into()
+}
+
+pub(crate) fn decode<R: Record>(key: &Key<R>, entry: &Entry) -> Result<Versioned<R>> {
+    let damaged = || Error::DamagedRecord { key: format!("{key:?}") };
+    let (body, stored) = entry.value.split_last_chunk().ok_or_else(damaged)?;
+    if *stored != checksum(key, body) {
+        return Err(damaged());
+    }
+    let (&found, fields) = body.split_first().ok_or_else(damaged)?;
+    let value = if found == R::FORMAT {
+        postcard::from_bytes(fields).map_err(|_| damaged())?
+    } else {
+        let unknown = || Error::UnknownFormat { key: format!("{key:?}"), found, known: R::FORMAT };
+        R::upgrade(found, fields).ok_or_else(unknown)?
+    };
+    Ok(Versioned { value, version: entry.version })
+}
+
+fn checksum<R>(key: &Key<R>, body: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&key.partition().0.to_be_bytes());
+    hasher.update(key.as_bytes());
+    hasher.update(body);
+    hasher.finalize().to_le_bytes()
+}

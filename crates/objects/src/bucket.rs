@@ -1,0 +1,33 @@
+//! The contract between Tessera and whatever keeps its bytes.
+//!
+//! Invariant (saved): once `put` has returned, the object survives a loss of power, and every
+//! later `get` and `list` sees it. No call ever sees part of an object.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+
+use crate::Result;
+
+/// A flat set of named objects.
+///
+/// A name is a relative path whose parts are letters, digits, `-`, `_` and `.`, and do not start
+/// with a dot. No name is a folder of another. A `put` or `delete` that failed or was dropped may
+/// still take effect at any later time, which is why callers use each name once.
+#[async_trait]
+pub trait Bucket: Send + Sync + 'static {
+    /// Stores an object. Repeating the call with the same bytes is harmless.
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<()>;
+
+    /// As much of a range, which is not empty, as lies within the object.
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes>;
+
+    /// Removes an object, if there is one.
+    async fn delete(&self, name: &str) -> Result<()>;
+
+    /// The name and size of every object whose name starts with `prefix`, in no promised order.
+    /// It never misses an object that stands from its first poll to its last.
+    fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>>;
+}

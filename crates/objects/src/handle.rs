@@ -1,0 +1,208 @@
+//! The handle through which everyone reaches objects.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future};
+use prometheus_client::registry::Registry;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+
+use crate::health::Health;
+use crate::metrics::Metrics;
+use crate::owner::CLAIMS;
+use crate::{Bucket, Error, MemoryBucket, Owner, Result};
+
+/// A bucket's place in the list of buckets. It never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Cell(pub u16);
+
+/// Where an object is. A key is written once, and never again after its object is deleted.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectKey {
+    /// The cell that holds it.
+    pub cell: Cell,
+    /// Its name there, as [`Bucket`] allows.
+    pub name: String,
+}
+
+impl fmt::Display for ObjectKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.cell.0, self.name)
+    }
+}
+
+/// The object store. Clones are cheap, and share their buckets.
+#[derive(Clone)]
+pub struct Objects {
+    owner: Owner,
+    cells: Arc<[CellState]>,
+    /// The cells that take new objects.
+    writable: Arc<[Cell]>,
+    metrics: Arc<Metrics>,
+}
+
+struct CellState {
+    bucket: Arc<dyn Bucket>,
+    claimed: OnceCell<()>,
+    health: Health,
+}
+
+impl Objects {
+    /// Numbers `buckets` as cells, from zero. Each is claimed for `owner` before its first change.
+    pub fn new(owner: Owner, buckets: Vec<Arc<dyn Bucket>>) -> Self {
+        assert!(!buckets.is_empty(), "a store has at least one cell");
+        let count = u16::try_from(buckets.len()).expect("cells are numbered in 16 bits");
+        let cell =
+            |bucket| CellState { bucket, claimed: OnceCell::new(), health: Health::default() };
+        Self {
+            owner,
+            cells: buckets.into_iter().map(cell).collect(),
+            writable: (0..count).map(Cell).collect(),
+            metrics: Arc::new(Metrics::new()),
+        }
+    }
+
+    /// One empty cell that forgets everything when dropped.
+    pub fn in_memory() -> Self {
+        Self::new(Owner::default(), vec![Arc::new(MemoryBucket::default())])
+    }
+
+    /// Sends new objects to these cells only. The others are full, or so new that some nodes
+    /// could not read from them yet.
+    pub fn writing_to(self, cells: Vec<Cell>) -> Result<Self> {
+        if cells.is_empty() {
+            return Err(Error::Misconfigured { cause: "no cell is writable".into() });
+        }
+        cells.iter().try_for_each(|&cell| self.state(cell).map(drop))?;
+        Ok(Self { writable: cells.into(), ..self })
+    }
+
+    /// Every cell, in order.
+    pub fn cells(&self) -> impl ExactSizeIterator<Item = Cell> + Clone + use<> {
+        (0..self.cells.len() as u16).map(Cell)
+    }
+
+    /// A cell for a new object: any writable one that is not stalled, if there is such a cell.
+    pub fn choose_cell(&self) -> Cell {
+        let flowing: Vec<_> =
+            self.writable.iter().copied().filter(|&cell| !self.is_stalled(cell)).collect();
+        let choice = if flowing.is_empty() { &*self.writable } else { &flowing };
+        choice[tessera_runtime::random::<u32>() as usize % choice.len()]
+    }
+
+    /// Whether this node's writes to a cell are hanging, or have lately failed.
+    pub fn is_stalled(&self, cell: Cell) -> bool {
+        self.state(cell).is_ok_and(|state| state.health.is_stalled())
+    }
+
+    /// Asks every bucket whether it still belongs to our metadata store. A node does this as it
+    /// starts, and the collector before each run.
+    pub async fn confirm_owner(&self) -> Result<()> {
+        let answers = future::join_all(self.cells().map(|cell| self.claim(cell))).await;
+        // A refusal matters more than a cell that happens to be down.
+        let errors = answers.into_iter().filter_map(Result::err);
+        errors.max_by_key(|error| !matches!(error, Error::Unavailable { .. })).map_or(Ok(()), Err)
+    }
+
+    /// Stores an object, durably by the time that it returns.
+    pub async fn put(&self, key: &ObjectKey, bytes: Bytes) -> Result<()> {
+        assert!(!key.name.starts_with(CLAIMS), "{key} is reserved");
+        let (state, began, size) = (self.state(key.cell)?, Instant::now(), bytes.len());
+        let watched = state.health.watch_write();
+        let result =
+            self.claim_once(key.cell).and_then(|()| state.bucket.put(&key.name, bytes)).await;
+        watched.finish(result.is_ok());
+        self.metrics.record(
+            key.cell,
+            "put",
+            began,
+            result.as_ref().map(|()| size).map_err(Error::kind),
+        );
+        result
+    }
+
+    /// Exactly the bytes of `range`. An object that ends sooner is reported as damaged.
+    pub async fn get(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let bytes = self.get_up_to(key, range.clone()).await?;
+        if bytes.len() as u64 != range.end - range.start {
+            return Err(Error::Truncated { name: key.to_string(), end: range.end });
+        }
+        Ok(bytes)
+    }
+
+    /// A whole object.
+    pub async fn get_whole(&self, key: &ObjectKey) -> Result<Bytes> {
+        self.get_up_to(key, 0..u64::MAX).await
+    }
+
+    /// Removes an object, if there is one.
+    pub async fn delete(&self, key: &ObjectKey) -> Result<()> {
+        let (state, began) = (self.state(key.cell)?, Instant::now());
+        let result = self.claim_once(key.cell).and_then(|()| state.bucket.delete(&key.name)).await;
+        self.metrics.record(
+            key.cell,
+            "delete",
+            began,
+            result.as_ref().map(|()| 0).map_err(Error::kind),
+        );
+        result
+    }
+
+    /// The key and size of every object in a cell whose name starts with `prefix`, in no promised
+    /// order. It confirms the cell's owner first, because what it lists may be taken for strays.
+    pub fn list(&self, cell: Cell, prefix: &str) -> BoxStream<'static, Result<(ObjectKey, u64)>> {
+        let (objects, prefix) = (self.clone(), prefix.to_owned());
+        let listing = async move {
+            objects.claim(cell).await?;
+            Ok(objects.state(cell)?.bucket.list(&prefix))
+        };
+        listing
+            .try_flatten_stream()
+            .try_filter(|(name, _)| future::ready(!name.starts_with(CLAIMS)))
+            .map_ok(move |(name, size)| (ObjectKey { cell, name }, size))
+            .boxed()
+    }
+
+    /// Adds `objects_bytes`, `objects_failures` and `objects_seconds`, by cell and call.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.metrics.register(registry);
+    }
+
+    async fn get_up_to(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
+        let began = Instant::now();
+        let result = self.state(key.cell)?.bucket.get(&key.name, range).await;
+        self.metrics.record(
+            key.cell,
+            "get",
+            began,
+            result.as_ref().map(Bytes::len).map_err(Error::kind),
+        );
+        result
+    }
+
+    async fn claim(&self, cell: Cell) -> Result<()> {
+        self.owner.claim(cell, &*self.state(cell)?.bucket).await
+    }
+
+    async fn claim_once(&self, cell: Cell) -> Result<()> {
+        self.state(cell)?.claimed.get_or_try_init(|| self.claim(cell)).await.copied()
+    }
+
+    fn state(&self, cell: Cell) -> Result<&CellState> {
+        self.cells.get(usize::from(cell.0)).ok_or(Error::UnknownCell { cell: cell.0 })
+    }
+}
+
+impl fmt::Debug for Objects {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Objects({} cells)", self.cells.len())
+    }
+}

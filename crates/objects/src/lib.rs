@@ -1,0 +1,18 @@
+//! Immutable objects, spread over cells. Each cell is one [`Bucket`]: a directory, or S3.
+//!
+//! Everyone uses the handle [`Objects`]. A key names its cell, so capacity grows by adding cells
+//! and nothing ever has to move.
+
+mod bucket;
+mod error;
+mod handle;
+mod health;
+mod memory;
+mod metrics;
+mod owner;
+
+pub use bucket::Bucket;
+pub use error::{Error, Result};
+pub use handle::{Cell, ObjectKey, Objects};
+pub use memory::MemoryBucket;
+pub use owner::Owner;

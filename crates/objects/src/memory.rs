@@ -1,0 +1,46 @@
+//! The bucket for tests and simulations, and the shortest statement of what a bucket does.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use parking_lot::Mutex;
+
+use crate::{Bucket, Error, Result};
+
+/// A map behind a lock. Its calls never wait.
+#[derive(Debug, Default)]
+pub struct MemoryBucket {
+    objects: Mutex<BTreeMap<String, Bytes>>,
+}
+
+#[async_trait]
+impl Bucket for MemoryBucket {
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.objects.lock().insert(name.into(), bytes);
+        Ok(())
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let objects = self.objects.lock();
+        let object = objects.get(name).ok_or_else(|| Error::NotFound { name: name.into() })?;
+        let within = |offset: u64| offset.min(object.len() as u64) as usize;
+        Ok(object.slice(within(range.start)..within(range.end)))
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        self.objects.lock().remove(name);
+        Ok(())
+    }
+
+    fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
+        let objects = self.objects.lock();
+        let found = objects.range(prefix.to_owned()..);
+        let found = found.take_while(|(name, _)| name.starts_with(prefix));
+        let found = found.map(|(name, bytes)| Ok((name.clone(), bytes.len() as u64)));
+        stream::iter(found.collect::<Vec<_>>()).boxed()
+    }
+}
