@@ -1,0 +1,122 @@
+//! Splits an array of numbers into byte planes, and codes each plane as suits it.
+//!
+//! In weights, the byte with the exponent takes few values and the mantissa is noise. A chunk may
+//! start in the middle of a number; that only changes which plane is which.
+//!
+//! ```text
+//! width u8 | for each plane: coding u8, length u32, bytes | the bytes after the last whole number
+//! ```
+
+use std::cell::RefCell;
+
+use bytes::{Buf, BufMut};
+use tessera_chunking::MAX_CHUNK_BYTES;
+
+use super::{is_worthwhile, zstd};
+
+const RAW: u8 = 0;
+const HUFFMAN: u8 = 1;
+
+/// How wide the numbers are, and which of their bytes look predictable.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Layout {
+    pub(super) width: usize,
+    pub(super) coded: [bool; 4],
+}
+
+thread_local! {
+    /// The planes of the chunk in hand, back to back.
+    static PLANES: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_CHUNK_BYTES]);
+}
+
+pub(super) fn encode(plain: &[u8], layout: Layout, stored: &mut Vec<u8>) {
+    let count = plain.len() / layout.width;
+    let (numbers, rest) = plain.split_at(count * layout.width);
+    stored.reserve(plain.len() + 1024);
+    stored.put_u8(layout.width as u8);
+    PLANES.with_borrow_mut(|planes| {
+        let planes = &mut planes[..numbers.len()];
+        split(numbers, layout.width, planes);
+        for (plane, coded) in planes.chunks_exact(count).zip(layout.coded) {
+            encode_plane(plane, coded, stored);
+        }
+    });
+    stored.put_slice(rest);
+}
+
+fn encode_plane(plane: &[u8], coded: bool, stored: &mut Vec<u8>) {
+    let header = stored.len();
+    stored.put_bytes(0, 5);
+    let body = stored.len();
+    if coded {
+        zstd::huffman(plane, stored);
+        stored[header] = HUFFMAN;
+    }
+    if !coded || !is_worthwhile(stored.len() - body, plane.len()) {
+        stored.truncate(body);
+        stored.put_slice(plane);
+        stored[header] = RAW;
+    }
+    let length = (stored.len() - body) as u32;
+    stored[header + 1..body].copy_from_slice(&length.to_le_bytes());
+}
+
+pub(super) fn decode(mut stored: &[u8], plain: &mut [u8]) -> Option<()> {
+    let width = usize::from(stored.try_get_u8().ok()?);
+    if ![1, 2, 4].contains(&width) || plain.len() < width {
+        return None;
+    }
+    let count = plain.len() / width;
+    let (numbers, rest) = plain.split_at_mut(count * width);
+    PLANES.with_borrow_mut(|room| {
+        let mut planes: [&[u8]; 4] = Default::default();
+        for (plane, room) in planes.iter_mut().zip(room.chunks_exact_mut(count)).take(width) {
+            let coding = stored.try_get_u8().ok()?;
+            let length = stored.try_get_u32_le().ok()? as usize;
+            let body = stored.split_off(..length)?;
+            *plane = match coding {
+                RAW if length == count => body,
+                HUFFMAN => zstd::decompress(body, room).map(|()| room)?,
+                _ => return None,
+            };
+        }
+        join(&planes[..width], numbers);
+        (stored.len() == rest.len()).then(|| rest.copy_from_slice(stored))
+    })
+}
+
+// The compiler vectorises these loops, provided that each width is spelt out.
+
+fn split(numbers: &[u8], width: usize, planes: &mut [u8]) {
+    for (byte, plane) in planes.chunks_exact_mut(numbers.len() / width).enumerate() {
+        match width {
+            1 => plane.copy_from_slice(numbers),
+            2 => plane.iter_mut().zip(numbers.as_chunks().0).for_each(|(output, number)| {
+                *output = (u16::from_le_bytes(*number) >> (8 * byte)) as u8;
+            }),
+            _ => plane.iter_mut().zip(numbers.as_chunks().0).for_each(|(output, number)| {
+                *output = (u32::from_le_bytes(*number) >> (8 * byte)) as u8;
+            }),
+        }
+    }
+}
+
+fn join(planes: &[&[u8]], numbers: &mut [u8]) {
+    match *planes {
+        [only] => numbers.copy_from_slice(only),
+        [first, second] => {
+            for (number, (a, b)) in
+                numbers.as_chunks_mut().0.iter_mut().zip(first.iter().zip(second))
+            {
+                *number = [*a, *b];
+            }
+        }
+        [first, second, third, fourth] => {
+            let bytes = first.iter().zip(second).zip(third.iter().zip(fourth));
+            for (number, ((a, b), (c, d))) in numbers.as_chunks_mut().0.iter_mut().zip(bytes) {
+                *number = [*a, *b, *c, *d];
+            }
+        }
+        _ => unreachable!("a number has one, two or four bytes"),
+    }
+}
