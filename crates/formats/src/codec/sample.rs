@@ -41,7 +41,7 @@ impl Shape {
         let fourths = lanes.map(|lane| bits_per_byte(&[lane]));
         let halves = [0, 1].map(|lane| bits_per_byte(&[lanes[lane], lanes[lane + 2]]));
         let whole = bits_per_byte(&lanes);
-        let (by_four, by_two) = (mean(&fourths), mean(&halves));
+        let (by_four, by_two) = (pooled(&fourths), pooled(&halves));
         let (width, planes) = if by_four < by_two - 0.4 {
             (4, &fourths[..])
         } else if by_two < whole - 0.25 {
@@ -53,7 +53,7 @@ impl Shape {
         // Signed bytes are negative half of the time, which text seldom is.
         let is_text = width == 1 && high_bits.abs_diff(SAMPLE_BYTES / 2) > SAMPLE_BYTES / 8;
         let coded = [0, 1, 2, 3].map(|plane| planes.get(plane).is_some_and(|b| *b < NOISE_BITS));
-        if flat_windows >= WINDOWS / 8 || is_text || mean(planes) < 4.0 && width == 1 {
+        if flat_windows >= WINDOWS / 8 || is_text || width == 1 && whole < 4.0 {
             Self::Repetitive
         } else if coded.contains(&true) {
             Self::Numbers(Layout { width, coded })
@@ -74,6 +74,7 @@ fn bits_per_byte(lanes: &[[u16; 256]]) -> f32 {
     ((total * (total - 1)) as f32 / equal_pairs as f32).log2().min(8.0)
 }
 
-fn mean(values: &[f32]) -> f32 {
-    values.iter().sum::<f32>() / values.len() as f32
+/// The collision entropy of a byte whose plane is known.
+fn pooled(planes: &[f32]) -> f32 {
+    -(planes.iter().map(|bits| (-bits).exp2()).sum::<f32>() / planes.len() as f32).log2()
 }
