@@ -1,0 +1,131 @@
+//! Who is calling, and what they may see and write.
+
+use std::collections::HashMap;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::Context;
+use axum::http::{HeaderMap, StatusCode, header};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+
+use crate::Options;
+use crate::estate::{Estate, Name, Repository};
+use crate::refusal::Refusal;
+
+/// A user, written `NAME:TOKEN[:ORG,...]`.
+#[derive(Debug, Clone)]
+pub struct User {
+    /// Also the owner of the user's own repositories.
+    pub name: String,
+    /// The user's secret.
+    pub token: String,
+    /// The user writes these owners' repositories too.
+    pub organisations: Vec<String>,
+}
+
+impl FromStr for User {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (name, rest) = text.split_once(':').context("write a user as NAME:TOKEN[:ORG,...]")?;
+        let (token, organisations) = rest.split_once(':').unwrap_or((rest, ""));
+        let organisations = organisations.split_terminator(',').map(String::from).collect();
+        Ok(Self { name: name.into(), token: token.into(), organisations })
+    }
+}
+
+/// Callers by token.
+pub(crate) struct Users(HashMap<String, Caller>);
+
+impl Users {
+    pub(crate) fn load(options: &Options) -> anyhow::Result<Self> {
+        let mut users = options.users.clone();
+        if let Some(path) = &options.users_file {
+            let text =
+                std::fs::read_to_string(path).context(format!("reading {}", path.display()))?;
+            for line in text.split_whitespace() {
+                users.push(line.parse()?);
+            }
+        }
+        let callers = users.into_iter().map(|user| (user.token.clone(), Caller::User(user.into())));
+        let operator = (options.operator_token.clone(), Caller::Operator);
+        Ok(Self(callers.chain([operator]).collect()))
+    }
+
+    /// An unknown token counts as none.
+    pub(crate) fn identify(&self, headers: &HeaderMap) -> Caller {
+        token(headers).and_then(|token| self.0.get(&token)).cloned().unwrap_or(Caller::Anonymous)
+    }
+}
+
+fn token(headers: &HeaderMap) -> Option<String> {
+    match headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')? {
+        ("Bearer", token) => Some(token.into()),
+        ("Basic", encoded) => {
+            let credentials = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
+            Some(credentials.split_once(':')?.1.into())
+        }
+        _ => None,
+    }
+}
+
+#[derive(Clone)]
+pub(crate) enum Caller {
+    Anonymous,
+    User(Arc<User>),
+    Operator,
+}
+
+impl Caller {
+    pub(crate) fn name(&self) -> Result<&str, Refusal> {
+        match self {
+            Self::Anonymous => Err(Refusal::new(StatusCode::UNAUTHORIZED, "Invalid credentials")),
+            Self::User(user) => Ok(&user.name),
+            Self::Operator => Ok("operator"),
+        }
+    }
+
+    pub(crate) fn organisations(&self) -> &[String] {
+        if let Self::User(user) = self { &user.organisations } else { &[] }
+    }
+
+    fn acts_for(&self, owner: &str) -> bool {
+        matches!(self, Self::Operator)
+            || self.name().is_ok_and(|name| name == owner)
+            || self.organisations().iter().any(|name| name == owner)
+    }
+
+    pub(crate) fn require_acting_for(&self, owner: &str) -> Result<(), Refusal> {
+        let name = self.name()?;
+        self.acts_for(owner).then_some(()).ok_or_else(|| {
+            Refusal::new(StatusCode::FORBIDDEN, format!("{name} may not write under {owner}"))
+        })
+    }
+
+    pub(crate) fn sees(&self, repository: &Repository) -> bool {
+        !repository.private || self.acts_for(repository.name.owner())
+    }
+
+    /// A repository that is not the caller's to see looks like one that is missing.
+    pub(crate) fn readable<'a>(
+        &self,
+        estate: &'a Estate,
+        name: &Name,
+    ) -> Result<&'a Repository, Refusal> {
+        estate.find(name).filter(|repository| self.sees(repository)).ok_or_else(|| {
+            let status = self.name().map_or(StatusCode::UNAUTHORIZED, |_| StatusCode::NOT_FOUND);
+            Refusal::new(status, "Repository not found").code("RepoNotFound")
+        })
+    }
+
+    pub(crate) fn writable<'a>(
+        &self,
+        estate: &'a Estate,
+        name: &Name,
+    ) -> Result<&'a Repository, Refusal> {
+        let repository = self.readable(estate, name)?;
+        self.require_acting_for(name.owner())?;
+        Ok(repository)
+    }
+}

@@ -1,0 +1,208 @@
+//! Listings. Each page is read from the estate as it stands, so pages are not a snapshot.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::{Duration, UNIX_EPOCH};
+
+use axum::http::header;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::estate::{Commit, File, MAIN, Name, RefKind, Repository, Tree, below, blob_id, pointer};
+use crate::refusal::{Refusal, Reply, json_reply};
+use crate::routes::{Call, parse};
+
+pub(crate) fn whoami(call: &Call) -> Reply {
+    let organisations = call.caller.organisations().iter().map(|name| json!({ "name": name }));
+    json_reply(json!({ "name": call.caller.name()?, "orgs": Vec::from_iter(organisations) }))
+}
+
+pub(crate) fn repositories(call: &Call, dataset: bool) -> Reply {
+    let estate = call.hub.estate.read();
+    let after = number(call, "cursor")?.unwrap_or(0) as u64;
+    let listed = estate.repositories.range(after.saturating_add(1)..).filter(|(_, repository)| {
+        repository.name.dataset == dataset
+            && call.caller.sees(repository)
+            && call.parameter("author").is_none_or(|author| author == repository.name.owner())
+    });
+    let items = listed.map(|(number, repository)| {
+        let main = repository.revision(MAIN).expect("main cannot be deleted");
+        (number.to_string(), summary(repository, main))
+    });
+    page(call, "cursor", items)
+}
+
+pub(crate) fn repository(call: &Call, name: &Name, revision: &str) -> Reply {
+    let estate = call.hub.estate.read();
+    let repository = call.caller.readable(&estate, name)?;
+    let commit = repository.revision(revision)?;
+    let siblings = commit.tree.iter().map(|(path, file)| {
+        if !call.flag("blobs") {
+            return json!({ "rfilename": path });
+        }
+        let entry = file_entry(path, file);
+        let mut sibling =
+            json!({ "rfilename": path, "blobId": entry["oid"], "size": entry["size"] });
+        if let File::Large { sha256, size } = file {
+            let pointer_size = &entry["lfs"]["pointerSize"];
+            sibling["lfs"] = json!({ "sha256": sha256, "size": size, "pointerSize": pointer_size });
+        }
+        sibling
+    });
+    let mut answer = summary(repository, commit);
+    answer["siblings"] = siblings.collect();
+    json_reply(answer)
+}
+
+pub(crate) fn refs(call: &Call, name: &Name) -> Reply {
+    let estate = call.hub.estate.read();
+    let repository = call.caller.readable(&estate, name)?;
+    let list = |wanted, folder: &str| -> Value {
+        let refs = repository.refs.iter().filter(|((kind, _), _)| *kind == wanted);
+        refs.map(|((_, name), target)| {
+            json!({ "name": name, "ref": format!("refs/{folder}/{name}"), "targetCommit": target })
+        })
+        .collect()
+    };
+    let (branches, tags) = (list(RefKind::Branch, "heads"), list(RefKind::Tag, "tags"));
+    json_reply(json!({ "branches": branches, "tags": tags, "converts": [], "pullRequests": [] }))
+}
+
+/// Paged by offset, so a commit made between two pages repeats an item.
+pub(crate) fn commits(call: &Call, name: &Name, revision: &str) -> Reply {
+    let estate = call.hub.estate.read();
+    let repository = call.caller.readable(&estate, name)?;
+    let head = repository.revision(revision)?;
+    let history = std::iter::successors(Some(head), |commit| repository.parent(&commit.heading));
+    let items = history.zip(1u64..).skip(number(call, "offset")?.unwrap_or(0)).map(
+        |(Commit { id, heading, .. }, offset)| {
+            let item = json!({
+                "id": id,
+                "title": heading.title,
+                "message": heading.message,
+                "date": date(heading.date),
+                "authors": [{ "user": heading.author }],
+            });
+            (offset.to_string(), item)
+        },
+    );
+    page(call, "offset", items)
+}
+
+pub(crate) fn tree(call: &Call, name: &Name, revision: &str, directory: &str) -> Reply {
+    let tree = tree_at(call, name, revision)?;
+    let prefix = if directory.is_empty() { String::new() } else { format!("{directory}/") };
+    // Directories exist only as the prefixes of files.
+    let mut entries = BTreeMap::new();
+    for (path, file) in below(&tree, &prefix) {
+        let slashes = path[prefix.len()..].match_indices('/');
+        let parents = slashes.map(|(index, _)| (&path[..prefix.len() + index], None));
+        let depth = if call.flag("recursive") { usize::MAX } else { 1 };
+        entries.extend(parents.chain([(path.as_str(), Some(file))]).take(depth));
+    }
+    if entries.is_empty() && !directory.is_empty() {
+        return Err(Refusal::no_entry(directory));
+    }
+    let items = entries.range::<str, _>(after_cursor(call)).map(|(&path, file)| {
+        let entry = file.map_or_else(|| directory_entry(path), |file| file_entry(path, file));
+        (path.to_owned(), entry)
+    });
+    page(call, "cursor", items)
+}
+
+pub(crate) fn paths(call: &Call, name: &Name, revision: &str, body: &[u8]) -> Reply {
+    #[derive(Deserialize)]
+    struct Wanted {
+        paths: Vec<String>,
+    }
+    let paths = if body.starts_with(b"{") {
+        parse::<Wanted>(body)?.paths
+    } else {
+        let fields = form_urlencoded::parse(body).into_owned();
+        fields.filter_map(|(field, value)| (field == "paths").then_some(value)).collect()
+    };
+    let tree = tree_at(call, name, revision)?;
+    let entries = paths.iter().filter_map(|path| match tree.get(path) {
+        Some(file) => Some(file_entry(path, file)),
+        None => below(&tree, &format!("{path}/")).next().map(|_| directory_entry(path)),
+    });
+    json_reply(entries.collect())
+}
+
+pub(crate) fn large_files(call: &Call, name: &Name) -> Reply {
+    let estate = call.hub.estate.read();
+    let objects = &call.caller.readable(&estate, name)?.objects;
+    let items = objects.range::<str, _>(after_cursor(call)).map(|(sha256, holding)| {
+        let item = json!({
+            "fileOid": sha256,
+            "oid": blob_id(pointer(sha256, holding.object.size).as_bytes()),
+            "size": holding.object.size,
+            "filename": holding.filename,
+            "pushedAt": date(holding.pushed_at),
+        });
+        (sha256.clone(), item)
+    });
+    page(call, "cursor", items)
+}
+
+pub(crate) fn tree_at(call: &Call, name: &Name, revision: &str) -> Result<Tree, Refusal> {
+    Ok(call.caller.readable(&call.hub.estate.read(), name)?.revision(revision)?.tree.clone())
+}
+
+/// Answers with the first items. Each comes with the value of `parameter` that resumes after it.
+fn page(call: &Call, parameter: &str, items: impl Iterator<Item = (String, Value)>) -> Reply {
+    let limit = number(call, "limit")?.unwrap_or(usize::MAX).min(call.hub.options.page_size).max(1);
+    let mut items = items.peekable();
+    let (mut positions, values): (Vec<_>, Vec<_>) = items.by_ref().take(limit).unzip();
+    let mut response = json_reply(values.into())?;
+    if let Some(position) = positions.pop().filter(|_| items.peek().is_some()) {
+        let mut query = call.query.clone();
+        query.insert(parameter.into(), position);
+        let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(query).finish();
+        let link = format!("<{}{}?{query}>; rel=\"next\"", call.origin, call.path);
+        response.headers_mut().insert(header::LINK, link.try_into().map_err(Refusal::invalid)?);
+    }
+    Ok(response)
+}
+
+fn after_cursor(call: &Call) -> (Bound<&str>, Bound<&str>) {
+    (call.parameter("cursor").map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
+}
+
+fn number(call: &Call, parameter: &str) -> Result<Option<usize>, Refusal> {
+    call.parameter(parameter).map(str::parse).transpose().map_err(Refusal::invalid)
+}
+
+fn summary(repository: &Repository, commit: &Commit) -> Value {
+    json!({
+        "_id": format!("{:08x}{:016x}", repository.created_at, repository.number),
+        "id": repository.name.id,
+        "author": repository.name.owner(),
+        "private": repository.private,
+        "sha": commit.id,
+        "createdAt": date(repository.created_at),
+        "lastModified": date(commit.heading.date),
+    })
+}
+
+fn file_entry(path: &str, file: &File) -> Value {
+    match file {
+        File::Inline { size, blob_id, .. } => {
+            json!({ "type": "file", "path": path, "size": size, "oid": blob_id })
+        }
+        File::Large { sha256, size } => {
+            let pointer = pointer(sha256, *size);
+            let lfs = json!({ "oid": sha256, "size": size, "pointerSize": pointer.len() });
+            let oid = blob_id(pointer.as_bytes());
+            json!({ "type": "file", "path": path, "size": size, "oid": oid, "lfs": lfs })
+        }
+    }
+}
+
+fn directory_entry(path: &str) -> Value {
+    json!({ "type": "directory", "path": path, "size": 0, "oid": blob_id(path.as_bytes()) })
+}
+
+fn date(seconds: u64) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
+}

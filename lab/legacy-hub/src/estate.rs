@@ -1,0 +1,254 @@
+//! Every repository, in memory. It changes only by [`Estate::apply`], so that replaying the journal
+//! rebuilds it exactly.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde::{Deserialize, Serialize};
+use sha1::{Digest, Sha1};
+
+use crate::objects::Object;
+use crate::refusal::Refusal;
+
+pub(crate) const MAIN: &str = "main";
+
+/// A repository's kind and `OWNER/NAME`.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Name {
+    pub(crate) dataset: bool,
+    pub(crate) id: String,
+}
+
+impl Name {
+    pub(crate) fn owner(&self) -> &str {
+        self.id.split_once('/').map_or(&self.id, |(owner, _)| owner)
+    }
+
+    pub(crate) fn url(&self, origin: &str) -> String {
+        format!("{origin}/{}{}", if self.dataset { "datasets/" } else { "" }, self.id)
+    }
+}
+
+/// What a path holds.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum File {
+    Inline { base64: Arc<str>, size: u64, blob_id: Arc<str> },
+    Large { sha256: Arc<str>, size: u64 },
+}
+
+impl File {
+    pub(crate) fn inline(bytes: &[u8]) -> Self {
+        let (base64, blob_id) = (BASE64_STANDARD.encode(bytes).into(), blob_id(bytes).into());
+        Self::Inline { base64, size: bytes.len() as u64, blob_id }
+    }
+
+    /// What huggingface_hub compares its own copy with.
+    pub(crate) fn etag(&self) -> &str {
+        let (Self::Inline { blob_id: etag, .. } | Self::Large { sha256: etag, .. }) = self;
+        etag
+    }
+}
+
+/// The id that git gives a file with these bytes.
+pub(crate) fn blob_id(bytes: &[u8]) -> String {
+    let hasher = Sha1::new_with_prefix(format!("blob {}\0", bytes.len()));
+    hex::encode(hasher.chain_update(bytes).finalize())
+}
+
+/// What git holds in place of a large file.
+pub(crate) fn pointer(sha256: &str, size: u64) -> String {
+    format!("version https://git-lfs.github.com/spec/v1\noid sha256:{sha256}\nsize {size}\n")
+}
+
+/// Seconds since 1970, the hub's only unit of time.
+pub(crate) fn now() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs())
+}
+
+/// Files by path. Commits share what they do not change.
+pub(crate) type Tree = rpds::RedBlackTreeMapSync<String, File>;
+
+/// The files below a directory, whose name must be empty or end in `/`.
+pub(crate) fn below<'a>(
+    tree: &'a Tree,
+    directory: &'a str,
+) -> impl Iterator<Item = (&'a String, &'a File)> {
+    tree.range(directory.to_owned()..).take_while(move |(path, _)| path.starts_with(directory))
+}
+
+/// What a commit says about itself.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Heading {
+    pub(crate) parent: Option<String>,
+    pub(crate) title: String,
+    pub(crate) message: String,
+    pub(crate) author: String,
+    pub(crate) date: u64,
+}
+
+/// A path's new file, or its deletion.
+pub(crate) type Edit = (String, Option<File>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct NewCommit {
+    pub(crate) id: String,
+    heading: Heading,
+    edits: Vec<Edit>,
+}
+
+impl NewCommit {
+    /// As in git, equal commits get equal ids, even in different repositories.
+    pub(crate) fn new(heading: Heading, edits: Vec<Edit>) -> Self {
+        let content = serde_json::to_vec(&(&heading, &edits)).expect("plain data");
+        Self { id: hex::encode(Sha1::digest(content)), heading, edits }
+    }
+
+    /// The commit that every repository is born with.
+    pub(crate) fn initial(author: &str) -> Self {
+        let attributes = File::inline(b"*.safetensors filter=lfs diff=lfs merge=lfs -text\n");
+        let heading = Heading {
+            parent: None,
+            title: "initial commit".into(),
+            message: String::new(),
+            author: author.into(),
+            date: now(),
+        };
+        Self::new(heading, vec![(".gitattributes".into(), Some(attributes))])
+    }
+}
+
+pub(crate) struct Commit {
+    pub(crate) id: String,
+    pub(crate) heading: Heading,
+    pub(crate) tree: Tree,
+}
+
+/// A large object as one repository holds it.
+pub(crate) struct Holding {
+    pub(crate) object: Object,
+    pub(crate) pushed_at: u64,
+    /// The first path that it was committed to, if any.
+    pub(crate) filename: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum RefKind {
+    Branch,
+    Tag,
+}
+
+pub(crate) struct Repository {
+    /// Rises with each repository made, and is never reused.
+    pub(crate) number: u64,
+    pub(crate) name: Name,
+    pub(crate) private: bool,
+    pub(crate) created_at: u64,
+    pub(crate) refs: BTreeMap<(RefKind, String), String>,
+    pub(crate) commits: HashMap<String, Commit>,
+    pub(crate) objects: BTreeMap<String, Box<Holding>>,
+}
+
+impl Repository {
+    pub(crate) fn target(&self, kind: RefKind, name: &str) -> Option<&Commit> {
+        self.refs.get(&(kind, name.into())).map(|id| &self.commits[id])
+    }
+
+    /// The commit that a branch, a tag or a full id names.
+    pub(crate) fn revision(&self, revision: &str) -> Result<&Commit, Refusal> {
+        self.target(RefKind::Branch, revision)
+            .or_else(|| self.target(RefKind::Tag, revision))
+            .or_else(|| self.commits.get(revision))
+            .ok_or_else(|| Refusal::no_revision(revision))
+    }
+
+    pub(crate) fn parent(&self, heading: &Heading) -> Option<&Commit> {
+        heading.parent.as_ref().map(|id| &self.commits[id])
+    }
+
+    fn commit(&mut self, branch: String, NewCommit { id, heading, edits }: NewCommit) {
+        let mut tree = self.parent(&heading).map(|parent| parent.tree.clone()).unwrap_or_default();
+        for (path, file) in edits {
+            if let Some(File::Large { sha256, .. }) = &file
+                && let Some(holding) = self.objects.get_mut(&**sha256)
+                && holding.filename.is_empty()
+            {
+                holding.filename = path.clone();
+            }
+            match file {
+                Some(file) => tree.insert_mut(path, file),
+                None => drop(tree.remove_mut(&path)),
+            }
+        }
+        self.refs.insert((RefKind::Branch, branch), id.clone());
+        self.commits.insert(id.clone(), Commit { id, heading, tree });
+    }
+}
+
+/// One line of the journal. It has been checked already, so applying it cannot fail.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Create { name: Name, private: bool, initial: NewCommit },
+    Delete { repository: u64 },
+    Hold { repository: u64, object: Object, date: u64 },
+    Commit { repository: u64, branch: String, commit: NewCommit },
+    Point { repository: u64, kind: RefKind, name: String, target: Option<String> },
+}
+
+#[derive(Default)]
+pub(crate) struct Estate {
+    pub(crate) repositories: BTreeMap<u64, Repository>,
+    pub(crate) last_number: u64,
+    numbers: HashMap<Name, u64>,
+}
+
+impl Estate {
+    pub(crate) fn find(&self, name: &Name) -> Option<&Repository> {
+        self.numbers.get(name).map(|number| &self.repositories[number])
+    }
+
+    pub(crate) fn apply(&mut self, change: Change) {
+        match change {
+            Change::Create { name, private, initial } => {
+                self.last_number += 1;
+                let mut repository = Repository {
+                    number: self.last_number,
+                    name: name.clone(),
+                    private,
+                    created_at: initial.heading.date,
+                    refs: BTreeMap::new(),
+                    commits: HashMap::new(),
+                    objects: BTreeMap::new(),
+                };
+                repository.commit(MAIN.into(), initial);
+                self.numbers.insert(name, self.last_number);
+                self.repositories.insert(self.last_number, repository);
+            }
+            Change::Delete { repository } => {
+                let deleted = self.repositories.remove(&repository).expect("a checked change");
+                self.numbers.remove(&deleted.name);
+            }
+            Change::Hold { repository, object, date } => {
+                let holding = Holding { object, pushed_at: date, filename: String::new() };
+                let objects = &mut self.repository(repository).objects;
+                objects.entry(holding.object.sha256.clone()).or_insert(Box::new(holding));
+            }
+            Change::Commit { repository, branch, commit } => {
+                self.repository(repository).commit(branch, commit);
+            }
+            Change::Point { repository, kind, name, target } => {
+                let refs = &mut self.repository(repository).refs;
+                match target {
+                    Some(target) => refs.insert((kind, name), target),
+                    None => refs.remove(&(kind, name)),
+                };
+            }
+        }
+    }
+
+    fn repository(&mut self, number: u64) -> &mut Repository {
+        self.repositories.get_mut(&number).expect("a checked change")
+    }
+}

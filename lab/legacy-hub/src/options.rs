@@ -1,0 +1,58 @@
+//! The hub's settings, which are also its command line.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Parser;
+use lab_data::parse_bytes;
+
+use crate::{Trouble, User};
+
+/// How a legacy hub behaves.
+#[derive(Debug, Clone, Parser)]
+#[command(about = None, long_about = None)]
+pub struct Options {
+    /// Where everything is kept.
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+    /// The address to answer on. Port 0 picks a free one.
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
+    pub listen: SocketAddr,
+    /// The token that sees and writes every repository.
+    #[arg(long, env = "TESSERA_LEGACY_TOKEN", value_name = "TOKEN", hide_env_values = true)]
+    pub operator_token: String,
+    /// A user, with their token and organisations. Repeat for more.
+    #[arg(long = "user", value_name = "NAME:TOKEN[:ORG,...]")]
+    pub users: Vec<User>,
+    /// A file of more users, one a line, written as for --user.
+    #[arg(long, value_name = "FILE")]
+    pub users_file: Option<PathBuf>,
+    /// The most items in a page, whatever the client asks for.
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    pub page_size: usize,
+    /// How long upload and download URLs stay valid.
+    #[arg(long, value_name = "TIME", default_value = "1d", value_parser = humantime::parse_duration)]
+    pub url_lifetime: Duration,
+    /// Objects above this size must be uploaded in parts.
+    #[arg(long, value_name = "SIZE", default_value = "5GB", value_parser = parse_bytes)]
+    pub multipart_threshold: u64,
+    /// The size of those parts.
+    #[arg(long, value_name = "SIZE", default_value = "100MB", value_parser = parse_bytes)]
+    pub part_size: u64,
+    /// Other legacy hubs, with the same operator's token, that share the downloads of generated
+    /// files. They need no data of their own.
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    pub mirrors: Vec<String>,
+    /// Misbehaviour to put up with.
+    #[command(flatten)]
+    pub trouble: Trouble,
+}
+
+impl Options {
+    /// The defaults: a free loopback port, no users and no trouble.
+    pub fn new(data: impl Into<PathBuf>, operator_token: &str) -> Self {
+        let token = format!("--operator-token={operator_token}");
+        Self { data: data.into(), ..Self::parse_from(["legacy-hub", "--data=.", &token]) }
+    }
+}
