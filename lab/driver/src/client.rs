@@ -1,0 +1,117 @@
+//! One caller's connections to one hub.
+
+use reqwest::{Method, RequestBuilder, Response, header, redirect};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use crate::{Error, Repository, Result};
+
+/// A hub and a token. Clones share their connections.
+#[derive(Debug, Clone)]
+pub struct Client {
+    pub(crate) http: reqwest::Client,
+    pub(crate) url: String,
+    token: Option<String>,
+}
+
+impl Client {
+    /// An anonymous client of the hub at `url`. It has no timeouts.
+    pub fn new(url: &str) -> Self {
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(redirect::Policy::none())
+            .retry(reqwest::retry::never())
+            .user_agent("tessera-lab");
+        let http = http.build().expect("these settings are valid");
+        Self { http, url: url.trim_end_matches('/').into(), token: None }
+    }
+
+    /// The same client, with this token.
+    pub fn token(&self, token: &str) -> Self {
+        Self { token: Some(token.into()), ..self.clone() }
+    }
+
+    /// The same caller, at another gateway.
+    pub fn at(&self, url: &str) -> Self {
+        Self { url: url.trim_end_matches('/').into(), ..self.clone() }
+    }
+
+    /// The model repository `OWNER/NAME`, which need not exist.
+    pub fn model(&self, id: &str) -> Repository {
+        Repository { client: self.clone(), dataset: false, id: id.into() }
+    }
+
+    /// The dataset repository `OWNER/NAME`, which need not exist.
+    pub fn dataset(&self, id: &str) -> Repository {
+        Repository { dataset: true, ..self.model(id) }
+    }
+
+    /// Any request, with the token. `path` starts with a slash, or is a whole URL.
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let base = if path.starts_with('/') { self.url.as_str() } else { "" };
+        let request = self.http.request(method, format!("{base}{path}"));
+        match &self.token {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        }
+    }
+
+    /// GETs any JSON.
+    pub async fn get(&self, path: &str) -> Result<Value> {
+        json(send(self.request(Method::GET, path)).await?).await
+    }
+
+    /// GETs every page of a listing.
+    pub async fn list(&self, path: &str) -> Result<Vec<Value>> {
+        let (mut items, mut next) = (Vec::new(), Some(path.to_owned()));
+        while let Some(path) = next {
+            let response = send(self.request(Method::GET, &path)).await?;
+            next = link(&response, "next");
+            items.extend(json::<Vec<Value>>(response).await?);
+        }
+        Ok(items)
+    }
+}
+
+/// Sends a request once. A status of 400 or more is an error.
+pub(crate) async fn send(request: RequestBuilder) -> Result<Response> {
+    let (http, request) = request.build_split();
+    let request = request.map_err(Error::malformed)?;
+    let method = request.method().clone();
+    let response = http.execute(request).await?;
+    let status = response.status().as_u16();
+    if status < 400 {
+        return Ok(response);
+    }
+    let request = format!("{method} {:.100}", response.url().path());
+    let code = text(&response, "x-error-code");
+    let message = match text(&response, "x-error-message") {
+        Some(message) => message,
+        None => response.text().await.unwrap_or_default(),
+    };
+    Err(Error::Refused { request, status, code, message })
+}
+
+/// Sends a request whose answer says nothing but its status.
+pub(crate) async fn perform(request: RequestBuilder) -> Result<()> {
+    // Reading to the end frees the connection. The status has settled the outcome already.
+    send(request).await?.bytes().await.ok();
+    Ok(())
+}
+
+pub(crate) async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
+    serde_json::from_slice(&response.bytes().await?).map_err(Error::malformed)
+}
+
+pub(crate) fn text(response: &Response, header: &str) -> Option<String> {
+    Some(response.headers().get(header)?.to_str().ok()?.into())
+}
+
+/// The URL that a `Link` header gives for this relation.
+pub(crate) fn link(response: &Response, relation: &str) -> Option<String> {
+    let headers = response.headers().get_all(header::LINK).iter();
+    let links = headers.filter_map(|value| value.to_str().ok()).flat_map(|text| text.split('<'));
+    let mut links = links.filter_map(|link| link.split_once('>'));
+    let wanted = format!("rel=\"{relation}\"");
+    links.find(|(_, parameters)| parameters.contains(&wanted)).map(|(url, _)| url.into())
+}
