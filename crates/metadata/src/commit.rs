@@ -32,7 +32,7 @@ impl Outcome {
 impl Metadata {
     /// Applies all of a transaction or none of it.
     ///
-    /// After an error of kind `Retry` it may have been applied. Whatever the result, an attempt
+    /// After an error it may have been applied. Whatever the result, an attempt
     /// that timed out may still be applied at any later time when its conditions hold. So a write
     /// that must not come back to life requires a version, or its undoing leaves a tombstone.
     pub async fn commit(&self, transaction: Transaction) -> Result<Outcome> {

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -101,6 +102,10 @@ pub trait Engine: Send + Sync + 'static {
     ) -> Result<Vec<(Bytes, Entry)>>;
 
     /// Applies all of `change` or none of it. An error means that it was not applied and never
-    /// will be; any doubt is [`Verdict::Unknown`].
+    /// will be; any doubt is [`Verdict::Unknown`]. The one exception is etcd's: it applies the
+    /// change that fills it, and then says that it is full.
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict>;
+
+    /// Adds whatever the engine counts.
+    fn register_metrics(&self, _registry: &mut Registry) {}
 }

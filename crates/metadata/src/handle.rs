@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
+use prometheus_client::registry::Registry;
 
 use crate::engine::{Engine, Entry};
 use crate::record::decode;
@@ -121,6 +122,11 @@ impl Metadata {
             Ok(Some((stream::iter(page).map(Ok), cursor)))
         });
         pages.try_flatten().boxed()
+    }
+
+    /// Adds whatever the engine counts, under `metadata_`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.engine.register_metrics(registry.sub_registry_with_prefix("metadata"));
     }
 
     pub(crate) fn engine(&self) -> &dyn Engine {

@@ -26,21 +26,26 @@
 
 mod commit;
 mod error;
+mod etcd;
 mod handle;
 mod identity;
 mod key;
 mod memory;
 mod record;
+mod sqlite;
 mod transaction;
 
+pub mod conformance;
 pub mod engine;
 
 pub use commit::Outcome;
 pub use engine::{MAX_BYTES, MAX_OPERATIONS, Partition, Version};
 pub use error::{Error, Result};
+pub use etcd::{EtcdConfig, EtcdEngine, EtcdTls};
 pub use handle::{KeyTuple, Metadata};
 pub use identity::Identity;
 pub use key::Key;
 pub use memory::MemoryEngine;
 pub use record::{Record, Versioned};
+pub use sqlite::SqliteEngine;
 pub use transaction::Transaction;

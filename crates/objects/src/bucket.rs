@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// A flat set of named objects.
 ///
@@ -30,4 +30,12 @@ pub trait Bucket: Send + Sync + 'static {
     /// The name and size of every object whose name starts with `prefix`, in no promised order.
     /// It never misses an object that stands from its first poll to its last.
     fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>>;
+}
+
+/// Refuses a name that could lead outside a bucket, or that two backends would spell differently.
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    let plain =
+        |part: &str| !part.is_empty() && !part.starts_with('.') && part.bytes().all(allowed);
+    if name.split('/').all(plain) { Ok(()) } else { Err(Error::BadName { name: name.into() }) }
 }

@@ -17,6 +17,8 @@ pub enum Error {
     Full,
     #[error("the object {name} ends before byte {end}; run `tessera check`")]
     Truncated { name: String, end: u64 },
+    #[error("{name:?} cannot be the name of an object")]
+    BadName { name: String },
     #[error("this node does not know cell {cell}; add it to the node's configuration")]
     UnknownCell { cell: u16 },
     #[error(
@@ -34,6 +36,7 @@ impl Error {
         match self {
             Self::NotFound { .. } => ErrorKind::NotFound,
             Self::Unavailable { .. } => ErrorKind::Retry,
+            Self::BadName { .. } => ErrorKind::Invalid,
             Self::Full => ErrorKind::Full,
             Self::Truncated { .. } => ErrorKind::Corrupt,
             Self::UnknownCell { .. } | Self::NotOurs { .. } | Self::Misconfigured { .. } => {

@@ -4,15 +4,21 @@
 //! and nothing ever has to move.
 
 mod bucket;
+mod directory;
 mod error;
 mod handle;
 mod health;
 mod memory;
 mod metrics;
 mod owner;
+mod s3;
+
+pub mod conformance;
 
 pub use bucket::Bucket;
+pub use directory::DirectoryBucket;
 pub use error::{Error, Result};
 pub use handle::{Cell, ObjectKey, Objects};
 pub use memory::MemoryBucket;
 pub use owner::Owner;
+pub use s3::{S3Bucket, S3Config};

@@ -9,6 +9,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 
+use crate::bucket::check_name;
 use crate::{Bucket, Error, Result};
 
 /// A map behind a lock. Its calls never wait.
@@ -20,6 +21,7 @@ pub struct MemoryBucket {
 #[async_trait]
 impl Bucket for MemoryBucket {
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        check_name(name)?;
         self.objects.lock().insert(name.into(), bytes);
         Ok(())
     }

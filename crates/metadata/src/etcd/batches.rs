@@ -1,0 +1,178 @@
+//! The three calls as etcd transactions, many to a transaction.
+//!
+//! A key is stored as `p`, its partition and itself. A value is stored as its version, the byte 1
+//! and itself. etcd cannot compare a prefix, but a value starts with a version exactly when it
+//! sorts after that version and before that version followed by the byte 2.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::group::{Group, PATIENCE};
+use super::lane::Batch;
+use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp, TxnRequest};
+use crate::engine::{Change, Entry, Verdict};
+use crate::{Error, MAX_BYTES, Partition, Result, Version};
+
+/// What etcd's `--max-txn-ops` must allow.
+pub(crate) const MAX_TXN_OPERATIONS: usize = 1024;
+
+/// Scans hold up a member's log while they run, so few travel together.
+const MAX_SCANS: usize = 16;
+
+/// A long scan should not be mistaken for a frozen member, and repeated on the others.
+const SCAN_PATIENCE: Duration = Duration::from_secs(1);
+
+const KEY_PREFIX_BYTES: usize = 3;
+const VALUE_PREFIX_BYTES: usize = 17;
+
+#[derive(Default)]
+pub(super) struct Gets {
+    /// A key that many callers want is read once.
+    places: HashMap<(Partition, Bytes), usize>,
+    reads: Vec<RequestOp>,
+    places_by_call: Vec<Vec<usize>>,
+    bytes: usize,
+}
+
+impl Batch for Gets {
+    type Call = (Partition, Vec<Bytes>);
+    type Answer = Result<Vec<Option<Entry>>>;
+
+    fn try_add(&mut self, (partition, keys): &Self::Call) -> bool {
+        let bytes = self.bytes + keys.iter().map(Bytes::len).sum::<usize>();
+        let fits = self.reads.len() + keys.len() <= MAX_TXN_OPERATIONS && bytes <= MAX_BYTES;
+        if !fits && !self.places_by_call.is_empty() {
+            return false;
+        }
+        let place_of = |key: &Bytes| {
+            *self.places.entry((*partition, key.clone())).or_insert_with(|| {
+                self.reads.push(RequestOp::get(stored_key(*partition, key)));
+                self.reads.len() - 1
+            })
+        };
+        self.places_by_call.push(keys.iter().map(place_of).collect());
+        self.bytes = bytes;
+        true
+    }
+
+    async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
+        let responses = group.read(self.reads, PATIENCE).await?.into_iter();
+        let entry = |response| Ok(entries(response)?.pop().map(|(_, entry)| entry));
+        let found: Vec<Result<_>> = responses.map(entry).collect();
+        let answer =
+            |places: &Vec<usize>| places.iter().map(|&place| found[place].clone()).collect();
+        Ok(self.places_by_call.iter().map(answer).collect())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Scans(Vec<RequestOp>);
+
+impl Batch for Scans {
+    type Call = (Partition, Range<Bytes>, usize);
+    type Answer = Result<Vec<(Bytes, Entry)>>;
+
+    fn try_add(&mut self, (partition, range, limit): &Self::Call) -> bool {
+        if self.0.len() == MAX_SCANS {
+            return false;
+        }
+        let (start, end) =
+            (stored_key(*partition, &range.start), stored_key(*partition, &range.end));
+        // etcd adds one to the limit.
+        self.0.push(RequestOp::range(start, end, (*limit).min(i32::MAX as usize) as i64));
+        true
+    }
+
+    async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
+        Ok(group.read(self.0, SCAN_PATIENCE).await?.into_iter().map(entries).collect())
+    }
+}
+
+/// etcd tests the conditions of every nested transaction before it applies any. That is the same
+/// as running them in turn, provided that none touches a key that an earlier one writes.
+#[derive(Default)]
+pub(super) struct Commits {
+    transactions: Vec<RequestOp>,
+    written: HashSet<(Partition, Bytes)>,
+    operations: usize,
+    bytes: usize,
+}
+
+impl Batch for Commits {
+    type Call = (Partition, Change);
+    type Answer = Verdict;
+
+    fn try_add(&mut self, (partition, change): &Self::Call) -> bool {
+        let operations = self.operations + 1 + change.writes.len().max(2 * change.conditions.len());
+        let bytes = self.bytes + change.bytes();
+        let writes = || change.writes.iter().map(|(key, _)| (*partition, key.clone()));
+        let conditions = change.conditions.iter().map(|(key, _)| (*partition, key.clone()));
+        let fits = operations <= MAX_TXN_OPERATIONS
+            && bytes <= MAX_BYTES
+            && !writes().chain(conditions).any(|key| self.written.contains(&key));
+        if !fits && !self.transactions.is_empty() {
+            return false;
+        }
+        self.written.extend(writes());
+        self.transactions.push(RequestOp::txn(transaction(*partition, change)));
+        (self.operations, self.bytes) = (operations, bytes);
+        true
+    }
+
+    async fn send(self, group: &Group) -> Result<Vec<Verdict>> {
+        let unknown = vec![Verdict::Unknown; self.transactions.len()];
+        let verdict = |response: ResponseOp| match response.txn {
+            Some(txn) if txn.succeeded => Verdict::Committed,
+            Some(_) => Verdict::Conflict,
+            None => Verdict::Unknown,
+        };
+        let responses = group.write(self.transactions).await?;
+        Ok(responses.map_or(unknown, |responses| responses.into_iter().map(verdict).collect()))
+    }
+}
+
+fn transaction(partition: Partition, change: &Change) -> TxnRequest {
+    let mut request = TxnRequest::default();
+    for (key, required) in &change.conditions {
+        let key = stored_key(partition, key);
+        match required {
+            None => request.compare.push(Compare::absent(key)),
+            Some(Version(version)) => request.compare.extend([
+                Compare::value(key.clone(), Relation::Greater, version.to_vec().into()),
+                Compare::value(key, Relation::Less, [version, &[2][..]].concat().into()),
+            ]),
+        }
+    }
+    for (key, value) in &change.writes {
+        let key = stored_key(partition, key);
+        request.success.push(match value {
+            Some(value) => {
+                RequestOp::put(key, [&change.version.0, &[1][..], value].concat().into())
+            }
+            None => RequestOp::delete(key),
+        });
+    }
+    request
+}
+
+fn stored_key(partition: Partition, key: &[u8]) -> Bytes {
+    [b"p", &partition.0.to_be_bytes()[..], key].concat().into()
+}
+
+fn entries(response: ResponseOp) -> Result<Vec<(Bytes, Entry)>> {
+    let malformed = || Error::DamagedStore { cause: "etcd returned a malformed entry".into() };
+    let entry = |KeyValue { key, value }| match value.first_chunk::<VALUE_PREFIX_BYTES>() {
+        Some(&[version @ .., 1]) if key.len() >= KEY_PREFIX_BYTES => {
+            let value = Bytes::from(value).slice(VALUE_PREFIX_BYTES..);
+            Ok((
+                Bytes::from(key).slice(KEY_PREFIX_BYTES..),
+                Entry { version: Version(version), value },
+            ))
+        }
+        _ => Err(malformed()),
+    };
+    response.range.ok_or_else(malformed)?.kvs.into_iter().map(entry).collect()
+}

@@ -1,0 +1,136 @@
+//! A connection to one member of an etcd group, and what its errors mean.
+
+use std::error::Error as _;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use http::uri::PathAndQuery;
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use tonic::metadata::MetadataValue;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::{Code, Status};
+
+use super::wire::{TxnRequest, TxnResponse};
+use crate::{Error, Result};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// By default etcd hangs up on a client that pings more often than every five seconds.
+const PING_INTERVAL: Duration = Duration::from_secs(6);
+
+const WINDOW_BYTES: u32 = 4 << 20;
+
+/// The PEM files with which to reach etcd over TLS.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdTls {
+    /// The authority that signed the members' certificates.
+    pub ca: PathBuf,
+    /// Our own certificate, if the members ask for one.
+    pub certificate: Option<PathBuf>,
+    /// The private key of `certificate`.
+    pub key: Option<PathBuf>,
+}
+
+impl EtcdTls {
+    fn load(&self) -> Result<ClientTlsConfig> {
+        let read =
+            |path: &Path| std::fs::read(path).map_err(|error| misconfigured(path.display(), error));
+        let config = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(read(&self.ca)?));
+        match (&self.certificate, &self.key) {
+            (Some(certificate), Some(key)) => {
+                Ok(config.identity(Identity::from_pem(read(certificate)?, read(key)?)))
+            }
+            (None, None) => Ok(config),
+            _ => Err(misconfigured("tls", "give both a certificate and its key, or neither")),
+        }
+    }
+}
+
+/// Why a call to a member failed.
+#[derive(Debug)]
+pub(crate) enum Failure {
+    /// The request never reached the log. Another member may take it.
+    NotTaken(String),
+    /// The request may be in the log.
+    InDoubt(String),
+    /// No member would take it.
+    Refused(Error),
+}
+
+/// Connects when first used, and again whenever the connection is lost.
+#[derive(Clone)]
+pub(crate) struct Member {
+    url: String,
+    channel: Channel,
+}
+
+impl Member {
+    pub(crate) fn new(url: &str, tls: Option<&EtcdTls>) -> Result<Self> {
+        let mut endpoint = Endpoint::from_shared(url.to_owned())
+            .map_err(|error| misconfigured(url, error))?
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_INTERVAL)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(4 * WINDOW_BYTES);
+        match (endpoint.uri().scheme_str(), tls) {
+            (Some("http"), None) => {}
+            (Some("https"), Some(tls)) => {
+                endpoint =
+                    endpoint.tls_config(tls.load()?).map_err(|error| misconfigured(url, error))?;
+            }
+            _ => return Err(misconfigured(url, "use https:// with `tls`, and http:// without")),
+        }
+        Ok(Self { url: url.to_owned(), channel: endpoint.connect_lazy() })
+    }
+
+    pub(crate) async fn txn(&self, request: TxnRequest) -> Result<TxnResponse, Failure> {
+        self.call("/etcdserverpb.KV/Txn", request).await
+    }
+
+    pub(crate) async fn call<Q, A>(&self, method: &'static str, request: Q) -> Result<A, Failure>
+    where
+        Q: Message + 'static,
+        A: Message + Default + 'static,
+    {
+        let mut client =
+            tonic::client::Grpc::new(self.channel.clone()).max_decoding_message_size(usize::MAX);
+        client
+            .ready()
+            .await
+            .map_err(|error| Failure::NotTaken(format!("{}: {error}", self.url)))?;
+        let mut request = tonic::Request::new(request);
+        // A member that is cut off then refuses at once, where it would keep us waiting.
+        request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
+        let (method, codec) =
+            (PathAndQuery::from_static(method), tonic_prost::ProstCodec::default());
+        match client.unary(request, method, codec).await {
+            Ok(response) => Ok(response.into_inner()),
+            Err(status) => Err(self.classify(&status)),
+        }
+    }
+
+    fn classify(&self, status: &Status) -> Failure {
+        let causes = || std::iter::successors(status.source(), |&cause| cause.source());
+        let root = causes().last().map_or_else(|| status.message().to_owned(), ToString::to_string);
+        let cause = format!("{}: {root}", self.url);
+        match (status.code(), status.message()) {
+            _ if causes().any(|cause| cause.is::<tonic::ConnectError>()) => {
+                Failure::NotTaken(cause)
+            }
+            (_, "etcdserver: no leader" | "etcdserver: too many requests")
+            | (_, "etcdserver: rpc not supported for learner") => Failure::NotTaken(cause),
+            (_, "etcdserver: mvcc: database space exceeded") => Failure::Refused(Error::Full),
+            (Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated, _) => {
+                Failure::Refused(misconfigured(cause, "start etcd with `tessera etcd run`"))
+            }
+            _ => Failure::InDoubt(cause),
+        }
+    }
+}
+
+fn misconfigured(what: impl std::fmt::Display, why: impl std::fmt::Display) -> Error {
+    Error::Misconfigured { cause: format!("{what}: {why}") }
+}

@@ -1,0 +1,60 @@
+//! What the etcd engine counts, over all its groups.
+
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+#[derive(Clone, Default)]
+pub(super) struct Metrics {
+    pub(super) gets: LaneMetrics,
+    pub(super) scans: LaneMetrics,
+    pub(super) commits: LaneMetrics,
+    pub(super) hedges: Counter,
+}
+
+#[derive(Clone)]
+pub(super) struct LaneMetrics {
+    calls: Counter,
+    pub(super) failures: Counter,
+    batch_seconds: Histogram,
+}
+
+impl Metrics {
+    pub(super) fn register(&self, registry: &mut Registry) {
+        registry.register(
+            "hedges",
+            "Reads repeated because a member was slow",
+            self.hedges.clone(),
+        );
+        for (name, lane) in [("get", &self.gets), ("scan", &self.scans), ("commit", &self.commits)]
+        {
+            let registry = registry.sub_registry_with_prefix(name);
+            registry.register("calls", "Calls sent to etcd", lane.calls.clone());
+            registry.register("failures", "Calls that failed or were shed", lane.failures.clone());
+            registry.register(
+                "batch_seconds",
+                "Time that each batch took",
+                lane.batch_seconds.clone(),
+            );
+        }
+    }
+}
+
+impl Default for LaneMetrics {
+    fn default() -> Self {
+        let batch_seconds = Histogram::new(exponential_buckets(0.001, 4.0, 8));
+        Self { calls: Counter::default(), failures: Counter::default(), batch_seconds }
+    }
+}
+
+impl LaneMetrics {
+    pub(super) fn record(&self, calls: usize, took: Duration, succeeded: bool) {
+        self.calls.inc_by(calls as u64);
+        self.batch_seconds.observe(took.as_secs_f64());
+        if !succeeded {
+            self.failures.inc_by(calls as u64);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The few messages of etcd's v3 API that we use, numbered as in its `rpc.proto`.
+//!
+//! They are written out so that the build needs no `protoc`.
+
+use bytes::Bytes;
+use prost::{Message, Oneof};
+
+#[derive(Clone, Message)]
+pub(crate) struct TxnRequest {
+    #[prost(message, repeated, tag = "1")]
+    pub(crate) compare: Vec<Compare>,
+    #[prost(message, repeated, tag = "2")]
+    pub(crate) success: Vec<RequestOp>,
+    #[prost(message, repeated, tag = "3")]
+    pub(crate) failure: Vec<RequestOp>,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct TxnResponse {
+    #[prost(bool, tag = "2")]
+    pub(crate) succeeded: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub(crate) responses: Vec<ResponseOp>,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct Compare {
+    #[prost(int32, tag = "1")]
+    result: i32,
+    #[prost(int32, tag = "2")]
+    target: i32,
+    #[prost(bytes = "bytes", tag = "3")]
+    key: Bytes,
+    #[prost(oneof = "Operand", tags = "5, 7")]
+    operand: Option<Operand>,
+}
+
+#[derive(Clone, Oneof)]
+enum Operand {
+    #[prost(int64, tag = "5")]
+    CreateRevision(i64),
+    #[prost(bytes = "bytes", tag = "7")]
+    Value(Bytes),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Relation {
+    Equal = 0,
+    Greater = 1,
+    Less = 2,
+}
+
+impl Compare {
+    const TARGET_CREATE_REVISION: i32 = 1;
+    const TARGET_VALUE: i32 = 3;
+
+    pub(crate) fn absent(key: Bytes) -> Self {
+        let (result, operand) = (Relation::Equal as i32, Some(Operand::CreateRevision(0)));
+        Self { result, target: Self::TARGET_CREATE_REVISION, key, operand }
+    }
+
+    /// It fails, whatever the relation, if the key is absent.
+    pub(crate) fn value(key: Bytes, relation: Relation, value: Bytes) -> Self {
+        let operand = Some(Operand::Value(value));
+        Self { result: relation as i32, target: Self::TARGET_VALUE, key, operand }
+    }
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct RequestOp {
+    #[prost(oneof = "Request", tags = "1, 2, 3, 4")]
+    request: Option<Request>,
+}
+
+#[derive(Clone, Oneof)]
+enum Request {
+    #[prost(message, tag = "1")]
+    Range(RangeRequest),
+    #[prost(message, tag = "2")]
+    Put(PutRequest),
+    #[prost(message, tag = "3")]
+    Delete(RangeRequest),
+    #[prost(message, tag = "4")]
+    Txn(TxnRequest),
+}
+
+/// Its first two fields are also those of a `DeleteRangeRequest`.
+#[derive(Clone, Message)]
+struct RangeRequest {
+    #[prost(bytes = "bytes", tag = "1")]
+    key: Bytes,
+    #[prost(bytes = "bytes", tag = "2")]
+    range_end: Bytes,
+    #[prost(int64, tag = "3")]
+    limit: i64,
+}
+
+#[derive(Clone, Message)]
+struct PutRequest {
+    #[prost(bytes = "bytes", tag = "1")]
+    key: Bytes,
+    #[prost(bytes = "bytes", tag = "2")]
+    value: Bytes,
+}
+
+impl RequestOp {
+    pub(crate) fn get(key: Bytes) -> Self {
+        Self::range(key, Bytes::new(), 0)
+    }
+
+    pub(crate) fn range(key: Bytes, range_end: Bytes, limit: i64) -> Self {
+        Self { request: Some(Request::Range(RangeRequest { key, range_end, limit })) }
+    }
+
+    pub(crate) fn put(key: Bytes, value: Bytes) -> Self {
+        Self { request: Some(Request::Put(PutRequest { key, value })) }
+    }
+
+    pub(crate) fn delete(key: Bytes) -> Self {
+        Self { request: Some(Request::Delete(RangeRequest { key, ..RangeRequest::default() })) }
+    }
+
+    pub(crate) fn txn(txn: TxnRequest) -> Self {
+        Self { request: Some(Request::Txn(txn)) }
+    }
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct ResponseOp {
+    #[prost(message, optional, tag = "1")]
+    pub(crate) range: Option<RangeResponse>,
+    #[prost(message, optional, tag = "4")]
+    pub(crate) txn: Option<TxnResponse>,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct RangeResponse {
+    #[prost(message, repeated, tag = "2")]
+    pub(crate) kvs: Vec<KeyValue>,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct KeyValue {
+    // Vectors, because a slice of the reply would keep the whole batch alive.
+    #[prost(bytes = "vec", tag = "1")]
+    pub(crate) key: Vec<u8>,
+    #[prost(bytes = "vec", tag = "5")]
+    pub(crate) value: Vec<u8>,
+}

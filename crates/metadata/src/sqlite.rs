@@ -1,0 +1,253 @@
+//! The embedded engine: one SQLite file, which several processes may share.
+//!
+//! Invariant (saved): the write-ahead log is synced before a commit is reported or can be read.
+//!
+//! One thread writes, and puts every change that is waiting into one SQLite transaction, so that
+//! they share a sync. Readers have connections of their own and never wait for it.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior, params};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use crate::engine::{Change, Engine, Entry, Verdict};
+use crate::{Error, Partition, Result, Version};
+
+const MAX_READERS: usize = 16;
+const MAX_WAITING_CHANGES: usize = 1024;
+const MAX_CHANGES_PER_SYNC: usize = 256;
+
+/// How long to wait for another process to finish writing.
+const LOCK_PATIENCE: Duration = Duration::from_secs(20);
+
+const SCHEMA: &str = "
+    PRAGMA journal_mode = WAL;
+    CREATE TABLE IF NOT EXISTS entries (
+        part INTEGER NOT NULL, key BLOB NOT NULL, version BLOB NOT NULL, value BLOB NOT NULL,
+        PRIMARY KEY (part, key)
+    ) WITHOUT ROWID;
+    -- A process that was killed may have left a commit that is readable but not yet synced.
+    PRAGMA wal_checkpoint(PASSIVE);
+";
+
+/// An [`Engine`] in a SQLite file.
+pub struct SqliteEngine {
+    changes: mpsc::Sender<WaitingChange>,
+    readers: Arc<Readers>,
+    reader_slots: Arc<Semaphore>,
+}
+
+struct WaitingChange {
+    partition: Partition,
+    change: Change,
+    reply: oneshot::Sender<Result<Verdict>>,
+}
+
+struct Readers {
+    path: PathBuf,
+    idle: Mutex<Vec<Connection>>,
+}
+
+impl SqliteEngine {
+    /// Opens the database at `path`, creating it and its folder if need be.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let path = std::path::absolute(path).map_err(io_error)?;
+        let folder = path.parent().unwrap_or(&path);
+        fs::create_dir_all(folder).map_err(io_error)?;
+        // SQLite does not wait its turn to change the journal mode, so we do.
+        let turn = File::create(path.with_extension("lock")).map_err(io_error)?;
+        turn.lock().map_err(io_error)?;
+        let writer = connect(&path).map_err(sqlite_error)?;
+        writer.execute_batch(SCHEMA).map_err(sqlite_error)?;
+        for folder in folder.ancestors().take(2) {
+            File::open(folder).and_then(|folder| folder.sync_all()).map_err(io_error)?;
+        }
+        Self::start(path, writer)
+    }
+
+    fn start(path: PathBuf, writer: Connection) -> Result<Self> {
+        let (changes, waiting) = mpsc::channel(MAX_WAITING_CHANGES);
+        let thread = std::thread::Builder::new().name("sqlite-writer".into());
+        thread.spawn(move || write_until_closed(writer, waiting)).map_err(io_error)?;
+        let readers = Arc::new(Readers { path, idle: Mutex::default() });
+        Ok(Self { changes, readers, reader_slots: Arc::new(Semaphore::new(MAX_READERS)) })
+    }
+
+    /// Runs `read` against one snapshot, off the async threads.
+    async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let slot = self.reader_slots.clone().acquire_owned().await.expect("it is never closed");
+        let readers = self.readers.clone();
+        tessera_runtime::compute(move || {
+            let idle = readers.idle.lock().pop();
+            let mut connection = idle.map_or_else(|| connect(&readers.path), Ok)?;
+            let found = read(&*connection.transaction()?)?;
+            readers.idle.lock().push(connection);
+            drop(slot);
+            Ok(found)
+        })
+        .await
+        .map_err(sqlite_error)
+    }
+}
+
+#[async_trait]
+impl Engine for SqliteEngine {
+    async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
+        self.read(move |connection| {
+            let mut get = connection
+                .prepare_cached("SELECT version, value FROM entries WHERE part = ? AND key = ?")?;
+            let get = |key: &Bytes| get.query_row(params![partition.0, &key[..]], entry).optional();
+            keys.iter().map(get).collect()
+        })
+        .await
+    }
+
+    async fn scan(
+        &self,
+        partition: Partition,
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Entry)>> {
+        let limit = i64::try_from(limit).unwrap_or(i64::MAX);
+        self.read(move |connection| {
+            let mut scan = connection.prepare_cached(
+                "SELECT version, value, key FROM entries
+                 WHERE part = ? AND key >= ? AND key < ? ORDER BY key LIMIT ?",
+            )?;
+            let bounds = params![partition.0, &range.start[..], &range.end[..], limit];
+            scan.query_map(bounds, |row| Ok((row.get::<_, Vec<u8>>(2)?.into(), entry(row)?)))?
+                .collect()
+        })
+        .await
+    }
+
+    async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
+        let (reply, verdict) = oneshot::channel();
+        let sent = self.changes.send(WaitingChange { partition, change, reply }).await;
+        sent.map_err(|_| Error::Unavailable { cause: "the writer has stopped".into() })?;
+        verdict.await.unwrap_or(Ok(Verdict::Unknown))
+    }
+}
+
+fn connect(path: &Path) -> rusqlite::Result<Connection> {
+    let connection = Connection::open(path)?;
+    connection.busy_timeout(LOCK_PATIENCE)?;
+    connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 67108864;")?;
+    Ok(connection)
+}
+
+fn entry(row: &Row<'_>) -> rusqlite::Result<Entry> {
+    Ok(Entry { version: Version(row.get(0)?), value: row.get::<_, Vec<u8>>(1)?.into() })
+}
+
+fn write_until_closed(mut connection: Connection, mut waiting: mpsc::Receiver<WaitingChange>) {
+    let mut batch = Vec::new();
+    while waiting.blocking_recv_many(&mut batch, MAX_CHANGES_PER_SYNC) > 0 {
+        let verdicts = write_batch(&mut connection, &batch);
+        for (place, waiter) in batch.drain(..).enumerate() {
+            let verdict = verdicts.as_ref().map(|verdicts| verdicts[place]).map_err(Error::clone);
+            // The caller may have given up.
+            let _ = waiter.reply.send(verdict);
+        }
+    }
+}
+
+fn write_batch(connection: &mut Connection, batch: &[WaitingChange]) -> Result<Vec<Verdict>> {
+    let transaction = connection
+        .transaction_with_behavior(TransactionBehavior::Immediate)
+        .map_err(sqlite_error)?;
+    let verdicts = batch.iter().map(|waiter| apply(&transaction, waiter.partition, &waiter.change));
+    let verdicts = verdicts.collect::<rusqlite::Result<_>>().map_err(sqlite_error)?;
+    match transaction.commit().map_err(sqlite_error) {
+        Ok(()) => Ok(verdicts),
+        Err(Error::Full) => Err(Error::Full),
+        // A sync that failed may have left the whole commit in the log.
+        Err(error) => {
+            tracing::error!(%error, "a commit to SQLite failed");
+            Ok(vec![Verdict::Unknown; batch.len()])
+        }
+    }
+}
+
+fn apply(
+    connection: &Connection,
+    partition: Partition,
+    change: &Change,
+) -> rusqlite::Result<Verdict> {
+    let mut get =
+        connection.prepare_cached("SELECT version FROM entries WHERE part = ? AND key = ?")?;
+    for (key, required) in &change.conditions {
+        let version = get.query_row(params![partition.0, &key[..]], |row| row.get(0).map(Version));
+        if version.optional()? != *required {
+            return Ok(Verdict::Conflict);
+        }
+    }
+    let mut put = connection.prepare_cached("REPLACE INTO entries VALUES (?, ?, ?, ?)")?;
+    let mut delete = connection.prepare_cached("DELETE FROM entries WHERE part = ? AND key = ?")?;
+    for (key, value) in &change.writes {
+        match value {
+            Some(value) => {
+                put.execute(params![partition.0, &key[..], change.version.0, &value[..]])?
+            }
+            None => delete.execute(params![partition.0, &key[..]])?,
+        };
+    }
+    Ok(Verdict::Committed)
+}
+
+fn sqlite_error(error: rusqlite::Error) -> Error {
+    let cause = error.to_string();
+    match error.sqlite_error_code() {
+        Some(ErrorCode::DiskFull) => Error::Full,
+        // An error without a code is a column that does not hold what we stored in it.
+        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) | None => {
+            Error::DamagedStore { cause }
+        }
+        Some(ErrorCode::ReadOnly | ErrorCode::PermissionDenied) => Error::Misconfigured { cause },
+        Some(_) => Error::Unavailable { cause },
+    }
+}
+
+fn io_error(error: std::io::Error) -> Error {
+    match error.kind() {
+        std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => Error::Full,
+        _ => Error::Misconfigured { cause: format!("cannot open the SQLite file: {error}") },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_database_refuses_the_change_and_takes_the_next_that_fits() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("metadata.db");
+        let writer = connect(&path).unwrap();
+        writer.execute_batch(SCHEMA).unwrap();
+        writer.execute_batch("PRAGMA max_page_count = 20").unwrap();
+        let engine = SqliteEngine::start(path, writer).unwrap();
+        let put = |key: &'static str, bytes| {
+            let writes = vec![(key.into(), Some(vec![1; bytes].into()))];
+            engine.commit(
+                Partition(0),
+                Change { version: Version::random(), conditions: vec![], writes },
+            )
+        };
+
+        assert!(matches!(put("large", 500_000).await, Err(Error::Full)));
+        assert_eq!(put("small", 10).await.unwrap(), Verdict::Committed);
+        let found = engine.get_many(Partition(0), vec!["large".into(), "small".into()]).await;
+        assert!(matches!(found.unwrap()[..], [None, Some(_)]));
+    }
+}

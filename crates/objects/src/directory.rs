@@ -1,0 +1,205 @@
+//! The embedded bucket: a folder with a file for each object, which several processes may share.
+//!
+//! Invariant (saved): an object is written aside, synced, renamed into place, and its folder
+//! synced, in that order. So a name never leads to part of an object, even after a loss of power.
+//!
+//! Each process writes aside in a folder of its own, which it keeps locked. An unlocked one
+//! belongs to a process that has died, and is cleared by the next to start.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tessera_runtime::{compute, fault, random};
+
+use crate::bucket::check_name;
+use crate::{Bucket, Error, Result};
+
+const STAGING: &str = ".staging";
+
+/// A [`Bucket`] in a local folder.
+pub struct DirectoryBucket(Arc<Directory>);
+
+struct Directory {
+    root: PathBuf,
+    staging: PathBuf,
+    _staging_lock: File,
+    /// Folders known to be durable. That one exists is not enough: its maker may not have synced.
+    durable_folders: Mutex<HashSet<PathBuf>>,
+}
+
+impl DirectoryBucket {
+    /// Opens the folder, creating it if need be, and reclaims what a crash left half written.
+    pub fn open(root: impl AsRef<Path>) -> Result<Self> {
+        let root = root.as_ref();
+        match Directory::open(root) {
+            Ok(directory) => Ok(Self(Arc::new(directory))),
+            Err(error) if is_full(&error) => Err(Error::Full),
+            Err(error) => {
+                Err(Error::Misconfigured { cause: format!("{}: {error}", root.display()) })
+            }
+        }
+    }
+
+    async fn with_file<T: Send + 'static>(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Directory, &Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        check_name(name)?;
+        let (directory, path) = (self.0.clone(), self.0.root.join(name));
+        compute(move || work(&directory, &path)).await.map_err(|error| failure(name, &error))
+    }
+}
+
+#[async_trait]
+impl Bucket for DirectoryBucket {
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.with_file(name, move |directory, path| directory.put(path, &bytes)).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let read = self.with_file(name, |_, path| unless_missing(read_range(path, range))).await?;
+        read.ok_or_else(|| Error::NotFound { name: name.into() })
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        // It needs no sync: an object that comes back is a stray, and is deleted again.
+        self.with_file(name, |_, path| unless_missing(fs::remove_file(path))).await.map(drop)
+    }
+
+    fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
+        let (root, prefix) = (self.0.root.clone(), prefix.to_owned());
+        let pages = stream::try_unfold(vec![String::new()], move |mut folders| {
+            let (root, prefix) = (root.clone(), prefix.clone());
+            compute(move || {
+                let Some(folder) = folders.pop() else { return Ok(None) };
+                let objects = list_folder(&root, &folder, &prefix, &mut folders);
+                let objects = objects.map_err(|error| failure(&folder, &error))?;
+                Ok(Some((stream::iter(objects).map(Ok), folders)))
+            })
+        });
+        pages.try_flatten().boxed()
+    }
+}
+
+impl Directory {
+    fn open(root: &Path) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        let all_staging = root.join(STAGING);
+        fs::create_dir_all(&all_staging)?;
+        root.ancestors().take(3).try_for_each(sync_folder)?;
+
+        // Taking turns keeps others from clearing our folder before we have locked it.
+        let turn = File::open(&all_staging)?;
+        turn.lock()?;
+        for entry in fs::read_dir(&all_staging)? {
+            let folder = entry?.path();
+            if File::open(&folder)?.try_lock().is_ok() {
+                fs::remove_dir_all(folder)?;
+            }
+        }
+        let staging = all_staging.join(format!("{:016x}", random::<u64>()));
+        fs::create_dir(&staging)?;
+        let lock = File::open(&staging)?;
+        lock.lock()?;
+        let durable_folders = Mutex::new(HashSet::from([root.clone()]));
+        Ok(Self { root, staging, _staging_lock: lock, durable_folders })
+    }
+
+    fn put(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let folder = path.parent().expect("objects lie within the root");
+        self.make_folder(folder)?;
+        let aside = self.staging.join(format!("{:032x}", random::<u128>()));
+        let durably = !fault::planted("BUG_SKIP_FSYNC");
+        let stored = File::create_new(&aside).and_then(|mut file| {
+            file.write_all(bytes)?;
+            if durably {
+                file.sync_data()?;
+            }
+            fs::rename(&aside, path)?;
+            if durably { sync_folder(folder) } else { Ok(()) }
+        });
+        // A full disk gets its space back now, and not at the next start.
+        stored.inspect_err(|_| drop(fs::remove_file(&aside)))
+    }
+
+    fn make_folder(&self, folder: &Path) -> io::Result<()> {
+        if !self.durable_folders.lock().contains(folder) {
+            let parent = folder.parent().expect("the root is durable");
+            self.make_folder(parent)?;
+            fs::create_dir_all(folder)?;
+            sync_folder(parent)?;
+            self.durable_folders.lock().insert(folder.to_owned());
+        }
+        Ok(())
+    }
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn read_range(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+    let mut file = File::open(path)?;
+    let size = file.metadata()?.len();
+    let (start, end) = (range.start.min(size), range.end.min(size));
+    let mut bytes = Vec::with_capacity((end - start) as usize);
+    file.seek(SeekFrom::Start(start))?;
+    file.take(end - start).read_to_end(&mut bytes)?;
+    Ok(bytes.into())
+}
+
+/// The objects under `prefix` in one folder. Folders that may hold more are added to `folders`.
+fn list_folder(
+    root: &Path,
+    folder: &str,
+    prefix: &str,
+    folders: &mut Vec<String>,
+) -> io::Result<Vec<(String, u64)>> {
+    let mut objects = Vec::new();
+    for entry in fs::read_dir(root.join(folder))? {
+        let entry = entry?;
+        let name = format!("{folder}{}", entry.file_name().to_string_lossy());
+        // This passes over the staging folder, and `lost+found` on a disk of our own.
+        if check_name(&name).is_err() || !(name.starts_with(prefix) || prefix.starts_with(&name)) {
+            continue;
+        }
+        match unless_missing(entry.metadata())? {
+            Some(found) if found.is_dir() => folders.push(name + "/"),
+            Some(found) if name.starts_with(prefix) => objects.push((name, found.len())),
+            _ => {}
+        }
+    }
+    Ok(objects)
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+fn failure(name: &str, error: &io::Error) -> Error {
+    let cause = format!("{name}: {error}");
+    match error.kind() {
+        _ if is_full(error) => Error::Full,
+        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
+            Error::Misconfigured { cause }
+        }
+        _ => Error::Unavailable { cause },
+    }
+}

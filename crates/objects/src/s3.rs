@@ -1,0 +1,238 @@
+//! The bucket for clusters: any store that speaks S3 and lists what it has acknowledged.
+//!
+//! Reads and writes have separate limits on requests in flight, so that a flood of packs from
+//! migration cannot keep a pull waiting, and a stalled cell cannot absorb every connection.
+
+use std::error::Error as _;
+use std::fmt;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::{
+    BackoffConfig, Certificate, ClientOptions, GetOptions, GetRange, ObjectStore, ObjectStoreExt,
+    RetryConfig,
+};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::bucket::check_name;
+use crate::{Bucket, Error, Result};
+
+/// Ceph takes several seconds to route around a frozen node, and a second request would wait for
+/// the same node. So one request is given long, and a call gives up only after another.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
+const CALL_DEADLINE: Duration = Duration::from_secs(90);
+
+/// For how long a request that fails outright is repeated: enough for a gateway to restart.
+const RETRY_PERIOD: Duration = Duration::from_secs(15);
+
+/// Where an S3 bucket is, and how hard to press it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct S3Config {
+    /// The bucket's name. It must exist, and hold nothing but this cell.
+    pub bucket: String,
+    /// The service's URL, unless it is Amazon's.
+    pub endpoint: Option<String>,
+    /// The region to sign requests for.
+    pub region: Option<String>,
+    /// Without it, credentials come from the `AWS_` variables or the machine's role.
+    pub access_key_id: Option<String>,
+    /// The secret of `access_key_id`.
+    pub secret_access_key: Option<String>,
+    /// A PEM file of authorities to trust besides the system's.
+    pub ca: Option<PathBuf>,
+    /// The most reads that this node keeps in flight.
+    pub max_reads: usize,
+    /// The most writes and deletes that this node keeps in flight.
+    pub max_writes: usize,
+}
+
+impl Default for S3Config {
+    fn default() -> Self {
+        Self {
+            bucket: String::new(),
+            endpoint: None,
+            region: None,
+            access_key_id: None,
+            secret_access_key: None,
+            ca: None,
+            max_reads: 128,
+            max_writes: 32,
+        }
+    }
+}
+
+impl fmt::Debug for S3Config {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("S3Config");
+        fields
+            .field("bucket", &self.bucket)
+            .field("endpoint", &self.endpoint)
+            .finish_non_exhaustive()
+    }
+}
+
+/// A [`Bucket`] behind an S3 endpoint.
+pub struct S3Bucket {
+    client: AmazonS3,
+    reads: Semaphore,
+    writes: Semaphore,
+}
+
+impl S3Bucket {
+    /// Checks the settings. It connects when first used.
+    pub fn new(config: S3Config) -> Result<Self> {
+        if config.bucket.is_empty() || config.max_reads == 0 || config.max_writes == 0 {
+            return Err(misconfigured("name a bucket, and allow at least one read and one write"));
+        }
+        let mut options = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(true);
+        if let Some(path) = &config.ca {
+            let unreadable = |error| misconfigured(format!("{}: {error}", path.display()));
+            let pem = std::fs::read(path).map_err(unreadable)?;
+            let authorities = Certificate::from_pem_bundle(&pem).map_err(misconfigured)?;
+            options = authorities.into_iter().fold(options, ClientOptions::with_root_certificate);
+        }
+        let backoff = BackoffConfig {
+            init_backoff: Duration::from_millis(50),
+            max_backoff: Duration::from_secs(1),
+            base: 2.0,
+        };
+        let mut builder = match (config.access_key_id, config.secret_access_key) {
+            (Some(id), Some(secret)) => {
+                AmazonS3Builder::new().with_access_key_id(id).with_secret_access_key(secret)
+            }
+            (None, None) => AmazonS3Builder::from_env(),
+            _ => return Err(misconfigured("give both an access key and its secret, or neither")),
+        };
+        if let Some(endpoint) = config.endpoint {
+            builder = builder.with_endpoint(endpoint);
+        }
+        if let Some(region) = config.region {
+            builder = builder.with_region(region);
+        }
+        let client = builder
+            .with_bucket_name(config.bucket)
+            .with_client_options(options)
+            .with_retry(RetryConfig { backoff, max_retries: 100, retry_timeout: RETRY_PERIOD })
+            // Packs carry their own checksums. Signing them would hash every byte on both sides.
+            .with_unsigned_payload(true)
+            .with_disable_bulk_delete(true)
+            .build()
+            .map_err(misconfigured)?;
+        let (reads, writes) = (Semaphore::new(config.max_reads), Semaphore::new(config.max_writes));
+        Ok(Self { client, reads, writes })
+    }
+
+    async fn read(&self, name: &str, range: Range<u64>) -> object_store::Result<Bytes> {
+        let wanted = match range.end {
+            // Servers hold offsets in signed numbers.
+            end if end <= i64::MAX as u64 => Some(GetRange::Bounded(range.clone())),
+            _ => (range.start > 0).then_some(GetRange::Offset(range.start)),
+        };
+        match self.client.get_opts(&name.into(), GetOptions::new().with_range(wanted)).await {
+            Ok(response) => response.bytes().await,
+            // S3 calls it an error to start at or beyond the end.
+            Err(error) if describe(&error).contains("InvalidRange") => Ok(Bytes::new()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+#[async_trait]
+impl Bucket for S3Bucket {
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let (path, payload) = (name.into(), bytes.into());
+        limited(&self.writes, name, self.client.put(&path, payload)).await.map(drop)
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        limited(&self.reads, name, self.read(name, range)).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        match limited(&self.writes, name, self.client.delete(&name.into())).await {
+            Err(Error::NotFound { .. }) => Ok(()),
+            other => other,
+        }
+    }
+
+    fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
+        let start = Some((self.client.clone(), prefix.to_owned(), None));
+        let pages = stream::try_unfold(start, |cursor| async move {
+            let Some((client, prefix, page_token)) = cursor else { return Ok(None) };
+            let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
+            let page = client.list_paginated(Some(&prefix), options).await;
+            let page = page.map_err(|error| failure(&prefix, &error))?;
+            let objects = page.result.objects.into_iter();
+            let objects = objects.map(|object| Ok((object.location.into(), object.size)));
+            let cursor = page.page_token.map(|token| (client, prefix, Some(token)));
+            Ok(Some((stream::iter(objects), cursor)))
+        });
+        pages.try_flatten().boxed()
+    }
+}
+
+/// Runs a call when one of `slots` is free, all within the deadline.
+async fn limited<T>(
+    slots: &Semaphore,
+    name: &str,
+    call: impl Future<Output = object_store::Result<T>>,
+) -> Result<T> {
+    check_name(name)?;
+    let in_turn = async {
+        let _slot = slots.acquire().await.expect("it is never closed");
+        call.await.map_err(|error| failure(name, &error))
+    };
+    let late =
+        |_| Err(Error::Unavailable { cause: format!("{name}: no answer in {CALL_DEADLINE:?}") });
+    tokio::time::timeout(CALL_DEADLINE, in_turn).await.unwrap_or_else(late)
+}
+
+/// `object_store` keeps S3's error codes only in its messages.
+fn failure(name: &str, error: &object_store::Error) -> Error {
+    use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+    let cause = describe(error);
+    let says = |codes: &[&str]| codes.iter().any(|code| cause.contains(code));
+    match error {
+        _ if says(&["QuotaExceeded", "InsufficientCapacity", "Insufficient Storage"]) => {
+            Error::Full
+        }
+        // A clock that has jumped will be put right; wrong credentials will not.
+        _ if says(&["RequestTimeTooSkewed"]) => Error::Unavailable { cause },
+        _ if says(&[
+            "NoSuchBucket",
+            "AccessDenied",
+            "InvalidAccessKeyId",
+            "SignatureDoesNotMatch",
+        ]) =>
+        {
+            Error::Misconfigured { cause }
+        }
+        _ if says(&["invalid peer certificate"]) => Error::Misconfigured { cause },
+        PermissionDenied { .. } | Unauthenticated { .. } => Error::Misconfigured { cause },
+        NotFound { .. } => Error::NotFound { name: name.into() },
+        _ => Error::Unavailable { cause },
+    }
+}
+
+/// The error's message, with its root cause if that adds anything.
+fn describe(error: &object_store::Error) -> String {
+    let message = error.to_string();
+    let root = std::iter::successors(error.source(), |&cause| cause.source()).last();
+    match root.map(ToString::to_string) {
+        Some(root) if !message.contains(&root) => format!("{message}: {root}"),
+        _ => message,
+    }
+}
+
+fn misconfigured(cause: impl ToString) -> Error {
+    Error::Misconfigured { cause: cause.to_string() }
+}

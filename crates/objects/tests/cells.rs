@@ -1,0 +1,97 @@
+//! How objects are spread over cells.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use tessera_objects::{Bucket, Cell, Error, MemoryBucket, ObjectKey, Objects, Owner, Result};
+use tokio::sync::RwLock;
+
+/// A bucket whose writes hang while someone holds `stall`.
+#[derive(Default)]
+struct Stalling {
+    bucket: MemoryBucket,
+    stall: RwLock<()>,
+}
+
+#[async_trait]
+impl Bucket for Stalling {
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let _flowing = self.stall.read().await;
+        self.bucket.put(name, bytes).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        self.bucket.get(name, range).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        self.bucket.delete(name).await
+    }
+
+    fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
+        self.bucket.list(prefix)
+    }
+}
+
+fn over(buckets: &[&Arc<Stalling>]) -> Objects {
+    Objects::new(Owner::default(), buckets.iter().map(|&bucket| bucket.clone() as _).collect())
+}
+
+fn key(cell: u16, name: &str) -> ObjectKey {
+    ObjectKey { cell: Cell(cell), name: name.into() }
+}
+
+fn choices(objects: &Objects) -> Vec<u16> {
+    Vec::from_iter((0..200).map(|_| objects.choose_cell().0).collect::<BTreeSet<_>>())
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_avoid_a_stalled_cell_until_it_recovers() {
+    let (flowing, stalling) = (Arc::default(), Arc::<Stalling>::default());
+    let objects = over(&[&flowing, &stalling]);
+    let (stall, stuck) = (stalling.stall.write().await, key(1, "stuck"));
+    let (stored, ()) = tokio::join!(objects.put(&stuck, "bytes".into()), async {
+        assert_eq!(choices(&objects), [0, 1]);
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert_eq!(choices(&objects), [0]);
+        drop(stall);
+    });
+    stored.unwrap();
+    assert_eq!(choices(&objects), [0, 1]);
+}
+
+#[tokio::test]
+async fn a_new_cell_is_readable_before_it_is_written_to() {
+    let (old, new) = (Arc::default(), Arc::default());
+    over(&[&old]).put(&key(0, "a"), "old".into()).await.unwrap();
+
+    let told = over(&[&old, &new]).writing_to(vec![Cell(0)]).unwrap();
+    assert_eq!(choices(&told), [0]);
+    over(&[&old, &new]).put(&key(1, "b"), "new".into()).await.unwrap();
+    assert_eq!(told.get(&key(0, "a"), 0..3).await.unwrap(), "old");
+    assert_eq!(told.get(&key(1, "b"), 0..3).await.unwrap(), "new");
+    let untold = over(&[&old]).get(&key(1, "b"), 0..3).await;
+    assert!(matches!(untold, Err(Error::UnknownCell { cell: 1 })));
+}
+
+#[tokio::test]
+async fn buckets_in_the_wrong_order_or_with_unclaimed_objects_are_refused() {
+    let (first, second, foreign) = (Arc::default(), Arc::default(), Arc::<Stalling>::default());
+    over(&[&first, &second]).confirm_owner().await.unwrap();
+    foreign.put("holiday.jpg", "photo".into()).await.unwrap();
+    for wrong in [[&second, &first], [&first, &first], [&first, &foreign]] {
+        assert!(matches!(over(&wrong).confirm_owner().await, Err(Error::NotOurs { .. })));
+    }
+}
+
+#[tokio::test]
+async fn an_object_that_ends_too_soon_is_damaged() {
+    let objects = Objects::in_memory();
+    objects.put(&key(0, "short"), "abc".into()).await.unwrap();
+    assert!(matches!(objects.get(&key(0, "short"), 1..4).await, Err(Error::Truncated { .. })));
+}
