@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use tessera_chunking::Hash;
 
-use crate::{ChunkSet, Encoded, Entry, Error, Result, Table, encode};
+use crate::{ChunkSet, Codec, Encoded, Entry, Error, Result, Table, encode};
 
 /// The most plain bytes in a pack. Both limits are Xet's, so that any upload fits as it is.
 pub const MAX_PACK_BYTES: usize = 64 << 20;
@@ -106,6 +106,12 @@ impl PackBuilder {
         self.chunks.push(bytes);
         self.plain_bytes += plain_bytes as usize;
         self.len() as u32 - 1
+    }
+
+    /// Appends a chunk whose bytes are not to be had, so that later ones keep their numbers.
+    pub fn push_absent(&mut self, hash: Hash, plain_bytes: u32) -> u32 {
+        let nothing = Encoded { codec: Codec::Raw, bytes: Bytes::new(), plain_bytes, checksum: 0 };
+        self.push_encoded(hash, nothing)
     }
 
     /// The number of chunks so far.

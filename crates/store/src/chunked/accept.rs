@@ -1,0 +1,184 @@
+//! Makes a root of a file that a client has stated as terms.
+//!
+//! Invariant (saved): everything stated is a claim. The terms, the file hash and the SHA-256 are
+//! all computed again from stored chunks before a root is made.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_chunking::{Hash, Sha256, Sha256Hasher, TreeHasher, verification_hash};
+use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS, ManifestBuilder};
+use tessera_runtime::compute;
+
+use super::Upload;
+use crate::hint::Samples;
+use crate::manifest::Draft;
+use crate::rely::Secured;
+use crate::{Claim, Error, FileId, Origin, Result, Root, Store};
+
+const TABLES_AT_ONCE: usize = 32;
+const CHUNKS_PER_DIGEST_STEP: usize = 32;
+
+/// A file, as a client describes it.
+#[derive(Clone, Debug)]
+pub struct StatedFile {
+    /// The hash of its chunks.
+    pub file_hash: Hash,
+    /// Its SHA-256, if the client states one.
+    pub sha256: Option<Sha256>,
+    /// Its chunks.
+    pub terms: Vec<Term>,
+}
+
+/// Consecutive chunks of one pack.
+#[derive(Clone, Debug)]
+pub struct Term {
+    /// The pack.
+    pub pack: Hash,
+    /// The chunks' numbers.
+    pub chunks: Range<u32>,
+    /// Their length together.
+    pub plain_bytes: u32,
+    /// The hash of their hashes.
+    pub verification: Option<Hash>,
+}
+
+/// A stated file that has been verified and secured. Until it is accepted, nothing has changed.
+#[must_use]
+struct Verified {
+    secured: Secured,
+    sha256: Sha256,
+    samples: Samples,
+}
+
+impl Store {
+    /// Verifies files and makes roots of them. If any is wrong, none becomes a root.
+    pub async fn accept(
+        &self,
+        upload: &Upload,
+        files: &[StatedFile],
+    ) -> Result<Vec<(Sha256, Root)>> {
+        const FILES_AT_ONCE: usize = 8;
+        let verifying: Vec<_> = files.iter().map(|file| self.verify(upload, file)).collect();
+        let (mut verified, mut failure) = (Vec::new(), None);
+        for outcome in stream::iter(verifying).buffered(FILES_AT_ONCE).collect::<Vec<_>>().await {
+            match outcome {
+                Ok(file) => verified.push(file),
+                Err(error) => failure = failure.or(Some(error)),
+            }
+        }
+        if let Some(error) = failure {
+            for file in verified {
+                self.abandon(file.secured).await;
+            }
+            return Err(error);
+        }
+        let committing =
+            verified.into_iter().map(|Verified { secured, sha256, samples }| async move {
+                let (file, size) =
+                    (FileId { repository: upload.repository, sha256 }, secured.root.size);
+                let (root, ()) = futures::join!(
+                    self.make_root(secured, &sha256, Origin::User),
+                    self.advertise(file, size, samples)
+                );
+                self.0.metrics.written_bytes.inc_by(size);
+                Ok((sha256, root?))
+            });
+        stream::iter(committing.collect::<Vec<_>>()).buffered(FILES_AT_ONCE).try_collect().await
+    }
+
+    async fn verify(&self, upload: &Upload, file: &StatedFile) -> Result<Verified> {
+        // Grants come first, so that no other error tells a stranger whether a pack exists.
+        self.require_grants(upload.grantee, &named_chunks(&file.terms)?).await?;
+        let (draft, samples) = self.draft(file).await?;
+        let claim = Claim { size: draft.root.size, sha256: file.sha256 };
+        let secured = self.secure(upload.repository, upload.id, draft).await?;
+        let digest = self.digest(upload, &secured.root).await;
+        match digest.and_then(|sha256| claim.check_sha256(sha256).map(|()| sha256)) {
+            Ok(sha256) => Ok(Verified { secured, sha256, samples }),
+            Err(error) => {
+                self.abandon(secured).await;
+                Err(error)
+            }
+        }
+    }
+
+    /// Checks the terms and the file hash against our own tables, and builds the manifest.
+    async fn draft(&self, file: &StatedFile) -> Result<(Draft, Samples)> {
+        let (mut runs, mut tree, mut samples) =
+            (ManifestBuilder::new(), TreeHasher::new(), Samples::default());
+        let mut size = 0;
+        for terms in file.terms.chunks(TABLES_AT_ONCE) {
+            let packs: Vec<_> = terms.iter().map(|term| self.open_pack(&term.pack)).collect();
+            for (term, pack) in terms.iter().zip(futures::future::try_join_all(packs).await?) {
+                let wrong = Error::WrongTerm { pack: term.pack };
+                if pack
+                    .plain_span(term.chunks.clone())
+                    .is_none_or(|span| span.end - span.start != term.plain_bytes)
+                {
+                    return Err(wrong);
+                }
+                let entries =
+                    &pack.table.entries()[term.chunks.start as usize..term.chunks.end as usize];
+                if term.verification
+                    != Some(verification_hash(entries.iter().map(|entry| &entry.hash)))
+                {
+                    return Err(wrong);
+                }
+                for (number, entry) in term.chunks.clone().zip(entries) {
+                    runs.push(term.pack, number, entry.plain_bytes);
+                    tree.push(entry.hash, entry.plain_bytes.into());
+                    samples.consider(&entry.hash, size);
+                    size += u64::from(entry.plain_bytes);
+                }
+            }
+            tokio::task::yield_now().await;
+        }
+        if tree.file_hash() != file.file_hash {
+            return Err(Error::WrongFileHash {
+                declared: file.file_hash,
+                actual: tree.file_hash(),
+            });
+        }
+        Ok((Draft::new(runs, size, file.file_hash, false)?, samples))
+    }
+
+    /// A file's SHA-256: by reading it, unless this repository has seen the same chunks before.
+    async fn digest(&self, upload: &Upload, root: &Root) -> Result<Sha256> {
+        if let Some(sha256) = self.sha256_of(upload.repository, &root.file_hash).await? {
+            return Ok(sha256);
+        }
+        let mut steps = self.read(root, 0..root.size).try_chunks(CHUNKS_PER_DIGEST_STEP);
+        let mut hasher = Sha256Hasher::new();
+        while let Some(chunks) = steps.try_next().await.map_err(|failed| failed.1)? {
+            hasher = compute(move || {
+                chunks.iter().for_each(|chunk| hasher.update(chunk));
+                hasher
+            })
+            .await;
+        }
+        Ok(hasher.finish())
+    }
+}
+
+/// The chunks that terms name, by pack.
+fn named_chunks(terms: &[Term]) -> Result<BTreeMap<Hash, ChunkSet>> {
+    /// A few bytes of terms can describe a file that would take days to hash.
+    const LARGEST_FILE_BYTES: u64 = 2 << 40;
+    const MOST_CHUNKS: u64 = 32 << 20;
+    let mut named: BTreeMap<Hash, ChunkSet> = BTreeMap::new();
+    let (mut bytes, mut chunks) = (0, 0);
+    for term in terms {
+        if term.chunks.is_empty() || term.chunks.end > MAX_PACK_CHUNKS {
+            return Err(Error::WrongTerm { pack: term.pack });
+        }
+        bytes += u64::from(term.plain_bytes);
+        chunks += term.chunks.len() as u64;
+        if bytes > LARGEST_FILE_BYTES || chunks > MOST_CHUNKS {
+            return Err(Error::TooLarge);
+        }
+        named.entry(term.pack).or_default().insert_range(term.chunks.clone());
+    }
+    Ok(named)
+}

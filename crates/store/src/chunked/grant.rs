@@ -1,0 +1,130 @@
+//! Grants: which chunks of a pack someone may name in a file of their own.
+//!
+//! Invariant (knowing a hash grants nothing): a chunk is granted only to someone who sent its
+//! bytes, or who could read a file that holds it.
+//!
+//! Xet's verification hashes are not enough. They follow from chunk hashes, and the hash of a pack
+//! of one chunk is that chunk's hash.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Hash;
+use tessera_formats::ChunkSet;
+use tessera_metadata::{Key, Metadata, Record, Transaction, Versioned};
+use tessera_runtime::Timestamp;
+
+use crate::{Error, Result, Store};
+
+const RENEW_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
+const WRITES_AT_ONCE: usize = 32;
+
+/// Whoever holds grants: one for each set of rights, and for each client-side cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grantee(pub [u8; 16]);
+
+/// Lets one grantee name some chunks of one pack. Losing it only makes a client send them again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    chunks: ChunkSet,
+    /// When it was last given or, give or take a week, used.
+    pub renewed: Timestamp,
+}
+
+impl Record for Grant {
+    const TABLE: &'static str = "grant";
+}
+
+impl Grant {
+    /// How long an unused grant must be kept. Clients trust their caches for 21 days.
+    pub const LIFETIME: Duration = Duration::from_secs(35 * 24 * 3600);
+
+    /// It lies beside the pack's record, and its suffix starts with the pack's hash.
+    fn key(metadata: &Metadata, pack: &Hash, grantee: Grantee) -> Key<Self> {
+        Key::new(metadata.partition_of(pack.as_bytes())).with(pack.as_bytes()).with(grantee.0)
+    }
+}
+
+impl Store {
+    /// Grants chunks, in addition to any that the grantee has.
+    pub(super) async fn grant(
+        &self,
+        grantee: Grantee,
+        chunks: &BTreeMap<Hash, ChunkSet>,
+    ) -> Result<()> {
+        let held = self.grants(grantee, chunks).await?;
+        self.extend_grants(chunks, held).await
+    }
+
+    /// Insists that every one of these chunks has been granted.
+    pub(super) async fn require_grants(
+        &self,
+        grantee: Grantee,
+        chunks: &BTreeMap<Hash, ChunkSet>,
+    ) -> Result<()> {
+        let held = self.grants(grantee, chunks).await?;
+        for ((pack, wanted), (_, grant)) in chunks.iter().zip(&held) {
+            if !grant.as_ref().is_some_and(|grant| grant.value.chunks.contains_all(wanted)) {
+                return Err(Error::NotGranted { pack: *pack });
+            }
+        }
+        self.extend_grants(chunks, held).await
+    }
+
+    async fn grants(
+        &self,
+        grantee: Grantee,
+        chunks: &BTreeMap<Hash, ChunkSet>,
+    ) -> Result<Vec<Held>> {
+        let keys: Vec<_> =
+            chunks.keys().map(|pack| Grant::key(self.metadata(), pack, grantee)).collect();
+        let grants = self.patiently(|| self.metadata().get_many(&keys)).await?;
+        Ok(keys.into_iter().zip(grants).collect())
+    }
+
+    async fn extend_grants(
+        &self,
+        chunks: &BTreeMap<Hash, ChunkSet>,
+        held: Vec<Held>,
+    ) -> Result<()> {
+        let mut writes = Vec::new();
+        for (wanted, (key, grant)) in chunks.values().zip(held) {
+            if !suffices(grant.as_ref(), wanted) {
+                writes.push(async move {
+                    self.patiently(|| self.extend_grant(&key, grant.clone(), wanted)).await
+                });
+            }
+        }
+        stream::iter(writes).buffer_unordered(WRITES_AT_ONCE).try_collect().await
+    }
+
+    async fn extend_grant(
+        &self,
+        key: &Key<Grant>,
+        mut held: Option<Versioned<Grant>>,
+        wanted: &ChunkSet,
+    ) -> Result<()> {
+        while !suffices(held.as_ref(), wanted) {
+            let mut transaction = Transaction::new(key.partition());
+            transaction.require(key, held.as_ref().map(|held| held.version));
+            let chunks =
+                held.map_or_else(|| wanted.clone(), |held| held.value.chunks.union(wanted));
+            transaction.put(key, &Grant { chunks, renewed: Timestamp::now() });
+            if self.commit(transaction).await?.is_some() {
+                break;
+            }
+            held = self.metadata().get(key).await?;
+        }
+        Ok(())
+    }
+}
+
+type Held = (Key<Grant>, Option<Versioned<Grant>>);
+
+fn suffices(held: Option<&Versioned<Grant>>, wanted: &ChunkSet) -> bool {
+    held.is_some_and(|held| {
+        held.value.chunks.contains_all(wanted) && held.value.renewed.age() < RENEW_AFTER
+    })
+}

@@ -1,0 +1,87 @@
+//! The write path for a client that sends chunks.
+//!
+//! Such a client asks what it need not send (`offer`), sends the rest as packs (`receive`), and
+//! then states each file as terms (`accept`). The three may come to different gateways, so all that
+//! joins them is in metadata: pins keep what was promised, and grants say what may be named.
+
+mod accept;
+mod grant;
+mod offer;
+mod receive;
+
+use std::collections::BTreeSet;
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tessera_chunking::{Hash, Sha256};
+use tessera_metadata::{Key, Record};
+
+pub use self::accept::{StatedFile, Term};
+pub use self::grant::{Grant, Grantee};
+pub use self::offer::OfferedPack;
+use crate::{Pin, Pinned, RepositoryId, Result, Store, UploadId};
+
+/// One upload of chunks.
+#[derive(Clone, Copy, Debug)]
+pub struct Upload {
+    /// Where its files go.
+    pub repository: RepositoryId,
+    /// What its pins are filed under.
+    pub id: UploadId,
+    /// Who is uploading.
+    pub grantee: Grantee,
+}
+
+impl Upload {
+    fn pin_key(&self, label: &[u8; 32]) -> Key<Pin> {
+        Pin::key(self.repository, self.id, label)
+    }
+}
+
+/// Leads from a file hash to the SHA-256 of the same bytes, within one repository.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileHashAlias {
+    pub(crate) sha256: Sha256,
+}
+
+impl Record for FileHashAlias {
+    const TABLE: &'static str = "alias";
+}
+
+impl FileHashAlias {
+    pub(crate) fn key(repository: RepositoryId, file_hash: &Hash) -> Key<Self> {
+        repository.key().with(file_hash.as_bytes())
+    }
+}
+
+impl Store {
+    /// The SHA-256 of the file that has, or had, this file hash in this repository.
+    pub async fn sha256_of(
+        &self,
+        repository: RepositoryId,
+        file_hash: &Hash,
+    ) -> Result<Option<Sha256>> {
+        let key = FileHashAlias::key(repository, file_hash);
+        Ok(self.patiently(|| self.metadata().get(&key)).await?.map(|alias| alias.value.sha256))
+    }
+
+    /// Drops the pins that an upload no longer needs, now that `files` are roots.
+    ///
+    /// No request ends an upload, and another shard may be on its way: so packs that were sent but
+    /// are in none of these files stay pinned.
+    pub async fn end_upload(&self, upload: &Upload, files: &[StatedFile]) -> Result<()> {
+        let named: BTreeSet<_> =
+            files.iter().flat_map(|file| &file.terms).map(|term| term.pack).collect();
+        let pins = self.metadata().scan_all(Pin::prefix(upload.repository, upload.id));
+        let pins: Vec<_> = pins.try_collect().await?;
+        let spent = pins.into_iter().filter(|(key, pin)| match &pin.value.pinned {
+            Pinned::Packs(packs) => match packs[..] {
+                [sent] if *key == upload.pin_key(sent.as_bytes()) => named.contains(&sent),
+                _ => true,
+            },
+            Pinned::Manifest(_) => false,
+        });
+        self.unpin(&spent.map(|(key, _)| key).collect::<Vec<_>>()).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,35 @@
+//! What can be tuned. No promise depends on any of it.
+
+use std::time::Duration;
+
+const MIB: u64 = 1 << 20;
+
+/// Limits on memory, fragmentation and waiting.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Memory for decoded chunks.
+    pub cache_bytes: u64,
+    /// Memory for chunks that are being fetched, or are held for a reader who will soon want them.
+    pub read_memory_bytes: u64,
+    /// Memory for all uploads together. Uploads that do not fit wait their turn.
+    pub upload_memory_bytes: u64,
+    /// A pack is closed once its chunks hold this much, before compression.
+    pub pack_bytes: u64,
+    /// The fragmentation cap: how many earlier packs 8 MiB of a new file may draw on.
+    pub packs_per_window: usize,
+    /// How long a step is repeated while an engine is unavailable, before the caller is told.
+    pub patience: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 1024 * MIB,
+            read_memory_bytes: 512 * MIB,
+            upload_memory_bytes: 4096 * MIB,
+            pack_bytes: 64 * MIB,
+            packs_per_window: 24,
+            patience: Duration::from_secs(120),
+        }
+    }
+}

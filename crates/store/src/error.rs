@@ -1,0 +1,97 @@
+//! What can go wrong in the store.
+
+use std::sync::Arc;
+
+use tessera_chunking::{Hash, Sha256};
+use tessera_runtime::ErrorKind;
+
+/// The store's result.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failure of the store. It is cheap to clone, because many readers may wait for one fetch.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(transparent)]
+    Metadata(Arc<tessera_metadata::Error>),
+    #[error(transparent)]
+    Objects(Arc<tessera_objects::Error>),
+    #[error("the upload's body broke off: {0}")]
+    Body(Arc<dyn std::error::Error + Send + Sync>),
+    #[error("the upload was declared as {declared} bytes, but {received} arrived")]
+    WrongSize { declared: u64, received: u64 },
+    #[error("the upload was declared as SHA-256 {declared}, but its bytes have {actual}")]
+    WrongSha256 { declared: Sha256, actual: Sha256 },
+    #[error("the upload was declared as file hash {declared}, but its chunks have {actual}")]
+    WrongFileHash { declared: Hash, actual: Hash },
+    #[error("the pack was sent as {declared}, but its chunks have the hash {actual}")]
+    WrongPackHash { declared: Hash, actual: Hash },
+    #[error("a pack must hold between one and 8,192 chunks, and at most 64 MiB")]
+    WrongPackSize,
+    #[error("a file may have at most 2 TiB and 32 million chunks")]
+    TooLarge,
+    #[error("a term in pack {pack} does not match the chunks that it names")]
+    WrongTerm { pack: Hash },
+    #[error(
+        "pack {pack} lacks chunks that this upload names, or they were never sent: upload again"
+    )]
+    NotGranted { pack: Hash },
+    #[error("the file has too many separate runs of chunks: {0}")]
+    TooFragmented(Arc<tessera_formats::Error>),
+    #[error("the repository has no file with SHA-256 {sha256}")]
+    NoRoot { sha256: Sha256 },
+    #[error("the file with SHA-256 {sha256} was permanently deleted")]
+    Purged { sha256: Sha256 },
+    #[error("the repository was deleted")]
+    Retired,
+    #[error("the upload was idle for too long and has been ended: upload again")]
+    UploadEnded,
+    #[error("chunks of pack {pack} have been collected or damaged: upload the file again")]
+    Gone { pack: Hash },
+    #[error("pack {pack} is damaged ({reason}): run `tessera check`, and upload its files again")]
+    Damaged { pack: Hash, reason: Arc<str> },
+}
+
+impl Error {
+    /// What the caller should do next.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Metadata(error) => error.kind(),
+            Self::Objects(error) => error.kind(),
+            Self::Body(_)
+            | Self::WrongSize { .. }
+            | Self::WrongSha256 { .. }
+            | Self::WrongFileHash { .. }
+            | Self::WrongPackHash { .. }
+            | Self::WrongPackSize
+            | Self::TooLarge
+            | Self::WrongTerm { .. }
+            | Self::NotGranted { .. }
+            | Self::TooFragmented(_) => ErrorKind::Invalid,
+            Self::NoRoot { .. } | Self::Purged { .. } | Self::Retired => ErrorKind::NotFound,
+            Self::UploadEnded | Self::Gone { .. } => ErrorKind::Retry,
+            Self::Damaged { .. } => ErrorKind::Corrupt,
+        }
+    }
+
+    /// Whether an engine failed, as opposed to the data or the request being at fault.
+    pub(crate) fn is_engine(&self) -> bool {
+        matches!(self, Self::Metadata(_) | Self::Objects(_))
+    }
+
+    pub(crate) fn damaged(pack: &Hash, reason: impl std::fmt::Display) -> Self {
+        Self::Damaged { pack: *pack, reason: reason.to_string().into() }
+    }
+}
+
+impl From<tessera_metadata::Error> for Error {
+    fn from(error: tessera_metadata::Error) -> Self {
+        Self::Metadata(Arc::new(error))
+    }
+}
+
+impl From<tessera_objects::Error> for Error {
+    fn from(error: tessera_objects::Error) -> Self {
+        Self::Objects(Arc::new(error))
+    }
+}

@@ -1,0 +1,89 @@
+//! The chunk store: files kept as deduplicated chunks in packs.
+//!
+//! A file is a [`Root`], found by repository and SHA-256. Its [`Manifest`] lists runs of chunks in
+//! packs, and each pack's [`PackRecord`] names the object that holds it. The store knows nothing of
+//! paths, users or HTTP.
+//!
+//! | To follow | Start at |
+//! |---|---|
+//! | a read | `read/mod.rs` |
+//! | a write of a whole file | `write/mod.rs` |
+//! | a write of chunks | `chunked/mod.rs` |
+//! | why the collector cannot take what a write relies on | `rely.rs` |
+//! | why a late PUT or DELETE is harmless | `publish.rs` |
+
+mod chunked;
+mod config;
+mod error;
+mod heal;
+mod hint;
+mod manifest;
+mod metrics;
+mod pack;
+mod patience;
+mod pin;
+mod publish;
+mod purge;
+mod read;
+mod recent;
+mod rely;
+mod repository;
+mod root;
+mod write;
+
+use std::sync::Arc;
+
+use tessera_metadata::Metadata;
+use tessera_objects::Objects;
+
+pub use chunked::{FileHashAlias, Grant, Grantee, OfferedPack, StatedFile, Term, Upload};
+pub use config::Config;
+pub use error::{Error, Result};
+pub use hint::{FileId, Hint};
+pub use manifest::Manifest;
+pub use pack::PackRecord;
+pub use pin::{Pin, Pinned, UploadId};
+pub use publish::{Intent, Published, Staged};
+pub use purge::{Purged, Purges, Witness};
+pub use recent::{Expected, Recent};
+pub use rely::Origin;
+pub use repository::{RepositoryId, Retired};
+pub use root::Root;
+pub use write::{Claim, WriteOptions};
+
+/// A handle to the chunk store. It holds only caches, so any number may share the same engines.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+struct Shared {
+    metadata: Metadata,
+    objects: Objects,
+    config: Config,
+    reading: read::Reading,
+    memory: write::Memory,
+    metrics: metrics::Metrics,
+}
+
+impl Store {
+    /// Opens the store that lives in these engines.
+    pub fn new(metadata: Metadata, objects: Objects, config: Config) -> Self {
+        Self(Arc::new(Shared {
+            reading: read::Reading::new(&config),
+            memory: write::Memory::new(config.upload_memory_bytes),
+            metrics: metrics::Metrics::default(),
+            metadata,
+            objects,
+            config,
+        }))
+    }
+
+    /// Where the records are.
+    pub fn metadata(&self) -> &Metadata {
+        &self.0.metadata
+    }
+
+    /// Where the packs are.
+    pub fn objects(&self) -> &Objects {
+        &self.0.objects
+    }
+}

@@ -1,0 +1,161 @@
+//! A file's list of chunks, and how to walk the part of it that a byte range needs.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Hash;
+use tessera_formats::{Built, ChunkSet, Index, ManifestBuilder, Pack, Page, Run};
+use tessera_runtime::Timestamp;
+
+use crate::{Error, Result, Root, Store};
+
+/// Where a file's bytes are. The smaller forms lie in the root itself, and so cost no object.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Manifest {
+    /// The bytes themselves, of a tiny file.
+    Embedded(Bytes),
+    /// A short list of runs.
+    Inline(Arc<Page>),
+    /// A pack whose first chunk is an index by byte offset, and whose others are pages of runs.
+    Paged(Hash),
+}
+
+impl Manifest {
+    pub(crate) fn is_embedded(&self) -> bool {
+        matches!(self, Self::Embedded(_))
+    }
+}
+
+/// A root that is not written yet, with those of its packs that are not stored yet.
+pub(crate) struct Draft {
+    pub(crate) root: Root,
+    pub(crate) pages: Option<Pack>,
+    /// The manifest's pin covers this pack too, which for most files saves a pin of its own.
+    pub(crate) last_pack: Option<Pack>,
+}
+
+impl Draft {
+    pub(crate) fn of(root: Root) -> Self {
+        Self { root, pages: None, last_pack: None }
+    }
+
+    pub(crate) fn new(
+        runs: ManifestBuilder,
+        size: u64,
+        file_hash: Hash,
+        inline: bool,
+    ) -> Result<Self> {
+        let (manifest, pages) =
+            match runs.finish().map_err(|error| Error::TooFragmented(error.into()))? {
+                Built::Inline(page) => (Manifest::Inline(page.into()), None),
+                Built::Paged(pack) => (Manifest::Paged(pack.hash), Some(pack)),
+            };
+        let root = Root { size, file_hash, manifest, inline, created: Timestamp::now() };
+        Ok(Self { pages, ..Self::of(root) })
+    }
+}
+
+/// A run, and where in its file it starts.
+#[derive(Clone, Copy)]
+pub(crate) struct PlacedRun {
+    pub(crate) start: u64,
+    pub(crate) run: Run,
+}
+
+impl PlacedRun {
+    pub(crate) fn end(&self) -> u64 {
+        self.start + u64::from(self.run.bytes) * u64::from(self.run.repeat)
+    }
+
+    pub(crate) fn chunks(&self) -> Range<u32> {
+        self.run.first..self.run.first + self.run.count
+    }
+}
+
+/// The chunks that some runs cover, by pack.
+pub(crate) fn chunks_of(runs: &[PlacedRun], chunks: &mut BTreeMap<Hash, ChunkSet>) {
+    for placed in runs {
+        chunks.entry(placed.run.pack).or_default().insert_range(placed.chunks());
+    }
+}
+
+impl Store {
+    /// The runs that overlap a byte range. Only the pages that hold them are loaded.
+    pub(crate) async fn runs(
+        &self,
+        manifest: &Manifest,
+        range: Range<u64>,
+    ) -> Result<Vec<PlacedRun>> {
+        let mut runs = Vec::new();
+        match manifest {
+            Manifest::Embedded(_) => {}
+            Manifest::Inline(page) => overlapping(page, 0, &range, &mut runs),
+            Manifest::Paged(pack) => {
+                let index = self.index(pack).await?;
+                let mut offset = range.start;
+                while let Some((number, start)) =
+                    index.page_at(offset).filter(|_| offset < range.end)
+                {
+                    let page = self.page(pack, number).await?;
+                    overlapping(&page, start, &range, &mut runs);
+                    offset = start + page.bytes();
+                }
+            }
+        }
+        Ok(runs)
+    }
+
+    /// The chunks in which a manifest is itself stored.
+    pub async fn own_chunks(&self, manifest: &Manifest) -> Result<BTreeMap<Hash, ChunkSet>> {
+        let Manifest::Paged(pack) = manifest else { return Ok(BTreeMap::new()) };
+        let chunks = self.open_pack(pack).await?.table.entries().len();
+        Ok(BTreeMap::from([(*pack, ChunkSet::all(chunks as u32))]))
+    }
+
+    /// The chunks that a manifest lists, by pack.
+    pub async fn listed_chunks(&self, manifest: &Manifest) -> Result<BTreeMap<Hash, ChunkSet>> {
+        /// A stretch whose runs fit in memory however short they are.
+        const STRETCH_BYTES: u64 = 1 << 30;
+        let mut chunks = BTreeMap::new();
+        let mut offset = 0;
+        loop {
+            let runs = self.runs(manifest, offset..offset + STRETCH_BYTES).await?;
+            let Some(last) = runs.last() else { return Ok(chunks) };
+            offset = last.end();
+            chunks_of(&runs, &mut chunks);
+        }
+    }
+
+    async fn index(&self, pack: &Hash) -> Result<Arc<Index>> {
+        let load = async {
+            let index = Index::parse(&self.chunk(pack, 0).await?);
+            index.map(Arc::new).map_err(|error| Error::damaged(pack, error))
+        };
+        self.0.reading.indexes.get_or_insert_async(pack, load).await
+    }
+
+    async fn page(&self, pack: &Hash, number: u32) -> Result<Arc<Page>> {
+        let load = async {
+            self.0.metrics.manifest_pages.inc();
+            let page = Page::parse(&self.chunk(pack, number).await?);
+            page.map(Arc::new).map_err(|error| Error::damaged(pack, error))
+        };
+        self.0.reading.pages.get_or_insert_async(&(*pack, number), load).await
+    }
+}
+
+fn overlapping(page: &Page, mut start: u64, range: &Range<u64>, runs: &mut Vec<PlacedRun>) {
+    for &run in page.runs() {
+        if start >= range.end {
+            break;
+        }
+        let placed = PlacedRun { start, run };
+        start = placed.end();
+        if start > range.start {
+            runs.push(placed);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! What the store counts.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::Store;
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    pub(crate) read_bytes: Counter,
+    pub(crate) missed_bytes: Counter,
+    pub(crate) fetched_bytes: Counter,
+    pub(crate) fetches: Counter,
+    pub(crate) manifest_pages: Counter,
+    pub(crate) written_bytes: Counter,
+    pub(crate) new_bytes: Counter,
+    pub(crate) stored_bytes: Counter,
+    pub(crate) cached_bytes: Gauge,
+}
+
+impl Store {
+    /// Adds the store's metrics to a registry.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        let metrics = &self.0.metrics;
+        let registry = registry.sub_registry_with_prefix("store");
+        for (name, help, counter) in [
+            ("read_bytes", "File bytes handed to readers", &metrics.read_bytes),
+            ("missed_bytes", "Decoded bytes of chunks that no cache held", &metrics.missed_bytes),
+            (
+                "fetched_bytes",
+                "Stored bytes fetched for reads, tables included",
+                &metrics.fetched_bytes,
+            ),
+            ("fetches", "Ranges of objects fetched for reads", &metrics.fetches),
+            ("manifest_pages", "Manifest pages loaded", &metrics.manifest_pages),
+            ("written_bytes", "Bytes of files written, by either protocol", &metrics.written_bytes),
+            (
+                "new_bytes",
+                "Bytes of chunks put into new packs, before compression",
+                &metrics.new_bytes,
+            ),
+            ("stored_bytes", "Bytes of packs written to the object store", &metrics.stored_bytes),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        registry.register(
+            "cached_bytes",
+            "Bytes of chunks in memory",
+            metrics.cached_bytes.clone(),
+        );
+    }
+}

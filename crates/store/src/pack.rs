@@ -1,0 +1,77 @@
+//! The pack record: the one place that says whether a pack's chunks exist, and where.
+
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Hash;
+use tessera_formats::ChunkSet;
+use tessera_metadata::{Key, Metadata, Record, Transaction};
+use tessera_objects::ObjectKey;
+use tessera_runtime::Timestamp;
+
+use crate::{Result, Store};
+
+/// Where a pack is. Every change to it is conditional on its version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PackRecord {
+    /// The object that holds the pack's table and its present chunks.
+    pub object: ObjectKey,
+    /// The length of that object.
+    pub object_bytes: u64,
+    /// The length of the table with which the object starts.
+    pub table_bytes: u32,
+    /// The length of the present chunks before compression.
+    pub plain_bytes: u64,
+    /// The chunks that have not been swept.
+    pub present: ChunkSet,
+    /// The present chunks that the collector may sweep, unless someone rescues them.
+    pub condemned: ChunkSet,
+    /// When chunks were last added to `condemned`.
+    pub condemned_at: Timestamp,
+    /// Whether the object was found missing or corrupt. Nothing new may rely on a damaged pack.
+    pub damaged: bool,
+}
+
+impl Record for PackRecord {
+    const TABLE: &'static str = "pack";
+}
+
+impl PackRecord {
+    /// The key of a pack's record. Its suffix is the pack's hash.
+    pub fn key(metadata: &Metadata, pack: &Hash) -> Key<Self> {
+        Key::new(metadata.partition_of(pack.as_bytes())).with(pack.as_bytes())
+    }
+
+    /// The chunks that a writer who has pinned the pack may use without rescuing anything.
+    pub(crate) fn usable(&self) -> ChunkSet {
+        if self.damaged { ChunkSet::default() } else { self.present.difference(&self.condemned) }
+    }
+}
+
+impl Store {
+    /// Packs' records, in the order asked, by linearizable reads.
+    pub(crate) async fn pack_records(
+        &self,
+        packs: impl IntoIterator<Item = &Hash>,
+    ) -> Result<Vec<Option<PackRecord>>> {
+        let keys: Vec<_> =
+            packs.into_iter().map(|pack| PackRecord::key(self.metadata(), pack)).collect();
+        let records = self.patiently(|| self.metadata().get_many(&keys)).await?;
+        Ok(records.into_iter().map(|record| record.map(|record| record.value)).collect())
+    }
+
+    /// Records that `object` cannot be read, unless the pack has since moved to another.
+    pub async fn report_damage(&self, pack: &Hash, object: &ObjectKey) -> Result<()> {
+        let key = PackRecord::key(self.metadata(), pack);
+        while let Some(mut record) = self.metadata().get(&key).await? {
+            if record.value.damaged || record.value.object != *object {
+                break;
+            }
+            tracing::error!(%pack, object = object.name, "a pack is damaged");
+            record.value.damaged = true;
+            let mut transaction = Transaction::new(key.partition());
+            transaction.require(&key, Some(record.version));
+            transaction.put(&key, &record.value);
+            self.commit(transaction).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,108 @@
+//! Pins: what open uploads rely on. The collector treats all that a pin names as reachable.
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Hash;
+use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version};
+use tessera_runtime::{Timestamp, random};
+
+use crate::{Error, Manifest, RepositoryId, Result, Store};
+
+/// Groups the pins of one upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UploadId(pub [u8; 16]);
+
+impl UploadId {
+    /// An id that no other upload has.
+    pub fn random() -> Self {
+        Self(random())
+    }
+}
+
+/// One thing that an upload relies on. An upload may have thousands of pins.
+///
+/// Anyone may delete a pin at any time: that can fail the upload, but cannot corrupt it. The
+/// collector does so once an upload's newest pin is old.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pin {
+    /// What must not be swept.
+    pub pinned: Pinned,
+    /// When the pin was written.
+    pub since: Timestamp,
+}
+
+/// What a pin covers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Pinned {
+    /// Every chunk of these packs, which need not have records yet.
+    Packs(Vec<Hash>),
+    /// A manifest, which need not have a record yet, and every chunk that it lists.
+    Manifest(Manifest),
+}
+
+impl Record for Pin {
+    const TABLE: &'static str = "pin";
+}
+
+impl Pin {
+    /// The start of the keys of an upload's pins. A 32-byte label completes each key.
+    pub fn prefix(repository: RepositoryId, upload: UploadId) -> Key<Self> {
+        repository.key().with(upload.0)
+    }
+
+    pub(crate) fn key(repository: RepositoryId, upload: UploadId, label: &[u8; 32]) -> Key<Self> {
+        Self::prefix(repository, upload).with(label)
+    }
+}
+
+/// The pins that one write of a whole file has asked for, so that it can drop them when it ends.
+pub(crate) struct Pins {
+    pub(crate) repository: RepositoryId,
+    pub(crate) upload: UploadId,
+    keys: Mutex<Vec<Key<Pin>>>,
+}
+
+impl Pins {
+    pub(crate) fn new(repository: RepositoryId) -> Self {
+        Self { repository, upload: UploadId::random(), keys: Mutex::default() }
+    }
+
+    /// A key for one more pin.
+    pub(crate) fn next(&self) -> Key<Pin> {
+        let key = Pin::key(self.repository, self.upload, &random());
+        self.keys.lock().push(key.clone());
+        key
+    }
+
+    pub(crate) fn into_keys(self) -> Vec<Key<Pin>> {
+        self.keys.into_inner()
+    }
+}
+
+impl Store {
+    /// Writes a pin. Its packs may be relied on only once they have been checked, afterwards.
+    pub(crate) async fn pin(&self, key: &Key<Pin>, pinned: Pinned) -> Result<Version> {
+        let repository = RepositoryId::leading(key.suffix()).expect("made by Pin::key");
+        let pin = Pin { pinned, since: Timestamp::now() };
+        let written = self.patiently(|| {
+            let mut transaction = Transaction::new(key.partition());
+            self.require_alive(&mut transaction, repository);
+            transaction.put(key, &pin);
+            self.commit(transaction)
+        });
+        written.await?.ok_or(Error::Retired)
+    }
+
+    /// Drops pins. Any that cannot be dropped now are left to the collector's timer.
+    pub(crate) async fn unpin(&self, keys: &[Key<Pin>]) {
+        for batch in keys.chunks(MAX_OPERATIONS) {
+            let mut transaction = Transaction::new(batch[0].partition());
+            for key in batch {
+                transaction.delete(key);
+            }
+            if let Err(error) = self.commit(transaction).await {
+                return tracing::debug!(%error, "pins were left to expire");
+            }
+        }
+    }
+}

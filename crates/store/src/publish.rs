@@ -1,0 +1,150 @@
+//! How an object comes to hold a pack, and how one that holds none is deleted (`models/gc.pml`).
+//!
+//! Invariants (reachable):
+//! - Every object has a key of its own, announced by an intent before the PUT.
+//! - A record comes to name an object only in the transaction that consumes its intent.
+//! - So once its intent is gone and no record names it, none ever will, and it may be deleted.
+//!
+//! A PUT or a DELETE may therefore land at any later time, and harm nothing.
+
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Hash;
+use tessera_formats::{ChunkSet, Pack};
+use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
+use tessera_objects::ObjectKey;
+use tessera_runtime::{Timestamp, fault, random};
+
+use crate::{PackRecord, Result, Store};
+
+/// Says that an object is being written, and may yet be published.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Intent {
+    /// The pack that the object is to hold.
+    pub pack: Hash,
+    /// The object.
+    pub object: ObjectKey,
+    /// When it was announced.
+    pub since: Timestamp,
+}
+
+impl Record for Intent {
+    const TABLE: &'static str = "intent";
+}
+
+impl Intent {
+    /// The key of an object's intent, which lies in its pack's partition.
+    pub fn key(metadata: &Metadata, pack: &Hash, object: &ObjectKey) -> Key<Self> {
+        Key::new(metadata.partition_of(pack.as_bytes())).with(object.name.as_bytes())
+    }
+
+    /// The pack that an object was written for, or `None` if the object is not a pack's.
+    pub fn pack_of(object: &ObjectKey) -> Option<Hash> {
+        let (folder, file) = object.name.split_once('/')?;
+        let (pack, _nonce) = file.split_once('-')?;
+        (folder.len() == 2 && pack.starts_with(folder)).then(|| pack.parse().ok())?
+    }
+}
+
+/// A durable object that no record names yet. Publish it or discard it.
+#[must_use]
+#[derive(Debug)]
+pub struct Staged {
+    pack: Hash,
+    intent: Version,
+    /// The record that publishing will write.
+    pub record: PackRecord,
+}
+
+/// What came of publishing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Published {
+    /// The record names the staged object.
+    Yes,
+    /// The record was not as expected. The object may still be published.
+    RecordChanged,
+    /// The intent was cancelled, so the object can never be published.
+    Cancelled,
+}
+
+impl Store {
+    /// Announces a new object for `pack`, and then writes it.
+    pub async fn stage(&self, pack: &Pack) -> Result<Staged> {
+        let text = pack.hash.to_string();
+        let nonce: u128 = if fault::planted("BUG_KEY_IS_HASH") { 0 } else { random() };
+        let name = format!("{}/{text}-{nonce:032x}", &text[..2]);
+        let object = ObjectKey { cell: self.objects().choose_cell(), name };
+
+        let key = Intent::key(self.metadata(), &pack.hash, &object);
+        let mut transaction = Transaction::new(key.partition());
+        let intent = Intent { pack: pack.hash, object: object.clone(), since: Timestamp::now() };
+        transaction.put(&key, &intent);
+        let intent = self.commit(transaction).await?.expect("it has no conditions");
+
+        fault::gate("before-put").await;
+        self.objects().put(&object, pack.object.clone()).await?;
+        self.0.metrics.stored_bytes.inc_by(pack.object.len() as u64);
+        fault::gate("after-put").await;
+
+        let present = pack.table.present();
+        let entries = pack.table.entries();
+        let record = PackRecord {
+            object,
+            object_bytes: pack.object.len() as u64,
+            table_bytes: pack.table_bytes,
+            plain_bytes: present.iter().map(|n| u64::from(entries[n as usize].plain_bytes)).sum(),
+            present,
+            condemned: ChunkSet::default(),
+            condemned_at: Timestamp::default(),
+            damaged: false,
+        };
+        Ok(Staged { pack: pack.hash, intent, record })
+    }
+
+    /// Points the pack's record at a staged object, if the record is still `replaced`.
+    /// The object that it named before is then deleted.
+    pub async fn publish(
+        &self,
+        staged: &Staged,
+        replaced: Option<&Versioned<PackRecord>>,
+    ) -> Result<Published> {
+        let record = PackRecord::key(self.metadata(), &staged.pack);
+        let intent = Intent::key(self.metadata(), &staged.pack, &staged.record.object);
+        let mut transaction = Transaction::new(record.partition());
+        if !fault::planted("BUG_NO_INTENT") {
+            transaction.require(&intent, Some(staged.intent));
+        }
+        transaction.require(&record, replaced.map(|replaced| replaced.version));
+        transaction.delete(&intent);
+        transaction.put(&record, &staged.record);
+        if self.commit(transaction).await?.is_none() {
+            let announced = self.metadata().get(&intent).await?.map(|intent| intent.version);
+            let stands = announced == Some(staged.intent);
+            return Ok(if stands { Published::RecordChanged } else { Published::Cancelled });
+        }
+        if let Some(replaced) = replaced {
+            fault::gate("before-delete-replaced").await;
+            self.discard_or_leave(&staged.pack, &replaced.value.object).await;
+        }
+        Ok(Published::Yes)
+    }
+
+    /// Deletes an object unless a record names it, and says whether it did. Safe at any time.
+    pub async fn discard(&self, pack: &Hash, object: &ObjectKey) -> Result<bool> {
+        let intent = Intent::key(self.metadata(), pack, object);
+        let mut cancel = Transaction::new(intent.partition());
+        cancel.delete(&intent);
+        self.commit(cancel).await?;
+        let record = self.metadata().get(&PackRecord::key(self.metadata(), pack)).await?;
+        if record.is_some_and(|record| record.value.object == *object) {
+            return Ok(false);
+        }
+        self.objects().delete(object).await?;
+        Ok(true)
+    }
+
+    pub(crate) async fn discard_or_leave(&self, pack: &Hash, object: &ObjectKey) {
+        if let Err(error) = self.discard(pack, object).await {
+            tracing::debug!(%error, object = object.name, "a stray was left to the collector");
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Permanent deletion of files, and how a commit makes sure that none of its files was purged.
+//!
+//! Invariant (saved): a commit takes effect only if no purge came between its seeing its roots and
+//! its own transaction, so it never names a file that had already gone.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version};
+use tessera_runtime::Timestamp;
+
+use crate::{FileHashAlias, RepositoryId, Result, Root, Store};
+
+/// Rewritten whenever the set of a repository's purged files changes. Only its version matters.
+///
+/// While that version stands, a root once seen is still there, and so may be cached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Purges;
+
+impl Record for Purges {
+    const TABLE: &'static str = "purges";
+}
+
+/// The tombstone of a purged file. It keeps migration from importing the file again, and goes when
+/// a user uploads the file anew.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Purged {
+    /// When the file was purged.
+    pub at: Timestamp,
+}
+
+impl Record for Purged {
+    const TABLE: &'static str = "purged";
+}
+
+impl Purged {
+    /// The key of a file's tombstone.
+    pub fn key(repository: RepositoryId, sha256: &Sha256) -> Key<Self> {
+        repository.key().with(sha256.as_bytes())
+    }
+}
+
+/// Roots as someone saw them, and the means to insist that they are still there.
+#[derive(Clone, Debug)]
+pub struct Witness {
+    /// The roots, in the order asked.
+    pub roots: Vec<Option<Root>>,
+    repository: RepositoryId,
+    purges: Option<Version>,
+}
+
+impl Witness {
+    /// Makes `transaction` conflict if anything was purged since the roots were seen.
+    pub fn require(&self, transaction: &mut Transaction) {
+        transaction.require(&self.repository.key::<Purges>(), self.purges);
+    }
+}
+
+impl Store {
+    /// Reads the roots that a commit is about to name.
+    pub async fn witness_roots(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<Witness> {
+        let purges = self.metadata().get(&repository.key::<Purges>()).await?;
+        let roots = self.roots(repository, files).await?;
+        Ok(Witness { roots, repository, purges: purges.map(|purges| purges.version) })
+    }
+
+    /// Removes files for good, whether or not they have roots yet. The collector frees their space.
+    pub async fn purge(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
+        let mut files = files.to_vec();
+        files.sort_unstable();
+        files.dedup();
+        for batch in files.chunks(MAX_OPERATIONS / 4) {
+            self.patiently(|| self.purge_batch(repository, batch)).await?;
+        }
+        Ok(())
+    }
+
+    async fn purge_batch(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
+        let fence = repository.key::<Purges>();
+        loop {
+            // Conditional, so that a lost attempt cannot land later and take a new upload with it.
+            let seen = self.metadata().get(&fence).await?.map(|purges| purges.version);
+            let mut transaction = Transaction::new(repository.partition());
+            transaction.require(&fence, seen);
+            transaction.put(&fence, &Purges);
+            let aliases: BTreeSet<_> = self
+                .roots(repository, files)
+                .await?
+                .into_iter()
+                .flatten()
+                .map(|root| root.file_hash)
+                .collect();
+            for file_hash in &aliases {
+                transaction.delete(&FileHashAlias::key(repository, file_hash));
+            }
+            for sha256 in files {
+                transaction.delete(&Root::key(repository, sha256));
+                transaction.put(&Purged::key(repository, sha256), &Purged { at: Timestamp::now() });
+            }
+            if self.commit(transaction).await?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Which of these files have been purged, and not uploaded again since.
+    pub async fn purged(&self, repository: RepositoryId, files: &[Sha256]) -> Result<Vec<bool>> {
+        let keys: Vec<_> = files.iter().map(|sha256| Purged::key(repository, sha256)).collect();
+        Ok(self.metadata().get_many(&keys).await?.iter().map(Option::is_some).collect())
+    }
+}

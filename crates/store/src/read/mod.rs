@@ -1,0 +1,151 @@
+//! The read path: from a root and a byte range to verified bytes.
+//!
+//! Invariant (exact): every byte handed out comes from a chunk that passed its checksum after it
+//! was decoded, at the place that the manifest and the pack's table give it.
+//!
+//! A manifest names packs and chunk numbers, so there is no chunk index to ask. `plan` turns a
+//! range into pieces of chunks, `fetch` gets the chunks that the cache lacks, and `ahead` decides
+//! how early. A stream holds one small batch and reads ahead only into the cache, so a slow reader
+//! costs almost no memory.
+
+mod ahead;
+mod fetch;
+mod open;
+mod plan;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use quick_cache::sync::Cache;
+use tessera_cache::MemoryCache;
+use tessera_chunking::Hash;
+use tessera_formats::{Index, Page};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::ahead::ReadAhead;
+use self::fetch::{Fetching, Interest};
+pub(crate) use self::open::OpenPack;
+use self::open::OpenPacks;
+use crate::{Config, Manifest, Result, Root, Store};
+
+/// How much a stream takes from the cache at a time.
+const BATCH_BYTES: u64 = 512 << 10;
+
+/// What readers share.
+pub(crate) struct Reading {
+    pub(crate) chunks: MemoryCache,
+    packs: OpenPacks,
+    fetching: Fetching,
+    pub(crate) indexes: Cache<Hash, Arc<Index>>,
+    pub(crate) pages: Cache<(Hash, u32), Arc<Page>>,
+}
+
+impl Reading {
+    pub(crate) fn new(config: &Config) -> Self {
+        // A table or a page takes some 64 KiB, and describes a thousand times that or more.
+        let descriptions = (config.cache_bytes >> 22).max(64) as usize;
+        Self {
+            chunks: MemoryCache::new(config.cache_bytes),
+            packs: OpenPacks::new(config.cache_bytes / 8),
+            fetching: Fetching::new(config.read_memory_bytes),
+            indexes: Cache::new(descriptions),
+            pages: Cache::new(descriptions),
+        }
+    }
+}
+
+impl Store {
+    /// The bytes of a file in `range`, which must lie within it.
+    ///
+    /// While an engine is unavailable the stream stalls; it fails only when patience runs out.
+    pub fn read(&self, root: &Root, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
+        assert!(range.start <= range.end && range.end <= root.size, "{range:?} of {}", root.size);
+        if let Manifest::Embedded(bytes) = &root.manifest {
+            let bytes = bytes.slice(range.start as usize..range.end as usize);
+            return stream::iter((!bytes.is_empty()).then_some(Ok(bytes))).boxed();
+        }
+        let reader = Reader {
+            store: self.clone(),
+            manifest: root.manifest.clone(),
+            ahead: ReadAhead::new(range.clone()),
+            planning: VecDeque::new(),
+            remaining: range,
+        };
+        stream::try_unfold(reader, Reader::next_batch)
+            .map_ok(|batch| stream::iter(batch.into_iter().map(Ok)))
+            .try_flatten()
+            .boxed()
+    }
+
+    /// The hashes and lengths of the chunks that overlap `range`, and where the first one starts.
+    pub async fn list_chunks(
+        &self,
+        root: &Root,
+        range: Range<u64>,
+    ) -> Result<(u64, Vec<(Hash, u32)>)> {
+        if let Manifest::Embedded(bytes) = &root.manifest {
+            let only = (!bytes.is_empty()).then(|| (Hash::of_chunk(bytes), bytes.len() as u32));
+            return Ok((0, only.into_iter().collect()));
+        }
+        let pieces = self.plan(&root.manifest, range.clone()).await?;
+        let start = range.start - pieces.first().map_or(0, |piece| piece.within.start as u64);
+        let entries = pieces.iter().map(|piece| piece.entry());
+        Ok((start, entries.map(|entry| (entry.hash, entry.plain_bytes)).collect()))
+    }
+}
+
+struct Reader {
+    store: Store,
+    manifest: Manifest,
+    remaining: Range<u64>,
+    ahead: ReadAhead,
+    /// Prefetches that are still loading tables, by the offset at which they start.
+    planning: VecDeque<(u64, AbortOnDropHandle<()>)>,
+}
+
+impl Reader {
+    async fn next_batch(mut self) -> Result<Option<(Vec<Bytes>, Self)>> {
+        let Range { start, end } = self.remaining;
+        if start == end {
+            return Ok(None);
+        }
+        while let Some(range) = self.ahead.next(start) {
+            let prefetch = self.prefetch(range.clone());
+            self.planning.extend(prefetch.map(|task| (range.start, task)));
+        }
+        let batch = start..end.min(start + BATCH_BYTES);
+        // A batch that overtook its prefetch would cut one large fetch in two.
+        while let Some((_, task)) = self.planning.pop_front_if(|(from, _)| *from < batch.end) {
+            task.await.ok();
+        }
+        let pieces = self.store.plan(&self.manifest, batch.clone()).await?;
+        let requested = self.store.request(&pieces, Interest::Counted);
+        if requested.began_fetch {
+            self.ahead.was_too_early(batch.end);
+        }
+        let mut bytes = Vec::with_capacity(pieces.len());
+        for (piece, chunk) in pieces.iter().zip(requested.chunks) {
+            bytes.push(chunk.wait().await?.slice(piece.within.clone()));
+        }
+        self.store.0.metrics.read_bytes.inc_by(batch.end - batch.start);
+        self.remaining.start = batch.end;
+        Ok(Some((bytes, self)))
+    }
+
+    /// Starts to bring a range into the cache. Any error is met again by the batch that needs it.
+    fn prefetch(&self, range: Range<u64>) -> Option<AbortOnDropHandle<()>> {
+        let (store, manifest) = (self.store.clone(), self.manifest.clone());
+        let mut prefetch = Box::pin(async move {
+            if let Ok(pieces) = store.plan(&manifest, range).await {
+                store.request(&pieces, Interest::New);
+            }
+        });
+        // With the tables at hand there is nothing to wait for, and a task would be wasted.
+        let waits = (&mut prefetch).now_or_never().is_none();
+        waits.then(|| AbortOnDropHandle::new(tokio::spawn(prefetch)))
+    }
+}

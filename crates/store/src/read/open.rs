@@ -1,0 +1,159 @@
+//! A pack's table, and the object that it was read from.
+//!
+//! The hashes and lengths in a table never change, so they may be cached for ever. The object
+//! does, whenever the pack is compacted or healed: a reader who finds it gone looks again.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tessera_chunking::Hash;
+use tessera_formats::{Entry, Table};
+use tessera_objects::ObjectKey;
+use tessera_runtime::ErrorKind;
+
+use crate::{Error, PackRecord, Result, Store};
+
+/// How often an object that its record still names is tried before it is called damaged.
+const ATTEMPTS_BEFORE_DAMAGE: u32 = 3;
+const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(50);
+const LEAST_CACHE_BYTES: u64 = 16 << 20;
+
+pub(crate) struct OpenPack {
+    pub(crate) hash: Hash,
+    pub(crate) object: ObjectKey,
+    pub(crate) table: Table,
+    /// Where each chunk starts, and the last ends, if all were decoded and laid end to end.
+    plain_offsets: Vec<u32>,
+}
+
+impl OpenPack {
+    fn new(hash: Hash, object: ObjectKey, table: Table) -> Self {
+        let ends = table.entries().iter().scan(0, |end, entry| {
+            *end += entry.plain_bytes;
+            Some(*end)
+        });
+        Self { plain_offsets: [0].into_iter().chain(ends).collect(), hash, object, table }
+    }
+
+    /// Where some chunks lie among the decoded bytes, if the pack has that many.
+    pub(crate) fn plain_span(&self, chunks: Range<u32>) -> Option<Range<u32>> {
+        Some(
+            *self.plain_offsets.get(chunks.start as usize)?
+                ..*self.plain_offsets.get(chunks.end as usize)?,
+        )
+    }
+
+    /// The number and span of the chunk that holds a decoded byte.
+    pub(crate) fn chunk_at(&self, offset: u32) -> (u32, Range<u32>) {
+        let next = self.plain_offsets.partition_point(|&start| start <= offset);
+        (next as u32 - 1, self.plain_offsets[next - 1]..self.plain_offsets[next])
+    }
+}
+
+pub(super) struct OpenPacks(Cache<Hash, Arc<OpenPack>, ByChunks>);
+
+#[derive(Clone)]
+struct ByChunks;
+
+impl Weighter<Hash, Arc<OpenPack>> for ByChunks {
+    fn weight(&self, _: &Hash, pack: &Arc<OpenPack>) -> u64 {
+        (256 + pack.plain_offsets.len() * (size_of::<Entry>() + size_of::<u32>())) as u64
+    }
+}
+
+impl OpenPacks {
+    pub(super) fn new(capacity_bytes: u64) -> Self {
+        let capacity_bytes = capacity_bytes.max(LEAST_CACHE_BYTES);
+        Self(Cache::with_weighter((capacity_bytes >> 15) as usize, capacity_bytes, ByChunks))
+    }
+}
+
+impl Store {
+    /// A pack's table, from the cache if it is there.
+    pub(crate) async fn open_pack(&self, pack: &Hash) -> Result<Arc<OpenPack>> {
+        let packs = &self.0.reading.packs.0;
+        match packs.get(pack) {
+            Some(open) => Ok(open),
+            None => {
+                let load = self.with_current_object(pack, |record| self.load_table(pack, record));
+                Box::pin(packs.get_or_insert_async(pack, load)).await
+            }
+        }
+    }
+
+    /// Spares the first reader of a pack that this node has just published a fetch of its table.
+    pub(crate) fn remember_table(&self, pack: Hash, object: ObjectKey, table: Table) {
+        self.0.reading.packs.0.insert(pack, Arc::new(OpenPack::new(pack, object, table)));
+    }
+
+    /// Runs `read` on a pack as it was last seen, and if that fails, as it is now.
+    pub(super) async fn with_pack<T, F>(
+        &self,
+        known: Arc<OpenPack>,
+        read: impl Fn(Arc<OpenPack>) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let pack = known.hash;
+        if let Ok(found) = read(known).await {
+            return Ok(found);
+        }
+        self.with_current_object(&pack, |record| async {
+            let current = self.load_table(&pack, record).await?;
+            self.0.reading.packs.0.insert(pack, current.clone());
+            read(current).await
+        })
+        .await
+    }
+
+    /// Runs `read` on the object that a pack's record names, following the pack if it moves.
+    async fn with_current_object<T, F>(
+        &self,
+        pack: &Hash,
+        read: impl Fn(PackRecord) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let key = PackRecord::key(self.metadata(), pack);
+        let mut failed: Option<(ObjectKey, u32, Error)> = None;
+        loop {
+            let record = self.patiently(|| self.metadata().get(&key)).await?;
+            let record = record.ok_or(Error::Gone { pack: *pack })?.value;
+            let attempts = match failed.take() {
+                Some((object, attempts, error)) if object == record.object => {
+                    if attempts == ATTEMPTS_BEFORE_DAMAGE {
+                        self.report_damage(pack, &object).await.ok();
+                        return Err(if error.is_engine() {
+                            Error::damaged(pack, error)
+                        } else {
+                            error
+                        });
+                    }
+                    tokio::time::sleep(PAUSE_BETWEEN_ATTEMPTS).await;
+                    attempts
+                }
+                _ => 0,
+            };
+            match self.patiently(|| read(record.clone())).await {
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
+                    failed = Some((record.object, attempts + 1, error));
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn load_table(&self, pack: &Hash, record: PackRecord) -> Result<Arc<OpenPack>> {
+        let bytes = self.fetch_range(&record.object, 0..record.table_bytes.into()).await?;
+        let table = Table::parse(&bytes).map_err(|error| Error::damaged(pack, error))?;
+        if table.pack_hash() != *pack {
+            return Err(Error::damaged(pack, "its object holds another pack"));
+        }
+        Ok(Arc::new(OpenPack::new(*pack, record.object, table)))
+    }
+}

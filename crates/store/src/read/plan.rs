@@ -1,0 +1,63 @@
+//! From a byte range of a file to the pieces of chunks that make it up.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use tessera_formats::Entry;
+
+use super::OpenPack;
+use crate::manifest::PlacedRun;
+use crate::{Error, Manifest, Result, Store};
+
+/// Some or all of one chunk.
+pub(crate) struct Piece {
+    pub(crate) pack: Arc<OpenPack>,
+    pub(crate) number: u32,
+    pub(crate) within: Range<usize>,
+}
+
+impl Piece {
+    pub(crate) fn entry(&self) -> &Entry {
+        &self.pack.table.entries()[self.number as usize]
+    }
+}
+
+impl Store {
+    /// The pieces that, in order, are exactly `range` of the file.
+    pub(super) async fn plan(&self, manifest: &Manifest, range: Range<u64>) -> Result<Vec<Piece>> {
+        let runs = self.runs(manifest, range.clone()).await?;
+        let packs =
+            try_join_all(runs.iter().map(|placed| self.open_pack(&placed.run.pack))).await?;
+        let mut pieces = Vec::new();
+        for (placed, pack) in runs.iter().zip(&packs) {
+            cut(placed, pack, &range, &mut pieces)?;
+        }
+        let planned: usize = pieces.iter().map(|piece| piece.within.len()).sum();
+        assert_eq!(planned as u64, range.end - range.start, "a manifest covers its whole file");
+        Ok(pieces)
+    }
+}
+
+/// Adds the pieces of one run that lie in `range`.
+fn cut(
+    placed: &PlacedRun,
+    pack: &Arc<OpenPack>,
+    range: &Range<u64>,
+    pieces: &mut Vec<Piece>,
+) -> Result<()> {
+    let span = pack.plain_span(placed.chunks());
+    let span = span.filter(|span| span.end - span.start == placed.run.bytes);
+    let span =
+        span.ok_or_else(|| Error::damaged(&pack.hash, "its table disagrees with a manifest"))?;
+    let (mut offset, end) = (range.start.max(placed.start), range.end.min(placed.end()));
+    while offset < end {
+        let in_pack = span.start + ((offset - placed.start) % u64::from(placed.run.bytes)) as u32;
+        let (number, chunk) = pack.chunk_at(in_pack);
+        let length = u64::from(chunk.end - in_pack).min(end - offset);
+        let from = (in_pack - chunk.start) as usize;
+        pieces.push(Piece { pack: pack.clone(), number, within: from..from + length as usize });
+        offset += length;
+    }
+    Ok(())
+}

@@ -1,0 +1,93 @@
+//! All that the store knows of a repository: its identity, and whether it has been deleted.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Partition, Record, Transaction};
+use tessera_runtime::{Timestamp, random};
+
+use crate::Store;
+
+/// One incarnation of a repository. A repository that is made again gets a new one.
+///
+/// Two bytes name the partition that holds all its records, six are shared by the repositories of
+/// one account, and eight are random.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RepositoryId([u8; 16]);
+
+impl RepositoryId {
+    /// A new incarnation. The account only guides deduplication towards its other repositories.
+    pub fn new(partition: Partition, account: &str) -> Self {
+        let mut id: [u8; 16] = random();
+        id[..2].copy_from_slice(&partition.0.to_be_bytes());
+        id[2..8].copy_from_slice(&Sha256::of(account.as_bytes()).as_bytes()[..6]);
+        Self(id)
+    }
+
+    /// The inverse of [`Self::as_bytes`].
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
+        Self(bytes)
+    }
+
+    /// The repository that a key belongs to, given the key's [suffix](Key::suffix).
+    pub fn leading(suffix: &[u8]) -> Option<Self> {
+        suffix.first_chunk().copied().map(Self)
+    }
+
+    /// The form used in keys.
+    pub fn as_bytes(&self) -> &[u8; 16] {
+        &self.0
+    }
+
+    /// Where the repository's records are.
+    pub fn partition(&self) -> Partition {
+        Partition(u16::from_be_bytes([self.0[0], self.0[1]]))
+    }
+
+    /// The start of the keys of all this repository's records of one type.
+    pub fn key<R: Record>(&self) -> Key<R> {
+        Key::new(self.partition()).with(self.0)
+    }
+
+    pub(crate) fn account(&self) -> &[u8] {
+        &self.0[2..8]
+    }
+}
+
+impl fmt::Display for RepositoryId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for RepositoryId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, out)
+    }
+}
+
+/// Says that an incarnation was deleted. It stays for ever, to stop writers who wake up late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Retired {
+    /// When the repository was deleted.
+    pub at: Timestamp,
+    /// Whether the collector has removed the incarnation's other records.
+    pub cleared: bool,
+}
+
+impl Record for Retired {
+    const TABLE: &'static str = "retired";
+}
+
+impl Store {
+    /// Makes `transaction` delete an incarnation, and so give up all its roots and pins.
+    pub fn retire(&self, transaction: &mut Transaction, repository: RepositoryId) {
+        transaction.put(&repository.key(), &Retired { at: Timestamp::now(), cleared: false });
+    }
+
+    /// Makes `transaction` conflict if the incarnation has been deleted.
+    pub fn require_alive(&self, transaction: &mut Transaction, repository: RepositoryId) {
+        transaction.require(&repository.key::<Retired>(), None);
+    }
+}

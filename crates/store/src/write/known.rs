@@ -1,0 +1,80 @@
+//! The chunks that one write knows the place of. It forgets the oldest, so its size is bounded.
+
+use std::collections::HashMap;
+
+use tessera_chunking::Hash;
+
+/// Chunks to a generation: 16 GiB of file, in some 20 MiB.
+const GENERATION_CHUNKS: usize = 256 << 10;
+
+/// A pack, as this write numbers them. A new pack has a slot before it has a hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Slot(u32);
+
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    pub(super) pack: Slot,
+    pub(super) number: u32,
+}
+
+/// Invariant: every pack here is this write's own, or was pinned and then checked by it.
+#[derive(Default)]
+pub(super) struct Known {
+    packs: Vec<Option<Hash>>,
+    young: Generation,
+    old: Generation,
+}
+
+#[derive(Default)]
+struct Generation {
+    chunks: HashMap<Hash, Place>,
+    packs: HashMap<Hash, Slot>,
+}
+
+impl Known {
+    pub(super) fn place_of(&self, chunk: &Hash) -> Option<Place> {
+        self.young.chunks.get(chunk).or_else(|| self.old.chunks.get(chunk)).copied()
+    }
+
+    /// Whether a pack was learned recently enough to be remembered for a good while yet.
+    pub(super) fn has_pack(&self, pack: &Hash) -> bool {
+        self.young.packs.contains_key(pack)
+    }
+
+    /// Learns the usable chunks of an earlier pack.
+    pub(super) fn learn(&mut self, pack: Hash, chunks: impl Iterator<Item = (Hash, u32)>) {
+        self.make_room();
+        let slot = self.old.packs.get(&pack).copied().unwrap_or_else(|| self.new_slot());
+        self.name(slot, pack);
+        for (chunk, number) in chunks {
+            self.young.chunks.entry(chunk).or_insert(Place { pack: slot, number });
+        }
+    }
+
+    /// Notes where a chunk has just been put.
+    pub(super) fn put(&mut self, chunk: Hash, place: Place) {
+        self.make_room();
+        self.young.chunks.insert(chunk, place);
+    }
+
+    pub(super) fn new_slot(&mut self) -> Slot {
+        self.packs.push(None);
+        Slot(self.packs.len() as u32 - 1)
+    }
+
+    pub(super) fn name(&mut self, slot: Slot, pack: Hash) {
+        self.packs[slot.0 as usize] = Some(pack);
+        self.young.packs.insert(pack, slot);
+    }
+
+    /// A pack's hash, unless it is still open.
+    pub(super) fn hash_of(&self, slot: Slot) -> Option<Hash> {
+        self.packs[slot.0 as usize]
+    }
+
+    fn make_room(&mut self) {
+        if self.young.chunks.len() >= GENERATION_CHUNKS {
+            self.old = std::mem::take(&mut self.young);
+        }
+    }
+}

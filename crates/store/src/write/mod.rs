@@ -1,0 +1,197 @@
+//! The write path for a whole file, from an old client or a migration worker.
+//!
+//! Invariant (saved): a write returns only after its bytes were seen to have the stated size and
+//! SHA-256, every new pack is durable, and the root is committed.
+//!
+//! The stages run at once, joined by short queues, so memory is bounded whatever the file's size:
+//!
+//! ```text
+//! body -+-> SHA-256
+//!       +-> cut and hash -> find earlier copies -> pack the rest -> secure, make the root
+//!           (cut.rs)        (finder.rs)            (packer.rs)      (rely.rs)
+//! ```
+
+mod cut;
+mod finder;
+mod known;
+mod memory;
+mod packer;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use tessera_chunking::{Hash, Sha256, TreeHasher};
+use tessera_runtime::Timestamp;
+use tokio::sync::mpsc;
+
+pub(crate) use self::cut::Chunk;
+use self::finder::Finder;
+use self::known::Known;
+pub(crate) use self::memory::Memory;
+use self::packer::Packer;
+use crate::hint::Samples;
+use crate::manifest::Draft;
+use crate::pin::Pins;
+use crate::{Error, FileId, Manifest, Origin, RepositoryId, Result, Root, Store};
+
+/// Files up to this size lie in their roots: a pack would cost more than they do.
+const EMBEDDED_BYTES: u64 = 2 << 10;
+/// Chunks are placed this much at a time, so a hint also helps the chunks just before it.
+const WINDOW_BYTES: usize = 8 << 20;
+
+/// What the sender says of a file. Both are checked against the bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    /// Its length in bytes.
+    pub size: u64,
+    /// Its SHA-256, if the sender states one.
+    pub sha256: Option<Sha256>,
+}
+
+impl Claim {
+    pub(crate) fn check_sha256(&self, actual: Sha256) -> Result<()> {
+        match self.sha256 {
+            Some(declared) if declared != actual => Err(Error::WrongSha256 { declared, actual }),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// What else is known of a write.
+#[derive(Clone, Debug, Default)]
+pub struct WriteOptions {
+    /// Files of the same repository that this one probably resembles. Absent ones are ignored.
+    pub like: Vec<Sha256>,
+    /// Who is writing.
+    pub origin: Origin,
+    /// Whether it is an inline file of a commit, and not an LFS object.
+    pub inline: bool,
+}
+
+impl Store {
+    /// Stores a file, and makes it a root. Writing one that is there already does no harm, and
+    /// heals it if it is damaged.
+    pub async fn write<E>(
+        &self,
+        repository: RepositoryId,
+        claim: Claim,
+        options: WriteOptions,
+        body: impl Stream<Item = Result<Bytes, E>> + Send,
+    ) -> Result<(Sha256, Root)>
+    where
+        E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
+    {
+        let _memory = self.0.memory.reserve_for_file(claim.size).await;
+        let pins = Pins::new(repository);
+        let body = body.map_err(|error| Error::Body(error.into().into()));
+        let written = if claim.size <= EMBEDDED_BYTES {
+            Box::pin(self.write_embedded(&pins, claim, options, body)).await
+        } else {
+            Box::pin(self.write_chunked(&pins, claim, options, body)).await
+        };
+        self.unpin(&pins.into_keys()).await;
+        self.0.metrics.written_bytes.inc_by(if written.is_ok() { claim.size } else { 0 });
+        written
+    }
+
+    async fn write_chunked(
+        &self,
+        pins: &Pins,
+        claim: Claim,
+        options: WriteOptions,
+        body: impl Stream<Item = Result<Bytes>>,
+    ) -> Result<(Sha256, Root)> {
+        let mut writer = Writer {
+            known: Known::default(),
+            finder: Finder::new(self, pins, claim.size, &options.like),
+            packer: Packer::new(self, pins),
+            tree: TreeHasher::new(),
+            samples: Samples::default(),
+            offset: 0,
+        };
+        let (chunks, cut) = mpsc::channel(cut::QUEUE_BLOCKS);
+        let (sha256, ()) =
+            futures::try_join!(cut::cut(body, claim.size, chunks), writer.place_all(cut))?;
+        claim.check_sha256(sha256)?;
+
+        let Writer { mut known, finder, packer, tree, samples, .. } = writer;
+        let (runs, last_pack, _memory) = packer.finish(&mut known).await?;
+        let draft =
+            Draft { last_pack, ..Draft::new(runs, claim.size, tree.file_hash(), options.inline)? };
+        let file = FileId { repository: pins.repository, sha256 };
+        let commit = async {
+            let secured = self.secure(pins.repository, pins.upload, draft).await?;
+            self.make_root(secured, &sha256, options.origin).await
+        };
+        let (root, ()) = futures::join!(commit, self.advertise(file, claim.size, samples));
+        let root = root?;
+        for twin in finder.damaged_twins(&sha256) {
+            self.heal(twin, &root).await.ok();
+        }
+        Ok((sha256, root))
+    }
+
+    async fn write_embedded(
+        &self,
+        pins: &Pins,
+        claim: Claim,
+        options: WriteOptions,
+        body: impl Stream<Item = Result<Bytes>>,
+    ) -> Result<(Sha256, Root)> {
+        let bytes = cut::collect(body, claim.size).await?;
+        let sha256 = Sha256::of(&bytes);
+        claim.check_sha256(sha256)?;
+        let only_chunk = (!bytes.is_empty()).then(|| (Hash::of_chunk(&bytes), claim.size));
+        let root = Root {
+            size: claim.size,
+            file_hash: TreeHasher::from_iter(only_chunk).file_hash(),
+            manifest: Manifest::Embedded(bytes),
+            inline: options.inline,
+            created: Timestamp::now(),
+        };
+        let secured = self.secure(pins.repository, pins.upload, Draft::of(root)).await?;
+        Ok((sha256, self.make_root(secured, &sha256, options.origin).await?))
+    }
+
+    /// Lets later files find this one. It runs beside the commit, so that they can at once.
+    pub(crate) async fn advertise(&self, file: FileId, size: u64, samples: Samples) {
+        futures::join!(self.write_hints(file, samples), self.note_recent(file, size));
+    }
+}
+
+/// Gives each chunk a place: where it already is, or in a new pack.
+struct Writer<'a> {
+    known: Known,
+    finder: Finder<'a>,
+    packer: Packer<'a>,
+    tree: TreeHasher,
+    samples: Samples,
+    offset: u64,
+}
+
+impl Writer<'_> {
+    async fn place_all(&mut self, mut cut: mpsc::Receiver<Vec<Chunk>>) -> Result<()> {
+        let (mut window, mut window_bytes) = (Vec::new(), 0);
+        while let Some(chunks) = cut.recv().await {
+            window_bytes += chunks.iter().map(|chunk| chunk.plain.len()).sum::<usize>();
+            window.extend(chunks);
+            if window_bytes >= WINDOW_BYTES {
+                self.place(std::mem::take(&mut window)).await?;
+                window_bytes = 0;
+            }
+        }
+        self.place(window).await
+    }
+
+    async fn place(&mut self, window: Vec<Chunk>) -> Result<()> {
+        if window.is_empty() {
+            return Ok(());
+        }
+        self.finder.look_for(&window, self.offset, &mut self.known).await?;
+        for chunk in &window {
+            self.samples.consider(&chunk.hash, self.offset);
+            self.tree.push(chunk.hash, chunk.plain.len() as u64);
+            self.offset += chunk.plain.len() as u64;
+        }
+        self.packer.place(window, &mut self.known).await
+    }
+}

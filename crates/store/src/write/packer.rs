@@ -1,0 +1,177 @@
+//! Puts a file's new chunks into packs, and lists all its chunks in a manifest.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use futures::future::join_all;
+use tessera_chunking::Hash;
+use tessera_formats::{Encoded, ManifestBuilder, Pack, PackBuilder, encode};
+use tessera_runtime::compute;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Chunk;
+use super::known::{Known, Place, Slot};
+use super::memory::Reservation;
+use crate::pin::Pins;
+use crate::{Pinned, Result, Store};
+
+/// A pack may grow this far on the upload's own memory, and then takes spare memory in such steps.
+const STEP_BYTES: usize = 4 << 20;
+const PACKS_IN_FLIGHT: usize = 3;
+const CHUNKS_PER_THREAD: usize = 24;
+/// A file with few new chunks closes its pack early, so that this list stays short.
+const MOST_UNLISTED: usize = 512 << 10;
+
+pub(super) struct Packer<'a> {
+    store: &'a Store,
+    pins: &'a Pins,
+    open: Option<NewPack>,
+    /// Chunks, with their lengths, that wait for the open pack's hash before they can be listed.
+    unlisted: Vec<(Place, u32)>,
+    runs: ManifestBuilder,
+    storing: VecDeque<AbortOnDropHandle<Result<()>>>,
+}
+
+struct NewPack {
+    slot: Slot,
+    builder: PackBuilder,
+    spare: Vec<Reservation>,
+}
+
+impl<'a> Packer<'a> {
+    pub(super) fn new(store: &'a Store, pins: &'a Pins) -> Self {
+        let runs = ManifestBuilder::new();
+        Self { store, pins, open: None, unlisted: Vec::new(), runs, storing: VecDeque::new() }
+    }
+
+    /// Lists a window's chunks, packing those that have no place yet.
+    pub(super) async fn place(&mut self, window: Vec<Chunk>, known: &mut Known) -> Result<()> {
+        let mut places: Vec<_> = window.iter().map(|chunk| known.place_of(&chunk.hash)).collect();
+        cap_fragmentation(&mut places, self.store.0.config.packs_per_window);
+        let new = window.iter().zip(&places).filter(|(_, place)| place.is_none());
+        let mut encoded = encode_all(new.map(|(chunk, _)| chunk)).await;
+
+        for (chunk, place) in window.iter().zip(places) {
+            let place = match (place, encoded.remove(&chunk.hash)) {
+                (Some(place), _) => place,
+                (None, Some(encoded)) => self.pack(chunk, encoded, known).await?,
+                (None, None) => known.place_of(&chunk.hash).expect("it was packed in this window"),
+            };
+            self.unlisted.push((place, chunk.plain.len() as u32));
+        }
+        if self.open.is_none() || self.unlisted.len() > MOST_UNLISTED {
+            self.flush(known).await?;
+        }
+        Ok(())
+    }
+
+    /// The runs, once every pack but the last is stored; that pack; and the memory it takes.
+    pub(super) async fn finish(
+        mut self,
+        known: &mut Known,
+    ) -> Result<(ManifestBuilder, Option<Pack>, Vec<Reservation>)> {
+        let (last_pack, memory) = self.close(known).await.unzip();
+        self.wait_until_storing(0).await?;
+        Ok((self.runs, last_pack, memory.unwrap_or_default()))
+    }
+
+    async fn pack(&mut self, chunk: &Chunk, encoded: Encoded, known: &mut Known) -> Result<Place> {
+        if !self.make_room(chunk.plain.len()) {
+            self.flush(known).await?;
+        }
+        let open = self.open.get_or_insert_with(|| NewPack {
+            slot: known.new_slot(),
+            builder: PackBuilder::new(),
+            spare: Vec::new(),
+        });
+        let place =
+            Place { pack: open.slot, number: open.builder.push_encoded(chunk.hash, encoded) };
+        known.put(chunk.hash, place);
+        self.store.0.metrics.new_bytes.inc_by(chunk.plain.len() as u64);
+        Ok(place)
+    }
+
+    /// Whether the open pack can take one more chunk.
+    fn make_room(&mut self, plain_bytes: usize) -> bool {
+        let Some(open) = &mut self.open else { return true };
+        let grown = open.builder.plain_bytes() + plain_bytes;
+        if !open.builder.fits(plain_bytes) || grown as u64 > self.store.0.config.pack_bytes {
+            return false;
+        }
+        if grown > STEP_BYTES * (1 + open.spare.len()) {
+            let Some(step) = self.store.0.memory.take_spare(STEP_BYTES as u64) else {
+                return false;
+            };
+            open.spare.push(step);
+        }
+        true
+    }
+
+    /// Closes the open pack, if there is one, and stores it in the background.
+    async fn flush(&mut self, known: &mut Known) -> Result<()> {
+        let Some((pack, memory)) = self.close(known).await else { return Ok(()) };
+        // The upload's own memory covers one pack in flight, and no more.
+        self.wait_until_storing(if memory.is_empty() { 0 } else { PACKS_IN_FLIGHT - 1 }).await?;
+        let (store, pin) = (self.store.clone(), self.pins.next());
+        self.storing.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+            let _memory = memory;
+            store.pin(&pin, Pinned::Packs(vec![pack.hash])).await?;
+            store.store_pinned(&pack).await
+        })));
+        Ok(())
+    }
+
+    async fn close(&mut self, known: &mut Known) -> Option<(Pack, Vec<Reservation>)> {
+        let mut closed = None;
+        if let Some(NewPack { slot, builder, spare }) = self.open.take() {
+            let pack = compute(|| builder.finish()).await;
+            known.name(slot, pack.hash);
+            closed = Some((pack, spare));
+        }
+        for (place, plain_bytes) in self.unlisted.drain(..) {
+            let pack = known.hash_of(place.pack).expect("no pack is open");
+            self.runs.push(pack, place.number, plain_bytes);
+        }
+        closed
+    }
+
+    async fn wait_until_storing(&mut self, at_most: usize) -> Result<()> {
+        while self.storing.len() > at_most {
+            let oldest = self.storing.pop_front().expect("there is one");
+            oldest.await.expect("storing a pack does not panic")?;
+        }
+        Ok(())
+    }
+}
+
+/// Forgets the places in all but the `limit` packs that hold most of a window.
+///
+/// Each pack costs a reader a request, so a few stray chunks are better stored again.
+fn cap_fragmentation(places: &mut [Option<Place>], limit: usize) {
+    let mut shares: BTreeMap<Slot, usize> = BTreeMap::new();
+    for place in places.iter().flatten() {
+        *shares.entry(place.pack).or_default() += 1;
+    }
+    if shares.len() <= limit {
+        return;
+    }
+    let mut kept: Vec<_> = shares.keys().copied().collect();
+    kept.sort_by_key(|pack| Reverse(shares[pack]));
+    kept.truncate(limit);
+    for place in places {
+        place.take_if(|place| !kept.contains(&place.pack));
+    }
+}
+
+/// Encodes each distinct chunk, on several threads.
+async fn encode_all(chunks: impl Iterator<Item = &Chunk>) -> HashMap<Hash, Encoded> {
+    let distinct: BTreeMap<_, _> = chunks.map(|chunk| (chunk.hash, chunk.plain.clone())).collect();
+    let distinct: Vec<_> = distinct.into_iter().collect();
+    let shares = distinct.chunks(CHUNKS_PER_THREAD).map(<[_]>::to_vec).collect::<Vec<_>>();
+    let encode_share = |share: Vec<(Hash, bytes::Bytes)>| {
+        compute(move || {
+            share.iter().map(|(hash, plain)| (*hash, encode(plain))).collect::<Vec<_>>()
+        })
+    };
+    join_all(shares.into_iter().map(encode_share)).await.into_iter().flatten().collect()
+}

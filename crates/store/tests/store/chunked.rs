@@ -1,0 +1,132 @@
+//! Uploads of chunks: what is offered, and what may be named.
+
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use futures::stream;
+use tessera_chunking::{Chunker, Hash, Sha256, TreeHasher, verification_hash};
+use tessera_store::{
+    Error, Grantee, Pin, RepositoryId, Root, StatedFile, Store, Term, Upload, UploadId,
+};
+
+use crate::fixture::{MIB, assert_reads, edited, noise, records, repository, store, write};
+
+fn upload(repository: RepositoryId, user: u8) -> Upload {
+    Upload { repository, id: UploadId::random(), grantee: Grantee([user; 16]) }
+}
+
+fn chunks(file: &[u8]) -> Vec<Bytes> {
+    let (mut chunker, mut chunks) = (Chunker::new(), Vec::new());
+    chunker.push(Bytes::copy_from_slice(file), &mut chunks);
+    chunks.extend(chunker.finish());
+    chunks
+}
+
+fn tree(chunks: &[Bytes]) -> TreeHasher {
+    chunks.iter().map(|chunk| (Hash::of_chunk(chunk), chunk.len() as u64)).collect()
+}
+
+/// A file made of chunks that lie in `pack`, from number `first` on.
+fn stated(pack: Hash, first: u32, chunks: &[Bytes]) -> StatedFile {
+    let hashes: Vec<_> = chunks.iter().map(|chunk| Hash::of_chunk(chunk)).collect();
+    let term = Term {
+        pack,
+        chunks: first..first + chunks.len() as u32,
+        plain_bytes: chunks.concat().len() as u32,
+        verification: Some(verification_hash(&hashes)),
+    };
+    StatedFile {
+        file_hash: tree(chunks).file_hash(),
+        sha256: Some(Sha256::of(&chunks.concat())),
+        terms: vec![term],
+    }
+}
+
+async fn send(store: &Store, upload: &Upload, name: Hash, chunks: &[Bytes]) -> Result<(), Error> {
+    store
+        .receive_pack(upload, name, 1 << 20, stream::iter([Ok::<_, Infallible>(chunks.to_vec())]))
+        .await
+}
+
+#[tokio::test]
+async fn a_sent_file_becomes_a_root_and_leaves_no_pin() {
+    let (store, upload, file) = (store(), upload(repository("a"), 1), noise(1, 2 * MIB));
+    let (chunks, pack) = (chunks(&file), tree(&chunks(&file)).pack_hash());
+    send(&store, &upload, pack, &chunks).await.unwrap();
+    let files = [stated(pack, 0, &chunks)];
+    let (sha256, root) = store.accept(&upload, &files).await.unwrap().remove(0);
+    store.end_upload(&upload, &files).await.unwrap();
+    assert_reads(&store, &root, &file).await;
+    assert_eq!(store.sha256_of(upload.repository, &root.file_hash).await.unwrap(), Some(sha256));
+    assert!(records::<Pin>(&store).await.is_empty());
+}
+
+#[tokio::test]
+async fn every_false_statement_is_refused_and_no_file_of_its_shard_is_kept() {
+    let (store, upload, chunks) = (store(), upload(repository("a"), 1), chunks(&noise(1, MIB)));
+    let (pack, other) = (tree(&chunks).pack_hash(), Hash::of_chunk(b"other"));
+    assert!(matches!(
+        send(&store, &upload, other, &chunks).await,
+        Err(Error::WrongPackHash { .. })
+    ));
+    send(&store, &upload, pack, &chunks).await.unwrap();
+    let lies: [fn(&mut StatedFile); 7] = [
+        |file| file.sha256 = Some(Sha256::of(b"someone else's file")),
+        |file| file.file_hash.0[0] ^= 1,
+        |file| file.terms[0].pack.0[0] ^= 1,
+        |file| file.terms[0].chunks.end += 1,
+        |file| file.terms[0].chunks.end = u32::MAX,
+        |file| file.terms[0].plain_bytes += 1,
+        |file| file.terms[0].verification = None,
+    ];
+    for lie in lies {
+        let mut files = [stated(pack, 1, &chunks[1..]), stated(pack, 0, &chunks)];
+        lie(&mut files[1]);
+        assert!(store.accept(&upload, &files).await.is_err());
+    }
+    assert!(records::<Root>(&store).await.is_empty());
+}
+
+#[tokio::test]
+async fn knowing_every_hash_of_a_private_file_grants_nothing() {
+    let (store, secret) = (store(), noise(1, MIB));
+    write(&store, repository("victim"), &secret).await;
+    let (thief, chunks) = (upload(repository("thief"), 2), chunks(&secret));
+    let offered = store.offer(&thief, &Hash::of_chunk(&chunks[0]), async |_| false).await.unwrap();
+    assert!(offered.is_empty());
+    let theft = store.accept(&thief, &[stated(tree(&chunks).pack_hash(), 0, &chunks)]).await;
+    assert!(matches!(theft, Err(Error::NotGranted { .. })));
+}
+
+#[tokio::test]
+async fn a_public_file_opens_only_its_own_chunks_of_a_private_pack() {
+    let (store, public, secret) = (store(), repository("open"), noise(1, 4 * MIB));
+    write(&store, repository("victim"), &secret).await;
+    let chunks = chunks(&secret);
+    let (pack, shared) = (tree(&chunks).pack_hash(), &chunks[10..]);
+    write(&store, public, &shared.concat()).await;
+
+    let thief = upload(repository("thief"), 2);
+    let offered = store
+        .offer(&thief, &Hash::of_chunk(&shared[0]), async |other| other == public)
+        .await
+        .unwrap();
+    assert_eq!(offered[0].hash, pack);
+    assert_eq!(offered[0].chunks.iter().position(Option::is_some), Some(10));
+    store.accept(&thief, &[stated(pack, 10, shared)]).await.unwrap();
+    let theft = store.accept(&thief, &[stated(pack, 9, &chunks[9..])]).await;
+    assert!(matches!(theft, Err(Error::NotGranted { .. })));
+}
+
+#[tokio::test]
+async fn a_miss_is_answered_with_the_file_that_is_being_replaced() {
+    let (store, repository, old) = (store(), repository("a"), noise(0, 2 * MIB));
+    write(&store, repository, &old).await;
+    for seed in 1..6 {
+        write(&store, repository, &noise(seed, 2 * MIB)).await;
+    }
+    store.expect(repository, &[(old.len() as u64, Some(Sha256::of(&old)))]).await;
+    let first = Hash::of_chunk(&chunks(&edited(&old, 0..10, 9))[0]);
+    let offered = store.offer(&upload(repository, 1), &first, async |_| false).await.unwrap();
+    assert!(offered.iter().any(|pack| pack.hash == tree(&chunks(&old)).pack_hash()));
+}

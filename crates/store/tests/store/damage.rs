@@ -1,0 +1,69 @@
+//! Damage gives an error and never wrong bytes, and an upload heals it.
+
+use tessera_store::{Error, PackRecord, Root, Store};
+
+use crate::fixture::{
+    MIB, assert_reads, cold, edited, noise, read, records, repository, store, write,
+};
+
+async fn flip(store: &Store, pack: &PackRecord, offsets: &[usize]) {
+    let mut object = store.objects().get_whole(&pack.object).await.unwrap().to_vec();
+    for &offset in offsets {
+        object[offset] ^= 4;
+    }
+    store.objects().delete(&pack.object).await.unwrap();
+    store.objects().put(&pack.object, object.into()).await.unwrap();
+}
+
+async fn assert_damaged(store: &Store, root: &Root) {
+    let bytes = read(&cold(store), root, 0..root.size).await;
+    assert!(matches!(bytes, Err(Error::Damaged { .. } | Error::Gone { .. })));
+    assert!(!store.is_whole(root).await.unwrap());
+}
+
+#[tokio::test]
+async fn a_flipped_bit_anywhere_is_an_error_until_the_file_is_uploaded_again() {
+    for offset in [0, 9, 100, MIB] {
+        let (store, repository, file) = (store(), repository("a"), noise(1, 2 * MIB));
+        let root = write(&store, repository, &file).await;
+        flip(&store, &records::<PackRecord>(&store).await[0], &[offset]).await;
+        assert_damaged(&store, &root).await;
+        write(&cold(&store), repository, &file).await;
+        assert_reads(&store, &root, &file).await;
+    }
+}
+
+#[tokio::test]
+async fn uploading_one_file_heals_another_that_shares_the_damage() {
+    for same_repository in [true, false] {
+        let (store, owner, first) = (store(), repository("a"), noise(1, 4 * MIB));
+        let first_root = write(&store, owner, &first).await;
+        let pack = records::<PackRecord>(&store).await.remove(0);
+        let second = edited(&first, 0..MIB, 2);
+        write(&store, owner, &second).await;
+        flip(&store, &pack, &[3 * MIB]).await;
+        assert_damaged(&store, &first_root).await;
+
+        write(&cold(&store), if same_repository { owner } else { repository("b") }, &second).await;
+        assert_reads(&store, &first_root, &first).await;
+        assert!(store.is_whole(&first_root).await.unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_pack_stays_damaged_while_any_chunk_is_lost() {
+    let (store, owner, first) = (store(), repository("a"), noise(1, 4 * MIB));
+    let first_root = write(&store, owner, &first).await;
+    let pack = records::<PackRecord>(&store).await.remove(0);
+    let second = edited(&first, 0..MIB, 2);
+    write(&store, owner, &second).await;
+    flip(&store, &pack, &[MIB / 2, 3 * MIB]).await;
+    assert_damaged(&store, &first_root).await;
+
+    let second_root = write(&cold(&store), owner, &second).await;
+    assert_reads(&store, &second_root, &second).await;
+    assert_damaged(&store, &first_root).await;
+    let healed = write(&cold(&store), owner, &first).await;
+    assert_reads(&store, &healed, &first).await;
+    assert_reads(&store, &first_root, &first).await;
+}

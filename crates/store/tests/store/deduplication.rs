@@ -1,0 +1,48 @@
+//! Whole files find their earlier chunks.
+
+use tessera_chunking::Sha256;
+use tessera_store::Pin;
+
+use crate::fixture::{
+    MIB, assert_reads, cold, edited, noise, records, repository, store, unique_bytes, write,
+};
+
+#[tokio::test]
+async fn a_new_version_stores_only_what_changed() {
+    let (store, repository, first) = (store(), repository("a"), noise(1, 40 * MIB));
+    write(&store, repository, &first).await;
+    // So much of the start changes that no hint can lead to the first version in time.
+    let second = edited(&first, 0..7 * MIB + 900_000, 2);
+    let root = write(&cold(&store), repository, &second).await;
+    assert_reads(&store, &root, &second).await;
+    assert!(unique_bytes(&store).await < 48 * MIB + MIB / 4);
+    assert!(records::<Pin>(&store).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_shifted_fork_in_another_account_is_found_by_hints() {
+    let (store, first) = (store(), noise(1, 40 * MIB));
+    write(&store, repository("a"), &first).await;
+    let fork = [&noise(2, 123_456), &first[1000..]].concat();
+    let root = write(&cold(&store), repository("b"), &fork).await;
+    assert_reads(&store, &root, &fork).await;
+    assert!(unique_bytes(&store).await < 41 * MIB);
+}
+
+#[tokio::test]
+async fn purging_the_newest_sharer_does_not_hide_an_older_one() {
+    let (store, file, second) = (store(), noise(1, 4 * MIB), repository("b"));
+    write(&store, repository("a"), &file).await;
+    write(&store, second, &file).await;
+    store.purge(second, &[Sha256::of(&file)]).await.unwrap();
+    write(&store, repository("c"), &edited(&file, 0..10, 2)).await;
+    assert!(unique_bytes(&store).await < 4 * MIB + MIB / 2);
+}
+
+#[tokio::test]
+async fn a_run_of_zeros_is_one_chunk() {
+    let (store, file) = (store(), vec![0; 64 * MIB]);
+    let root = write(&store, repository("a"), &file).await;
+    assert_reads(&store, &root, &file).await;
+    assert_eq!(unique_bytes(&store).await, 128 << 10);
+}

@@ -1,0 +1,8 @@
+//! The store's behaviour, on engines in memory.
+
+mod chunked;
+mod damage;
+mod deduplication;
+mod fixture;
+mod ranges;
+mod refusals;
