@@ -3,6 +3,7 @@
 mod generate;
 mod legacy_hub;
 mod legacy_seed;
+mod torture;
 
 /// Tessera's laboratory.
 #[derive(Debug, clap::Parser)]
@@ -14,6 +15,8 @@ pub(crate) enum Command {
     LegacyHub(legacy_hub::Args),
     /// Adds many small repositories to a stopped legacy hub.
     LegacySeed(legacy_seed::Args),
+    /// Checks every promise under faults and load.
+    Torture(Box<torture::Args>),
 }
 
 impl Command {
@@ -22,6 +25,7 @@ impl Command {
             Self::Generate(args) => generate::run(args),
             Self::LegacyHub(args) => legacy_hub::run(args).await,
             Self::LegacySeed(args) => legacy_seed::run(args),
+            Self::Torture(args) => torture::run(*args).await,
         }
     }
 }

@@ -1,0 +1,123 @@
+//! Checks a history against the promises of `docs/promises.md`.
+//!
+//! Repositories promise nothing about each other, so each is checked alone. A write whose answer
+//! was lost may have taken effect at any time after it was sent, or never.
+
+mod answers;
+mod commits;
+mod linearizable;
+mod register;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
+use std::ops::Range;
+
+use serde::Serialize;
+
+use crate::history::{Call, History, Id, Operation};
+
+/// The promises that a history can break, by their names in `docs/promises.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Promise {
+    /// An acknowledged upload reads back.
+    Saved,
+    /// A read returns the last acknowledged write, or a newer one.
+    Fresh,
+    /// Migration loses and rolls back nothing.
+    Kept,
+    /// A range equals the original's.
+    Exact,
+    /// Nothing that is relied on is collected.
+    Reachable,
+    /// A commit applies wholly and once, on its stated parent, or not at all.
+    Atomic,
+    /// What was purged or deleted stays gone.
+    Deleted,
+    /// Knowing a name or a hash grants nothing.
+    Private,
+    /// Honest requests are never refused for good, and never fail without a fault.
+    Served,
+}
+
+/// Evidence that a promise was broken.
+#[derive(Debug, Serialize)]
+pub struct Violation {
+    /// Which one.
+    pub promise: Promise,
+    /// How, in a sentence.
+    pub summary: String,
+    /// The offending operation, and then those that it contradicts.
+    pub evidence: Vec<Operation>,
+}
+
+/// One repository's share of a history.
+#[derive(Default)]
+struct Repository<'a> {
+    operations: Vec<&'a Operation>,
+    /// When each deletion of the repository may have taken effect.
+    deletions: Vec<Range<u64>>,
+    /// The same for the purges of each file.
+    purges: HashMap<Id, Vec<Range<u64>>>,
+}
+
+/// Every broken promise that the history shows, earliest first.
+pub fn check(history: &History) -> Vec<Violation> {
+    let mut repositories: BTreeMap<&str, Repository<'_>> = BTreeMap::new();
+    for operation in &history.operations {
+        let repository = repositories.entry(&operation.repository).or_default();
+        repository.operations.push(operation);
+        match operation.call {
+            Call::DeleteRepository => repository.deletions.extend(operation.effect_us()),
+            Call::Purge { content } => {
+                repository.purges.entry(content).or_default().extend(operation.effect_us());
+            }
+            _ => {}
+        }
+    }
+    let mut violations = Vec::new();
+    for repository in repositories.values() {
+        violations.extend(linearizable::check(repository));
+        violations.extend(commits::check(repository));
+        violations.extend(answers::check(repository, &history.faults));
+    }
+    violations.sort_by_key(|violation| violation.evidence[0].end_us);
+    violations
+}
+
+impl Repository<'_> {
+    fn purges(&self, content: Id) -> &[Range<u64>] {
+        self.purges.get(&content).map_or(&[], Vec::as_slice)
+    }
+}
+
+fn overlaps(spans: &[Range<u64>], span: &Range<u64>) -> bool {
+    spans.iter().any(|other| other.start <= span.end && span.start <= other.end)
+}
+
+impl Violation {
+    fn new(promise: Promise, summary: impl Into<String>, evidence: &[&Operation]) -> Self {
+        let evidence = evidence.iter().map(|&operation| operation.clone()).collect();
+        Self { promise, summary: summary.into(), evidence }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Operation { repository, start_us: origin_us, .. } = &self.evidence[0];
+        let promise = format!("{:?}", self.promise).to_lowercase();
+        writeln!(formatter, "{promise}: {} ({repository}, at {origin_us})", self.summary)?;
+        let milliseconds = |time_us: &u64| (*time_us as f64 - *origin_us as f64) / 1e3;
+        for Operation { server, start_us, end_us, call, answer, .. } in &self.evidence {
+            let (start, end) = (milliseconds(start_us), milliseconds(end_us));
+            let answer = format!("{answer:?}");
+            writeln!(
+                formatter,
+                "  {start:+10.1} {end:+10.1} ms {server} {call:?} -> {answer:.300}"
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,219 @@
+//! Small histories that each check must reject, beside their nearest innocent neighbours.
+
+use super::{Promise, check};
+use crate::history::{
+    Answer, Call, Commit, Fault, History, Id, MAIN, Operation, Protocol, Revision,
+};
+
+type Step = (Call, Answer);
+
+/// The promises broken by these steps, run one after another in a new repository, under a fault.
+fn broken(steps: &[Step]) -> Vec<Promise> {
+    broken_under(Some("pause"), steps)
+}
+
+fn broken_under(fault: Option<&str>, steps: &[Step]) -> Vec<Promise> {
+    let mut history = History::default();
+    history.faults.extend(fault.map(|kind| Fault {
+        kind: kind.into(),
+        role: "node".into(),
+        target: "node-0".into(),
+        start_us: 0,
+        end_us: 1_000,
+    }));
+    let steps = [&[(Call::CreateRepository, Answer::Done)], steps].concat();
+    for (start_us, (call, answer)) in (0..).step_by(10).zip(steps) {
+        let (repository, server, end_us) = (String::new(), String::new(), start_us + 5);
+        let audit = false;
+        history.operations.push(Operation {
+            repository,
+            server,
+            start_us,
+            end_us,
+            audit,
+            call,
+            answer,
+        });
+    }
+    let mut promises: Vec<_> = check(&history).iter().map(|violation| violation.promise).collect();
+    promises.sort();
+    promises.dedup();
+    promises
+}
+
+fn with(answer: Answer, (call, _): Step) -> Step {
+    (call, answer)
+}
+
+fn lost(step: Step) -> Step {
+    with(Answer::Lost("reset".into()), step)
+}
+
+fn refused(status: u16, step: Step) -> Step {
+    with(Answer::Refused { status, message: String::new() }, step)
+}
+
+fn upload(content: u64) -> Step {
+    (Call::Upload { content: Id(content), protocol: Protocol::Chunks }, Answer::Done)
+}
+
+fn purge(content: u64) -> Step {
+    (Call::Purge { content: Id(content) }, Answer::Done)
+}
+
+fn locate(content: u64) -> Step {
+    (Call::Locate { content: Id(content) }, Answer::Done)
+}
+
+fn fetch(range: Option<std::ops::Range<u64>>) -> Step {
+    (Call::Fetch { content: Id(1), protocol: Protocol::WholeFile, range }, Answer::Done)
+}
+
+/// Commit `100 + version`, titled `version`, which puts content `version` at paths `a` and `b`.
+fn commit_on(parent: Option<u64>, version: u64) -> Step {
+    let changes = ["a", "b"].map(|path| (path.into(), Some(Id(version)))).into();
+    let parent = parent.map(|version| Id(100 + version));
+    let commit =
+        Commit { title: Id(version), branch: MAIN.into(), parent, changes, uploaded: None };
+    (Call::Commit(commit), Answer::Committed(Id(100 + version)))
+}
+
+fn commit(version: u64) -> Step {
+    commit_on(None, version)
+}
+
+fn read_at(revision: Revision, version: u64) -> Step {
+    let answer = Answer::File { commit: Some(Id(100 + version)), content: Id(version) };
+    (Call::Resolve { revision, path: "a".into() }, answer)
+}
+
+fn read(version: u64) -> Step {
+    read_at(Revision::Branch(MAIN.into()), version)
+}
+
+fn log(versions: &[u64]) -> Step {
+    let entries = versions.iter().map(|&version| (Id(100 + version), Some(Id(version))));
+    (Call::Log, Answer::Log(entries.collect()))
+}
+
+#[test]
+fn a_read_of_an_overwritten_or_unwritten_version_is_not_fresh() {
+    assert_eq!(broken(&[commit(1), commit(2), read(2)]), []);
+    assert_eq!(broken(&[commit(1), commit(2), read(1)]), [Promise::Fresh]);
+    assert_eq!(broken(&[commit(1), read(3)]), [Promise::Fresh]);
+    assert_eq!(broken(&[commit(1), with(Answer::NoEntry, read(1))]), [Promise::Fresh]);
+    assert_eq!(broken(&[with(Answer::NoRepository, read(1))]), [Promise::Fresh]);
+}
+
+#[test]
+fn a_lost_write_may_land_late_or_never_but_only_once() {
+    assert_eq!(broken(&[commit(1), lost(commit(2)), read(1)]), []);
+    assert_eq!(broken(&[lost(commit(1)), commit(2), read(2), read(1), log(&[2, 1])]), []);
+    assert_eq!(broken(&[commit(1), lost(commit(2)), read(2), read(1)]), [Promise::Fresh]);
+    assert_eq!(broken(&[lost(commit(1)), read(1), commit(2), read(1)]), [Promise::Fresh]);
+    assert_eq!(broken(&[with(Answer::Unsent, commit(1)), read(1)]), [Promise::Fresh]);
+}
+
+#[test]
+fn a_stale_preupload_answer_is_not_fresh() {
+    let call = Call::Preupload { branch: MAIN.into(), path: "a".into() };
+    let stale = (call, Answer::File { commit: None, content: Id(1) });
+    assert_eq!(broken(&[commit(1), commit(2), stale]), [Promise::Fresh]);
+}
+
+#[test]
+fn a_tag_stays_until_it_is_deleted() {
+    let create = (Call::CreateRef { name: "v".into(), target: Id(101) }, Answer::Done);
+    let delete = (Call::DeleteRef { name: "v".into() }, Answer::Done);
+    let untagged = (Call::Refs, Answer::Refs(vec![(MAIN.into(), Id(101))]));
+    let tagged = read_at(Revision::Tag("v".into()), 1);
+    let before = [commit(1), create, tagged.clone()];
+    let then = |steps: &[Step]| broken(&[&before, steps].concat());
+    assert_eq!(then(&[delete.clone(), untagged.clone()]), []);
+    assert_eq!(then(&[untagged]), [Promise::Fresh]);
+    assert_eq!(then(&[delete, tagged]), [Promise::Fresh]);
+}
+
+#[test]
+fn an_acknowledged_upload_that_is_missing_was_not_saved() {
+    let missing = with(Answer::NoEntry, locate(1));
+    assert_eq!(broken(&[upload(1), missing.clone()]), [Promise::Saved]);
+    assert_eq!(broken(&[with(Answer::Exists, upload(1)), missing.clone()]), [Promise::Saved]);
+    assert_eq!(broken(&[upload(1), with(Answer::NoEntry, fetch(None))]), [Promise::Saved]);
+    assert_eq!(broken(&[upload(1), purge(1), upload(1), missing.clone()]), [Promise::Saved]);
+    assert_eq!(broken(&[lost(upload(1)), missing.clone()]), []);
+    assert_eq!(broken(&[upload(1), lost(purge(1)), missing]), []);
+}
+
+#[test]
+fn wrong_bytes_are_never_excused() {
+    let wrong = |step| with(Answer::WrongBytes(String::new()), step);
+    assert_eq!(broken(&[upload(1), lost(purge(1)), wrong(fetch(None))]), [Promise::Saved]);
+    assert_eq!(broken(&[upload(1), wrong(fetch(Some(1..2)))]), [Promise::Exact]);
+}
+
+#[test]
+fn a_purge_hides_its_own_file_and_no_other() {
+    let absent = with(Answer::NoEntry, read(1));
+    assert_eq!(broken(&[upload(1), commit(1), purge(1), absent.clone()]), []);
+    assert_eq!(broken(&[upload(1), commit(1), purge(1), read(1)]), [Promise::Deleted]);
+    assert_eq!(broken(&[upload(1), commit(1), purge(1), commit(2), absent]), [Promise::Fresh]);
+}
+
+#[test]
+fn a_repository_made_again_inherits_nothing() {
+    let again = [(Call::DeleteRepository, Answer::Done), (Call::CreateRepository, Answer::Done)];
+    let then = |step| broken(&[&[upload(7), commit(1)], &again[..], &[step]].concat());
+    assert_eq!(then(log(&[])), []);
+    assert_eq!(then(locate(7)), [Promise::Deleted]);
+    assert_eq!(then(read_at(Revision::Pinned(Id(101)), 1)), [Promise::Deleted]);
+    assert_eq!(then(read(1)), [Promise::Fresh]);
+}
+
+#[test]
+fn a_commit_that_vanishes_or_changes_its_id_was_not_kept() {
+    assert_eq!(broken(&[commit(1), commit(2), log(&[1, 2])]), []);
+    assert_eq!(broken(&[commit(1), commit(2), log(&[2])]), [Promise::Kept]);
+    let renamed = (Call::Log, Answer::Log(vec![(Id(999), Some(Id(1)))]));
+    assert_eq!(broken(&[commit(1), renamed]), [Promise::Kept]);
+    let pinned = with(Answer::NoRevision, read_at(Revision::Pinned(Id(101)), 1));
+    assert_eq!(broken(&[commit(1), commit(2), pinned]), [Promise::Kept]);
+    assert_eq!(broken(&[commit(1), commit(2), log(&[2, 1])]), [Promise::Fresh]);
+}
+
+#[test]
+fn a_commit_applies_once_on_its_parent_or_not_at_all() {
+    assert_eq!(broken(&[commit(1), commit_on(Some(1), 2), log(&[1, 2])]), []);
+    assert_eq!(broken(&[commit(1), log(&[1, 1])]), [Promise::Atomic]);
+    assert_eq!(broken(&[refused(412, commit_on(Some(9), 1)), log(&[1])]), [Promise::Atomic]);
+    let late = [commit(1), lost(commit_on(Some(1), 3)), commit(2), log(&[1, 2, 3])];
+    assert_eq!(broken(&late), [Promise::Atomic]);
+    assert_eq!(broken(&[commit_on(Some(9), 1), commit_on(Some(9), 2)]), [Promise::Atomic]);
+}
+
+#[test]
+fn a_tree_that_shows_half_a_commit_is_not_atomic() {
+    let files = vec![("a".into(), Id(2)), ("b".into(), Id(1))];
+    let torn = (Call::Tree { branch: MAIN.into() }, Answer::Tree { commit: Id(102), files });
+    assert_eq!(broken(&[commit(1), lost(commit(2)), torn, log(&[1, 2])]), [Promise::Atomic]);
+}
+
+#[test]
+fn only_a_clock_jump_may_end_an_honest_upload() {
+    assert_eq!(broken(&[refused(400, upload(1))]), [Promise::Reachable]);
+    assert_eq!(broken_under(Some("clock-jump"), &[refused(400, upload(1))]), []);
+}
+
+#[test]
+fn a_probe_that_gets_through_breaks_privacy() {
+    let probe = (Call::Probe { attack: "resolve".into() }, Answer::Done);
+    assert_eq!(broken(&[with(Answer::NoRepository, probe.clone())]), []);
+    assert_eq!(broken(&[probe]), [Promise::Private]);
+}
+
+#[test]
+fn errors_need_a_fault_and_refusals_need_a_reason() {
+    assert_eq!(broken_under(None, &[lost(commit(1))]), [Promise::Served]);
+    assert_eq!(broken(&[refused(401, read(1))]), [Promise::Served]);
+    assert_eq!(broken(&[refused(412, commit(1))]), [Promise::Served]);
+}

@@ -1,0 +1,267 @@
+//! Strikes the processes of a stage, repairs them, and records when.
+
+pub(crate) mod disk;
+mod network;
+mod plan;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rustix::process::Signal;
+use tokio::sync::RwLock;
+use tokio::time::{Instant, sleep};
+
+use self::disk::Disk;
+use self::network::Network;
+pub use self::plan::Kind;
+use crate::history::{Fault, Recorder};
+use crate::stage::{Member, Role, Stage, sandbox};
+
+/// A process notices a change of its clock file within this time.
+const CLOCK_LAG: Duration = Duration::from_secs(3);
+const CLOCK_JUMPS: [&str; 6] = ["+90s", "-90s", "+2h", "-2h", "+40d", "-40d"];
+
+/// The source of all faults.
+pub(crate) struct Nemesis<'a> {
+    stage: &'a Stage,
+    recorder: &'a Recorder,
+    kinds: Vec<Kind>,
+    network: Option<Network>,
+    /// By data directory, which the nodes of an embedded store share.
+    disks: BTreeMap<PathBuf, Disk>,
+    /// A blackout holds this alone.
+    turn: RwLock<()>,
+}
+
+impl<'a> Nemesis<'a> {
+    /// Gets ready for these kinds of fault, or for those of them that the machine allows.
+    pub(crate) async fn prepare(
+        stage: &'a Stage,
+        recorder: &'a Recorder,
+        mut kinds: Vec<Kind>,
+    ) -> Result<Self> {
+        let tools = sandbox::tools()?;
+        let has_loop_devices = std::path::Path::new("/dev/loop-control").exists();
+        kinds.retain(|kind| {
+            let needs_root = kind.needs_own_network() || kind.needs_own_disks();
+            let possible =
+                !needs_root || sandbox::inside() && (has_loop_devices || !kind.needs_own_disks());
+            if !possible {
+                eprintln!(
+                    "leaving out {}: it needs root, namespaces and loop devices",
+                    kind.name()
+                );
+            }
+            possible
+        });
+        let mut nemesis = Self {
+            stage,
+            recorder,
+            kinds,
+            network: None,
+            disks: BTreeMap::new(),
+            turn: RwLock::new(()),
+        };
+        if nemesis.kinds.iter().any(|kind| kind.needs_own_disks()) {
+            for member in &stage.members {
+                if Kind::PowerLoss.applies(member.role, stage.embedded)
+                    && !nemesis.disks.contains_key(&member.data)
+                {
+                    let users = nemesis.users_of_disk(member);
+                    try_join_all(users.iter().map(|user| stage.stop(user, Signal::KILL))).await?;
+                    let disk =
+                        Disk::adopt(&member.data, stage.control_file(member, "image"), &tools);
+                    nemesis.disks.insert(member.data.clone(), disk.await?);
+                    nemesis.revive(&users).await?;
+                }
+            }
+        }
+        if nemesis.kinds.iter().any(|kind| kind.needs_own_network()) {
+            nemesis.network = Some(Network::start(stage, &tools).await?);
+        }
+        Ok(nemesis)
+    }
+
+    /// Strikes until `end`, and returns once everything is repaired.
+    pub(crate) async fn run(&self, seed: u64, end: Instant) -> Result<()> {
+        let mut seeds = StdRng::seed_from_u64(!seed);
+        let lanes = plan::LANES.map(|roles| self.lane(roles, StdRng::from_rng(&mut seeds), end));
+        join_all(lanes).await.into_iter().collect()
+    }
+
+    /// Deals from a shuffled deck, so that every fault comes once before any comes twice.
+    async fn lane(&self, roles: &[Role], mut random: StdRng, end: Instant) -> Result<()> {
+        let mut deck = Vec::new();
+        for &role in roles.iter().filter(|&&role| !self.stage.with_role(role).is_empty()) {
+            let kinds = self.kinds.iter().filter(|kind| kind.applies(role, self.stage.embedded));
+            deck.extend(kinds.map(|&kind| (kind, role)));
+        }
+        deck.shuffle(&mut random);
+        for &(kind, role) in deck.iter().cycle() {
+            // Nodes have the most kinds of fault, and a fault elsewhere tends to stall them all.
+            let longest_rest_s = if role == Role::Node { 4.0 } else { 14.0 };
+            let rested =
+                Instant::now() + Duration::from_secs_f64(random.random_range(1.0..longest_rest_s));
+            if rested >= end {
+                break;
+            }
+            tokio::time::sleep_until(rested).await;
+            let member =
+                *self.stage.with_role(role).choose(&mut random).expect("the role is present");
+            let _turn = match kind {
+                Kind::Blackout => (Some(self.turn.write().await), None),
+                _ => (None, Some(self.turn.read().await)),
+            };
+            self.expect_running(member).await?;
+            let (role, target) = match kind {
+                Kind::Blackout => ("all".to_owned(), "everything".to_owned()),
+                _ => (role.name().to_owned(), member.name.clone()),
+            };
+            eprintln!("  {} of {target}", kind.name());
+            let start_us = self.recorder.now_us();
+            let struck = self.strike(kind, member, &mut random).await;
+            let end_us = self.recorder.now_us();
+            self.recorder.fault(Fault { kind: kind.name(), role, target, start_us, end_us });
+            struck.with_context(|| format!("{} of {}", kind.name(), member.name))?;
+        }
+        Ok(())
+    }
+
+    /// An engine may give up under another's fault, for its supervisor to restart. A node may not.
+    pub(crate) async fn expect_running(&self, member: &Member) -> Result<()> {
+        let crashed = member.role == Role::Node && !self.stage.is_running(member);
+        ensure!(!crashed, "{} ended by itself: see its log", member.name);
+        self.stage.revive(member).await
+    }
+
+    async fn strike(&self, kind: Kind, member: &Member, random: &mut StdRng) -> Result<()> {
+        let stage = self.stage;
+        let brief = Duration::from_secs_f64(random.random_range(0.0..3.0));
+        let long = Duration::from_secs_f64(random.random_range(2.0..15.0));
+        match kind {
+            Kind::Kill | Kind::Restart => {
+                stage
+                    .stop(member, if kind == Kind::Kill { Signal::KILL } else { Signal::TERM })
+                    .await?;
+                sleep(brief).await;
+            }
+            Kind::Pause => {
+                stage.signal(member, Signal::STOP);
+                sleep(long).await;
+                stage.signal(member, Signal::CONT);
+            }
+            Kind::Partition | Kind::OneWayPartition => {
+                let network = self.network.as_ref().expect("it was prepared");
+                network.cut(member, &self.links(kind, member, random)).await?;
+                sleep(long).await;
+                network.heal(member).await?;
+            }
+            Kind::OldDisk => {
+                let snapshot = stage.control_file(member, "snapshot");
+                stage.signal(member, Signal::STOP);
+                // The process takes a moment to stop.
+                sleep(Duration::from_millis(200)).await;
+                let copied = disk::copy(&member.data, &snapshot).await;
+                stage.signal(member, Signal::CONT);
+                copied?;
+                sleep(long / 2).await;
+                stage.stop(member, Signal::KILL).await?;
+                disk::copy(&snapshot, &member.data).await?;
+                disk::empty(&snapshot).await?;
+            }
+            Kind::EmptyDisk => {
+                stage.stop(member, Signal::KILL).await?;
+                disk::empty(&member.data).await?;
+            }
+            Kind::FullDisk => self.fill_disk(member, long / 2).await?,
+            Kind::FlippedBits if stage.embedded => {
+                // These are the only copies, so the bits flip back. Meanwhile they must neither
+                // be served nor spread.
+                let flips = disk::rot(&member.data.join("objects"), random);
+                sleep(long / 2).await;
+                flips.iter().for_each(|(path, offset)| _ = disk::flip(path, *offset));
+            }
+            Kind::FlippedBits => {
+                disk::rot(&member.data, random);
+                sleep(brief).await;
+            }
+            Kind::ClockJump => {
+                self.set_clock(member, CLOCK_JUMPS.choose(random).expect("there are jumps"))?;
+                sleep(long).await;
+                self.set_clock(member, "+0")?;
+                sleep(CLOCK_LAG).await;
+            }
+            Kind::PowerLoss => self.lose_power(&self.users_of_disk(member), brief).await?,
+            Kind::Blackout => self.lose_power(&Vec::from_iter(&stage.members), brief).await?,
+        }
+        if matches!(kind, Kind::Kill | Kind::Restart | Kind::OldDisk | Kind::EmptyDisk) {
+            stage.revive(member).await?;
+        }
+        self.expect_running(member).await
+    }
+
+    /// The directions in which packets are to be lost.
+    fn links(
+        &self,
+        kind: Kind,
+        member: &'a Member,
+        random: &mut StdRng,
+    ) -> Vec<(&'a Member, &'a Member)> {
+        let share = if random.random_bool(0.6) { 1.0 } else { 0.5 };
+        let outward = random.random();
+        let mut links = Vec::new();
+        for other in self.stage.members.iter().filter(|other| other.name != member.name) {
+            if random.random_bool(share) {
+                links.extend((kind == Kind::Partition || outward).then_some((member, other)));
+                links.extend((kind == Kind::Partition || !outward).then_some((other, member)));
+            }
+        }
+        links
+    }
+
+    async fn fill_disk(&self, member: &Member, length: Duration) -> Result<()> {
+        let (disk, end) = (&self.disks[&member.data], Instant::now() + length);
+        // Whatever is freed meanwhile is taken too.
+        while Instant::now() < end {
+            disk.fill()?;
+            sleep(Duration::from_millis(200)).await;
+        }
+        disk.make_room()
+    }
+
+    fn set_clock(&self, member: &Member, offset: &str) -> Result<()> {
+        let draft = self.stage.control_file(member, "draft");
+        std::fs::write(&draft, offset)?;
+        Ok(std::fs::rename(draft, self.stage.control_file(member, "clock"))?)
+    }
+
+    async fn lose_power(&self, members: &[&Member], outage: Duration) -> Result<()> {
+        let hit = self
+            .disks
+            .iter()
+            .filter(|(data, _)| members.iter().any(|member| member.data == **data));
+        // The processes stop first, for none would live to see the errors of a dead disk.
+        try_join_all(members.iter().map(|member| self.stage.stop(member, Signal::KILL))).await?;
+        for (_, disk) in hit {
+            disk.cut_power()?;
+            disk.restore_power().await?;
+        }
+        sleep(outage).await;
+        self.revive(members).await
+    }
+
+    fn users_of_disk(&self, member: &Member) -> Vec<&'a Member> {
+        self.stage.members.iter().filter(|other| other.data == member.data).collect()
+    }
+
+    /// Starts them all at once, as machines boot.
+    async fn revive(&self, members: &[&Member]) -> Result<()> {
+        try_join_all(members.iter().map(|member| self.stage.revive(member))).await.map(drop)
+    }
+}

@@ -1,0 +1,98 @@
+//! What the operator does during a run, through the real command line and any node.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lab_cluster::Operator;
+use rand::seq::IndexedRandom;
+use serde_json::Value;
+use tokio::time::{Instant, sleep, timeout};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A collection that takes longer is left to its fate, and another starts beside it.
+const COLLECTION_PATIENCE: Duration = Duration::from_secs(60);
+/// How long the store may take to work again once faults have stopped.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(120);
+/// How long migration may take to finish once faults have stopped.
+const MIGRATION_PATIENCE: Duration = Duration::from_secs(300);
+
+/// The operator, with a way into every node.
+pub struct Operators {
+    nodes: Vec<Operator>,
+    collections: AtomicU64,
+    sweeps: AtomicU64,
+}
+
+impl Operators {
+    /// With no addresses, the operator does nothing.
+    pub fn new(admin_urls: &[String], token: &str) -> Self {
+        let operator = |url: &String| Operator { admin_url: url.clone(), token: token.to_owned() };
+        let nodes = admin_urls.iter().map(operator).collect();
+        Self { nodes, collections: AtomicU64::new(0), sweeps: AtomicU64::new(0) }
+    }
+
+    /// How many collections have finished, and how many packs they swept or compacted.
+    pub fn collected(&self) -> (u64, u64) {
+        (self.collections.load(Ordering::Relaxed), self.sweeps.load(Ordering::Relaxed))
+    }
+
+    /// Collects with no grace, again and again. Faults make many collections fail.
+    pub(crate) async fn keep_collecting(&self) {
+        loop {
+            if !matches!(timeout(COLLECTION_PATIENCE, self.collect()).await, Ok(Ok(()))) {
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    pub(crate) async fn collect(&self) -> Result<()> {
+        let report = self.any()?.json(&["gc", "run", "--grace", "0s"]).await?;
+        let swept = count(&report, "/packs_deleted")? + count(&report, "/packs_compacted")?;
+        self.collections.fetch_add(1, Ordering::Relaxed);
+        self.sweeps.fetch_add(swept, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Adds a repository to the migration, trying until a node agrees.
+    pub(crate) async fn migrate(&self, repository: &str) {
+        while let Ok(operator) = self.any()
+            && operator.run(&["migrate", "start", "--repository", repository]).await.is_err()
+        {
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Migrates all that is left, and verifies it.
+    pub(crate) async fn finish_migration(&self) -> Result<()> {
+        let finished = timeout(MIGRATION_PATIENCE, self.any()?.migrate()).await;
+        finished.context("migration did not finish, although every fault is healed")?
+    }
+
+    /// Waits until a whole collection succeeds, which needs both engines, and counts the switches.
+    pub(crate) async fn switched_once_healthy(&self) -> Result<u64> {
+        let deadline = Instant::now() + RECOVERY_PATIENCE;
+        while let Err(error) = self.collect().await {
+            if Instant::now() > deadline {
+                return Err(error.context("the store did not recover from its faults"));
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        count(&self.any()?.status().await?, "/repositories/switched")
+    }
+
+    pub(crate) async fn check_all_data(&self) -> Result<()> {
+        self.any()?.run(&["check", "--read-data"]).await.map(drop)
+    }
+
+    fn any(&self) -> Result<&Operator> {
+        self.nodes.choose(&mut rand::rng()).context("no admin address was given")
+    }
+}
+
+fn count(report: &Value, pointer: &str) -> Result<u64> {
+    report
+        .pointer(pointer)
+        .and_then(Value::as_u64)
+        .with_context(|| format!("no {pointer} in {report}"))
+}

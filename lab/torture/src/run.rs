@@ -1,0 +1,143 @@
+//! A whole run on one machine: load, faults, healing, the audit and the verdict.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use rustix::process::Signal;
+use tokio::time::Instant;
+
+use crate::faults::{Kind, Nemesis, disk};
+use crate::history::{History, Recorder};
+use crate::operator::Operators;
+use crate::report::Report;
+use crate::stage::{Role, Stage, sandbox};
+use crate::workload::{Load, Shape};
+
+/// What to torture, and how.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Use SQLite and a directory, in place of etcd and Ceph.
+    #[arg(long)]
+    pub embedded: bool,
+    /// How many nodes. Embedded ones share a data directory.
+    #[arg(long, default_value_t = 3)]
+    pub nodes: usize,
+    /// Only these kinds of fault. With none named there are no faults, and every error counts.
+    #[arg(long, value_delimiter = ',', num_args = 0..)]
+    pub faults: Option<Vec<Kind>>,
+    /// A new folder for the history, logs and disks. It is kept only if the run fails.
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Keep the history and logs of a run that passes too.
+    #[arg(long)]
+    pub keep: bool,
+    /// The load.
+    #[command(flatten)]
+    pub shape: Shape,
+}
+
+/// Whether this process is the one that [`supervise`] started.
+pub fn is_supervised() -> bool {
+    std::env::var_os("TESSERA_LAB_WRAPPER").is_some()
+}
+
+/// Runs this program again in a sandbox, where it is to call [`torture`]. Says whether it passed.
+pub fn supervise(options: &Options) -> Result<bool> {
+    let seed = options.shape.seed;
+    let temporary = || std::env::temp_dir().join(format!("torture-{seed}-{}", std::process::id()));
+    let folder = std::path::absolute(options.dir.clone().unwrap_or_else(temporary))?;
+    std::fs::create_dir(&folder).with_context(|| format!("making {}", folder.display()))?;
+    // Nothing can be fetched from inside the sandbox.
+    let tools = sandbox::tools()?;
+    let mut arguments: Vec<String> = std::env::args().skip(1).collect();
+    arguments.extend([format!("--seed={seed}"), format!("--dir={}", folder.display())]);
+    let passed = sandbox::enter(&arguments, &folder, &tools)?;
+    if passed && !options.keep {
+        std::fs::remove_dir_all(folder)?;
+    } else {
+        eprintln!("the history and logs of seed {seed} are in {}", folder.display());
+    }
+    Ok(passed)
+}
+
+/// Starts a store and a legacy hub, tortures them, and stops them.
+pub async fn torture(options: &Options) -> Result<Report> {
+    let folder = options.dir.as_deref().context("the supervisor names a folder")?;
+    eprintln!("seed {}: starting the store and the legacy hub", options.shape.seed);
+    let stage = Stage::start(folder, options.embedded, options.nodes).await?;
+    let report = perform(&stage, options, &folder.join("history.jsonl")).await;
+    stage.shut_down().await?;
+    report
+}
+
+async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Result<Report> {
+    let Options { shape, faults, .. } = options;
+    let kinds = faults.clone().unwrap_or_else(|| Kind::value_variants().to_vec());
+    let has_faults = !kinds.is_empty();
+    let recorder = Arc::new(Recorder::append(history_path, 0)?);
+    let operators = Arc::new(Operators::new(&stage.admin_urls, &stage.admin_token));
+    let nemesis = Nemesis::prepare(stage, &recorder, kinds).await?;
+    let load = Load::connect(stage.access.clone(), recorder.clone()).await?;
+    let teams = load.prepare(shape, &stage.legacy_url).await?;
+
+    eprintln!("load and faults for {}", humantime::format_duration(shape.duration));
+    let faults = nemesis.run(shape.seed, Instant::now() + shape.duration);
+    let ((), repaired) = tokio::join!(load.run(shape, teams, &operators), faults);
+    recorder.flush()?;
+    let (collections, sweeps) = operators.collected();
+    let mut switches = 0;
+    let wound_up = async {
+        repaired?;
+        for member in &stage.members {
+            nemesis.expect_running(member).await?;
+        }
+        switches = operators.switched_once_healthy().await?;
+        wind_up(stage, &operators, &load, &History::read(&[history_path])?).await
+    };
+    let wound_up = wound_up.await;
+    recorder.flush()?;
+
+    let history = History::read(&[history_path])?;
+    let mut report = Report::of(&history);
+    report.failures.extend(wound_up.err().map(|error| format!("{error:#}")));
+    report.require("switches", switches);
+    report.require("collections", collections);
+    report.require("sweeps", sweeps);
+    if has_faults {
+        report.require("faults", history.faults.len() as u64);
+    }
+    Ok(report)
+}
+
+/// Finishes the migration, takes away all that could hide a loss, and reads everything back.
+async fn wind_up(
+    stage: &Stage,
+    operators: &Operators,
+    load: &Arc<Load>,
+    history: &History,
+) -> Result<()> {
+    eprintln!("finishing the migration");
+    operators.finish_migration().await?;
+    operators.collect().await?;
+
+    eprintln!("reading everything back, with the legacy hub off and cold caches");
+    let (legacy, nodes) = (stage.with_role(Role::Legacy), stage.with_role(Role::Node));
+    for member in legacy.iter().chain(&nodes) {
+        stage.stop(member, Signal::KILL).await?;
+    }
+    for node in &nodes {
+        let cache = if stage.embedded { node.data.join("cache") } else { node.data.clone() };
+        if cache.exists() {
+            disk::empty(&cache).await?;
+        }
+    }
+    for node in &nodes {
+        stage.revive(node).await?;
+    }
+    load.audit(history).await;
+    operators.check_all_data().await?;
+    ensure!(nodes.iter().all(|node| stage.is_running(node)), "a node ended by itself");
+    Ok(())
+}

@@ -1,0 +1,95 @@
+//! Namespaces of the run's own, so that its packet filters, mounts and processes reach nothing
+//! else and end with it.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use lab_tools::Debian;
+
+const INSIDE: &str = "TESSERA_TORTURE_SANDBOX";
+
+/// The packages that partitions and clock jumps need.
+pub fn tools() -> Result<Debian> {
+    lab_tools::debian("torture", &["nftables", "libfaketime", "e2fsprogs", "iproute2"])
+}
+
+/// Whether this process is in the sandbox, and so may filter packets and mount disks.
+pub(crate) fn inside() -> bool {
+    std::env::var_os(INSIDE).is_some()
+}
+
+/// Runs this program again with these arguments, in a sandbox if the machine allows one, and says
+/// whether it succeeded.
+pub(crate) fn enter(arguments: &[String], folder: &Path, tools: &Debian) -> Result<bool> {
+    let sandboxed = || {
+        let mut command = Command::new("setpriv");
+        command.args(["--pdeathsig", "KILL", "unshare", "--net", "--mount", "--pid"]);
+        // The shell stays, as the first process, to reap daemons. libfaketime names files in
+        // `/dev/shm` after process ids, which repeat from one sandbox to the next.
+        let script = r#""$0" link set lo up && mount -t tmpfs shm /dev/shm && "$@"; exit $?"#;
+        command.args(["--kill-child", "--mount-proc", "sh", "-c", script]);
+        command.arg(tools.program("ip")).env("LD_LIBRARY_PATH", tools.library_path());
+        command.args(["env", "-u", "LD_LIBRARY_PATH"]);
+        command
+    };
+    let probe = sandboxed().arg("true").stderr(Stdio::null()).status();
+    let wrapper = folder.join("wrapper");
+    let allowed = probe.is_ok_and(|status| status.success());
+    write_wrapper(&wrapper, folder, tools, allowed)?;
+    let mut command = if allowed { sandboxed() } else { Command::new("env") };
+    command.env("TESSERA_LAB_WRAPPER", wrapper).envs(allowed.then_some((INSIDE, "1")));
+    Ok(command.arg(std::env::current_exe()?).args(arguments).status()?.success())
+}
+
+/// Writes the program that every daemon starts behind. It notes the daemon's process id, gives it
+/// a clock that a file controls, and a group by which the packet filter knows it.
+fn write_wrapper(path: &Path, folder: &Path, tools: &Debian, sandboxed: bool) -> Result<()> {
+    let control = folder.join("control");
+    fs::create_dir_all(&control)?;
+    let control = control.display();
+    let architecture = std::env::consts::ARCH;
+    let faketime = tools.root().join(format!("usr/lib/{architecture}-linux-gnu/faketime"));
+    let faketime = faketime.display();
+    let own_group = r#"setpriv --pdeathsig keep --clear-groups --regid "$group""#;
+    let own_group = if sandboxed { own_group } else { "" };
+    let script = format!(
+        r#"#!/bin/sh
+name=$1; shift
+group=$(printf %s "$name" | cksum | cut -c 1-8)
+echo $$ > '{control}'/"$name.pid"
+case $name in node*|legacy*)
+    clock='{control}'/"$name.clock"
+    [ -e "$clock" ] || echo +0 > "$clock"
+    set -- env LD_PRELOAD='{faketime}/libfaketimeMT.so.1' FAKETIME_TIMESTAMP_FILE="$clock" \
+        FAKETIME_CACHE_DURATION=1 FAKETIME_DONT_FAKE_MONOTONIC=1 "$@"
+esac
+exec {own_group} "$@"
+"#
+    );
+    fs::write(path, script)?;
+    Ok(fs::set_permissions(path, fs::Permissions::from_mode(0o755))?)
+}
+
+/// Runs a command to its end, and returns its standard output.
+pub(crate) async fn run(command: impl Into<tokio::process::Command>) -> Result<String> {
+    let mut command = command.into();
+    let name = format!(
+        "{:?} {:?}",
+        command.as_std().get_program(),
+        command.as_std().get_args().collect::<Vec<_>>()
+    );
+    let output =
+        command.stdin(Stdio::null()).kill_on_drop(true).output().await.context(name.clone())?;
+    ensure!(output.status.success(), "{name}: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+/// A command of the machine's own.
+pub(crate) fn command(program: &str, flags: &[&str], paths: &[&Path]) -> Command {
+    let mut command = Command::new(program);
+    command.args(flags).args(paths);
+    command
+}

@@ -1,0 +1,245 @@
+//! A client that records each thing that it does. The clock is read before a request is sent and
+//! after its answer has arrived, so a recorded interval always holds the real one.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::Load;
+use crate::content::Recipe;
+use crate::history::{Answer, Call, Commit, Id, MAIN, Operation, Protocol, Revision};
+use crate::wire::{File, Step, Wire};
+
+/// A client waits this long after a failure, or a dead server would fill the history.
+const BACK_OFF: Duration = Duration::from_millis(100);
+
+/// What the clients of one repository tell each other. No check relies on it.
+#[derive(Default)]
+pub(super) struct Notes {
+    pub files: HashMap<Id, File>,
+    /// Files that were uploaded, and may have been purged since.
+    pub uploaded: Vec<File>,
+    /// Acknowledged commits of `main` in full, each with a path that it changed.
+    pub commits: Vec<(String, String)>,
+    /// The commit at which each branch was last seen.
+    pub heads: HashMap<String, String>,
+}
+
+pub(super) struct Client {
+    pub load: Arc<Load>,
+    pub repository: String,
+    pub notes: Arc<Mutex<Notes>>,
+    pub random: StdRng,
+    /// The legacy hub, if this client is to bypass the gateways.
+    pub direct: Option<String>,
+    pub audit: bool,
+}
+
+/// An operation that has begun.
+pub(super) struct Begun {
+    pub wire: Wire,
+    start_us: u64,
+}
+
+impl Client {
+    pub(super) fn new(
+        load: &Arc<Load>,
+        repository: &str,
+        notes: &Arc<Mutex<Notes>>,
+        seed: u64,
+    ) -> Self {
+        let (load, repository, notes) = (load.clone(), repository.to_owned(), notes.clone());
+        Self {
+            load,
+            repository,
+            notes,
+            random: StdRng::seed_from_u64(seed),
+            direct: None,
+            audit: false,
+        }
+    }
+
+    /// A way in through any server.
+    pub(super) fn wire(&mut self) -> Wire {
+        let gateway =
+            self.load.access.gateways.choose(&mut self.random).expect("there are gateways");
+        self.load.wire(self.direct.as_ref().unwrap_or(gateway), &self.repository)
+    }
+
+    pub(super) fn begin(&mut self) -> Begun {
+        Begun { wire: self.wire(), start_us: self.load.recorder.now_us() }
+    }
+
+    pub(super) async fn record(&self, begun: &Begun, call: Call, answer: Step<Answer>) -> Answer {
+        let (Ok(answer) | Err(answer)) = answer;
+        let operation = Operation {
+            repository: self.repository.clone(),
+            server: begun.wire.server.trim_start_matches("http://").to_owned(),
+            start_us: begun.start_us,
+            end_us: self.load.recorder.now_us(),
+            audit: self.audit,
+            call,
+            answer: answer.clone(),
+        };
+        let failed = operation.failed();
+        self.load.recorder.operation(operation);
+        if failed {
+            tokio::time::sleep(BACK_OFF).await;
+        }
+        answer
+    }
+
+    /// Records a call that is one step.
+    pub(super) async fn call<F>(&mut self, call: Call, step: impl FnOnce(Wire) -> F) -> Answer
+    where
+        F: Future<Output = Step<Answer>>,
+    {
+        let begun = self.begin();
+        let answer = step(begun.wire.clone()).await;
+        self.record(&begun, call, answer).await
+    }
+
+    /// Makes a file known, before anyone can be told of it.
+    pub(super) fn make(&self, recipe: Recipe, inline: bool) -> File {
+        let file = File::new(recipe, inline);
+        if self.notes.lock().files.insert(file.id, file).is_none() && !self.audit {
+            self.load.recorder.recipe(file.id, recipe);
+        }
+        file
+    }
+
+    /// Uploads a file, dawdling while the upload is open, and then going on through any gateway.
+    pub(super) async fn upload(
+        &mut self,
+        file: &File,
+        protocol: Protocol,
+        dawdle: Duration,
+    ) -> bool {
+        let (begun, second, streamed) = (self.begin(), self.wire(), self.random.random());
+        let answer = async {
+            if protocol == Protocol::Chunks {
+                let pending = begun.wire.send_chunks(file).await?;
+                tokio::time::sleep(dawdle).await;
+                return second.send_shard(pending, streamed).await;
+            }
+            let Some(url) = begun.wire.batch("upload", file).await? else {
+                return Ok(Answer::Exists);
+            };
+            tokio::time::sleep(dawdle).await;
+            second.put(&url, file).await
+        };
+        let answer =
+            self.record(&begun, Call::Upload { content: file.id, protocol }, answer.await).await;
+        let acknowledged = matches!(answer, Answer::Done | Answer::Exists);
+        if acknowledged {
+            self.notes.lock().uploaded.push(*file);
+        }
+        acknowledged
+    }
+
+    pub(super) async fn purge(&mut self, file: File) {
+        self.call(Call::Purge { content: file.id }, async |wire| wire.purge(&file).await).await;
+    }
+
+    pub(super) async fn commit(
+        &mut self,
+        branch: &str,
+        parent: Option<String>,
+        changes: Vec<(String, Option<File>)>,
+    ) {
+        let files = changes.iter().filter_map(|(_, file)| *file);
+        let commit = Commit {
+            title: Id(self.random.random()),
+            branch: branch.to_owned(),
+            parent: parent.as_deref().and_then(Id::parse),
+            changes: changes
+                .iter()
+                .map(|(path, file)| (path.clone(), file.map(|file| file.id)))
+                .collect(),
+            uploaded: files.filter(|file| !file.inline).map(|file| file.id).next(),
+        };
+        let begun = self.begin();
+        let made = begun.wire.commit(branch, commit.title, parent.as_deref(), &changes).await;
+        let answer = made.clone().map(|id| match Id::parse(&id) {
+            Some(id) => Answer::Committed(id),
+            None => Answer::WrongBytes(format!("{id:?} in place of a commit id")),
+        });
+        if let (Answer::Committed(_), Ok(id)) =
+            (self.record(&begun, Call::Commit(commit), answer).await, made)
+        {
+            let mut notes = self.notes.lock();
+            notes.heads.insert(branch.to_owned(), id.clone());
+            if branch == MAIN {
+                notes.commits.push((id, changes[0].0.clone()));
+            }
+        }
+    }
+
+    /// Resolves a path at the revision that `name` spells, and downloads it if given a protocol.
+    pub(super) async fn read(
+        &mut self,
+        revision: Revision,
+        name: &str,
+        path: &str,
+        by: Option<Protocol>,
+    ) {
+        let begun = self.begin();
+        let location = begun.wire.resolve(name, path).await;
+        let answer = location.as_ref().map_err(Answer::clone).map(|location| Answer::File {
+            commit: Id::parse(&location.commit),
+            content: location.content,
+        });
+        self.record(&begun, Call::Resolve { revision, path: path.to_owned() }, answer).await;
+
+        let (Ok(location), Some(protocol)) = (location, by) else { return };
+        let Some(file) = self.notes.lock().files.get(&location.content).copied() else { return };
+        let range = self.range(&file);
+        let (protocol, answer) = match (protocol, &location.xet_hash, &location.url) {
+            (Protocol::Chunks, Some(hash), _) => {
+                (protocol, begun.wire.reconstruct(hash, &file, range.clone()).await)
+            }
+            (_, _, Some(url)) => {
+                (Protocol::WholeFile, begun.wire.get(url, &file, range.clone()).await)
+            }
+            _ => return,
+        };
+        self.record(&begun, Call::Fetch { content: file.id, protocol, range }, answer).await;
+    }
+
+    /// Downloads a file by its hash. Says whether it was there, and right.
+    pub(super) async fn read_by_hash(&mut self, file: &File) -> bool {
+        let begun = self.begin();
+        let url = begun.wire.batch("download", file).await;
+        self.record(&begun, Call::Locate { content: file.id }, url.clone().map(|_| Answer::Done))
+            .await;
+        let Ok(Some(url)) = url else { return false };
+        let call = Call::Fetch { content: file.id, protocol: Protocol::WholeFile, range: None };
+        self.record(&begun, call, begun.wire.get(&url, file, None).await).await == Answer::Done
+    }
+
+    /// Lists `main`, and returns its commits' ids in full, with their titles.
+    pub(super) async fn log(&mut self) -> Vec<(String, Option<Id>)> {
+        let begun = self.begin();
+        let log = begun.wire.log().await;
+        let entry = |(id, title): (String, _)| Some((Id::parse(&id)?, title));
+        let answer =
+            log.clone().map(|log| Answer::Log(log.into_iter().filter_map(entry).collect()));
+        self.record(&begun, Call::Log, answer).await;
+        log.unwrap_or_default()
+    }
+
+    /// Usually a range, of any scale. The audit reads everything.
+    fn range(&mut self, file: &File) -> Option<Range<u64>> {
+        let size = file.recipe.size();
+        let start = self.random.random_range(0..size);
+        let longest = 1 << self.random.random_range(0..20);
+        let end = size.min(start + self.random.random_range(1..=longest));
+        (!self.audit && self.random.random_bool(0.7)).then_some(start..end)
+    }
+}

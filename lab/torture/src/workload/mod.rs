@@ -1,0 +1,259 @@
+//! The load: teams of clients, each of which works on one repository for a stint and moves on.
+//!
+//! A switch happens once in a repository's life and matters only under traffic. So repositories
+//! are many and short-lived, and each is told to migrate while its team is at work.
+
+mod audit;
+mod client;
+mod habits;
+mod probe;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::{Instant, sleep};
+
+use self::client::{Client, Notes};
+use crate::content::Recipe;
+use crate::history::{Answer, Recorder};
+use crate::operator::Operators;
+use crate::wire::{Wire, http_client};
+
+/// How many things are done to a repository on the legacy hub before the gateways see it.
+const LEGACY_ACTS: usize = 20;
+/// Forks are of the newest public files, which are the likeliest to be purged meanwhile.
+const FORKABLE_FILES: usize = 8;
+
+/// How to reach the store, as two of its users.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Access {
+    /// The gateways' URLs.
+    #[arg(long, required = true, value_delimiter = ',')]
+    pub gateways: Vec<String>,
+    /// The token of the user who owns the repositories.
+    #[arg(long)]
+    pub owner_token: String,
+    /// The token of another user, who tries for the private ones.
+    #[arg(long)]
+    pub outsider_token: String,
+}
+
+/// How much load there is.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Shape {
+    /// Decides the workload and the faults, though not their timing. Give each load machine its own.
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+    /// How long the load lasts.
+    #[arg(long, default_value = "150s", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+    /// How many repositories are busy at once.
+    #[arg(long, default_value_t = 4)]
+    pub teams: usize,
+    /// How many clients work on each.
+    #[arg(long, default_value_t = 8)]
+    pub clients: usize,
+    /// How long a team stays with a repository.
+    #[arg(long, default_value = "12s", value_parser = humantime::parse_duration)]
+    pub stint: Duration,
+    /// The longest that a client rests between two acts.
+    #[arg(long, default_value = "40ms", value_parser = humantime::parse_duration)]
+    pub rest: Duration,
+    /// The share of acts that write.
+    #[arg(long, default_value_t = 0.2)]
+    pub write_share: f64,
+    /// How many collections run at once.
+    #[arg(long, default_value_t = 2)]
+    pub collectors: usize,
+}
+
+/// The clients of one machine.
+pub struct Load {
+    access: Access,
+    recorder: Arc<Recorder>,
+    http: reqwest::Client,
+    owner: String,
+    outsider_repository: String,
+    forkable: Mutex<VecDeque<Recipe>>,
+}
+
+/// What sets one repository apart.
+#[derive(Clone)]
+struct Traits {
+    private: bool,
+    /// Whether it is deleted and made again. A lost deletion excuses much, so most are not.
+    volatile: bool,
+    /// Where its files' shared segments come from. Repositories have pools in common.
+    pool: u64,
+}
+
+/// A repository that a team will work on.
+pub struct Assignment {
+    name: String,
+    traits: Traits,
+    notes: Arc<Mutex<Notes>>,
+    seed: u64,
+}
+
+impl Load {
+    /// Asks every gateway who the two users are.
+    pub async fn connect(access: Access, recorder: Arc<Recorder>) -> Result<Arc<Self>> {
+        let http = http_client()?;
+        let user = async |token: &String| {
+            let asked = access.gateways.iter().map(async |gateway| {
+                let (http, server, token) = (http.clone(), gateway.clone(), Some(token.clone()));
+                let user = Wire { http, server, token, repository: String::new() }.user().await;
+                user.map_err(|answer| anyhow!("{gateway} does not know the token: {answer:?}"))
+            });
+            anyhow::Ok(try_join_all(asked).await?.swap_remove(0))
+        };
+        let owner = user(&access.owner_token).await?;
+        let outsider_repository = format!("models/{}/loot", user(&access.outsider_token).await?);
+        let forkable = Mutex::default();
+        Ok(Arc::new(Self { access, recorder, http, owner, outsider_repository, forkable }))
+    }
+
+    /// Fills the legacy hub, directly, and returns each team's repositories.
+    pub async fn prepare(
+        self: &Arc<Self>,
+        shape: &Shape,
+        legacy: &str,
+    ) -> Result<Vec<Vec<Assignment>>> {
+        let token = Some(self.access.outsider_token.clone());
+        let home = Wire { token, ..self.wire(legacy, &self.outsider_repository) };
+        home.create_repository(false).await.map_err(|answer| anyhow!("{legacy}: {answer:?}"))?;
+
+        let stints = shape.duration.div_duration_f64(shape.stint).ceil() as usize + 1;
+        let mut seeds = StdRng::seed_from_u64(shape.seed);
+        let teams = (0..shape.teams).map(|team| {
+            let mut random = StdRng::from_rng(&mut seeds);
+            async move {
+                let mut assignments = Vec::new();
+                for stint in 0..stints {
+                    let assignment = self.assign(shape, &format!("{team}-{stint}"), &mut random);
+                    // The others are born through a gateway.
+                    if random.random_bool(0.85) {
+                        self.fill(&assignment, legacy, random.random()).await?;
+                    }
+                    assignments.push(assignment);
+                }
+                anyhow::Ok(assignments)
+            }
+        });
+        try_join_all(teams.collect::<Vec<_>>()).await
+    }
+
+    fn assign(&self, shape: &Shape, label: &str, random: &mut StdRng) -> Assignment {
+        let kind = if random.random() { "models" } else { "datasets" };
+        let traits = Traits {
+            private: random.random_bool(0.3),
+            volatile: random.random_bool(0.25),
+            pool: shape.seed << 8 | random.random_range(0..8),
+        };
+        let name = format!("{kind}/{}/r{}-{label}", self.owner, shape.seed);
+        Assignment { name, traits, notes: Arc::default(), seed: random.random() }
+    }
+
+    async fn fill(
+        self: &Arc<Self>,
+        assignment: &Assignment,
+        legacy: &str,
+        seed: u64,
+    ) -> Result<()> {
+        let Assignment { name, traits, notes, .. } = assignment;
+        let mut client =
+            Client { direct: Some(legacy.into()), ..Client::new(self, name, notes, seed) };
+        let answer = client.create(traits).await;
+        ensure!(answer == Answer::Done, "creating {name} on the legacy hub: {answer:?}");
+        for _ in 0..LEGACY_ACTS {
+            client.act(traits, 1.0).await;
+        }
+        Ok(())
+    }
+
+    /// Runs the teams and the operator for the length of the load, and waits for their last answers.
+    pub async fn run(
+        self: &Arc<Self>,
+        shape: &Shape,
+        teams: Vec<Vec<Assignment>>,
+        operators: &Arc<Operators>,
+    ) {
+        let start = Instant::now();
+        let mut tasks = Vec::new();
+        for (team, assignments) in teams.into_iter().enumerate() {
+            // Teams are out of step, so that there is always a switch in progress.
+            let head_start = shape.stint.mul_f64(team as f64 / shape.teams as f64);
+            for (stint, Assignment { name, traits, notes, seed }) in (0..).zip(assignments) {
+                let at = |stint: u32| {
+                    (shape.stint * stint).saturating_sub(head_start).min(shape.duration)
+                };
+                let (from, until) = (start + at(stint), start + at(stint + 1));
+                let mut random = StdRng::seed_from_u64(seed);
+                for _ in 0..shape.clients {
+                    let client = Client::new(self, &name, &notes, random.random());
+                    tasks.push(tokio::spawn(work(
+                        client,
+                        traits.clone(),
+                        shape.clone(),
+                        from..until,
+                    )));
+                }
+                // The others wait, unmoved, for the end of the run.
+                if random.random_bool(0.9) {
+                    let moment = from + (until - from).mul_f64(random.random_range(0.1..0.6));
+                    let operators = operators.clone();
+                    tasks.push(tokio::spawn(async move {
+                        tokio::time::sleep_until(moment).await;
+                        _ = tokio::time::timeout_at(until, operators.migrate(&name)).await;
+                    }));
+                }
+            }
+        }
+        let collectors = async {
+            join_all((0..shape.collectors).map(|_| operators.keep_collecting())).await;
+            std::future::pending::<()>().await;
+        };
+        tokio::select! {
+            ended = try_join_all(tasks) => drop(ended.expect("a client does not panic")),
+            () = collectors => {}
+        }
+    }
+
+    fn wire(&self, server: &str, repository: &str) -> Wire {
+        Wire {
+            http: self.http.clone(),
+            server: server.to_owned(),
+            token: Some(self.access.owner_token.clone()),
+            repository: repository.to_owned(),
+        }
+    }
+
+    fn publish(&self, recipe: Recipe) {
+        let mut forkable = self.forkable.lock();
+        forkable.push_front(recipe);
+        forkable.truncate(FORKABLE_FILES);
+    }
+
+    fn published(&self, random: &mut StdRng) -> Option<Recipe> {
+        self.forkable.lock().get(random.random_range(0..FORKABLE_FILES)).copied()
+    }
+}
+
+async fn work(mut client: Client, traits: Traits, shape: Shape, stint: std::ops::Range<Instant>) {
+    tokio::time::sleep_until(stint.start).await;
+    let mut exists = false;
+    while Instant::now() < stint.end {
+        // Whoever deleted the repository may have failed to make it again.
+        if !exists || traits.volatile && client.random.random_bool(0.02) {
+            exists = matches!(client.create(&traits).await, Answer::Done | Answer::Exists);
+        }
+        client.act(&traits, shape.write_share).await;
+        sleep(shape.rest.mul_f64(client.random.random())).await;
+    }
+}
