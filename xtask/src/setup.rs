@@ -12,7 +12,13 @@ const NEXTEST_VERSION: &str = "0.9.143";
 pub(crate) fn fetch_tools() -> Result<()> {
     std::thread::scope(|scope| {
         let mut fetches = Vec::new();
-        for packages in [lab_tools::spin, lab_tools::git_lfs, lab_tools::downloaders] {
+        for packages in [
+            lab_tools::spin,
+            lab_tools::git_lfs,
+            lab_tools::downloaders,
+            lab_tools::etcd,
+            lab_tools::ceph,
+        ] {
             fetches.push(scope.spawn(move || packages().map(drop)));
         }
         for release in python::RELEASES {

@@ -25,3 +25,13 @@ pub fn downloaders() -> anyhow::Result<Debian> {
 pub fn spin() -> anyhow::Result<Debian> {
     debian("spin", &["spin"])
 }
+
+/// The metadata engine of a cluster.
+pub fn etcd() -> anyhow::Result<Debian> {
+    debian("etcd", &["etcd-server", "etcd-client"])
+}
+
+/// The object store of a cluster, with its S3 gateway.
+pub fn ceph() -> anyhow::Result<Debian> {
+    debian("ceph", &["ceph-mon", "ceph-osd", "radosgw"])
+}
