@@ -1,0 +1,94 @@
+//! From a token to a caller, usually without a read.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use quick_cache::sync::Cache;
+use tessera_chunking::Sha256;
+use tokio::time::Instant;
+
+use crate::caller::{Member, Who};
+use crate::{Account, Accounts, Caller, Result, TokenId};
+
+/// For how long a node may go on trusting a token that was revoked through another node.
+pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
+
+const RECENT_TOKENS: usize = 50_000;
+
+/// Tokens that were valid a moment ago. Unknown ones are not kept: a new token works at once.
+pub(crate) struct Recent {
+    /// Each member, with when the reading of it began.
+    members: Cache<TokenId, (Arc<Member>, Instant)>,
+    /// Counts the changes made through this node, so that a read which overlaps one is not kept.
+    changes: AtomicU64,
+}
+
+impl Default for Recent {
+    fn default() -> Self {
+        Self { members: Cache::new(RECENT_TOKENS), changes: AtomicU64::new(0) }
+    }
+}
+
+impl Recent {
+    pub(crate) fn forget(&self, id: TokenId) {
+        self.changes.fetch_add(1, Ordering::SeqCst);
+        self.members.remove(&id);
+    }
+
+    pub(crate) fn forget_all(&self) {
+        self.changes.fetch_add(1, Ordering::SeqCst);
+        self.members.clear();
+    }
+}
+
+impl Accounts {
+    /// Who holds this token: `None` if it is unknown, revoked or expired.
+    pub async fn authenticate(&self, secret: &str) -> Result<Option<Caller>> {
+        // Only hashes are compared, so timing says nothing about a token's text.
+        let hash = Sha256::of(secret.as_bytes());
+        let id = TokenId::of(hash);
+        let who = if self.operators.contains(&hash) {
+            Some(Who::Operator(id))
+        } else {
+            self.member(id).await?.filter(|member| member.token.hash == hash).map(Who::User)
+        };
+        Ok(who.map(|who| Caller { who, secret: Some(secret.into()) }))
+    }
+
+    /// The present rights of a token that was shown earlier: `None` if it has ended since.
+    /// An id proves nothing, so it must come from something that we signed.
+    pub async fn caller(&self, id: TokenId) -> Result<Option<Caller>> {
+        let who = if id == TokenId::ANONYMOUS {
+            Some(Who::Anonymous)
+        } else if self.operators.iter().any(|hash| TokenId::of(*hash) == id) {
+            Some(Who::Operator(id))
+        } else {
+            self.member(id).await?.map(Who::User)
+        };
+        Ok(who.map(|who| Caller { who, secret: None }))
+    }
+
+    async fn member(&self, id: TokenId) -> Result<Option<Arc<Member>>> {
+        if let Some((member, read_at)) = self.recent.members.get(&id)
+            && read_at.elapsed() < REVOCATION_DELAY
+        {
+            return Ok(member.token.is_valid().then_some(member));
+        }
+        let (changes, read_at) = (self.recent.changes.load(Ordering::SeqCst), Instant::now());
+        let Some(token) = self.token(id).await?.filter(|token| token.is_valid()) else {
+            return Ok(None);
+        };
+        let adopted = token.adoption.as_ref().map(|adoption| adoption.organisations.clone());
+        let mut organisations = adopted.unwrap_or_default();
+        if let Some(Account::User { organisations: joined }) = self.account(&token.user).await? {
+            organisations.extend(joined);
+        }
+        let member = Arc::new(Member { token, organisations });
+        self.recent.members.insert(id, (member.clone(), read_at));
+        if self.recent.changes.load(Ordering::SeqCst) != changes {
+            self.recent.members.remove(&id);
+        }
+        Ok(Some(member))
+    }
+}

@@ -1,0 +1,52 @@
+//! What can go wrong with accounts, tokens and signatures.
+
+use tessera_runtime::ErrorKind;
+
+use crate::TokenId;
+
+/// The result of a call to this crate.
+pub type Result<T, E = AccountsError> = std::result::Result<T, E>;
+
+/// Why a call was refused or failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its variant means")]
+pub enum AccountsError {
+    #[error(
+        "{0:?} cannot name an account: use 1 to 96 letters, digits, `-`, `_` or `.`, and no word that URLs reserve"
+    )]
+    InvalidName(String),
+    #[error("a token's id is 16 hex digits, as `tessera token list` shows it")]
+    InvalidTokenId,
+    #[error("{0:?} is not a limit: use OWNER, models/OWNER/NAME or datasets/OWNER/NAME")]
+    InvalidLimit(String),
+    #[error("{0} is an organisation: name one of its users instead")]
+    NotAUser(String),
+    #[error("{0} is a user: choose another name for the organisation")]
+    NotAnOrganisation(String),
+    #[error("there is no token {0}: see `tessera token list`")]
+    TokenNotFound(TokenId),
+    #[error("this link or token was not issued here, or has been altered: ask for a new one")]
+    BadSignature,
+    #[error("this link or token has expired: ask for a new one")]
+    Expired,
+    #[error("too many changes to one account at once: try again")]
+    Contended,
+    #[error(transparent)]
+    Metadata(#[from] tessera_metadata::Error),
+}
+
+impl AccountsError {
+    /// What the caller should do next.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::InvalidName(_) | Self::InvalidTokenId | Self::InvalidLimit(_) => {
+                ErrorKind::Invalid
+            }
+            Self::NotAUser(_) | Self::NotAnOrganisation(_) => ErrorKind::Conflict,
+            Self::TokenNotFound(_) => ErrorKind::NotFound,
+            Self::BadSignature | Self::Expired => ErrorKind::Denied,
+            Self::Contended => ErrorKind::Retry,
+            Self::Metadata(error) => error.kind(),
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! Tokens: made here, or adopted from the legacy hub. Only their hashes are stored.
+//!
+//! A token's record is never deleted, so that neither a late write nor a second adoption can
+//! bring a revoked token back.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::str::FromStr;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Record, Transaction};
+use tessera_runtime::{Timestamp, random};
+
+use crate::{Accounts, AccountsError, MAX_ATTEMPTS, Result, Scope};
+
+/// Names a token without granting anything: the first eight bytes of its hash.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TokenId(pub [u8; 8]);
+
+impl TokenId {
+    /// Stands for everyone who has no token.
+    pub const ANONYMOUS: Self = Self([0; 8]);
+
+    /// The id of the token with this hash.
+    pub fn of(hash: Sha256) -> Self {
+        Self(*hash.0.first_chunk().expect("a hash is longer than an id"))
+    }
+}
+
+impl AsRef<[u8]> for TokenId {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl fmt::Display for TokenId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for TokenId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for TokenId {
+    type Err = AccountsError;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut bytes = [0; 8];
+        hex::decode_to_slice(text, &mut bytes).map_err(|_| AccountsError::InvalidTokenId)?;
+        Ok(Self(bytes))
+    }
+}
+
+/// All that is stored of a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    /// The SHA-256 of its text.
+    pub hash: Sha256,
+    /// For whom it acts.
+    pub user: String,
+    /// How much of that user's rights it has.
+    pub scope: Scope,
+    /// When it was made or first seen.
+    pub created_at: Timestamp,
+    /// Revocation is final.
+    pub revoked: bool,
+    /// Present if the legacy hub issued it.
+    pub adoption: Option<Adoption>,
+}
+
+/// What the legacy hub last said of one of its tokens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adoption {
+    /// The user's organisations there.
+    pub organisations: BTreeSet<String>,
+    /// When it said so.
+    pub checked_at: Timestamp,
+    /// It no longer knows the token. Unlike revocation, a later adoption undoes this.
+    pub disowned: bool,
+}
+
+impl Record for Token {
+    const TABLE: &'static str = "token";
+}
+
+impl Token {
+    /// Its id.
+    pub fn id(&self) -> TokenId {
+        TokenId::of(self.hash)
+    }
+
+    /// Whether presenting it now would work.
+    pub fn is_valid(&self) -> bool {
+        !self.revoked
+            && self.adoption.as_ref().is_none_or(|adoption| !adoption.disowned)
+            && self.scope.expires.is_none_or(|expires| Timestamp::now() < expires)
+    }
+}
+
+impl Accounts {
+    /// Makes a token, and its user if need be. This is the only time that its text is known.
+    pub async fn create_token(&self, user: &str, scope: Scope) -> Result<(TokenId, String)> {
+        self.create_user(user).await?;
+        let secret = format!("tsr_{}", hex::encode(random::<[u8; 20]>()));
+        let token = Token {
+            hash: Sha256::of(secret.as_bytes()),
+            user: user.to_owned(),
+            scope,
+            created_at: Timestamp::now(),
+            revoked: false,
+            adoption: None,
+        };
+        let stored =
+            self.change_token(token.id(), |old| old.or_else(|| Some(token.clone()))).await?;
+        // Another token has the same id: once in 2^64 divided by their number.
+        if stored.as_ref() != Some(&token) {
+            return Err(AccountsError::Contended);
+        }
+        Ok((token.id(), secret))
+    }
+
+    /// Ends a token and all that was signed for it: at once on this node, and within
+    /// [`REVOCATION_DELAY`](crate::REVOCATION_DELAY) on the others.
+    pub async fn revoke(&self, id: TokenId) -> Result<()> {
+        let revoked = self.change_token(id, |old| Some(Token { revoked: true, ..old? })).await?;
+        revoked.map(drop).ok_or(AccountsError::TokenNotFound(id))
+    }
+
+    /// Records the legacy hub's word that the token with this hash is `user`'s. A token that was
+    /// made or revoked here stays as it is.
+    pub async fn adopt(
+        &self,
+        hash: Sha256,
+        user: &str,
+        organisations: BTreeSet<String>,
+    ) -> Result<()> {
+        let now = Timestamp::now();
+        let adoption = Adoption { organisations, checked_at: now, disowned: false };
+        self.change_token(TokenId::of(hash), |old| match old {
+            Some(old) if old.hash != hash || old.revoked || old.adoption.is_none() => Some(old),
+            old => Some(Token {
+                hash,
+                user: user.to_owned(),
+                scope: Scope::everything(),
+                created_at: old.map_or(now, |old| old.created_at),
+                revoked: false,
+                adoption: Some(adoption.clone()),
+            }),
+        })
+        .await
+        .map(drop)
+    }
+
+    /// Records that the legacy hub no longer knows an adopted token.
+    pub async fn disown(&self, id: TokenId) -> Result<()> {
+        self.change_adoption(id, |adoption| adoption.disowned = true).await
+    }
+
+    /// One token's record, valid or not.
+    pub async fn token(&self, id: TokenId) -> Result<Option<Token>> {
+        Ok(self.metadata.get(&self.token_key(id)).await?.map(|found| found.value))
+    }
+
+    /// Every token, valid or not, by user and age. This reads every partition, so it is for
+    /// operators.
+    pub async fn tokens(&self) -> Result<Vec<Token>> {
+        let mut tokens: Vec<_> = stream::iter(self.metadata.partitions())
+            .flat_map(|partition| self.metadata.scan_all(Key::<Token>::new(partition)))
+            .map_ok(|(_, found)| found.value)
+            .try_collect()
+            .await?;
+        tokens.sort_by_cached_key(|token| (token.user.clone(), token.created_at));
+        Ok(tokens)
+    }
+
+    pub(crate) async fn leave_adopted(&self, organisation: &str, user: &str) -> Result<()> {
+        for token in self.tokens().await? {
+            if token.user == user {
+                let leave =
+                    |adoption: &mut Adoption| _ = adoption.organisations.remove(organisation);
+                self.change_adoption(token.id(), leave).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn change_adoption(&self, id: TokenId, change: impl Fn(&mut Adoption)) -> Result<()> {
+        self.change_token(id, |old| {
+            let mut token = old?;
+            change(token.adoption.as_mut()?);
+            Some(token)
+        })
+        .await
+        .map(drop)
+    }
+
+    /// Stores and returns what `change` makes of the record. `None` stores nothing.
+    async fn change_token(
+        &self,
+        id: TokenId,
+        change: impl Fn(Option<Token>) -> Option<Token>,
+    ) -> Result<Option<Token>> {
+        let key = self.token_key(id);
+        for _ in 0..MAX_ATTEMPTS {
+            let seen = self.metadata.get(&key).await?;
+            let (old, version) = seen.map(|seen| (seen.value, seen.version)).unzip();
+            let Some(new) = change(old.clone()) else { return Ok(None) };
+            let mut transaction = Transaction::new(key.partition());
+            transaction.require(&key, version);
+            transaction.put(&key, &new);
+            let done = if old.as_ref() == Some(&new) {
+                Ok(true)
+            } else {
+                self.metadata.commit(transaction).await.map(|outcome| outcome.is_committed())
+            };
+            self.recent.forget(id);
+            if done? {
+                return Ok(Some(new));
+            }
+        }
+        Err(AccountsError::Contended)
+    }
+
+    fn token_key(&self, id: TokenId) -> Key<Token> {
+        Key::new(self.metadata.partition_of(&id.0)).with(id)
+    }
+}

@@ -1,0 +1,120 @@
+//! Tokens grant what they should, and stop when they should.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use proptest::prelude::{any, prop_assert, proptest};
+use tessera_accounts::{Access, Accounts, AccountsError, REVOCATION_DELAY, Scope, Signer, TokenId};
+use tessera_chunking::Sha256;
+use tessera_metadata::Metadata;
+use tessera_runtime::{Timestamp, simulation};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[tokio::test]
+async fn a_scope_narrows_a_users_rights_and_never_widens_them() {
+    let accounts = Accounts::new(Metadata::in_memory(4), []);
+    accounts.add_member("lab", "ada").await.unwrap();
+    let repositories = ["models/ada/a", "datasets/ada/a", "models/lab/b", "models/bob/c"];
+    // For each repository, were it private: `w` to write, `r` only to read, `-` for neither.
+    for (access, limits, expected) in [
+        (Access::Write, &[][..], "www-"),
+        (Access::Read, &[], "rrr-"),
+        (Access::Write, &["lab"], "--w-"),
+        (Access::Write, &["ada/a"], "w---"),
+        (Access::Read, &["datasets/ada/a", "bob", "bob/c"], "-r--"),
+    ] {
+        let limits = limits.iter().map(|limit| limit.parse().unwrap()).collect();
+        let scope = Scope { access, limits, expires: None };
+        let (_, secret) = accounts.create_token("ada", scope).await.unwrap();
+        let caller = accounts.authenticate(&secret).await.unwrap().unwrap();
+        let rights =
+            repositories.map(|name| match (caller.may_read(name, true), caller.may_write(name)) {
+                (_, true) => 'w',
+                (true, false) => 'r',
+                (false, false) => '-',
+            });
+        assert_eq!(String::from_iter(rights), expected);
+        assert!(caller.may_read("models/bob/c", false));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn revocation_is_immediate_on_its_node_and_prompt_on_others() {
+    let metadata = Metadata::in_memory(4);
+    let (here, there) = (Accounts::new(metadata.clone(), []), Accounts::new(metadata, []));
+    let (id, secret) = here.create_token("ada", Scope::everything()).await.unwrap();
+    for node in [&here, &there] {
+        assert_eq!(node.authenticate(&secret).await.unwrap().unwrap().token_id(), id);
+    }
+    here.revoke(id).await.unwrap();
+    assert!(here.authenticate(&secret).await.unwrap().is_none());
+    tokio::time::sleep(REVOCATION_DELAY).await;
+    assert!(there.caller(id).await.unwrap().is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn tokens_and_signatures_expire() {
+    let _simulation = simulation::enter(0, None);
+    let metadata = Metadata::in_memory(4);
+    let (signer, accounts) = (Signer::open(&metadata).await.unwrap(), Accounts::new(metadata, []));
+    let expires = Timestamp::now() + HOUR;
+    let scope = Scope { expires: Some(expires), ..Scope::everything() };
+    let (_, secret) = accounts.create_token("ada", scope).await.unwrap();
+    let signed = signer.sign("test", &7u8, expires);
+
+    tokio::time::sleep(HOUR - Duration::from_millis(5)).await;
+    assert!(accounts.authenticate(&secret).await.unwrap().is_some());
+    assert_eq!(signer.verify::<u8>("test", &signed).unwrap(), 7);
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    assert!(accounts.authenticate(&secret).await.unwrap().is_none());
+    assert!(matches!(signer.verify::<u8>("test", &signed), Err(AccountsError::Expired)));
+}
+
+#[tokio::test]
+async fn adoption_undoes_disowning_but_not_revocation() {
+    let accounts = Accounts::new(Metadata::in_memory(4), []);
+    let hash = Sha256::of(b"hf_old");
+    let adopt = || accounts.adopt(hash, "ada", BTreeSet::from(["lab".to_owned()]));
+    let may_write = async || {
+        let caller = accounts.authenticate("hf_old").await.unwrap();
+        caller.map(|caller| caller.may_write("models/lab/a"))
+    };
+    adopt().await.unwrap();
+    assert_eq!(may_write().await, Some(true));
+    accounts.remove_member("lab", "ada").await.unwrap();
+    assert_eq!(may_write().await, Some(false));
+    accounts.disown(TokenId::of(hash)).await.unwrap();
+    assert_eq!(may_write().await, None);
+    adopt().await.unwrap();
+    assert_eq!(may_write().await, Some(true));
+    accounts.revoke(TokenId::of(hash)).await.unwrap();
+    adopt().await.unwrap();
+    assert_eq!(may_write().await, None);
+}
+
+#[tokio::test]
+async fn an_empty_setting_makes_nobody_an_operator() {
+    let accounts = Accounts::new(Metadata::in_memory(4), ["", "root"]);
+    assert!(accounts.authenticate("").await.unwrap().is_none());
+    assert!(accounts.authenticate("root").await.unwrap().unwrap().may_write("models/a/b"));
+}
+
+#[test]
+fn a_signature_is_good_for_one_store_one_purpose_and_one_text() {
+    let open = |metadata: &Metadata| futures::executor::block_on(Signer::open(metadata)).unwrap();
+    let metadata = Metadata::in_memory(1);
+    let (signer, peer, stranger) =
+        (open(&metadata), open(&metadata), open(&Metadata::in_memory(1)));
+    let signed = signer.sign("download", &"secret plans", Timestamp::now() + HOUR);
+    assert_eq!(peer.verify::<String>("download", &signed).unwrap(), "secret plans");
+    assert!(peer.verify::<String>("upload", &signed).is_err());
+    assert!(stranger.verify::<String>("download", &signed).is_err());
+
+    proptest!(|(at in 0..signed.len(), cut in 0..3usize, patch in "[-_A-Za-z0-9=%]{0,3}", noise in any::<String>())| {
+        let mut altered = signed.clone();
+        altered.replace_range(at..signed.len().min(at + cut), &patch);
+        prop_assert!(altered == signed || signer.verify::<String>("download", &altered).is_err());
+        prop_assert!(signer.verify::<String>("download", &noise).is_err());
+    });
+}

@@ -1,0 +1,209 @@
+//! Making a commit: the one write that changes what a path names.
+//!
+//! Invariant (saved): the branch moves only if every file that the commit adds had a root, and
+//! nothing has been purged since.
+//!
+//! Invariant (fresh): a proposal takes effect at most once. Its id is stored in the transaction
+//! that moves the branch, and every attempt first looks for it.
+
+use std::time::Duration;
+
+use tessera_metadata::Version;
+use tessera_runtime::{Timestamp, fault, random};
+use tessera_store::{RepositoryId, Retired, Witness};
+
+use crate::{
+    Catalog, CatalogError, Commit, CommitId, Edit, File, Head, MAX_ATTEMPTS, RefName, Repository,
+    Result, Tree, check_path,
+};
+
+/// How many roots are held in memory at a time.
+const ROOTS_AT_ONCE: usize = 1000;
+
+/// One step of a commit. Steps take effect in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Adds or replaces the file at a path.
+    Put(String, File),
+    /// Removes a file, which must be there.
+    DeleteFile(String),
+    /// Removes a folder, which must hold something.
+    DeleteFolder(String),
+}
+
+impl Change {
+    /// The path that it changes.
+    pub fn path(&self) -> &str {
+        let (Self::Put(path, _) | Self::DeleteFile(path) | Self::DeleteFolder(path)) = self;
+        path
+    }
+}
+
+/// A commit that someone wants to make.
+#[derive(Clone, Debug)]
+pub struct Proposal {
+    /// From [`CommitId::random`].
+    pub id: CommitId,
+    /// The branch to move.
+    pub branch: String,
+    /// If given, the branch must stand at a commit whose id starts with these digits.
+    pub parent: Option<String>,
+    /// The summary.
+    pub title: String,
+    /// The description.
+    pub message: String,
+    /// The user's name.
+    pub author: String,
+    /// What to change.
+    pub changes: Vec<Change>,
+}
+
+impl Catalog {
+    /// Makes a commit. Safe to repeat with the same proposal, whatever became of the last try.
+    pub async fn commit(&self, repository: &Repository, proposal: &Proposal) -> Result<Head> {
+        let branch = RefName::Branch(proposal.branch.clone());
+        let _turn = self.memory.turns.take(repository.id, &branch).await;
+        for attempt in 1..=MAX_ATTEMPTS {
+            let (parent, version) = match self.standing(repository, proposal).await? {
+                Standing::Landed(head) => return Ok(head),
+                Standing::At(parent, version) => (parent, version),
+            };
+            let (tree, edit) = self.draft_tree(repository.id, parent, &proposal.changes).await?;
+            let witness = self.witness(repository.id, &edit).await?;
+            let commit = Commit {
+                parent: Some(parent.commit),
+                height: parent.height + 1,
+                tree: tree.id(),
+                title: proposal.title.clone(),
+                message: proposal.message.clone(),
+                authors: vec![proposal.author.clone()],
+                date: Timestamp::now(),
+            };
+            let mut transaction = tree.save().await?;
+            self.store.require_alive(&mut transaction, repository.id);
+            witness.iter().for_each(|witness| witness.require(&mut transaction));
+            transaction.require(&branch.key(repository.id), Some(version));
+            let head = commit.put(&mut transaction, repository.id, proposal.id);
+            branch.put(&mut transaction, repository.id, Some(head));
+
+            fault::gate("commit-before-ref").await;
+            if self.metadata.commit(transaction).await?.is_committed() {
+                return Ok(head);
+            }
+            // Another node won. A random pause keeps the same one from winning every time.
+            let longest_pause = Duration::from_millis(2 * u64::from(attempt));
+            tokio::time::sleep(longest_pause.mul_f64(random())).await;
+        }
+        Err(CatalogError::Contended)
+    }
+
+    /// Refuses what [`Self::commit`] would refuse just now, absent roots aside, and writes nothing.
+    pub async fn rehearse(&self, repository: &Repository, proposal: &Proposal) -> Result<()> {
+        if let Standing::At(parent, _) = self.standing(repository, proposal).await? {
+            self.draft_tree(repository.id, parent, &proposal.changes).await?;
+        }
+        Ok(())
+    }
+
+    async fn standing(&self, repository: &Repository, proposal: &Proposal) -> Result<Standing> {
+        let branch = RefName::Branch(proposal.branch.clone());
+        let no_branch = || CatalogError::RevisionNotFound(proposal.branch.clone());
+        if !branch.fits_a_key() {
+            return Err(no_branch());
+        }
+        let id = repository.id;
+        let keys = (&Commit::key(id, proposal.id), &id.key::<Retired>(), &branch.key(id));
+        let seen = match self.metadata.get_together(keys).await? {
+            (Some(ours), ..) => return Ok(Standing::Landed(ours.value.head(proposal.id))),
+            (None, Some(_), _) => return Err(repository.not_found()),
+            (None, None, seen) => seen.ok_or_else(no_branch)?,
+        };
+        let head = seen.value.0.ok_or_else(no_branch)?;
+        match &proposal.parent {
+            Some(digits) if !head.commit.to_string().starts_with(&digits.to_ascii_lowercase()) => {
+                Err(CatalogError::StaleParent(head.commit))
+            }
+            _ => Ok(Standing::At(head, seen.version)),
+        }
+    }
+
+    /// Checks the changes against the parent's tree, and applies them in memory.
+    async fn draft_tree(
+        &self,
+        repository: RepositoryId,
+        parent: Head,
+        changes: &[Change],
+    ) -> Result<(Tree<'_>, Edit)> {
+        let mut tree = self.tree(repository, parent.tree);
+        let mut edit = Edit::default();
+        for change in changes {
+            // Whatever an import let in can be deleted, so only new paths are checked. A path that
+            // this commit has already deleted may be deleted again, as when a folder and its files
+            // are both named.
+            let found = match change {
+                Change::Put(path, file) => {
+                    check_path(path)?;
+                    edit.put(path.clone(), *file);
+                    true
+                }
+                Change::DeleteFile(path) => {
+                    let found = edit.mentions(path) || tree.get(path).await?.is_some();
+                    edit.delete(path.clone());
+                    found
+                }
+                Change::DeleteFolder(path) => {
+                    let filled = edit.puts(&format!("{path}/")).next().is_some();
+                    edit.delete_folder(path);
+                    filled || tree.is_folder(path).await?
+                }
+            };
+            if !found {
+                return Err(CatalogError::PathNotFound(change.path().to_owned()));
+            }
+        }
+        tree.apply(&edit).await?;
+
+        let added: Vec<&str> = edit.puts("").map(|(path, _)| path).collect();
+        let mut previous = "";
+        for path in added {
+            for (end, _) in path.match_indices('/') {
+                if !previous.starts_with(&path[..=end]) && tree.get(&path[..end]).await?.is_some() {
+                    return Err(CatalogError::FileAndFolder(path[..end].to_owned()));
+                }
+            }
+            if tree.is_folder(path).await? {
+                return Err(CatalogError::FileAndFolder(path.to_owned()));
+            }
+            previous = path;
+        }
+        Ok((tree, edit))
+    }
+
+    /// Sees a root for every file that the edit adds. The first witness speaks for them all: if
+    /// nothing was purged since it looked, nothing was purged since the others did.
+    async fn witness(&self, repository: RepositoryId, edit: &Edit) -> Result<Option<Witness>> {
+        let added: Vec<(&str, File)> = edit.puts("").collect();
+        let mut first = None;
+        for batch in added.chunks(ROOTS_AT_ONCE) {
+            let files: Vec<_> = batch.iter().map(|(_, file)| file.sha256).collect();
+            let witness = self.store.witness_roots(repository, &files).await?;
+            for (&(path, file), root) in batch.iter().zip(&witness.roots) {
+                let stored =
+                    root.as_ref().ok_or_else(|| CatalogError::NotUploaded(path.to_owned()))?.size;
+                if stored != file.size {
+                    let path = path.to_owned();
+                    return Err(CatalogError::WrongSize { path, stored, claimed: file.size });
+                }
+            }
+            first.get_or_insert(witness);
+        }
+        Ok(first)
+    }
+}
+
+enum Standing {
+    /// An earlier attempt made the commit.
+    Landed(Head),
+    /// The branch stands here, and its record has this version.
+    At(Head, Version),
+}

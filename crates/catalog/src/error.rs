@@ -1,0 +1,100 @@
+//! What can go wrong in the catalog.
+
+use tessera_metadata::Error as MetadataError;
+use tessera_runtime::ErrorKind;
+use tessera_store::Error as StoreError;
+
+use crate::{CommitId, RefName, RepositoryName};
+
+/// The result of a call to the catalog.
+pub type Result<T, E = CatalogError> = std::result::Result<T, E>;
+
+/// Why the catalog refused or failed. Each message is fit to show to a client.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its variant and fields mean")]
+pub enum CatalogError {
+    #[error(
+        "{0:?} is not a repository name: use OWNER/NAME, each of 1 to 96 letters, digits, `-`, `_` or `.`"
+    )]
+    InvalidName(String),
+    #[error(
+        "{0:?} cannot name a branch or tag: follow git's rules, and do not imitate a commit id"
+    )]
+    InvalidRef(String),
+    #[error("{path:?} is not a valid path: {reason}")]
+    InvalidPath { path: String, reason: &'static str },
+    #[error("a commit or blob id is 40 hex digits")]
+    InvalidId,
+    #[error("this cursor is not one that a listing gave out: list again from the start")]
+    InvalidCursor,
+    #[error("{0:?} would be both a file and a folder: delete the one that is in the way")]
+    FileAndFolder(String),
+    #[error("the main branch cannot be deleted")]
+    MainBranch,
+    #[error(
+        "{0:?} has not been uploaded to this repository, or was permanently deleted: upload it first"
+    )]
+    NotUploaded(String),
+    #[error("{path:?} was uploaded with {stored} bytes, but the commit says {claimed}")]
+    WrongSize { path: String, stored: u64, claimed: u64 },
+
+    #[error("repository {} not found: check its name, and that your token may see it", .0.owner_and_name())]
+    RepositoryNotFound(RepositoryName),
+    #[error("revision {0:?} not found")]
+    RevisionNotFound(String),
+    #[error("{0:?} not found at this revision")]
+    PathNotFound(String),
+
+    #[error("repository {} already exists", .0.owner_and_name())]
+    RepositoryExists(RepositoryName),
+    #[error("{0} already exists")]
+    RefExists(RefName),
+    #[error("the branch has moved on to {0}: commit again with that as the parent")]
+    StaleParent(CommitId),
+    #[error("too many writers are changing this repository at once: try again")]
+    Contended,
+    #[error("the write may or may not have happened, so look before sending it again: {0}")]
+    OutcomeUnknown(#[source] MetadataError),
+
+    #[error("a commit or tree node that history names is missing: run `tessera check`")]
+    BrokenHistory,
+    #[error(transparent)]
+    Metadata(#[from] MetadataError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl CatalogError {
+    /// What the caller should do next.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::InvalidName(_)
+            | Self::InvalidRef(_)
+            | Self::InvalidPath { .. }
+            | Self::InvalidId
+            | Self::InvalidCursor
+            | Self::FileAndFolder(_)
+            | Self::MainBranch
+            | Self::NotUploaded(_)
+            | Self::WrongSize { .. } => ErrorKind::Invalid,
+            Self::RepositoryNotFound(_) | Self::RevisionNotFound(_) | Self::PathNotFound(_) => {
+                ErrorKind::NotFound
+            }
+            Self::RepositoryExists(_) | Self::RefExists(_) | Self::StaleParent(_) => {
+                ErrorKind::Conflict
+            }
+            Self::Contended | Self::OutcomeUnknown(_) => ErrorKind::Retry,
+            Self::BrokenHistory => ErrorKind::Corrupt,
+            Self::Metadata(error) => error.kind(),
+            Self::Store(error) => error.kind(),
+        }
+    }
+
+    /// For a write that must not be repeated blindly, since it cannot recognise its own effect.
+    pub(crate) fn in_doubt(error: MetadataError) -> Self {
+        match error {
+            MetadataError::Unsettled => Self::OutcomeUnknown(error),
+            _ => Self::Metadata(error),
+        }
+    }
+}

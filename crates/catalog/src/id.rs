@@ -1,0 +1,80 @@
+//! The two ids that clients expect to look like git's: 40 hex digits.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use sha1::{Digest, Sha1};
+use tessera_chunking::Sha256;
+
+use crate::CatalogError;
+
+macro_rules! git_id {
+    ($(#[$documentation:meta])* $name:ident) => {
+        $(#[$documentation])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub [u8; 20]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = CatalogError;
+
+            fn from_str(text: &str) -> Result<Self, CatalogError> {
+                let mut bytes = [0; 20];
+                hex::decode_to_slice(text, &mut bytes).map_err(|_| CatalogError::InvalidId)?;
+                Ok(Self(bytes))
+            }
+        }
+    };
+}
+
+git_id! {
+    /// Names a commit within its repository. Imported ids are the legacy hub's.
+    CommitId
+}
+
+git_id! {
+    /// The id that git would give a file's blob. It is the ETag of an inline file.
+    BlobId
+}
+
+impl CommitId {
+    /// A new id. It is drawn before the commit is tried, so that a retry can recognise its own work.
+    pub fn random() -> Self {
+        Self(tessera_runtime::random())
+    }
+}
+
+impl BlobId {
+    /// The id of these very bytes.
+    pub fn of(content: &[u8]) -> Self {
+        let header = format!("blob {}\0", content.len());
+        Self(Sha1::new().chain_update(header).chain_update(content).finalize().into())
+    }
+}
+
+/// The text that git would hold in place of a large file.
+pub fn lfs_pointer(sha256: Sha256, size: u64) -> String {
+    format!("version https://git-lfs.github.com/spec/v1\noid sha256:{sha256}\nsize {size}\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blob_ids_agree_with_git() {
+        assert_eq!(BlobId::of(b"hello\n").to_string(), "ce013625030ba8dba906f756967f9e9ca394464a");
+    }
+}

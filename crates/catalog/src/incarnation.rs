@@ -1,0 +1,83 @@
+//! An incarnation's records as a whole: naming them, copying them and clearing them.
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction};
+use tessera_store::{RepositoryId, Retired};
+
+use crate::tree::{Node, is_half_full};
+use crate::{Catalog, Commit, Ref, RepositoryName, Result};
+
+/// Leads from an id back to its name, which never changes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Incarnation(pub(crate) RepositoryName);
+
+impl Record for Incarnation {
+    const TABLE: &'static str = "incarnation";
+}
+
+impl Catalog {
+    /// The name that an incarnation has, or had until it was cleared.
+    pub async fn name_of(&self, id: RepositoryId) -> Result<Option<RepositoryName>> {
+        if let Some(name) = self.memory.names.get(&id) {
+            return Ok(Some(name));
+        }
+        let name = self.metadata.get(&id.key::<Incarnation>()).await?.map(|found| found.value.0);
+        Ok(name.inspect(|name| self.memory.names.insert(id, name.clone())))
+    }
+
+    /// Gives `to` every commit and tree that `from` had when the call began, but no refs or roots.
+    pub async fn copy_history(&self, from: RepositoryId, to: RepositoryId) -> Result<()> {
+        // A commit may be read by its id as soon as it is there, so its nodes go first. One made
+        // in between could arrive without its nodes, so only those seen beforehand are copied.
+        let commits = self.metadata.scan_all(from.key::<Commit>()).map_ok(|(key, _)| key);
+        let commits: Vec<_> = commits.try_collect().await?;
+        self.copy_table::<Node>(from, to, |_| true).await?;
+        self.copy_table::<Commit>(from, to, |key| commits.binary_search(key).is_ok()).await
+    }
+
+    /// Removes the refs, commits and trees of a deleted incarnation.
+    ///
+    /// # Panics
+    /// If the incarnation has not been retired.
+    pub async fn clear(&self, id: RepositoryId) -> Result<()> {
+        assert!(self.metadata.get(&id.key::<Retired>()).await?.is_some(), "{id} is not deleted");
+        self.clear_table::<Ref>(id).await?;
+        self.clear_table::<Commit>(id).await?;
+        self.clear_table::<Node>(id).await?;
+        self.clear_table::<Incarnation>(id).await
+    }
+
+    async fn copy_table<R: Record + Send + 'static>(
+        &self,
+        from: RepositoryId,
+        to: RepositoryId,
+        wanted: impl Fn(&Key<R>) -> bool,
+    ) -> Result<()> {
+        let mut records = self.metadata.scan_all(from.key::<R>());
+        let mut batch = Transaction::new(to.partition());
+        while let Some((key, record)) = records.try_next().await? {
+            if wanted(&key) {
+                batch.put(&to.key().with(&key.suffix()[from.as_bytes().len()..]), &record.value);
+            }
+            if is_half_full(&batch) {
+                let full = std::mem::replace(&mut batch, Transaction::new(to.partition()));
+                self.commit_while_alive(to, full).await?;
+            }
+        }
+        self.commit_while_alive(to, batch).await
+    }
+
+    async fn clear_table<R: Record>(&self, id: RepositoryId) -> Result<()> {
+        loop {
+            let page = self.metadata.scan(&id.key::<R>(), None, MAX_OPERATIONS / 2).await?;
+            if page.is_empty() {
+                return Ok(());
+            }
+            let mut transaction = Transaction::new(id.partition());
+            page.iter().for_each(|(key, _)| transaction.delete(key));
+            // It has no conditions, and the next scan checks its work.
+            let _ = self.metadata.commit(transaction).await?;
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Which path names which content: repositories, refs, commits and trees.
+//!
+//! ```text
+//! name -> RepositoryRecord -> RepositoryId -> Ref -> Commit -> tree -> File -> the store's root
+//!         mutable                             mutable  immutable, and so cached
+//! ```
+//!
+//! All of one repository's records share a partition, so [`Catalog::locate`] reads everything
+//! mutable in one call. The catalog knows nothing of who is asking, and never reads an object.
+
+mod commit;
+mod error;
+mod history;
+mod id;
+mod incarnation;
+mod listing;
+mod locate;
+mod name;
+mod refs;
+mod repository;
+mod tree;
+mod turns;
+
+use std::sync::Arc;
+
+use quick_cache::sync::Cache;
+use tessera_chunking::{Hash, Sha256};
+use tessera_metadata::{Metadata, Transaction, Version};
+use tessera_store::{RepositoryId, Store};
+
+pub use commit::{Change, Proposal};
+pub use error::{CatalogError, Result};
+pub use history::Commit;
+pub use id::{BlobId, CommitId, lfs_pointer};
+pub use locate::{Located, Snapshot};
+pub use name::{Kind, RefName, RepositoryName, check_path};
+pub use refs::{Head, Ref};
+pub use repository::{Authority, Repository, RepositoryRecord};
+pub use tree::{Edit, Entry, File, Tree, TreeId};
+
+/// How often a read-then-write is tried while others keep getting in between.
+const MAX_ATTEMPTS: u32 = 32;
+
+const NODE_CACHE_BYTES: u64 = 64 << 20;
+
+/// The size of each cache of small things.
+const CACHED_ITEMS: usize = 100_000;
+
+/// A handle to the catalog. It holds only caches, and clones share them.
+#[derive(Clone)]
+pub struct Catalog {
+    metadata: Metadata,
+    store: Store,
+    memory: Arc<Memory>,
+}
+
+/// What one node remembers. Losing any of it costs only time.
+struct Memory {
+    nodes: tree::NodeCache,
+    heads: Cache<(RepositoryId, CommitId), Head>,
+    names: Cache<RepositoryId, RepositoryName>,
+    /// The id that a name had when last read. Only ever a guess, checked by the read that uses it.
+    likely_ids: Cache<RepositoryName, RepositoryId>,
+    /// Roots seen while their repository's record of purges had that version.
+    file_hashes: Cache<(RepositoryId, Option<Version>, Sha256), Hash>,
+    turns: turns::Turns,
+}
+
+impl Catalog {
+    /// The catalog of the files in this store.
+    pub fn new(store: Store) -> Self {
+        let memory = Memory {
+            nodes: Cache::with_weighter(CACHED_ITEMS / 4, NODE_CACHE_BYTES, tree::ByWeight),
+            heads: Cache::new(CACHED_ITEMS),
+            names: Cache::new(CACHED_ITEMS),
+            likely_ids: Cache::new(CACHED_ITEMS),
+            file_hashes: Cache::new(CACHED_ITEMS),
+            turns: turns::Turns::default(),
+        };
+        Self { metadata: store.metadata().clone(), store, memory: Arc::new(memory) }
+    }
+
+    /// Writes immutable records, but not behind the collector, which clears deleted repositories.
+    async fn commit_while_alive(
+        &self,
+        repository: RepositoryId,
+        mut writes: Transaction,
+    ) -> Result<()> {
+        self.store.require_alive(&mut writes, repository);
+        match self.metadata.commit(writes).await?.is_committed() {
+            true => Ok(()),
+            false => Err(tessera_store::Error::Retired.into()),
+        }
+    }
+}

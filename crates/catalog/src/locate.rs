@@ -1,0 +1,128 @@
+//! From a name and a revision to a tree: the first step of every read.
+//!
+//! Invariant (fresh): everything mutable is read in one linearizable call, which starts after the
+//! request did. All that a cache supplies is immutable, or is a guess that the same call checks.
+
+use tessera_chunking::{Hash, Sha256};
+use tessera_metadata::Version;
+use tessera_store::{Purges, RepositoryId};
+
+use crate::{
+    Catalog, CatalogError, CommitId, Head, MAX_ATTEMPTS, RefName, Repository, RepositoryName,
+    Result,
+};
+
+/// A name's record, and what a revision meant at the same instant.
+#[derive(Clone, Debug)]
+pub struct Located {
+    /// The record, **which may be a tombstone**.
+    pub repository: Repository,
+    /// `None` if there is no such revision here.
+    pub snapshot: Option<Snapshot>,
+}
+
+/// One commit of one repository, as the files purged until then left it.
+#[derive(Clone, Copy, Debug)]
+pub struct Snapshot {
+    /// The incarnation.
+    pub repository: RepositoryId,
+    /// The commit.
+    pub head: Head,
+    purges: Option<Version>,
+}
+
+impl Snapshot {
+    /// Whether any file in its tree can have lost its root.
+    pub fn may_hide_files(&self) -> bool {
+        self.purges.is_some()
+    }
+}
+
+impl Catalog {
+    /// Reads `name` and `revision`: a commit id, a branch, a tag, or `refs/heads/...` or
+    /// `refs/tags/...`. This takes one call, or two the first time that a node meets the name.
+    pub async fn locate(&self, name: &RepositoryName, revision: &str) -> Result<Option<Located>> {
+        let (commit, [first, second]) = meanings(revision);
+        let name_key = self.name_key(name);
+        let mut guess = self.memory.likely_ids.get(name);
+        for _ in 0..MAX_ATTEMPTS {
+            let Some(id) = guess.filter(|_| first.fits_a_key()) else {
+                let Some(repository) = self.lookup(name).await? else { return Ok(None) };
+                if repository.deleted || !first.fits_a_key() {
+                    return Ok(Some(Located { repository, snapshot: None }));
+                }
+                guess = Some(self.remember(&repository));
+                continue;
+            };
+            let keys = (&name_key, &first.key(id), &second.key(id), &id.key::<Purges>());
+            let (record, first, second, purges) = self.metadata.get_together(keys).await?;
+            let Some(repository) = record.map(|record| Repository::read(name, record)) else {
+                return Ok(None);
+            };
+            if repository.id != id {
+                guess = Some(self.remember(&repository));
+                continue;
+            }
+            let pinned = match commit {
+                Some(commit) if !repository.deleted => self.head_by_id(id, commit).await?,
+                _ => None,
+            };
+            let named = [first, second].into_iter().find_map(|found| found?.value.0);
+            let purges = purges.map(|purges| purges.version);
+            let head = pinned.or(named).filter(|_| !repository.deleted);
+            let snapshot = head.map(|head| Snapshot { repository: id, head, purges });
+            return Ok(Some(Located { repository, snapshot }));
+        }
+        Err(CatalogError::Contended)
+    }
+
+    /// The file hash of each of a snapshot's files, or `None` for one that has been purged and so
+    /// must be hidden.
+    pub async fn file_hashes(
+        &self,
+        snapshot: &Snapshot,
+        files: &[Sha256],
+    ) -> Result<Vec<Option<Hash>>> {
+        let cache = &self.memory.file_hashes;
+        let key = |sha256: Sha256| (snapshot.repository, snapshot.purges, sha256);
+        let mut hashes: Vec<_> = files.iter().map(|sha256| cache.get(&key(*sha256))).collect();
+        let missing: Vec<usize> =
+            (0..files.len()).filter(|index| hashes[*index].is_none()).collect();
+        for batch in missing.chunks(1000) {
+            let wanted: Vec<_> = batch.iter().map(|index| files[*index]).collect();
+            for (index, root) in
+                batch.iter().zip(self.store.roots(snapshot.repository, &wanted).await?)
+            {
+                hashes[*index] = root.map(|root| root.file_hash);
+                hashes[*index].inspect(|hash| cache.insert(key(files[*index]), *hash));
+            }
+        }
+        Ok(hashes)
+    }
+
+    fn remember(&self, repository: &Repository) -> RepositoryId {
+        self.memory.likely_ids.insert(repository.name.clone(), repository.id);
+        repository.id
+    }
+
+    async fn head_by_id(&self, repository: RepositoryId, id: CommitId) -> Result<Option<Head>> {
+        if let Some(head) = self.memory.heads.get(&(repository, id)) {
+            return Ok(Some(head));
+        }
+        let head = self.commit_by_id(repository, id).await?.map(|commit| commit.head(id));
+        Ok(head.inspect(|head| self.memory.heads.insert((repository, id), *head)))
+    }
+}
+
+/// What a revision may mean, in order of precedence.
+fn meanings(revision: &str) -> (Option<CommitId>, [RefName; 2]) {
+    let branch = |name: &str| RefName::Branch(name.to_owned());
+    let tag = |name: &str| RefName::Tag(name.to_owned());
+    if let Some(name) = revision.strip_prefix("refs/heads/") {
+        (None, [branch(name), branch(name)])
+    } else if let Some(name) = revision.strip_prefix("refs/tags/") {
+        (None, [tag(name), tag(name)])
+    } else {
+        (revision.parse().ok(), [branch(revision), tag(revision)])
+    }
+}

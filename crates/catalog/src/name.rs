@@ -1,0 +1,207 @@
+//! The names that clients choose: of repositories, refs and paths.
+//!
+//! Whatever passes here is safe in a URL, a header, a metadata key and a client's file system.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CatalogError, Result};
+
+const MAX_NAME_BYTES: usize = 96;
+const MAX_REF_BYTES: usize = 255;
+const MAX_PATH_BYTES: usize = 1024;
+
+/// Models and datasets behave alike, but each has its own names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    /// Served at `/OWNER/NAME`.
+    Model,
+    /// Served at `/datasets/OWNER/NAME`.
+    Dataset,
+}
+
+impl Kind {
+    /// Every kind.
+    pub const ALL: [Self; 2] = [Self::Model, Self::Dataset];
+
+    /// How API paths spell it.
+    pub fn plural(self) -> &'static str {
+        match self {
+            Self::Model => "models",
+            Self::Dataset => "datasets",
+        }
+    }
+}
+
+/// A repository's name, written `models/OWNER/NAME`. Case matters.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RepositoryName {
+    kind: Kind,
+    owner: String,
+    name: String,
+}
+
+impl RepositoryName {
+    /// Checks both parts.
+    pub fn new(kind: Kind, owner: &str, name: &str) -> Result<Self> {
+        let allowed = |part: &str| {
+            (1..=MAX_NAME_BYTES).contains(&part.len())
+                && part.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+                && !matches!(part, "." | "..")
+        };
+        if !allowed(owner) || !allowed(name) || name.ends_with(".git") {
+            return Err(CatalogError::InvalidName(format!("{owner}/{name}")));
+        }
+        Ok(Self { kind, owner: owner.to_owned(), name: name.to_owned() })
+    }
+
+    /// Reads `OWNER/NAME`, which clients call a repository's id.
+    pub fn within(kind: Kind, owner_and_name: &str) -> Result<Self> {
+        match owner_and_name.split_once('/') {
+            Some((owner, name)) => Self::new(kind, owner, name),
+            None => Err(CatalogError::InvalidName(owner_and_name.to_owned())),
+        }
+    }
+
+    /// Model or dataset.
+    pub fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    /// The user or organisation.
+    pub fn owner(&self) -> &str {
+        &self.owner
+    }
+
+    /// The last part.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// `OWNER/NAME`.
+    pub fn owner_and_name(&self) -> String {
+        format!("{}/{}", self.owner, self.name)
+    }
+}
+
+impl fmt::Display for RepositoryName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}/{}", self.kind.plural(), self.owner, self.name)
+    }
+}
+
+/// Reads `models/OWNER/NAME`, `datasets/OWNER/NAME`, or `OWNER/NAME` for a model.
+impl FromStr for RepositoryName {
+    type Err = CatalogError;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.split('/').collect::<Vec<_>>()[..] {
+            ["models", owner, name] | [owner, name] => Self::new(Kind::Model, owner, name),
+            ["datasets", owner, name] => Self::new(Kind::Dataset, owner, name),
+            _ => Err(CatalogError::InvalidName(text.to_owned())),
+        }
+    }
+}
+
+/// A branch or a tag. Where both have one name, a revision means the branch.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum RefName {
+    /// Moves with each commit.
+    Branch(String),
+    /// Stays where it was put.
+    Tag(String),
+}
+
+impl RefName {
+    /// The branch that every repository has.
+    pub fn main() -> Self {
+        Self::Branch("main".to_owned())
+    }
+
+    /// The name without its kind.
+    pub fn short(&self) -> &str {
+        let (Self::Branch(name) | Self::Tag(name)) = self;
+        name
+    }
+
+    /// Applies git's rules to a new name, and refuses one that a revision would read as
+    /// something else: a branch named like a commit would let a pinned revision change.
+    pub fn check(&self) -> Result<()> {
+        let name = self.short();
+        let allowed = name.len() <= MAX_REF_BYTES
+            && name.split('/').all(|part| !part.is_empty() && !part.starts_with('.'))
+            && !name.chars().any(|letter| letter.is_control() || " ~^:?*[\\".contains(letter))
+            && !name.contains("..")
+            && !name.starts_with("refs/heads/")
+            && !name.starts_with("refs/tags/")
+            && name.parse::<crate::CommitId>().is_err();
+        if allowed { Ok(()) } else { Err(CatalogError::InvalidRef(name.to_owned())) }
+    }
+
+    pub(crate) fn fits_a_key(&self) -> bool {
+        self.short().len() <= 4 * MAX_REF_BYTES
+    }
+}
+
+impl fmt::Display for RefName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Branch(name) => write!(formatter, "refs/heads/{name}"),
+            Self::Tag(name) => write!(formatter, "refs/tags/{name}"),
+        }
+    }
+}
+
+/// Refuses a path that could leave the folder into which a client downloads it.
+pub fn check_path(path: &str) -> Result<()> {
+    // Windows clients split at backslashes too.
+    let parts = || path.split(['/', '\\']);
+    let reason = if path.len() > MAX_PATH_BYTES {
+        "it is longer than 1,024 bytes"
+    } else if path.chars().any(char::is_control) {
+        "it holds a control character"
+    } else if parts().any(str::is_empty) {
+        "it is empty, or starts, ends or continues with a stray `/`"
+    } else if parts().any(|part| matches!(part, "." | "..")) {
+        "it holds `.` or `..`"
+    } else if parts().any(|part| part.eq_ignore_ascii_case(".git")) {
+        "`.git` is reserved"
+    } else {
+        return Ok(());
+    };
+    Err(CatalogError::InvalidPath { path: path.chars().take(200).collect(), reason })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn paths_that_escape_a_folder_are_refused() {
+        for path in ["", "/a", "a/", "a//b", "..", "a/../b", "./a", "a\\..\\b", ".GIT/x", "a\0"] {
+            assert!(check_path(path).is_err(), "{path:?}");
+        }
+        for path in ["a", "a..b", ".gitattributes", "déjà vu/100% #1?.bin", "...", "a\\b"] {
+            assert!(check_path(path).is_ok(), "{path:?}");
+        }
+    }
+
+    #[test]
+    fn a_ref_cannot_shadow_a_commit_or_another_ref() {
+        for name in ["", "a..b", "a b", "a/", "refs/tags/v1", &"a".repeat(40)] {
+            assert!(RefName::Branch(name.to_owned()).check().is_err(), "{name:?}");
+        }
+        assert!(RefName::Branch("runs/2027-01.b".to_owned()).check().is_ok());
+    }
+
+    #[test]
+    fn a_name_reads_back_from_its_text() {
+        let name = RepositoryName::new(Kind::Dataset, "a-b", "c.d").unwrap();
+        assert_eq!(name.to_string().parse::<RepositoryName>().unwrap(), name);
+        for text in ["a", "a/..", "a/b.git", "spaces/a/b", "a/b c", "/b"] {
+            assert!(text.parse::<RepositoryName>().is_err(), "{text:?}");
+        }
+    }
+}

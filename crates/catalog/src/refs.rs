@@ -1,0 +1,150 @@
+//! Branches and tags.
+//!
+//! Invariant (fresh): a deleted ref leaves a tombstone, so that a lost attempt to create it cannot
+//! land later and bring it back.
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction};
+use tessera_runtime::Timestamp;
+use tessera_store::{RepositoryId, Retired};
+
+use crate::{Catalog, CatalogError, CommitId, MAX_ATTEMPTS, RefName, Repository, Result, TreeId};
+
+/// A commit, with as much of it as a read needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// Its id.
+    pub commit: CommitId,
+    /// How many ancestors it has.
+    pub height: u64,
+    /// Its files.
+    pub tree: TreeId,
+    /// When it was made.
+    pub date: Timestamp,
+}
+
+/// The record of a branch or tag. `None` is a tombstone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ref(pub Option<Head>);
+
+impl Record for Ref {
+    const TABLE: &'static str = "ref";
+}
+
+impl RefName {
+    /// Where its record is.
+    pub fn key(&self, repository: RepositoryId) -> Key<Ref> {
+        let kind = if matches!(self, Self::Branch(_)) { "b" } else { "t" };
+        repository.key().with(kind).with(self.short())
+    }
+
+    /// Makes `transaction` move this ref, or with `None` delete it. It adds no condition.
+    pub fn put(&self, transaction: &mut Transaction, repository: RepositoryId, head: Option<Head>) {
+        transaction.put(&self.key(repository), &Ref(head));
+    }
+
+    fn in_key(key: &Key<Ref>) -> Self {
+        let (kind, name) = key.suffix()[size_of::<RepositoryId>()..].split_at(1);
+        let name = String::from_utf8_lossy(name).into_owned();
+        if kind == b"b" { Self::Branch(name) } else { Self::Tag(name) }
+    }
+}
+
+impl Catalog {
+    /// A repository's branches and then its tags, each by name.
+    pub async fn refs(&self, repository: RepositoryId) -> Result<Vec<(RefName, Head)>> {
+        let records = self.metadata.scan_all(repository.key::<Ref>());
+        let live = records.try_filter_map(|(key, record)| {
+            std::future::ready(Ok(record.value.0.map(|head| (RefName::in_key(&key), head))))
+        });
+        Ok(live.try_collect().await?)
+    }
+
+    /// Where `main` stands in each of these repositories.
+    pub async fn main_heads(&self, repositories: &[RepositoryId]) -> Result<Vec<Option<Head>>> {
+        let keys: Vec<_> = repositories.iter().map(|id| RefName::main().key(*id)).collect();
+        Ok(self.metadata.get_many(&keys).await?.into_iter().map(|found| found?.value.0).collect())
+    }
+
+    /// Makes a new branch or tag.
+    pub async fn create_ref(
+        &self,
+        repository: &Repository,
+        name: &RefName,
+        head: Head,
+    ) -> Result<()> {
+        name.check()?;
+        self.toggle_ref(repository, name, Some(head)).await
+    }
+
+    /// Deletes a branch or tag. Its commits stay, and can still be read by their ids.
+    pub async fn delete_ref(&self, repository: &Repository, name: &RefName) -> Result<()> {
+        if *name == RefName::main() {
+            return Err(CatalogError::MainBranch);
+        }
+        if !name.fits_a_key() {
+            return Err(CatalogError::RevisionNotFound(name.short().to_owned()));
+        }
+        self.toggle_ref(repository, name, None).await
+    }
+
+    /// Sets the refs of a repository that has just been made. Fails rather than overwrite a
+    /// commit that someone has made there since.
+    pub async fn seed_refs(&self, repository: &Repository, refs: &[(RefName, Head)]) -> Result<()> {
+        for batch in refs.chunks(MAX_OPERATIONS / 2) {
+            let keys: Vec<_> = batch.iter().map(|(name, _)| name.key(repository.id)).collect();
+            let seen = self.metadata.get_many(&keys).await?;
+            let mut transaction = Transaction::new(repository.id.partition());
+            self.store.require_alive(&mut transaction, repository.id);
+            for (((name, head), key), seen) in batch.iter().zip(&keys).zip(seen) {
+                let standing = seen.as_ref().and_then(|seen| seen.value.0);
+                if standing.is_some_and(|standing| standing.height > 0 && standing != *head) {
+                    return Err(CatalogError::RefExists(name.clone()));
+                }
+                transaction.require(key, seen.map(|seen| seen.version));
+                name.put(&mut transaction, repository.id, Some(*head));
+            }
+            if !self.metadata.commit(transaction).await?.is_committed() {
+                return Err(CatalogError::Contended);
+            }
+        }
+        Ok(())
+    }
+
+    /// Creates a ref that is absent, or deletes one that is present.
+    async fn toggle_ref(
+        &self,
+        repository: &Repository,
+        name: &RefName,
+        head: Option<Head>,
+    ) -> Result<()> {
+        let (key, retired) = (name.key(repository.id), repository.id.key::<Retired>());
+        for _ in 0..MAX_ATTEMPTS {
+            let (seen, None) = self.metadata.get_together((&key, &retired)).await? else {
+                return Err(repository.not_found());
+            };
+            match (seen.as_ref().and_then(|seen| seen.value.0), head) {
+                (Some(_), Some(_)) => return Err(CatalogError::RefExists(name.clone())),
+                (None, None) => {
+                    return Err(CatalogError::RevisionNotFound(name.short().to_owned()));
+                }
+                _ => {}
+            }
+            let mut transaction = Transaction::new(key.partition());
+            self.store.require_alive(&mut transaction, repository.id);
+            transaction.require(&key, seen.map(|seen| seen.version));
+            name.put(&mut transaction, repository.id, head);
+            if self
+                .metadata
+                .commit(transaction)
+                .await
+                .map_err(CatalogError::in_doubt)?
+                .is_committed()
+            {
+                return Ok(());
+            }
+        }
+        Err(CatalogError::Contended)
+    }
+}

@@ -1,0 +1,233 @@
+//! The record under a repository's name.
+//!
+//! Invariant (kept): a name's record is never removed. Deletion leaves a tombstone, so every write
+//! to a name that has been used is conditional on a version, and none can land late.
+
+use std::ops::Deref;
+
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Outcome, Record, Transaction, Version, Versioned};
+use tessera_runtime::Timestamp;
+use tessera_store::RepositoryId;
+
+use crate::incarnation::Incarnation;
+use crate::{
+    Catalog, CatalogError, Commit, CommitId, MAX_ATTEMPTS, RefName, RepositoryName, Result, TreeId,
+};
+
+/// Whose word is final on a repository's refs. It only moves forward, except that a seal may break.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Authority {
+    /// The legacy hub's.
+    Legacy {
+        /// The `_id` of the incarnation there.
+        legacy_id: String,
+        /// How many seals have been broken.
+        breaks: u32,
+    },
+    /// Still the legacy hub's, but a worker is about to switch it.
+    Sealed {
+        /// The `_id` of the incarnation there.
+        legacy_id: String,
+        /// How many seals were broken before this one.
+        breaks: u32,
+    },
+    /// Ours, for ever.
+    Switched {
+        /// The `_id` that it had on the legacy hub, unless it was born here.
+        legacy_id: Option<String>,
+    },
+}
+
+impl Authority {
+    /// Whether it is ours.
+    pub fn is_switched(&self) -> bool {
+        matches!(self, Self::Switched { .. })
+    }
+
+    /// The `_id` that the repository has, or had, on the legacy hub.
+    pub fn legacy_id(&self) -> Option<&str> {
+        match self {
+            Self::Legacy { legacy_id, .. } | Self::Sealed { legacy_id, .. } => Some(legacy_id),
+            Self::Switched { legacy_id } => legacy_id.as_deref(),
+        }
+    }
+}
+
+/// What a name stands for at present.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepositoryRecord {
+    /// The incarnation, under which all its other records lie.
+    pub id: RepositoryId,
+    /// Whether only its owners may read it.
+    pub private: bool,
+    /// When this incarnation was made.
+    pub created_at: Timestamp,
+    /// Who answers for it. A tombstone keeps this, to say who answers for the name.
+    pub authority: Authority,
+    /// Whether this is a tombstone.
+    pub deleted: bool,
+}
+
+impl Record for RepositoryRecord {
+    const TABLE: &'static str = "repository";
+}
+
+/// A name's record as it was read. The record's fields can be used directly.
+#[derive(Clone, Debug)]
+pub struct Repository {
+    /// The name.
+    pub name: RepositoryName,
+    /// What it stood for.
+    pub record: RepositoryRecord,
+    /// The record's version.
+    pub version: Version,
+}
+
+impl Deref for Repository {
+    type Target = RepositoryRecord;
+
+    fn deref(&self) -> &RepositoryRecord {
+        &self.record
+    }
+}
+
+impl Repository {
+    pub(crate) fn read(name: &RepositoryName, found: Versioned<RepositoryRecord>) -> Self {
+        Self { name: name.clone(), record: found.value, version: found.version }
+    }
+
+    pub(crate) fn not_found(&self) -> CatalogError {
+        CatalogError::RepositoryNotFound(self.name.clone())
+    }
+}
+
+impl Catalog {
+    /// Where a name's record is.
+    pub fn name_key(&self, name: &RepositoryName) -> Key<RepositoryRecord> {
+        let name = name.to_string();
+        Key::new(self.metadata.partition_of(name.as_bytes())).with(name)
+    }
+
+    /// An id for a new incarnation of `name`.
+    pub fn new_id(&self, name: &RepositoryName) -> RepositoryId {
+        RepositoryId::new(self.name_key(name).partition(), name.owner())
+    }
+
+    /// A name's record, **which may be a tombstone**, by a linearizable read.
+    pub async fn lookup(&self, name: &RepositoryName) -> Result<Option<Repository>> {
+        let found = self.metadata.get(&self.name_key(name)).await?;
+        Ok(found.map(|found| Repository::read(name, found)))
+    }
+
+    /// The repository that is this incarnation, unless it has been deleted.
+    pub async fn find(&self, id: RepositoryId) -> Result<Option<Repository>> {
+        let Some(name) = self.name_of(id).await? else { return Ok(None) };
+        Ok(self.lookup(&name).await?.filter(|found| found.id == id && !found.deleted))
+    }
+
+    /// A transaction that replaces the record `seen` under `name` with `record`, and retires
+    /// whichever incarnation that ends. A name's first record must be [listed](Self::list_name) first.
+    pub fn replacing(
+        &self,
+        name: &RepositoryName,
+        seen: Option<&Repository>,
+        record: &RepositoryRecord,
+    ) -> Transaction {
+        let key = self.name_key(name);
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, seen.map(|seen| seen.version));
+        transaction.put(&key, record);
+        let same_incarnation = seen.is_some_and(|seen| seen.id == record.id);
+        if !same_incarnation {
+            transaction.put(&record.id.key(), &Incarnation(name.clone()));
+        }
+        if let Some(ended) =
+            seen.filter(|seen| !seen.deleted && (record.deleted || !same_incarnation))
+        {
+            self.store.retire(&mut transaction, ended.id);
+        }
+        transaction
+    }
+
+    /// Makes a switched repository whose `main` has one empty commit. Safe to repeat with the same
+    /// `id`, which comes from [`Self::new_id`].
+    pub async fn create(
+        &self,
+        name: &RepositoryName,
+        id: RepositoryId,
+        private: bool,
+        author: &str,
+    ) -> Result<Repository> {
+        for _ in 0..MAX_ATTEMPTS {
+            let seen = match self.lookup(name).await? {
+                Some(ours) if ours.id == id => return Ok(ours),
+                Some(other) if !other.deleted => {
+                    return Err(CatalogError::RepositoryExists(other.name));
+                }
+                tombstone => tombstone,
+            };
+            self.list_name(name).await?;
+            let created_at = Timestamp::now();
+            let authority = Authority::Switched { legacy_id: None };
+            let record = RepositoryRecord { id, private, created_at, authority, deleted: false };
+            let mut transaction = self.replacing(name, seen.as_ref(), &record);
+            self.store.require_alive(&mut transaction, id);
+            let first = Commit {
+                parent: None,
+                height: 0,
+                tree: TreeId::default(),
+                title: "initial commit".to_owned(),
+                message: String::new(),
+                authors: vec![author.to_owned()],
+                date: created_at,
+            };
+            let head = first.put(&mut transaction, id, CommitId::random());
+            RefName::main().put(&mut transaction, id, Some(head));
+            if let Outcome::Committed(version) = self.metadata.commit(transaction).await? {
+                return Ok(Repository { name: name.clone(), record, version });
+            }
+        }
+        Err(CatalogError::Contended)
+    }
+
+    /// Deletes this incarnation. The collector frees what it held. Safe to repeat.
+    pub async fn delete(&self, repository: &Repository) -> Result<()> {
+        match self.change(repository, |record| record.deleted = true).await {
+            Err(CatalogError::RepositoryNotFound(_)) => Ok(()),
+            // Deleting one incarnation twice does no harm, so the caller may simply try again.
+            Err(CatalogError::OutcomeUnknown(error)) => Err(error.into()),
+            result => result,
+        }
+    }
+
+    /// Hides or publishes this incarnation.
+    pub async fn set_private(&self, repository: &Repository, private: bool) -> Result<()> {
+        self.change(repository, |record| record.private = private).await
+    }
+
+    async fn change(
+        &self,
+        repository: &Repository,
+        change: impl Fn(&mut RepositoryRecord),
+    ) -> Result<()> {
+        for _ in 0..MAX_ATTEMPTS {
+            let seen = self.lookup(&repository.name).await?;
+            let seen = seen.filter(|seen| seen.id == repository.id && !seen.deleted);
+            let seen = seen.ok_or_else(|| repository.not_found())?;
+            let mut record = seen.record.clone();
+            change(&mut record);
+            let transaction = self.replacing(&seen.name, Some(&seen), &record);
+            if self
+                .metadata
+                .commit(transaction)
+                .await
+                .map_err(CatalogError::in_doubt)?
+                .is_committed()
+            {
+                return Ok(());
+            }
+        }
+        Err(CatalogError::Contended)
+    }
+}

@@ -1,0 +1,75 @@
+//! A revision's files: all at once, a folder at a time, or by path.
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use serde::Deserialize;
+use tessera_hub::hold;
+
+use super::json::{EntryJson, RepositoryJson, Sibling};
+use super::paging::Paging;
+use crate::Shared;
+use crate::body::{Small, parse_json};
+use crate::error::{ApiError, Result};
+use crate::request::{Asking, Query, Target};
+
+const MAX_PATHS: usize = 10_000;
+
+pub(super) async fn info(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    Target { name, revision, .. }: Target,
+    query: Query,
+) -> Result<Json<RepositoryJson>> {
+    let with_files =
+        query.get("expand").is_none() || query.all("expand").any(|field| field == "siblings");
+    let info = hold(|| gateway.hub.info(&caller, &name, &revision, with_files)).await?;
+    let blobs = query.is_set("blobs");
+    let siblings =
+        info.files.into_iter().map(|(path, file)| Sibling::new(path, blobs.then_some(file)));
+    let mut reply = RepositoryJson::from(info.summary);
+    reply.siblings = with_files.then(|| siblings.collect());
+    Ok(Json(reply))
+}
+
+pub(super) async fn tree(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    target: Target,
+    paging: Paging,
+) -> Result<Response> {
+    let place = (target.revision.as_str(), target.path.trim_end_matches('/'));
+    let (recursive, limit) = (paging.query.is_set("recursive"), paging.limit(1000));
+    let page =
+        hold(|| gateway.hub.tree(&caller, &target.name, place, recursive, paging.cursor(), limit))
+            .await?;
+    Ok(paging.reply(page, EntryJson::from))
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Paths {
+    Many { paths: Vec<String> },
+    One { paths: String },
+}
+
+pub(super) async fn paths_info(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    Target { name, revision, .. }: Target,
+    Small(body): Small,
+) -> Result<Json<Vec<EntryJson>>> {
+    let paths = if body.trim_ascii_start().starts_with(b"{") {
+        match parse_json(&body)? {
+            Paths::Many { paths } => paths,
+            Paths::One { paths } => vec![paths],
+        }
+    } else {
+        Query::parse(&body).all("paths").map(str::to_owned).collect()
+    };
+    if paths.len() > MAX_PATHS {
+        return Err(ApiError::too_large("ask about at most 10,000 paths at a time"));
+    }
+    let entries = hold(|| gateway.hub.paths_info(&caller, &name, &revision, &paths)).await?;
+    Ok(Json(entries.into_iter().map(EntryJson::from).collect()))
+}

@@ -1,0 +1,119 @@
+//! The steps of a commit that use this API: `validate-yaml`, `preupload`, and the commit itself.
+
+use axum::Json;
+use axum::body::{Body, HttpBody};
+use axum::extract::State;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tessera_catalog::CommitId;
+use tessera_hub::{Announced, Caller, hold};
+
+use super::lines::{Line, Lines};
+use crate::body::{Incoming, JsonBody};
+use crate::error::{ApiError, Result};
+use crate::request::{Asking, BaseUrl, Query, Target};
+use crate::{Gateway, Shared};
+
+/// Each may hold some 50 MB: a line, its decoded file, and the files waiting to be stored.
+pub(crate) const LARGE_COMMITS_AT_ONCE: usize = 16;
+const LARGE_COMMIT_BYTES: u64 = 1 << 20;
+
+/// Model cards are only files here, so every one is valid.
+pub(super) async fn validate_yaml(body: Body) -> Json<Value> {
+    Incoming::new(body).drain().await;
+    Json(json!({ "errors": [], "warnings": [] }))
+}
+
+#[derive(Deserialize)]
+pub(super) struct Preupload {
+    files: Vec<AnnouncedJson>,
+}
+
+#[derive(Deserialize)]
+struct AnnouncedJson {
+    path: String,
+    size: u64,
+    #[serde(default)]
+    sample: String,
+}
+
+pub(super) async fn preupload(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    Target { name, revision, .. }: Target,
+    query: Query,
+    JsonBody(request): JsonBody<Preupload>,
+) -> Result<Json<Value>> {
+    refuse_pull_requests(&query)?;
+    let announce = |AnnouncedJson { path, size, sample }| Announced {
+        path,
+        size,
+        sample: STANDARD.decode(sample).unwrap_or_default(),
+    };
+    let files: Vec<_> = request.files.into_iter().map(announce).collect();
+    let placements = hold(|| gateway.hub.preupload(&caller, &name, &revision, &files)).await?;
+    let answers = files.iter().zip(placements).map(|(file, placement)| {
+        let mode = if placement.lfs { "lfs" } else { "regular" };
+        let mut answer = json!({ "path": file.path, "uploadMode": mode, "shouldIgnore": false });
+        if let Some(current) = placement.current {
+            answer["oid"] = current.etag().into();
+        }
+        answer
+    });
+    Ok(Json(json!({ "files": answers.collect::<Vec<_>>() })))
+}
+
+pub(super) async fn commit(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    base: BaseUrl,
+    target: Target,
+    query: Query,
+    body: Body,
+) -> Result<Json<Value>> {
+    let large = body.size_hint().upper().is_none_or(|bytes| bytes > LARGE_COMMIT_BYTES);
+    let mut body = Incoming::new(body);
+    let outcome =
+        take_commit(&gateway, &caller, &target, &query, large, Lines::new(&mut body)).await;
+    body.drain().await;
+    let id = outcome?.to_string();
+    let url = format!("{}/commit/{id}", base.web(&target.name));
+    Ok(Json(json!({ "success": true, "commitOid": id, "commitUrl": url, "hookOutput": "" })))
+}
+
+async fn take_commit(
+    gateway: &Gateway,
+    caller: &Caller,
+    target: &Target,
+    query: &Query,
+    large: bool,
+    mut lines: Lines<'_>,
+) -> Result<CommitId> {
+    refuse_pull_requests(query)?;
+    let hub = &gateway.hub;
+    let _admitted = if large {
+        // Only someone who may write gets to take a place, or to make us read a long line.
+        hub.open(caller, &target.name, tessera_hub::Access::Write).await?;
+        gateway.large_commits.acquire().await.ok()
+    } else {
+        None
+    };
+    let misplaced = || ApiError::invalid("a commit has one `header`, on its first line");
+    let Some(Line::Header(header)) = lines.next().await? else { return Err(misplaced()) };
+    let mut draft = hub.begin_commit(caller, &target.name, &target.revision, header).await?;
+    while let Some(line) = lines.next().await? {
+        let Line::Operation(operation) = line else { return Err(misplaced()) };
+        hub.add_to_commit(&mut draft, operation).await?;
+    }
+    Ok(hub.finish_commit(draft).await?)
+}
+
+/// Ignoring the wish would put on the branch what was meant for review.
+fn refuse_pull_requests(query: &Query) -> Result<()> {
+    match query.is_set("create_pr") {
+        true => Err(ApiError::invalid("this hub has no pull requests: commit to a branch instead")),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,143 @@
+//! How the API spells what several routes return.
+
+use serde::Serialize;
+use tessera_catalog::lfs_pointer;
+use tessera_chunking::{Hash, Sha256};
+use tessera_hub::{FileInfo, Item, Summary, TreeEntry};
+use tessera_runtime::Timestamp;
+
+pub(super) fn date(time: Timestamp) -> String {
+    // Later dates cannot be written with four digits.
+    const END_OF_9999: Timestamp = Timestamp(253_402_300_799_999);
+    humantime::format_rfc3339_millis(time.min(END_OF_9999).into()).to_string()
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct RepositoryJson {
+    #[serde(rename = "_id")]
+    incarnation: String,
+    id: String,
+    /// The oldest clients read this instead of `id`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    model_id: Option<String>,
+    author: String,
+    private: bool,
+    sha: Option<String>,
+    created_at: String,
+    last_modified: String,
+    gated: bool,
+    disabled: bool,
+    tags: [String; 0],
+    xet_enabled: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) siblings: Option<Vec<Sibling>>,
+}
+
+impl From<Summary> for RepositoryJson {
+    fn from(summary: Summary) -> Self {
+        let id = summary.name.owner_and_name();
+        Self {
+            incarnation: summary.incarnation,
+            model_id: (summary.name.kind() == tessera_hub::Kind::Model).then(|| id.clone()),
+            id,
+            author: summary.name.owner().to_owned(),
+            private: summary.private,
+            sha: summary.commit.map(|commit| commit.to_string()),
+            created_at: date(summary.created_at),
+            last_modified: date(summary.modified_at),
+            gated: false,
+            disabled: false,
+            tags: [],
+            xet_enabled: true,
+            siblings: None,
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub(super) struct Sibling {
+    rfilename: String,
+    #[serde(flatten)]
+    blob: Option<Blob>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Blob {
+    blob_id: String,
+    size: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lfs: Option<Lfs>,
+}
+
+impl Sibling {
+    pub(super) fn new(rfilename: String, file: Option<FileInfo>) -> Self {
+        let blob = |file: FileInfo| Blob {
+            blob_id: file.blob.to_string(),
+            size: file.size,
+            lfs: Lfs::new(&file, LfsHash::Sha256),
+        };
+        Self { rfilename, blob: file.map(blob) }
+    }
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Lfs {
+    #[serde(flatten)]
+    hash: LfsHash,
+    size: u64,
+    pointer_size: usize,
+}
+
+/// Siblings and trees call the same thing by different names.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+enum LfsHash {
+    Sha256(Sha256),
+    Oid(Sha256),
+}
+
+impl Lfs {
+    fn new(file: &FileInfo, label: fn(Sha256) -> LfsHash) -> Option<Self> {
+        let (sha256, size) = (file.lfs?, file.size);
+        Some(Self { hash: label(sha256), size, pointer_size: lfs_pointer(sha256, size).len() })
+    }
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct EntryJson {
+    r#type: &'static str,
+    oid: String,
+    size: u64,
+    path: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lfs: Option<Lfs>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    xet_hash: Option<Hash>,
+}
+
+impl From<TreeEntry> for EntryJson {
+    fn from(TreeEntry { path, item }: TreeEntry) -> Self {
+        match item {
+            Item::Folder(id) => Self {
+                r#type: "directory",
+                oid: id.to_string(),
+                size: 0,
+                path,
+                lfs: None,
+                xet_hash: None,
+            },
+            Item::File(file) => Self {
+                r#type: "file",
+                oid: file.blob.to_string(),
+                size: file.size,
+                path,
+                lfs: Lfs::new(&file, LfsHash::Oid),
+                xet_hash: file.xet_hash,
+            },
+        }
+    }
+}

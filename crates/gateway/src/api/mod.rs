@@ -1,0 +1,58 @@
+//! The Hub API, as `huggingface_hub` uses it. `docs/protocols.md` lists the routes.
+
+mod browse;
+mod commit;
+mod identity;
+mod json;
+mod lines;
+mod objects;
+mod paging;
+mod refs;
+mod repositories;
+mod resolve;
+
+use axum::Router;
+use axum::routing::{delete, get, post, put};
+use tessera_hub::Kind;
+
+pub(crate) use commit::LARGE_COMMITS_AT_ONCE;
+
+use crate::Shared;
+use crate::request::{api_paths, web_paths};
+
+pub(crate) fn routes() -> Router<Shared> {
+    let mut router = Router::new()
+        .route("/api/whoami-v2", get(identity::whoami))
+        .route("/api/validate-yaml", post(commit::validate_yaml))
+        .route("/api/repos/create", post(repositories::create))
+        .route("/api/repos/delete", delete(repositories::delete))
+        .route("/api/models", get(repositories::list).layer(axum::Extension(Kind::Model)))
+        .route("/api/datasets", get(repositories::list).layer(axum::Extension(Kind::Dataset)));
+    for (paths, handler) in [
+        (web_paths("/resolve/{revision}/{*path}"), get(resolve::resolve)),
+        (api_paths(""), get(browse::info)),
+        (api_paths("/revision/{*revision}"), get(browse::info)),
+        (api_paths("/tree/{revision}"), get(browse::tree)),
+        (api_paths("/tree/{revision}/"), get(browse::tree)),
+        (api_paths("/tree/{revision}/{*path}"), get(browse::tree)),
+        (api_paths("/paths-info/{*revision}"), post(browse::paths_info)),
+        (api_paths("/preupload/{*revision}"), post(commit::preupload)),
+        (api_paths("/commit/{*revision}"), post(commit::commit)),
+        (api_paths("/commits/{*revision}"), get(refs::history)),
+        (api_paths("/refs"), get(refs::list)),
+        (api_paths("/branch/{*revision}"), post(refs::create_branch).delete(refs::delete_branch)),
+        (api_paths("/tag/{*revision}"), post(refs::create_tag).delete(refs::delete_tag)),
+        (api_paths("/lfs-files"), get(objects::list)),
+        (api_paths("/lfs-files/batch"), post(objects::purge)),
+        (api_paths("/lfs-files/duplicate"), post(objects::copy)),
+        (api_paths("/settings"), put(repositories::settings)),
+        (api_paths("/duplicate"), post(repositories::duplicate)),
+        (api_paths("/auth-check"), get(identity::check_read)),
+        (api_paths("/auth-check/write"), get(identity::check_write)),
+    ] {
+        for path in paths {
+            router = router.route(&path, handler.clone());
+        }
+    }
+    router
+}

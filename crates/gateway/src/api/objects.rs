@@ -1,0 +1,91 @@
+//! A repository's LFS files: listing them, copying them to another, and deleting them for good.
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tessera_catalog::File;
+use tessera_chunking::Sha256;
+use tessera_hub::{HubError, RepositoryName, hold};
+
+use super::json::date;
+use super::paging::Paging;
+use super::repositories::{KindJson, kind_of};
+use crate::Shared;
+use crate::body::JsonBody;
+use crate::error::Result;
+use crate::request::{Asking, Target};
+
+pub(super) async fn list(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    target: Target,
+    paging: Paging,
+) -> Result<Response> {
+    let page =
+        hold(|| gateway.hub.lfs_files(&caller, &target.name, paging.cursor(), paging.limit(1000)))
+            .await?;
+    Ok(paging.reply(page, |file| {
+        json!({
+            "fileOid": file.sha256,
+            "oid": File::lfs(file.sha256, file.size).blob.to_string(),
+            "size": file.size,
+            "filename": file.path,
+            "ref": file.reached_by.map(|name| name.short().to_owned()),
+            "pushedAt": date(file.pushed_at),
+        })
+    }))
+}
+
+#[derive(Deserialize)]
+pub(super) struct Purge {
+    deletions: Deletions,
+}
+
+/// `rewriteHistory` is not read: commit ids never change, and the files vanish from them all.
+#[derive(Deserialize)]
+struct Deletions {
+    sha: Vec<Sha256>,
+}
+
+pub(super) async fn purge(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    target: Target,
+    JsonBody(request): JsonBody<Purge>,
+) -> Result<Json<Value>> {
+    gateway.hub.purge(&caller, &target.name, &request.deletions.sha).await?;
+    Ok(Json(json!({})))
+}
+
+#[derive(Deserialize)]
+pub(super) struct Copy {
+    target: Destination,
+    files: Vec<Copied>,
+}
+
+#[derive(Deserialize)]
+struct Destination {
+    r#type: Option<KindJson>,
+    name: String,
+}
+
+#[derive(Deserialize)]
+struct Copied {
+    sha256: Sha256,
+}
+
+pub(super) async fn copy(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    Target { name: from, .. }: Target,
+    JsonBody(request): JsonBody<Copy>,
+) -> Result<Json<Value>> {
+    let to = RepositoryName::within(kind_of(request.target.r#type), &request.target.name)?;
+    let files: Vec<_> = request.files.iter().map(|file| file.sha256).collect();
+    let missing = gateway.hub.copy_objects(&caller, &from, &to, &files).await?;
+    let failure =
+        |sha256| json!({ "sha256": sha256, "error": HubError::ObjectNotFound(sha256).to_string() });
+    Ok(Json(json!({ "failed": missing.into_iter().map(failure).collect::<Vec<_>>() })))
+}

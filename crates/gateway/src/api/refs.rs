@@ -1,0 +1,102 @@
+//! Branches, tags and history.
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tessera_catalog::RefName;
+use tessera_hub::hold;
+
+use super::json::date;
+use super::paging::Paging;
+use crate::Shared;
+use crate::body::JsonBody;
+use crate::error::Result;
+use crate::request::{Asking, Target};
+
+pub(super) async fn list(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    target: Target,
+) -> Result<Json<Value>> {
+    let (mut branches, mut tags) = (Vec::new(), Vec::new());
+    for (name, commit) in hold(|| gateway.hub.refs(&caller, &target.name)).await? {
+        let list = if matches!(name, RefName::Branch(_)) { &mut branches } else { &mut tags };
+        list.push(json!({ "name": name.short(), "ref": name.to_string(), "targetCommit": commit.to_string() }));
+    }
+    Ok(Json(json!({ "branches": branches, "tags": tags, "converts": [], "pullRequests": [] })))
+}
+
+pub(super) async fn history(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    Target { name, revision, .. }: Target,
+    paging: Paging,
+) -> Result<Response> {
+    let page =
+        hold(|| gateway.hub.history(&caller, &name, &revision, paging.cursor(), paging.limit(100)))
+            .await?;
+    Ok(paging.reply(page, |commit| {
+        json!({
+            "id": commit.id.to_string(),
+            "title": commit.title,
+            "message": commit.message,
+            "date": date(commit.date),
+            "authors": commit.authors.iter().map(|user| json!({ "user": user })).collect::<Vec<_>>(),
+        })
+    }))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct NewBranch {
+    starting_point: Option<String>,
+}
+
+pub(super) async fn create_branch(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    target: Target,
+    JsonBody(request): JsonBody<NewBranch>,
+) -> Result<Json<Value>> {
+    let start = request.starting_point.as_deref().unwrap_or("main");
+    gateway.hub.create_ref(&caller, &target.name, &RefName::Branch(target.revision), start).await?;
+    Ok(Json(json!({})))
+}
+
+#[derive(Deserialize)]
+pub(super) struct NewTag {
+    tag: String,
+}
+
+pub(super) async fn create_tag(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    target: Target,
+    JsonBody(request): JsonBody<NewTag>,
+) -> Result<Json<Value>> {
+    gateway
+        .hub
+        .create_ref(&caller, &target.name, &RefName::Tag(request.tag), &target.revision)
+        .await?;
+    Ok(Json(json!({})))
+}
+
+pub(super) async fn delete_branch(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    target: Target,
+) -> Result<Json<Value>> {
+    gateway.hub.delete_ref(&caller, &target.name, &RefName::Branch(target.revision)).await?;
+    Ok(Json(json!({})))
+}
+
+pub(super) async fn delete_tag(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    target: Target,
+) -> Result<Json<Value>> {
+    gateway.hub.delete_ref(&caller, &target.name, &RefName::Tag(target.revision)).await?;
+    Ok(Json(json!({})))
+}

@@ -1,0 +1,152 @@
+//! Creating, listing, changing, duplicating and deleting repositories.
+
+use axum::extract::State;
+use axum::response::Response;
+use axum::{Extension, Json};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tessera_hub::{Caller, Filter, HubError, Kind, RepositoryName, hold};
+
+use super::json::RepositoryJson;
+use super::paging::Paging;
+use crate::Shared;
+use crate::body::JsonBody;
+use crate::error::{ApiError, Result};
+use crate::request::{Asking, BaseUrl, Target};
+
+/// A body's `type`.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum KindJson {
+    Model,
+    Dataset,
+}
+
+pub(super) fn kind_of(given: Option<KindJson>) -> Kind {
+    match given {
+        Some(KindJson::Dataset) => Kind::Dataset,
+        Some(KindJson::Model) | None => Kind::Model,
+    }
+}
+
+/// Older clients say `private`, and newer ones `visibility`.
+#[derive(Deserialize)]
+pub(super) struct Settings {
+    private: Option<bool>,
+    visibility: Option<Visibility>,
+    gated: Option<Value>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Visibility {
+    Public,
+    Private,
+}
+
+impl Settings {
+    fn private(&self) -> Result<Option<bool>> {
+        // Ignoring this would leave open what its owner believes to be guarded.
+        if self.gated.as_ref().is_some_and(|gated| *gated != false) {
+            return Err(ApiError::invalid(
+                "this hub has no gated repositories: make it private instead",
+            ));
+        }
+        Ok(self.private.max(self.visibility.map(|chosen| chosen == Visibility::Private)))
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct Naming {
+    name: String,
+    organization: Option<String>,
+    r#type: Option<KindJson>,
+    #[serde(flatten)]
+    settings: Settings,
+}
+
+impl Naming {
+    fn name(&self, caller: &Caller) -> Result<RepositoryName> {
+        let owner = self.organization.as_deref().unwrap_or(caller.name());
+        let (owner, name) = self.name.split_once('/').unwrap_or((owner, &self.name));
+        Ok(RepositoryName::new(kind_of(self.r#type), owner, name)?)
+    }
+}
+
+pub(super) async fn create(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    base: BaseUrl,
+    JsonBody(naming): JsonBody<Naming>,
+) -> Result<Json<Value>> {
+    let (name, private) = (naming.name(&caller)?, naming.settings.private()?.unwrap_or(false));
+    created(&base, &name, gateway.hub.create_repository(&caller, &name, private).await.map(drop))
+}
+
+#[derive(Deserialize)]
+pub(super) struct Duplication {
+    repository: String,
+    #[serde(flatten)]
+    settings: Settings,
+}
+
+pub(super) async fn duplicate(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    base: BaseUrl,
+    Target { name: from, .. }: Target,
+    JsonBody(request): JsonBody<Duplication>,
+) -> Result<Json<Value>> {
+    let (to, private) =
+        (RepositoryName::within(from.kind(), &request.repository)?, request.settings.private()?);
+    // On a task of its own, so that a client who gives up leaves no half-made copy.
+    let copying = tokio::spawn(async move {
+        created(&base, &to, gateway.hub.duplicate(&caller, &from, &to, private).await)
+    });
+    copying.await.expect("duplication does not panic")
+}
+
+fn created(
+    base: &BaseUrl,
+    name: &RepositoryName,
+    outcome: Result<(), HubError>,
+) -> Result<Json<Value>> {
+    outcome.map_err(|error| ApiError::from(error).with_url(base.web(name)))?;
+    Ok(Json(json!({ "url": base.web(name), "name": name.owner_and_name() })))
+}
+
+pub(super) async fn delete(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    JsonBody(naming): JsonBody<Naming>,
+) -> Result<Json<Value>> {
+    gateway.hub.delete_repository(&caller, &naming.name(&caller)?).await?;
+    Ok(Json(json!({})))
+}
+
+pub(super) async fn settings(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    target: Target,
+    JsonBody(settings): JsonBody<Settings>,
+) -> Result<Json<Value>> {
+    let private =
+        settings.private()?.ok_or_else(|| ApiError::invalid("only `private` can be set"))?;
+    gateway.hub.set_private(&caller, &target.name, private).await?;
+    Ok(Json(json!({ "private": private })))
+}
+
+pub(super) async fn list(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    Extension(kind): Extension<Kind>,
+    paging: Paging,
+) -> Result<Response> {
+    let text = |key| paging.query.get(key).map(str::to_owned);
+    let filter = Filter { kind, owner: text("author"), search: text("search") };
+    let page = hold(|| {
+        gateway.hub.list_repositories(&caller, &filter, paging.cursor(), paging.limit(1000))
+    })
+    .await?;
+    Ok(paging.reply(page, RepositoryJson::from))
+}

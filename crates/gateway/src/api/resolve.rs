@@ -1,0 +1,35 @@
+//! `resolve`: from a path to a URL that names the content.
+//!
+//! Invariant (fresh): HEAD and GET alike are redirected, inline files too. A client that resumes or
+//! fetches ranges does so at the signed URL, and so can never mix two versions.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use tessera_hub::{Resolved, hold};
+
+use crate::Shared;
+use crate::error::Result;
+use crate::request::{Asking, BaseUrl, Target};
+
+pub(super) async fn resolve(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    base: BaseUrl,
+    Target { name, revision, path }: Target,
+) -> Result<Response> {
+    let Resolved { commit, file, ticket } =
+        hold(|| gateway.hub.resolve(&caller, &name, &revision, &path)).await?;
+    let always = [
+        ("location", base.content(&ticket)),
+        ("x-repo-commit", commit.to_string()),
+        ("x-linked-etag", format!("\"{}\"", file.etag())),
+        ("x-linked-size", file.size.to_string()),
+    ];
+    let chunked = file.xet_hash.map(|hash| {
+        let token_url = format!("{}/api/{name}/xet-read-token/{commit}", base.0);
+        [("x-xet-hash", hash.to_string()), ("link", format!("<{token_url}>; rel=\"xet-auth\""))]
+    });
+    let fixed = [("cache-control", "no-store"), ("accept-ranges", "bytes")];
+    Ok((StatusCode::FOUND, always, chunked, fixed, ()).into_response())
+}

@@ -1,0 +1,148 @@
+//! Errors, in the form that every client shows.
+//!
+//! `huggingface_hub` reads `X-Error-Code`, `X-Error-Message` and the body's `error`; git-lfs reads
+//! the body's `message`. Each reply carries all four.
+
+use axum::Json;
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use tessera_catalog::{CatalogError, CommitId};
+use tessera_hub::HubError;
+use tessera_runtime::ErrorKind;
+
+/// Messages quote what clients sent, and must still fit in a header.
+const MAX_MESSAGE_CHARACTERS: usize = 600;
+
+/// The result of a handler.
+pub(crate) type Result<T, E = ApiError> = std::result::Result<T, E>;
+
+#[derive(Debug)]
+pub(crate) struct ApiError {
+    pub(crate) status: StatusCode,
+    pub(crate) message: String,
+    /// Chooses the exception that `huggingface_hub` raises.
+    code: Option<&'static str>,
+    /// The commit at which a file is absent.
+    commit: Option<CommitId>,
+    /// The repository that is in the way. Clients read it even from a refusal.
+    url: Option<String>,
+}
+
+impl ApiError {
+    pub(crate) fn new(status: StatusCode, message: impl ToString) -> Self {
+        let message = message.to_string().chars().take(MAX_MESSAGE_CHARACTERS).collect();
+        Self { status, message, code: None, commit: None, url: None }
+    }
+
+    pub(crate) fn invalid(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, message)
+    }
+
+    pub(crate) fn too_large(message: impl ToString) -> Self {
+        Self::new(StatusCode::PAYLOAD_TOO_LARGE, message)
+    }
+
+    /// For any crate's error.
+    pub(crate) fn of_kind(kind: ErrorKind, message: impl ToString) -> Self {
+        let status = match kind {
+            ErrorKind::Retry => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::Conflict => StatusCode::CONFLICT,
+            ErrorKind::NotFound => StatusCode::NOT_FOUND,
+            ErrorKind::Denied => StatusCode::FORBIDDEN,
+            ErrorKind::Invalid => StatusCode::BAD_REQUEST,
+            ErrorKind::Full => StatusCode::INSUFFICIENT_STORAGE,
+            ErrorKind::Corrupt | ErrorKind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        Self::new(status, message)
+    }
+
+    pub(crate) fn with_url(self, url: String) -> Self {
+        Self { url: Some(url), ..self }
+    }
+}
+
+impl From<HubError> for ApiError {
+    fn from(error: HubError) -> Self {
+        let mut reply = Self::of_kind(error.kind(), &error);
+        match error {
+            HubError::HiddenFromAnonymous(_) => {
+                (reply.status, reply.code) = (StatusCode::UNAUTHORIZED, Some("RepoNotFound"));
+            }
+            HubError::TokenNeeded => reply.status = StatusCode::UNAUTHORIZED,
+            HubError::TooLarge { .. } => reply.status = StatusCode::PAYLOAD_TOO_LARGE,
+            HubError::EntryNotFound { commit, .. } => {
+                (reply.code, reply.commit) = (Some("EntryNotFound"), Some(commit));
+            }
+            HubError::Catalog(CatalogError::RepositoryNotFound(_)) => {
+                reply.code = Some("RepoNotFound")
+            }
+            HubError::Catalog(CatalogError::RevisionNotFound(_)) => {
+                reply.code = Some("RevisionNotFound")
+            }
+            HubError::Catalog(CatalogError::PathNotFound(_)) => reply.code = Some("EntryNotFound"),
+            HubError::Catalog(CatalogError::StaleParent(_)) => {
+                reply.status = StatusCode::PRECONDITION_FAILED
+            }
+            _ => {}
+        }
+        reply
+    }
+}
+
+impl From<CatalogError> for ApiError {
+    fn from(error: CatalogError) -> Self {
+        HubError::from(error).into()
+    }
+}
+
+impl From<tessera_store::Error> for ApiError {
+    fn from(error: tessera_store::Error) -> Self {
+        HubError::from(error).into()
+    }
+}
+
+#[derive(Serialize)]
+struct Body<'a> {
+    error: &'a str,
+    message: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    url: Option<&'a str>,
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let Self { status, message, code, commit, url } = self;
+        if status.is_server_error() {
+            tracing::warn!(%status, message, "a request failed");
+        }
+        let body = Body { error: &message, message: &message, url: url.as_deref() };
+        let mut response = (status, Json(body)).into_response();
+        let headers = response.headers_mut();
+        let printable = message.replace(|letter| !matches!(letter, ' '..='~'), "?");
+        let texts = [
+            ("x-error-message", Some(printable)),
+            ("x-error-code", code.map(str::to_owned)),
+            ("x-repo-commit", commit.map(|commit| commit.to_string())),
+        ];
+        for (name, text) in texts {
+            if let Some(text) = text {
+                headers.insert(name, text.try_into().expect("the text is printable ASCII"));
+            }
+        }
+        match status {
+            // git-lfs and wget send their credentials only when challenged.
+            StatusCode::UNAUTHORIZED => {
+                headers
+                    .insert(WWW_AUTHENTICATE, HeaderValue::from_static("Basic realm=\"Tessera\""));
+            }
+            // A 429 without this makes git-lfs panic.
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                headers.insert(RETRY_AFTER, HeaderValue::from_static("2"));
+            }
+            _ => {}
+        }
+        response
+    }
+}

@@ -1,0 +1,131 @@
+//! The batch API: for each object, where to send or fetch it.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header::{CONTENT_TYPE, USER_AGENT};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tessera_chunking::Sha256;
+use tessera_hub::{Hub, HubError, Object, RepositoryName, hold};
+
+use crate::Shared;
+use crate::body::JsonBody;
+use crate::error::{ApiError, Result};
+use crate::request::{BaseUrl, Target, shown_token};
+
+const MAX_OBJECTS: usize = 4096;
+
+/// git-lfs waits 30 s for a batch, and the only refusal that it retries is a 429.
+const LONGEST_HOLD_FOR_GIT_LFS: Duration = Duration::from_secs(25);
+
+#[derive(Deserialize)]
+pub(super) struct Batch {
+    operation: Direction,
+    objects: Vec<ObjectJson>,
+    transfers: Option<Vec<String>>,
+    hash_algo: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Direction {
+    Upload,
+    Download,
+}
+
+#[derive(Deserialize)]
+struct ObjectJson {
+    oid: Sha256,
+    size: u64,
+}
+
+pub(super) async fn batch(
+    State(gateway): State<Shared>,
+    base: BaseUrl,
+    target: Target,
+    headers: HeaderMap,
+    JsonBody(batch): JsonBody<Batch>,
+) -> Result<Response> {
+    if batch.hash_algo.as_deref().is_some_and(|algorithm| !matches!(algorithm, "sha256" | "")) {
+        return Err(ApiError::new(StatusCode::CONFLICT, "`hash_algo` must be sha256"));
+    }
+    if batch.objects.len() > MAX_OBJECTS {
+        return Err(ApiError::too_large("send at most 4,096 objects in a batch"));
+    }
+    let is_git_lfs =
+        headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"git-lfs/"));
+    let token = shown_token(&headers);
+    let answering = answer(&gateway.hub, token.as_deref(), &target.name, &batch, &base);
+    let objects = if is_git_lfs {
+        let busy = |_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "the hub is busy: try again");
+        tokio::time::timeout(LONGEST_HOLD_FOR_GIT_LFS, answering).await.map_err(busy)??
+    } else {
+        answering.await?
+    };
+    // git-lfs's own Xet agent expects more of a batch than `huggingface_hub` does, so it gets `basic`.
+    let offers_xet = batch.transfers.iter().flatten().any(|transfer| transfer == "xet");
+    let transfer = if offers_xet && !is_git_lfs && batch.operation == Direction::Upload {
+        "xet"
+    } else {
+        "basic"
+    };
+    let reply = json!({ "transfer": transfer, "objects": objects, "hash_algo": "sha256" });
+    Ok(([(CONTENT_TYPE, "application/vnd.git-lfs+json")], Json(reply)).into_response())
+}
+
+async fn answer(
+    hub: &Hub,
+    token: Option<&str>,
+    name: &RepositoryName,
+    batch: &Batch,
+    base: &BaseUrl,
+) -> Result<Vec<Value>> {
+    let caller = hub.authenticate(token).await?;
+    let action =
+        |href: String| json!({ "href": href, "expires_in": hub.config().url_lifetime.as_secs() });
+    let objects: Vec<_> =
+        batch.objects.iter().map(|given| Object { sha256: given.oid, size: given.size }).collect();
+    Ok(match batch.operation {
+        Direction::Upload => {
+            let offers = hold(|| hub.offer_uploads(&caller, name, &objects)).await?;
+            let actions = |ticket: String| {
+                let url = format!("{}/upload/{ticket}", base.0);
+                json!({ "verify": action(format!("{url}/verify")), "upload": action(url) })
+            };
+            let offers = objects.into_iter().zip(offers);
+            offers
+                .map(|(object, offer)| spell(object, offer.map(|ticket| ticket.map(actions))))
+                .collect()
+        }
+        Direction::Download => {
+            let hashes: Vec<_> = objects.iter().map(|object| object.sha256).collect();
+            let offers = hold(|| hub.offer_downloads(&caller, name, &hashes)).await?;
+            let offered = |(object, offer): (Object, Option<(u64, String)>)| match offer {
+                Some((size, ticket)) => {
+                    let actions = json!({ "download": action(base.content(&ticket)) });
+                    spell(Object { size, ..object }, Ok(Some(actions)))
+                }
+                None => spell(object, Err(HubError::ObjectNotFound(object.sha256))),
+            };
+            objects.into_iter().zip(offers).map(offered).collect()
+        }
+    })
+}
+
+/// "Already exists" is said by leaving `actions` out altogether.
+fn spell(object: Object, actions: Result<Option<Value>, HubError>) -> Value {
+    let mut reply = json!({ "oid": object.sha256, "size": object.size, "authenticated": true });
+    match actions {
+        Ok(Some(actions)) => reply["actions"] = actions,
+        Ok(None) => {}
+        Err(error) => {
+            let code = if matches!(error, HubError::ObjectNotFound(_)) { 404 } else { 422 };
+            reply["error"] = json!({ "code": code, "message": error.to_string() });
+        }
+    }
+    reply
+}

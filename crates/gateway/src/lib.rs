@@ -1,0 +1,50 @@
+//! The hub's HTTP face. It parses requests and spells out answers; [`Hub`] decides everything.
+//!
+//! | Folder | Serves |
+//! |---|---|
+//! | `api/` | the Hub API: repositories, refs, trees, commits, and `resolve` |
+//! | `lfs/` | Git LFS: batches, and whole-file uploads to signed URLs |
+//! | `bridge/` | whole files and byte ranges, rebuilt from chunks |
+//! | `chunk_api/` | Xet: tokens, deduplication, packs, shards and reconstructions |
+
+mod api;
+mod body;
+mod error;
+mod lfs;
+mod request;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::StatusCode;
+use tessera_hub::Hub;
+use tokio::sync::Semaphore;
+
+use crate::error::ApiError;
+
+/// What can be set.
+#[derive(Clone, Debug, Default)]
+pub struct GatewayConfig {
+    /// How clients spell this hub's address. Without it, each request's own `Host` is used.
+    pub public_url: Option<String>,
+}
+
+/// What every handler shares.
+struct Gateway {
+    hub: Hub,
+    config: GatewayConfig,
+    /// Admits the commits that are large enough for their memory to matter.
+    large_commits: Semaphore,
+}
+
+type Shared = Arc<Gateway>;
+
+/// Every route that clients use.
+pub fn router(hub: Hub, config: GatewayConfig) -> Router {
+    let large_commits = Semaphore::new(api::LARGE_COMMITS_AT_ONCE);
+    Router::new()
+        .merge(api::routes())
+        .merge(lfs::routes())
+        .fallback(async || ApiError::new(StatusCode::NOT_FOUND, "this hub serves no such route"))
+        .with_state(Arc::new(Gateway { hub, config, large_commits }))
+}

@@ -1,0 +1,149 @@
+//! What handlers take from a request's head: who, which repository, and at what address.
+
+use std::convert::Infallible;
+
+use axum::extract::{FromRequestParts, MatchedPath, RawPathParams};
+use axum::http::HeaderMap;
+use axum::http::header::{AUTHORIZATION, HOST};
+use axum::http::request::Parts;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use tessera_hub::{Caller, Kind, RepositoryName};
+
+use crate::Shared;
+use crate::error::{ApiError, Result};
+
+/// The two patterns for a route under `/api/models/OWNER/NAME`.
+pub(crate) fn api_paths(rest: &str) -> [String; 2] {
+    Kind::ALL.map(|kind| format!("/api/{}/{{owner}}/{{name}}{rest}", kind.plural()))
+}
+
+/// The two patterns for a route under `/OWNER/NAME`.
+pub(crate) fn web_paths(rest: &str) -> [String; 2] {
+    ["", "/datasets"].map(|prefix| format!("{prefix}/{{owner}}/{{name}}{rest}"))
+}
+
+/// The token in `Authorization`: a bearer's, or the password of `Basic`.
+pub(crate) fn shown_token(headers: &HeaderMap) -> Option<String> {
+    let (scheme, credentials) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("bearer") {
+        return Some(credentials.trim().to_owned());
+    }
+    let pair = STANDARD
+        .decode(credentials.trim())
+        .ok()
+        .filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
+    Some(str::from_utf8(&pair).ok()?.split_once(':')?.1.to_owned())
+}
+
+/// Who is asking, who may be nobody.
+pub(crate) struct Asking(pub(crate) Caller);
+
+impl FromRequestParts<Shared> for Asking {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
+        Ok(Self(gateway.hub.authenticate(shown_token(&parts.headers).as_deref()).await?))
+    }
+}
+
+/// What a route from [`api_paths`] or [`web_paths`] names. The path is split before it is decoded,
+/// so a revision may hold `%2F`.
+pub(crate) struct Target {
+    pub(crate) name: RepositoryName,
+    /// The route's `{revision}`, or `main`.
+    pub(crate) revision: String,
+    /// The route's `{*path}`, or nothing.
+    pub(crate) path: String,
+}
+
+impl FromRequestParts<Shared> for Target {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
+        let found =
+            RawPathParams::from_request_parts(parts, gateway).await.map_err(ApiError::invalid)?;
+        let part = |wanted| found.iter().find(|(key, _)| *key == wanted).map(|(_, value)| value);
+        let route = parts.extensions.get::<MatchedPath>().map_or("", MatchedPath::as_str);
+        let kind = if route.contains("/datasets/") { Kind::Dataset } else { Kind::Model };
+        let name = part("name").unwrap_or_default();
+        let name = name.strip_suffix(".git").unwrap_or(name);
+        Ok(Self {
+            name: RepositoryName::new(kind, part("owner").unwrap_or_default(), name)?,
+            revision: part("revision").unwrap_or("main").to_owned(),
+            path: part("path").unwrap_or_default().to_owned(),
+        })
+    }
+}
+
+/// The hub's address as this client spells it, with no `/` at its end. Clients need absolute URLs,
+/// and `huggingface_hub` fails on one that does not start with its own endpoint.
+#[derive(Clone)]
+pub(crate) struct BaseUrl(pub(crate) String);
+
+impl BaseUrl {
+    /// A repository's own address.
+    pub(crate) fn web(&self, name: &RepositoryName) -> String {
+        let prefix = if name.kind() == Kind::Dataset { "/datasets" } else { "" };
+        format!("{}{prefix}/{}/{}", self.0, name.owner(), name.name())
+    }
+
+    /// Where the bridge serves a signed content ticket.
+    pub(crate) fn content(&self, ticket: &str) -> String {
+        format!("{}/content/{ticket}", self.0)
+    }
+}
+
+impl FromRequestParts<Shared> for BaseUrl {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
+        if let Some(url) = &gateway.config.public_url {
+            return Ok(Self(url.trim_end_matches('/').to_owned()));
+        }
+        let header = |name: &str| parts.headers.get(name).and_then(|value| value.to_str().ok());
+        let is_host = |host: &&str| {
+            !host.is_empty()
+                && host
+                    .bytes()
+                    .all(|byte| byte.is_ascii_alphanumeric() || b"-._:[]".contains(&byte))
+        };
+        let host =
+            header(HOST.as_str()).or(parts.uri.authority().map(|authority| authority.as_str()));
+        let host =
+            host.filter(is_host).ok_or_else(|| ApiError::invalid("send a valid Host header"))?;
+        let scheme = if header("x-forwarded-proto") == Some("https") { "https" } else { "http" };
+        Ok(Self(format!("{scheme}://{host}")))
+    }
+}
+
+/// The query string. Clients repeat keys, and spell truth in three ways.
+pub(crate) struct Query(pub(crate) Vec<(String, String)>);
+
+impl Query {
+    pub(crate) fn parse(encoded: &[u8]) -> Self {
+        Self(form_urlencoded::parse(encoded).into_owned().collect())
+    }
+
+    /// The values of `key`, or of `key[]`.
+    pub(crate) fn all<'a>(&'a self, key: &'a str) -> impl Iterator<Item = &'a str> {
+        let pairs = self.0.iter().filter(move |(name, _)| name.trim_end_matches("[]") == key);
+        pairs.map(|(_, value)| value.as_str())
+    }
+
+    pub(crate) fn get<'a>(&'a self, key: &'a str) -> Option<&'a str> {
+        self.all(key).next()
+    }
+
+    pub(crate) fn is_set(&self, key: &str) -> bool {
+        matches!(self.get(key), Some("1" | "true" | "True"))
+    }
+}
+
+impl FromRequestParts<Shared> for Query {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Shared) -> Result<Self, Infallible> {
+        Ok(Self::parse(parts.uri.query().unwrap_or_default().as_bytes()))
+    }
+}

@@ -1,0 +1,101 @@
+//! The doors. Every operation enters a repository through one of them.
+//!
+//! To someone who may not read it, a repository looks exactly as if it did not exist.
+
+use tessera_accounts::{Access, Caller, TokenId};
+use tessera_catalog::{CatalogError, Repository, RepositoryName, Snapshot};
+use tessera_store::RepositoryId;
+
+use crate::{Hub, HubError, Result, hold};
+
+impl Hub {
+    /// Who is asking. A token that does not work counts as none, so that a stale one left in a
+    /// user's home directory does not keep them from public files.
+    pub async fn authenticate(&self, secret: Option<&str>) -> Result<Caller> {
+        let Some(secret) = secret else { return Ok(Caller::anonymous()) };
+        let caller = hold(|| self.accounts.authenticate(secret)).await?;
+        Ok(caller.unwrap_or_else(Caller::anonymous))
+    }
+
+    /// The repository of that name, if the caller has this access to it.
+    pub async fn open(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        access: Access,
+    ) -> Result<Repository> {
+        let found = hold(|| self.catalog.lookup(name)).await?;
+        admit(caller, name, found, access)
+    }
+
+    /// Checks again a right that was granted earlier and signed: the token must still work, the
+    /// incarnation must still exist, and the one must still have this access to the other.
+    pub async fn reopen(
+        &self,
+        token: TokenId,
+        id: RepositoryId,
+        access: Access,
+    ) -> Result<Repository> {
+        let caller = hold(|| self.accounts.caller(token)).await?.ok_or(HubError::RightsEnded)?;
+        let found = hold(|| self.catalog.find(id)).await?.ok_or(HubError::RightsEnded)?;
+        admit(&caller, &found.name.clone(), Some(found), access).map_err(|_| HubError::RightsEnded)
+    }
+
+    /// Whether a token that was shown earlier may read an incarnation now.
+    pub async fn may_read(&self, token: TokenId, id: RepositoryId) -> Result<bool> {
+        match self.reopen(token, id, Access::Read).await {
+            Err(HubError::RightsEnded) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
+    /// Opens a repository at a revision, with one read.
+    pub(crate) async fn open_at(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        revision: &str,
+        access: Access,
+    ) -> Result<(Repository, Snapshot)> {
+        let located = hold(|| self.catalog.locate(name, revision)).await?;
+        let (found, snapshot) =
+            located.map(|located| (located.repository, located.snapshot)).unzip();
+        let repository = admit(caller, name, found, access)?;
+        let missing = || CatalogError::RevisionNotFound(revision.chars().take(255).collect());
+        Ok((repository, snapshot.flatten().ok_or_else(missing)?))
+    }
+}
+
+/// Refuses unless the caller may see `found`, and has this access to it.
+pub(crate) fn admit(
+    caller: &Caller,
+    name: &RepositoryName,
+    found: Option<Repository>,
+    access: Access,
+) -> Result<Repository> {
+    let Some(repository) = found.filter(|found| is_visible(caller, found)) else {
+        return Err(match caller.is_anonymous() {
+            true => HubError::HiddenFromAnonymous(name.clone()),
+            false => CatalogError::RepositoryNotFound(name.clone()).into(),
+        });
+    };
+    if access == Access::Write {
+        admit_writer(caller, name)?;
+    }
+    Ok(repository)
+}
+
+/// Refuses unless the caller may write under this name, whether or not it is in use.
+pub(crate) fn admit_writer(caller: &Caller, name: &RepositoryName) -> Result<()> {
+    if caller.may_write(&name.to_string()) {
+        Ok(())
+    } else if caller.is_anonymous() {
+        Err(HubError::TokenNeeded)
+    } else {
+        Err(HubError::MayNotWrite(name.clone()))
+    }
+}
+
+pub(crate) fn is_visible(caller: &Caller, repository: &Repository) -> bool {
+    !repository.deleted && caller.may_read(&repository.name.to_string(), repository.private)
+}

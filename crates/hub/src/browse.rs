@@ -1,0 +1,115 @@
+//! Looking at a revision's files. A purged file is left out of every answer.
+
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{BlobId, CatalogError, CommitId, Entry, File, RepositoryName, Snapshot};
+
+use crate::repositories::summarise;
+use crate::{FileInfo, Hub, HubError, Info, Item, Page, Result, TreeEntry};
+
+impl Hub {
+    /// A repository at `revision`, with all its files if `with_files`.
+    pub async fn info(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        revision: &str,
+        with_files: bool,
+    ) -> Result<Info> {
+        let (repository, snapshot) = self.open_at(caller, name, revision, Access::Read).await?;
+        let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
+        let mut files = if with_files { tree.files("", "", usize::MAX).await? } else { Vec::new() };
+        if snapshot.may_hide_files() {
+            let contents: Vec<_> = files.iter().map(|(_, file)| file.sha256).collect();
+            let mut hashes = self.catalog.file_hashes(&snapshot, &contents).await?.into_iter();
+            files.retain(|_| hashes.next().flatten().is_some());
+        }
+        let files =
+            files.into_iter().map(|(path, file)| (path, FileInfo::new(file, None))).collect();
+        Ok(Info { summary: summarise(&repository, Some(snapshot.head)), files })
+    }
+
+    /// What is in `folder`, or with `recursive` anywhere beneath it. The top folder is `""`.
+    ///
+    /// A cursor is `COMMIT:PATH`, with a `/` after a folder, so all pages show the same commit.
+    pub async fn tree(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        (revision, folder): (&str, &str),
+        recursive: bool,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<Page<TreeEntry>> {
+        let (revision, after) = match cursor.map(|cursor| cursor.split_once(':')) {
+            None => (revision, ""),
+            Some(Some((commit, after))) if commit.parse::<CommitId>().is_ok() => (commit, after),
+            Some(_) => return Err(CatalogError::InvalidCursor.into()),
+        };
+        let (_, snapshot) = self.open_at(caller, name, revision, Access::Read).await?;
+        let commit = snapshot.head.commit;
+        let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
+        let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
+        let mut entries = tree.list(&prefix, recursive, after, limit + 1).await?;
+        if entries.is_empty() && cursor.is_none() && !folder.is_empty() {
+            return Err(HubError::EntryNotFound { path: folder.to_owned(), commit });
+        }
+        let more = entries.len() > limit;
+        entries.truncate(limit);
+        let next =
+            entries.last().filter(|_| more).map(|last| format!("{commit}:{}", last.sort_key()));
+        Ok(Page { items: self.describe(&snapshot, entries).await?, next })
+    }
+
+    /// What each of these paths names. Those that name nothing are left out.
+    pub async fn paths_info(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        revision: &str,
+        paths: &[String],
+    ) -> Result<Vec<TreeEntry>> {
+        let (_, snapshot) = self.open_at(caller, name, revision, Access::Read).await?;
+        let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
+        let mut entries = Vec::new();
+        for path in paths.iter().map(|path| path.trim_end_matches('/')) {
+            let file = tree.get(path).await?;
+            if file.is_some() || tree.is_folder(path).await? {
+                entries.push(Entry { path: path.to_owned(), file });
+            }
+        }
+        self.describe(&snapshot, entries).await
+    }
+
+    /// The file at each path, unless there is none or it was purged.
+    pub(crate) async fn files_at(
+        &self,
+        snapshot: &Snapshot,
+        paths: &[&str],
+    ) -> Result<Vec<Option<(File, FileInfo)>>> {
+        let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
+        let mut files = Vec::with_capacity(paths.len());
+        for path in paths {
+            files.push(tree.get(path).await?);
+        }
+        let contents: Vec<_> = files.iter().flatten().map(|file| file.sha256).collect();
+        let mut hashes = self.catalog.file_hashes(snapshot, &contents).await?.into_iter();
+        let mut unless_purged = |file| Some((file, FileInfo::new(file, Some(hashes.next()??))));
+        Ok(files.into_iter().map(|file| unless_purged(file?)).collect())
+    }
+
+    async fn describe(&self, snapshot: &Snapshot, entries: Vec<Entry>) -> Result<Vec<TreeEntry>> {
+        let contents: Vec<_> =
+            entries.iter().filter_map(|entry| Some(entry.file?.sha256)).collect();
+        let mut hashes = self.catalog.file_hashes(snapshot, &contents).await?.into_iter();
+        let described = entries.into_iter().filter_map(|Entry { path, file }| {
+            let item = match file {
+                Some(file) => Item::File(FileInfo::new(file, Some(hashes.next()??))),
+                None => {
+                    Item::Folder(BlobId::of(format!("{}:{path}", snapshot.head.commit).as_bytes()))
+                }
+            };
+            Some(TreeEntry { path, item })
+        });
+        Ok(described.collect())
+    }
+}

@@ -1,0 +1,205 @@
+//! Commits, taken in one operation at a time so that their memory is bounded.
+//!
+//! Inline files wait in memory until the commit is known to be sound, so a refused commit leaves
+//! nothing behind. Only one with more than [`BUFFER_BYTES`] of them must store some earlier.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{
+    CatalogError, Change, CommitId, File, Proposal, Repository, RepositoryName, check_path,
+};
+use tessera_chunking::Sha256;
+use tessera_runtime::compute;
+use tessera_store::{Claim, Origin, WriteOptions};
+
+use crate::{Hub, HubError, Result, hold};
+
+/// The largest file that a commit may carry inline.
+pub const MAX_INLINE_BYTES: usize = 10 << 20;
+
+const MAX_OPERATIONS: usize = 100_000;
+const MAX_MESSAGE_BYTES: usize = 128 << 10;
+const MAX_PATHS_BYTES: usize = 16 << 20;
+const BUFFER_BYTES: usize = 16 << 20;
+const WRITES_AT_ONCE: usize = 32;
+const ROOTS_AT_ONCE: usize = 1000;
+
+/// What a commit says of itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CommitHeader {
+    /// The summary.
+    pub title: String,
+    /// The description.
+    pub message: String,
+    /// If given, the branch must stand at a commit whose id starts with these digits.
+    pub parent: Option<String>,
+}
+
+/// One step of a commit, as a client sends it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Operation {
+    /// Puts these bytes at a path.
+    Inline(String, Bytes),
+    /// Puts an uploaded file at a path. A copy gives no size.
+    Lfs(String, Sha256, Option<u64>),
+    /// Removes a file.
+    DeleteFile(String),
+    /// Removes a folder. Its path may end in `/`.
+    DeleteFolder(String),
+}
+
+/// A commit that is still arriving.
+pub struct Draft {
+    pub(crate) repository: Repository,
+    pub(crate) proposal: Proposal,
+    /// The changes whose size the client left out. It is 0 until it has been looked up.
+    pub(crate) copies: Vec<usize>,
+    pub(crate) unstored: BTreeMap<Sha256, Bytes>,
+    unstored_bytes: usize,
+    paths_bytes: usize,
+}
+
+impl Hub {
+    /// Starts a commit on `branch`. Nothing happens until [`Self::finish_commit`].
+    pub async fn begin_commit(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        branch: &str,
+        header: CommitHeader,
+    ) -> Result<Draft> {
+        let repository = self.open(caller, name, Access::Write).await?;
+        let CommitHeader { title, message, parent } = header;
+        let is_prefix = |digits: &str| {
+            (5..=40).contains(&digits.len())
+                && digits.bytes().all(|digit| digit.is_ascii_hexdigit())
+        };
+        if !parent.as_deref().is_none_or(is_prefix) {
+            return Err(HubError::InvalidParent);
+        }
+        if title.len() + message.len() > MAX_MESSAGE_BYTES {
+            return Err(too_large("a commit's message", "128 KiB", "put the rest in a file"));
+        }
+        let proposal = Proposal {
+            id: CommitId::random(),
+            branch: branch.strip_prefix("refs/heads/").unwrap_or(branch).to_owned(),
+            parent,
+            title,
+            message,
+            author: caller.name().to_owned(),
+            changes: Vec::new(),
+        };
+        Ok(Draft {
+            repository,
+            proposal,
+            copies: Vec::new(),
+            unstored: BTreeMap::new(),
+            unstored_bytes: 0,
+            paths_bytes: 0,
+        })
+    }
+
+    /// Adds the next operation.
+    pub async fn add_to_commit(&self, draft: &mut Draft, operation: Operation) -> Result<()> {
+        let change = match operation {
+            Operation::Inline(path, content) => {
+                check_path(&path)?;
+                Change::Put(path, self.keep_inline(draft, content).await?)
+            }
+            Operation::Lfs(path, sha256, size) => {
+                check_path(&path)?;
+                draft.copies.extend(size.is_none().then_some(draft.proposal.changes.len()));
+                Change::Put(path, File::lfs(sha256, size.unwrap_or(0)))
+            }
+            Operation::DeleteFile(path) => Change::DeleteFile(path),
+            Operation::DeleteFolder(path) => {
+                Change::DeleteFolder(path.trim_end_matches('/').to_owned())
+            }
+        };
+        draft.paths_bytes += change.path().len();
+        draft.proposal.changes.push(change);
+        if draft.proposal.changes.len() > MAX_OPERATIONS || draft.paths_bytes > MAX_PATHS_BYTES {
+            return Err(too_large(
+                "a commit",
+                "100,000 operations and 16 MiB of paths",
+                "split it",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Makes the commit. Success is the acknowledgement.
+    pub async fn finish_commit(&self, draft: Draft) -> Result<CommitId> {
+        self.commit_here(draft).await
+    }
+
+    pub(crate) async fn commit_here(&self, mut draft: Draft) -> Result<CommitId> {
+        if !draft.copies.is_empty() || !draft.unstored.is_empty() {
+            self.settle_sizes(&mut draft).await?;
+        }
+        if !draft.unstored.is_empty() {
+            hold(|| self.catalog.rehearse(&draft.repository, &draft.proposal)).await?;
+            self.store_inline(&mut draft).await?;
+        }
+        Ok(hold(|| self.catalog.commit(&draft.repository, &draft.proposal)).await?.commit)
+    }
+
+    async fn keep_inline(&self, draft: &mut Draft, content: Bytes) -> Result<File> {
+        if content.len() > MAX_INLINE_BYTES {
+            return Err(too_large("an inline file", "10 MiB", "upload it with Git LFS or Xet"));
+        }
+        if draft.unstored_bytes + content.len() > BUFFER_BYTES {
+            self.store_inline(draft).await?;
+        }
+        let (file, content) = compute(move || (File::inline(&content), content)).await;
+        draft.unstored_bytes += content.len();
+        draft.unstored.insert(file.sha256, content);
+        Ok(file)
+    }
+
+    pub(crate) async fn store_inline(&self, draft: &mut Draft) -> Result<()> {
+        let repository = draft.repository.id;
+        draft.unstored_bytes = 0;
+        let writes = std::mem::take(&mut draft.unstored).into_iter().map(|(sha256, content)| {
+            hold(move || {
+                let claim = Claim { size: content.len() as u64, sha256: Some(sha256) };
+                let options = WriteOptions { like: Vec::new(), origin: Origin::User, inline: true };
+                let body = stream::iter([Ok::<_, Infallible>(content.clone())]);
+                self.store.write(repository, claim, options, body)
+            })
+        });
+        let written = stream::iter(writes).buffered(WRITES_AT_ONCE).boxed();
+        written.try_for_each(|_| std::future::ready(Ok(()))).await
+    }
+
+    /// Checks the uploaded files against their roots, which give copies their sizes.
+    async fn settle_sizes(&self, draft: &mut Draft) -> Result<()> {
+        let mut uploaded = Vec::new();
+        for (index, change) in draft.proposal.changes.iter_mut().enumerate() {
+            if let Change::Put(path, file @ File { lfs: true, .. }) = change {
+                uploaded.push((path, file, draft.copies.binary_search(&index).is_ok()));
+            }
+        }
+        for batch in uploaded.chunks_mut(ROOTS_AT_ONCE) {
+            let hashes: Vec<_> = batch.iter().map(|(_, file, _)| file.sha256).collect();
+            let roots = hold(|| self.store.roots(draft.repository.id, &hashes)).await?;
+            for ((path, file, is_copy), root) in batch.iter_mut().zip(roots) {
+                let stored = root.ok_or_else(|| CatalogError::NotUploaded(path.clone()))?.size;
+                if !*is_copy && stored != file.size {
+                    let (path, claimed) = (path.clone(), file.size);
+                    return Err(CatalogError::WrongSize { path, stored, claimed }.into());
+                }
+                **file = File::lfs(file.sha256, stored);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn too_large(what: &'static str, limit: &'static str, advice: &'static str) -> HubError {
+    HubError::TooLarge { what, limit, advice }
+}

@@ -1,0 +1,113 @@
+//! From a path or a hash to a ticket for the content.
+//!
+//! Invariant (fresh): a path is resolved once. The ticket names the content, so nothing that is
+//! committed afterwards can get into the download.
+
+use serde::{Deserialize, Serialize};
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{BlobId, CommitId, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_runtime::Timestamp;
+use tessera_store::RepositoryId;
+
+use crate::{FileInfo, Hub, HubError, Result};
+
+const PURPOSE: &str = "content";
+
+/// Signed, it lets its holder read one file until it expires or the file is deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentTicket {
+    /// The incarnation that holds the file.
+    pub repository: RepositoryId,
+    /// The file.
+    pub sha256: Sha256,
+    /// Its length in bytes.
+    pub size: u64,
+    /// The last part of its path: empty if it was asked for by hash.
+    pub file_name: String,
+    /// The commit at which it was found, if by path.
+    pub commit: Option<CommitId>,
+    /// Git's id for it, if it is inline.
+    pub blob: Option<BlobId>,
+}
+
+impl ContentTicket {
+    /// The same as [`FileInfo::etag`].
+    pub fn etag(&self) -> String {
+        self.blob.map_or_else(|| self.sha256.to_string(), |blob| blob.to_string())
+    }
+}
+
+/// What a path named at one instant.
+#[derive(Clone, Debug)]
+pub struct Resolved {
+    /// What the revision meant.
+    pub commit: CommitId,
+    /// The file.
+    pub file: FileInfo,
+    /// A signed [`ContentTicket`].
+    pub ticket: String,
+}
+
+impl Hub {
+    /// Finds a file. On a warm node this is one linearizable read, and it never reads an object.
+    pub async fn resolve(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        revision: &str,
+        path: &str,
+    ) -> Result<Resolved> {
+        let (_, snapshot) = self.open_at(caller, name, revision, Access::Read).await?;
+        let commit = snapshot.head.commit;
+        let Some((file, info)) = self.files_at(&snapshot, &[path]).await?.pop().flatten() else {
+            return Err(HubError::EntryNotFound {
+                path: path.chars().take(1024).collect(),
+                commit,
+            });
+        };
+        let ticket = self.sign_content(&ContentTicket {
+            repository: snapshot.repository,
+            sha256: file.sha256,
+            size: file.size,
+            file_name: path.rsplit('/').next().unwrap_or(path).to_owned(),
+            commit: Some(commit),
+            blob: (!file.lfs).then_some(file.blob),
+        });
+        Ok(Resolved { commit, file: info, ticket })
+    }
+
+    /// For each object that the repository has, its size and a signed [`ContentTicket`].
+    pub async fn offer_downloads(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        files: &[Sha256],
+    ) -> Result<Vec<Option<(u64, String)>>> {
+        let repository = self.open(caller, name, Access::Read).await?.id;
+        let roots = self.store.roots(repository, files).await?;
+        let offers = files.iter().zip(roots).map(|(&sha256, root)| {
+            let size = root?.size;
+            let ticket = ContentTicket {
+                repository,
+                sha256,
+                size,
+                file_name: String::new(),
+                commit: None,
+                blob: None,
+            };
+            Some((size, self.sign_content(&ticket)))
+        });
+        Ok(offers.collect())
+    }
+
+    /// The text of a ticket, for a URL.
+    pub fn sign_content(&self, ticket: &ContentTicket) -> String {
+        self.signer.sign(PURPOSE, ticket, Timestamp::now() + self.config.url_lifetime)
+    }
+
+    /// The ticket in a URL, if it is ours and has not expired.
+    pub fn content_ticket(&self, signed: &str) -> Result<ContentTicket> {
+        Ok(self.signer.verify(PURPOSE, signed)?)
+    }
+}

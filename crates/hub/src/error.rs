@@ -1,0 +1,68 @@
+//! Why an operation was refused or failed.
+
+use tessera_accounts::AccountsError;
+use tessera_catalog::{CatalogError, CommitId, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_runtime::ErrorKind;
+
+/// The result of an operation.
+pub type Result<T, E = HubError> = std::result::Result<T, E>;
+
+/// Each message is fit to show to the caller, and says nothing of what they may not see.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its variant and fields mean")]
+pub enum HubError {
+    #[error("repository {} not found: if it is private, send a valid token", .0.owner_and_name())]
+    HiddenFromAnonymous(RepositoryName),
+    #[error(
+        "this needs a token, and the request had none, or one that is unknown, revoked or expired"
+    )]
+    TokenNeeded,
+    #[error("this token may not write to {}: use one of its owner's, with write access", .0.owner_and_name())]
+    MayNotWrite(RepositoryName),
+    #[error(
+        "the token for which this was issued has ended or lost its rights, or the repository was deleted"
+    )]
+    RightsEnded,
+    #[error("{path:?} not found at this revision")]
+    EntryNotFound { path: String, commit: CommitId },
+    #[error("object {0} is not in this repository")]
+    ObjectNotFound(Sha256),
+    #[error("object {sha256} has {stored} bytes, not {claimed}")]
+    WrongObjectSize { sha256: Sha256, stored: u64, claimed: u64 },
+    #[error("parentCommit must be 5 to 40 hex digits of a commit's id")]
+    InvalidParent,
+    #[error("{what} is limited to {limit}: {advice}")]
+    TooLarge { what: &'static str, limit: &'static str, advice: &'static str },
+    #[error(transparent)]
+    Accounts(#[from] AccountsError),
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error(transparent)]
+    Store(#[from] tessera_store::Error),
+}
+
+impl HubError {
+    /// What the caller should do next.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::HiddenFromAnonymous(_)
+            | Self::TokenNeeded
+            | Self::MayNotWrite(_)
+            | Self::RightsEnded => ErrorKind::Denied,
+            Self::EntryNotFound { .. } | Self::ObjectNotFound(_) => ErrorKind::NotFound,
+            Self::WrongObjectSize { .. } | Self::InvalidParent | Self::TooLarge { .. } => {
+                ErrorKind::Invalid
+            }
+            Self::Accounts(error) => error.kind(),
+            Self::Catalog(error) => error.kind(),
+            Self::Store(error) => error.kind(),
+        }
+    }
+
+    /// Whether the same call may work later, and repeating it cannot do anything twice.
+    pub fn is_worth_holding(&self) -> bool {
+        self.kind() == ErrorKind::Retry
+            && !matches!(self, Self::Catalog(CatalogError::OutcomeUnknown(_)))
+    }
+}

@@ -1,0 +1,92 @@
+//! Every operation that a client can ask for, authorised and free of HTTP.
+//!
+//! Each takes a [`Caller`] and a repository's name, and gives plain values that a gateway has only
+//! to spell out. Each begins in `access.rs`, the one place that decides who may do what.
+//!
+//! Old clients retry almost nothing, so a failing engine is waited for. A read may be repeated
+//! whole, and its caller does so with [`hold`]. A write knows which of its steps may be repeated,
+//! and holds for itself.
+
+mod access;
+mod answer;
+mod browse;
+mod commit;
+mod copy;
+mod download;
+mod error;
+mod hold;
+mod objects;
+mod refs;
+mod repositories;
+mod upload;
+
+use std::time::Duration;
+
+use tessera_accounts::{Accounts, Signer};
+use tessera_catalog::Catalog;
+use tessera_store::Store;
+
+pub use answer::{FileInfo, Info, Item, LfsFile, LogEntry, Page, Summary, TreeEntry};
+pub use commit::{CommitHeader, Draft, MAX_INLINE_BYTES, Operation};
+pub use download::{ContentTicket, Resolved};
+pub use error::{HubError, Result};
+pub use hold::hold;
+pub use repositories::Filter;
+pub use tessera_accounts::{Access, Caller, TokenId};
+pub use tessera_catalog::{Kind, Repository, RepositoryName};
+pub use upload::{Announced, Object, Placement, UploadTicket};
+
+/// What can be tuned.
+#[derive(Clone, Debug)]
+pub struct HubConfig {
+    /// How long a signed URL works. Most clients never renew one, so it must outlast a download.
+    pub url_lifetime: Duration,
+}
+
+impl Default for HubConfig {
+    fn default() -> Self {
+        Self { url_lifetime: Duration::from_secs(24 * 3600) }
+    }
+}
+
+/// The hub. It holds only caches, and clones share them.
+#[derive(Clone)]
+pub struct Hub {
+    accounts: Accounts,
+    catalog: Catalog,
+    store: Store,
+    signer: Signer,
+    config: HubConfig,
+}
+
+impl Hub {
+    /// A hub for the files in this store.
+    pub fn new(store: Store, accounts: Accounts, signer: Signer, config: HubConfig) -> Self {
+        Self { accounts, catalog: Catalog::new(store.clone()), store, signer, config }
+    }
+
+    /// Users and tokens.
+    pub fn accounts(&self) -> &Accounts {
+        &self.accounts
+    }
+
+    /// Names, refs and trees. It checks nobody's rights.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// The files' bytes. It checks nobody's rights.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Signs what any node can verify.
+    pub fn signer(&self) -> &Signer {
+        &self.signer
+    }
+
+    /// The settings.
+    pub fn config(&self) -> &HubConfig {
+        &self.config
+    }
+}

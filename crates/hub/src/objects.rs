@@ -1,0 +1,52 @@
+//! A repository's uploaded objects: listing them, and deleting them for good.
+
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{CatalogError, RepositoryName};
+use tessera_chunking::Sha256;
+
+use crate::{Hub, LfsFile, Page, Result};
+
+impl Hub {
+    /// Objects in order of hash, committed or not. A cursor is the last hash that was read.
+    pub async fn lfs_files(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<Page<LfsFile>> {
+        let repository = self.open(caller, name, Access::Read).await?;
+        let after = cursor
+            .map(str::parse::<Sha256>)
+            .transpose()
+            .map_err(|_| CatalogError::InvalidCursor)?;
+        let mut roots = self.store.list_roots(repository.id, after.as_ref(), limit).await?;
+        let next = roots.last().filter(|_| roots.len() == limit).map(|(last, _)| last.to_string());
+        roots.retain(|(_, root)| !root.inline);
+
+        let hashes: Vec<_> = roots.iter().map(|(sha256, _)| *sha256).collect();
+        let mut paths = self.catalog.paths_of(repository.id, &hashes).await?;
+        let items = roots.into_iter().map(|(sha256, root)| {
+            let (reached_by, path) = paths.remove(&sha256).unzip();
+            LfsFile {
+                sha256,
+                size: root.size,
+                path: path.unwrap_or_default(),
+                reached_by,
+                pushed_at: root.created,
+            }
+        });
+        Ok(Page { items: items.collect(), next })
+    }
+
+    /// Deletes objects for good. Commits keep their ids, and no longer show these files.
+    pub async fn purge(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        files: &[Sha256],
+    ) -> Result<()> {
+        let repository = self.open(caller, name, Access::Write).await?;
+        Ok(self.store.purge(repository.id, files).await?)
+    }
+}

@@ -1,0 +1,110 @@
+//! Making, changing, deleting and listing repositories.
+
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{CatalogError, Head, Kind, Repository, RepositoryName};
+
+use crate::access::{admit_writer, is_visible};
+use crate::{Hub, Page, Result, Summary, hold};
+
+/// How many records a listing reads at a time.
+const RECORDS_AT_ONCE: usize = 1000;
+
+/// Which repositories to list.
+#[derive(Clone, Debug)]
+pub struct Filter {
+    /// Models or datasets.
+    pub kind: Kind,
+    /// Only this account's.
+    pub owner: Option<String>,
+    /// Only those with this text in their `OWNER/NAME`, in either case.
+    pub search: Option<String>,
+}
+
+impl Filter {
+    pub(crate) fn finds(&self, name: &RepositoryName) -> bool {
+        let name = name.owner_and_name().to_lowercase();
+        self.search.as_ref().is_none_or(|text| name.contains(&text.to_lowercase()))
+    }
+}
+
+impl Hub {
+    /// Makes a repository, whose `main` has one empty commit.
+    pub async fn create_repository(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        private: bool,
+    ) -> Result<Repository> {
+        admit_writer(caller, name)?;
+        let id = self.catalog.new_id(name);
+        hold(|| self.catalog.create(name, id, private, caller.name())).await
+    }
+
+    /// Deletes a repository and all its files.
+    pub async fn delete_repository(&self, caller: &Caller, name: &RepositoryName) -> Result<()> {
+        let repository = self.open(caller, name, Access::Write).await?;
+        hold(|| self.catalog.delete(&repository)).await
+    }
+
+    /// Hides or publishes a repository. Signed download URLs work until they expire.
+    pub async fn set_private(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        private: bool,
+    ) -> Result<()> {
+        let repository = self.open(caller, name, Access::Write).await?;
+        hold(|| self.catalog.set_private(&repository, private)).await
+    }
+
+    /// Up to `limit` of the repositories that the caller may see.
+    pub async fn list_repositories(
+        &self,
+        caller: &Caller,
+        filter: &Filter,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<Page<Summary>> {
+        let after = cursor.map(|cursor| RepositoryName::within(filter.kind, cursor)).transpose();
+        let mut after = after.map_err(|_| CatalogError::InvalidCursor)?;
+        // A cursor is the last name that was shown, never the last that was read, which may be
+        // private. So this goes on until the page is full, however many it must pass over.
+        let mut shown = Vec::new();
+        while shown.len() <= limit {
+            let wanted = if after.is_some() { RECORDS_AT_ONCE } else { limit + 1 };
+            let read = self
+                .catalog
+                .list(filter.kind, filter.owner.as_deref(), after.as_ref(), wanted)
+                .await?;
+            let exhausted = read.len() < wanted;
+            after = read.last().map(|last| last.name.clone());
+            shown.extend(
+                read.into_iter()
+                    .filter(|found| is_visible(caller, found) && filter.finds(&found.name)),
+            );
+            if exhausted {
+                break;
+            }
+        }
+        let more = shown.len() > limit;
+        shown.truncate(limit);
+        let next = shown.last().filter(|_| more).map(|last| last.name.owner_and_name());
+
+        let ids: Vec<_> = shown.iter().map(|repository| repository.id).collect();
+        let heads = self.catalog.main_heads(&ids).await?;
+        let items = shown.iter().zip(heads).map(|(repository, head)| summarise(repository, head));
+        Ok(Page { items: items.collect(), next })
+    }
+}
+
+pub(crate) fn summarise(repository: &Repository, head: Option<Head>) -> Summary {
+    let legacy_id = repository.authority.legacy_id();
+    Summary {
+        name: repository.name.clone(),
+        incarnation: legacy_id.map_or_else(|| repository.id.to_string(), str::to_owned),
+        private: repository.private,
+        created_at: repository.created_at,
+        commit: head.map(|head| head.commit),
+        modified_at: head.map_or(repository.created_at, |head| head.date),
+    }
+}

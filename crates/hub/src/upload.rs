@@ -1,0 +1,180 @@
+//! Whole-file uploads: announcing files, offering URLs, and receiving the bytes.
+//!
+//! Invariant (saved): "already exists" is an acknowledgement, so it is given only for a root of
+//! this same repository whose packs are whole. A hash alone earns nothing.
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_accounts::{Access, Caller, TokenId};
+use tessera_catalog::{RepositoryName, check_path};
+use tessera_chunking::Sha256;
+use tessera_runtime::Timestamp;
+use tessera_store::{Claim, Origin, RepositoryId, Root, WriteOptions};
+
+use crate::{FileInfo, Hub, HubError, Result};
+
+const PURPOSE: &str = "upload";
+
+/// Larger text is better sent by itself, where it can be retried and need not sit in memory.
+const LARGEST_ADVISED_INLINE_BYTES: u64 = 1 << 20;
+
+/// Files with these endings are uploaded by themselves however small they are, as users of other
+/// hubs expect.
+const LFS_EXTENSIONS: &str = "7z arrow bin bz2 ckpt ftz gguf gz h5 joblib mlmodel model msgpack npy \
+    npz onnx ot parquet pb pickle pkl pt pth rar safetensors tar tflite tgz wasm xz zip zst";
+
+const CHECKS_AT_ONCE: usize = 16;
+
+/// A file that a client means to commit.
+#[derive(Clone, Debug)]
+pub struct Announced {
+    /// Where.
+    pub path: String,
+    /// Its length in bytes.
+    pub size: u64,
+    /// Its first bytes.
+    pub sample: Vec<u8>,
+}
+
+impl Announced {
+    /// Whether it should be uploaded by itself. Only short text goes inline.
+    pub fn suits_lfs(&self) -> bool {
+        let extension = self.path.rsplit_once('.').map(|(_, extension)| extension);
+        // The sample may end in the middle of a character.
+        let is_text = !self.sample.contains(&0)
+            && str::from_utf8(&self.sample).err().is_none_or(|error| error.error_len().is_none());
+        self.size > 0
+            && (self.size > LARGEST_ADVISED_INLINE_BYTES
+                || !is_text
+                || LFS_EXTENSIONS.split(' ').any(|known| extension == Some(known)))
+    }
+}
+
+/// How to send an announced file.
+#[derive(Clone, Copy, Debug)]
+pub struct Placement {
+    /// By itself, rather than inline in the commit.
+    pub lfs: bool,
+    /// What is at its path now. A client that has the same leaves the file out of its commit.
+    pub current: Option<FileInfo>,
+}
+
+/// A file as Git LFS names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Object {
+    /// Its hash.
+    pub sha256: Sha256,
+    /// Its length in bytes.
+    pub size: u64,
+}
+
+impl Object {
+    /// Itself, if `root` is there and agrees with it.
+    pub(crate) fn matching(self, root: Option<&Root>) -> Result<Self> {
+        let Self { sha256, size: claimed } = self;
+        match root.ok_or(HubError::ObjectNotFound(sha256))?.size {
+            stored if stored == claimed => Ok(self),
+            stored => Err(HubError::WrongObjectSize { sha256, stored, claimed }),
+        }
+    }
+}
+
+/// Signed, it lets its holder upload one file, for as long as the token may.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadTicket {
+    /// The incarnation to write to.
+    pub repository: RepositoryId,
+    /// The token that asked.
+    pub token: TokenId,
+    /// The only bytes that will be accepted.
+    pub object: Object,
+}
+
+impl Hub {
+    /// Says how to send each file, and notes their likely predecessors for deduplication.
+    pub async fn preupload(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        revision: &str,
+        files: &[Announced],
+    ) -> Result<Vec<Placement>> {
+        let (repository, snapshot) = self.open_at(caller, name, revision, Access::Write).await?;
+        let paths: Vec<&str> = files.iter().map(|file| file.path.as_str()).collect();
+        paths.iter().try_for_each(|path| check_path(path))?;
+        let (mut placements, mut expected) = (Vec::new(), Vec::new());
+        for (file, current) in files.iter().zip(self.files_at(&snapshot, &paths).await?) {
+            let placement =
+                Placement { lfs: file.suits_lfs(), current: current.map(|(_, info)| info) };
+            expected.extend(
+                placement.lfs.then(|| (file.size, placement.current.and_then(|info| info.lfs))),
+            );
+            placements.push(placement);
+        }
+        self.store.expect(repository.id, &expected).await;
+        Ok(placements)
+    }
+
+    /// For each object, a signed [`UploadTicket`], `None` if it is here already, or a refusal.
+    pub async fn offer_uploads(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        objects: &[Object],
+    ) -> Result<Vec<Result<Option<String>>>> {
+        let repository = self.open(caller, name, Access::Write).await?.id;
+        let hashes: Vec<_> = objects.iter().map(|object| object.sha256).collect();
+        let roots = self.store.roots(repository, &hashes).await?;
+        let offers = objects.iter().copied().zip(roots).map(|(object, root)| async move {
+            if let Some(root) = root {
+                if let Err(refusal) = object.matching(Some(&root)) {
+                    return Ok(Err(refusal));
+                }
+                // Sending a damaged file again heals it.
+                if self.store.is_whole(&root).await? {
+                    return Ok(Ok(None));
+                }
+            }
+            Ok(Ok(Some(self.sign_upload(&UploadTicket {
+                repository,
+                token: caller.token_id(),
+                object,
+            }))))
+        });
+        stream::iter(offers).buffered(CHECKS_AT_ONCE).boxed().try_collect().await
+    }
+
+    /// The text of a ticket, for a URL.
+    pub fn sign_upload(&self, ticket: &UploadTicket) -> String {
+        self.signer.sign(PURPOSE, ticket, Timestamp::now() + self.config.url_lifetime)
+    }
+
+    /// The ticket in a URL, if it is ours and has not expired.
+    pub fn upload_ticket(&self, signed: &str) -> Result<UploadTicket> {
+        Ok(self.signer.verify(PURPOSE, signed)?)
+    }
+
+    /// Stores the ticket's file as it streams in. Success is the acknowledgement.
+    pub async fn receive<E>(
+        &self,
+        ticket: &UploadTicket,
+        body: impl Stream<Item = Result<Bytes, E>> + Send,
+    ) -> Result<()>
+    where
+        E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
+    {
+        let repository = self.reopen(ticket.token, ticket.repository, Access::Write).await?;
+        let claim = Claim { size: ticket.object.size, sha256: Some(ticket.object.sha256) };
+        let options = WriteOptions { like: Vec::new(), origin: Origin::User, inline: false };
+        self.store.write(repository.id, claim, options, body).await?;
+        Ok(())
+    }
+
+    /// Confirms that the ticket's file has been received.
+    pub async fn verify(&self, ticket: &UploadTicket) -> Result<()> {
+        let repository = self.reopen(ticket.token, ticket.repository, Access::Write).await?;
+        let root = self.store.root(repository.id, &ticket.object.sha256).await?;
+        ticket.object.matching(root.as_ref()).map(drop)
+    }
+}
