@@ -37,6 +37,7 @@ mod transaction;
 
 pub mod conformance;
 pub mod engine;
+pub mod guard;
 
 pub use commit::Outcome;
 pub use engine::{MAX_BYTES, MAX_OPERATIONS, Partition, Version};

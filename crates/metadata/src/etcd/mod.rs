@@ -2,14 +2,14 @@
 //!
 //! A call waits in a [`lane`], travels in one of the [`batches`], and is steered by its [`group`]
 //! to a [`member`] that answers. All of this is safe only if every start of a member passes the
-//! guard.
+//! [guard](crate::guard).
 
 pub(crate) mod batches;
 mod group;
 mod lane;
 pub(crate) mod member;
 mod metrics;
-pub(crate) mod wire;
+mod wire;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,0 +1,143 @@
+//! The etcd process: its flags, and what its last words say about its disk.
+
+use std::io::Write;
+use std::process::{ExitStatus, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, ChildStderr, Command};
+
+use super::{Guard, GuardError, Peer, Result};
+use crate::MAX_BYTES;
+use crate::etcd::batches::MAX_TXN_OPERATIONS;
+
+/// `journal/engines.md` gives the reasons.
+const TUNING: &[&str] = &[
+    "--pre-vote",
+    "--quota-backend-bytes=8589934592",
+    "--snapshot-count=10000",
+    "--auto-compaction-mode=periodic",
+    "--auto-compaction-retention=5m",
+    "--backend-batch-limit=1000",
+    "--backend-batch-interval=20ms",
+    "--experimental-initial-corrupt-check",
+    "--grpc-keepalive-min-time=1s",
+    "--logger=zap",
+    "--log-level=warn",
+];
+
+/// What etcd says when it dies of its data.
+const SIGNS_OF_A_BAD_DISK: &[&str] = &[
+    "panic:",
+    "fatal error:",
+    "\"level\":\"panic\"",
+    "must be removed",
+    "permanently removed",
+    "data inconsistency",
+    "failed to read WAL",
+    "failed to repair WAL",
+    "failed to open WAL",
+    "walpb:",
+    "wal: ",
+    "snap: ",
+    "proto: ",
+];
+
+/// These cause panics too, and are no reason to throw a good copy away.
+const SIGNS_OF_A_BAD_MACHINE: &[&str] = &[
+    "no space left",
+    "input/output error",
+    "read-only file system",
+    "permission denied",
+    "too many open files",
+    "out of memory",
+    "cannot allocate memory",
+];
+
+pub(super) struct Daemon {
+    child: Child,
+    log: BufReader<ChildStderr>,
+}
+
+pub(super) struct Ending {
+    pub(super) status: ExitStatus,
+    pub(super) blames_disk: bool,
+}
+
+impl Daemon {
+    pub(super) fn start(guard: &Guard, me: &Peer, group_is_new: bool) -> Result<Self> {
+        guard.disk.prepare()?;
+        let mut command = Command::new(&guard.etcd);
+        command.args(flags(guard, me, group_is_new)?).args(TUNING).args(&guard.flags);
+        command.stdin(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
+        #[allow(unsafe_code, reason = "only the child can ask to die with its parent")]
+        // SAFETY: between fork and exec this makes one system call, and neither locks nor allocates.
+        unsafe {
+            command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
+        }
+        let mut child =
+            command.spawn().map_err(GuardError::io(format!("run {}", guard.etcd.display())))?;
+        let log = BufReader::new(child.stderr.take().expect("it is piped"));
+        Ok(Self { child, log })
+    }
+
+    pub(super) fn pid(&self) -> u32 {
+        self.child.id().expect("it has not been waited for")
+    }
+
+    /// Passes etcd's log on until it ends.
+    pub(super) async fn ending(&mut self) -> Result<Ending> {
+        let (mut line, mut bad_disk, mut bad_machine) = (Vec::new(), false, false);
+        while self.log.read_until(b'\n', &mut line).await.is_ok_and(|bytes| bytes > 0) {
+            // A full disk under the log must not take the member down.
+            let _ = std::io::stderr().write_all(&line);
+            let text = String::from_utf8_lossy(&line);
+            bad_disk |= SIGNS_OF_A_BAD_DISK.iter().any(|sign| text.contains(sign));
+            bad_machine |= SIGNS_OF_A_BAD_MACHINE.iter().any(|sign| text.contains(sign));
+            line.clear();
+        }
+        let status = self.child.wait().await.map_err(GuardError::io("wait for etcd"))?;
+        Ok(Ending { status, blames_disk: bad_disk && !bad_machine && status.code().is_some() })
+    }
+
+    /// Lets a leader hand over before it ends.
+    pub(super) async fn stop(mut self) -> Result<()> {
+        if let Some(pid) = self.child.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+            // It fails only if etcd has just ended.
+            let _ = kill_process(pid, Signal::TERM);
+        }
+        self.ending().await.map(drop)
+    }
+}
+
+fn flags(guard: &Guard, me: &Peer, group_is_new: bool) -> Result<Vec<String>> {
+    let members = guard.members.iter().map(|member| format!("{}={}", member.name, member.peer));
+    let mut flags = vec![
+        format!("--name={}", me.name),
+        format!("--data-dir={}", guard.disk.etcd_data().display()),
+        format!("--listen-client-urls={}", me.client.listening()),
+        format!("--advertise-client-urls={}", me.client),
+        format!("--listen-peer-urls={}", me.peer.listening()),
+        format!("--initial-advertise-peer-urls={}", me.peer),
+        format!("--initial-cluster={}", members.collect::<Vec<_>>().join(",")),
+        format!("--initial-cluster-token={}", guard.group),
+        format!("--initial-cluster-state={}", if group_is_new { "new" } else { "existing" }),
+        format!("--max-txn-ops={MAX_TXN_OPERATIONS}"),
+        // A condition names its key twice.
+        format!("--max-request-bytes={}", 3 * MAX_BYTES),
+    ];
+    if let Some(tls) = &guard.tls {
+        let (Some(certificate), Some(key)) = (&tls.certificate, &tls.key) else {
+            return Err(GuardError::invalid("a member needs a certificate and its key"));
+        };
+        for side in ["--", "--peer-"] {
+            flags.extend([
+                format!("{side}cert-file={}", certificate.display()),
+                format!("{side}key-file={}", key.display()),
+                format!("{side}trusted-ca-file={}", tls.ca.display()),
+                format!("{side}client-cert-auth"),
+            ]);
+        }
+    }
+    Ok(flags)
+}

@@ -1,0 +1,131 @@
+//! A member's folder: etcd's own data, and the guard's marks beside it.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+
+use super::wal::{self, LogEnd};
+use super::{GuardError, Result};
+
+/// Present from before the data is wiped until the member has its vote again.
+const JOINING: &str = "joining";
+
+/// What an operator has said about the next start, and only the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Word {
+    /// The group has never run.
+    New,
+    /// This disk has lost nothing.
+    Good,
+}
+
+impl Word {
+    fn mark(self) -> &'static str {
+        match self {
+            Self::New => "new-group",
+            Self::Good => "vouched-for",
+        }
+    }
+}
+
+/// The folder in which a member keeps its data.
+#[derive(Clone, Debug)]
+pub struct Disk(pub PathBuf);
+
+impl Disk {
+    /// Lets the next start found a new group. An empty folder never implies that by itself.
+    pub fn mark_new(&self) -> Result<()> {
+        if self.holds_a_member() {
+            return Err(GuardError::invalid(format!(
+                "{} already holds a member",
+                self.0.display()
+            )));
+        }
+        self.mark(Word::New.mark())
+    }
+
+    /// Lets the next start go ahead on this disk as it is. Writes that only this disk and a lost
+    /// one acknowledged are gone if it was in fact rolled back.
+    pub fn vouch(&self) -> Result<()> {
+        if self.log_end()?.is_none() {
+            return Err(GuardError::invalid(format!(
+                "{} holds no log to vouch for",
+                self.0.display()
+            )));
+        }
+        self.mark(Word::Good.mark())
+    }
+
+    /// Whether etcd has ever run here.
+    pub fn holds_a_member(&self) -> bool {
+        self.etcd_data().exists() || self.is_joining()
+    }
+
+    pub(super) fn etcd_data(&self) -> PathBuf {
+        self.0.join("etcd")
+    }
+
+    /// A learner's log is not counted: it could be ahead of a voter's, but cannot elect anyone.
+    pub(super) fn log_end(&self) -> Result<Option<LogEnd>> {
+        if self.is_joining() {
+            return Ok(None);
+        }
+        wal::log_end(&self.etcd_data().join("member/wal")).map_err(self.cannot("read the log in"))
+    }
+
+    pub(super) fn has_word(&self, word: Word) -> bool {
+        self.0.join(word.mark()).exists()
+    }
+
+    pub(super) fn take_word(&self) -> Result<Option<Word>> {
+        let word = [Word::New, Word::Good].into_iter().find(|&word| self.has_word(word));
+        word.map(|word| self.unmark(word.mark()).map(|()| word)).transpose()
+    }
+
+    pub(super) fn is_joining(&self) -> bool {
+        self.0.join(JOINING).exists()
+    }
+
+    pub(super) fn begin_joining(&self) -> Result<()> {
+        self.mark(JOINING)?;
+        match fs::remove_dir_all(self.etcd_data()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.map_err(self.cannot("empty")),
+        }
+    }
+
+    pub(super) fn end_joining(&self) -> Result<()> {
+        self.unmark(JOINING)
+    }
+
+    /// etcd syncs its files, but not the folders that it makes for them.
+    pub(super) fn prepare(&self) -> Result<()> {
+        let member = self.etcd_data().join("member");
+        let sync = |folder| File::open(folder)?.sync_all();
+        let mut builder = fs::DirBuilder::new();
+        std::os::unix::fs::DirBuilderExt::mode(builder.recursive(true), 0o700);
+        let made =
+            builder.create(&member).and_then(|()| member.ancestors().take(3).try_for_each(sync));
+        made.map_err(self.cannot("prepare"))
+    }
+
+    fn mark(&self, name: &str) -> Result<()> {
+        let made =
+            fs::create_dir_all(&self.0).and_then(|()| File::create(self.0.join(name))?.sync_all());
+        made.and_then(|()| self.sync()).map_err(self.cannot("write to"))
+    }
+
+    fn unmark(&self, name: &str) -> Result<()> {
+        fs::remove_file(self.0.join(name))
+            .and_then(|()| self.sync())
+            .map_err(self.cannot("write to"))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        File::open(&self.0)?.sync_all()
+    }
+
+    fn cannot(&self, action: &str) -> impl FnOnce(io::Error) -> GuardError + use<> {
+        GuardError::io(format!("{action} {}", self.0.display()))
+    }
+}

@@ -1,0 +1,263 @@
+//! Starts an etcd member without letting a disk that has lost data outvote those that have not.
+//!
+//! Raft assumes that a member never forgets. One that returns with an old or empty disk votes at
+//! once, and together with a member that missed a write it elects a leader without that write.
+//! A disk cannot show that it was rolled back, so every start is distrusted.
+//!
+//! Invariant (saved): while at most one disk in a group of three is bad, any two running members
+//! hold every acknowledged write between them. So a member starts only on one of these grounds:
+//!
+//! 1. **Barrier.** While it was stopped, the other two committed a write. Each of them then holds
+//!    everything, and its own disk no longer matters. If that disk is empty or damaged, it leaves
+//!    the group and joins again as a learner, which has no vote until it has caught up.
+//! 2. **Ahead.** Another member is stopped, and its log ends no later than ours. Whatever we have
+//!    forgotten, that member does not have either: only the third does. The member that is
+//!    furthest behind never has this ground, so it waits for the barrier, and the other two
+//!    cannot be the two that lack a write. This is how a group returns from a loss of power.
+//! 3. **An operator's word**, given for one start: that the group is new, or that this disk is good.
+
+mod daemon;
+mod disk;
+mod membership;
+mod report;
+mod wal;
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::str::FromStr;
+use std::time::Duration;
+
+use futures::future;
+use tessera_runtime::{ErrorKind, fault};
+use tracing::{info, warn};
+
+use self::daemon::{Daemon, Ending};
+pub use self::disk::Disk;
+use self::disk::Word;
+use self::membership::Membership;
+use self::report::{Report, Reporter};
+use crate::EtcdTls;
+
+/// How often a member is started in one run before the fault is taken to lie elsewhere.
+const MAX_STARTS: usize = 5;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A failure of the guard.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its variant and fields mean")]
+pub enum GuardError {
+    #[error("{problem}")]
+    Invalid { problem: String },
+    #[error("cannot {action}: {cause}")]
+    Io { action: String, cause: std::io::Error },
+    #[error("etcd ended ({status}); its log says why")]
+    Ended { status: std::process::ExitStatus },
+}
+
+impl GuardError {
+    /// What the caller should do next.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Invalid { .. } => ErrorKind::Invalid,
+            Self::Io { .. } | Self::Ended { .. } => ErrorKind::Internal,
+        }
+    }
+
+    fn invalid(problem: impl ToString) -> Self {
+        Self::Invalid { problem: problem.to_string() }
+    }
+
+    fn io(action: impl ToString) -> impl FnOnce(std::io::Error) -> Self {
+        move |cause| Self::Io { action: action.to_string(), cause }
+    }
+}
+
+type Result<T, E = GuardError> = std::result::Result<T, E>;
+
+/// One member of a group, written `NAME=CLIENT_URL,PEER_URL`.
+#[derive(Clone, Debug)]
+pub struct Peer {
+    name: String,
+    client: Url,
+    peer: Url,
+}
+
+/// A URL of the only form that etcd takes: a scheme, a host and a port.
+#[derive(Clone, Debug)]
+struct Url {
+    scheme: String,
+    host: String,
+    port: u16,
+}
+
+impl FromStr for Peer {
+    type Err = GuardError;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let url = |text: &str| {
+            let url: http::Uri = text.parse().ok()?;
+            Some(Url {
+                scheme: url.scheme_str()?.into(),
+                host: url.host()?.into(),
+                port: url.port_u16()?,
+            })
+        };
+        let parse = || {
+            let (name, urls) = text.split_once('=')?;
+            let (client, peer) = urls.split_once(',')?;
+            Some(Self { name: name.into(), client: url(client)?, peer: url(peer)? })
+        };
+        parse().ok_or_else(|| {
+            GuardError::invalid("write a member as NAME=http://HOST:2379,http://HOST:2380")
+        })
+    }
+}
+
+impl Url {
+    fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
+    /// etcd binds only to numeric addresses.
+    fn listening(&self) -> Self {
+        let numeric =
+            self.address().parse::<std::net::SocketAddr>().is_ok() || self.host == "localhost";
+        Self { host: if numeric { self.host.clone() } else { "0.0.0.0".into() }, ..self.clone() }
+    }
+}
+
+impl std::fmt::Display for Url {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}://{}", self.scheme, self.address())
+    }
+}
+
+/// Everything needed to run one member.
+#[derive(Clone, Debug)]
+pub struct Guard {
+    /// The group's name, which no other group shares.
+    pub group: String,
+    /// All three members, this one included.
+    pub members: Vec<Peer>,
+    /// The name of this member.
+    pub name: String,
+    /// Where it keeps its data.
+    pub disk: Disk,
+    /// The etcd program.
+    pub etcd: PathBuf,
+    /// Flags for etcd, which override the guard's own.
+    pub flags: Vec<String>,
+    /// With it, clients and peers alike must show a certificate of this authority.
+    pub tls: Option<EtcdTls>,
+    /// A file to hold etcd's process id, from the moment when it votes and answers.
+    pub pid_file: Option<PathBuf>,
+}
+
+/// Why a member may start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Ground {
+    Barrier,
+    Ahead,
+    Word(Word),
+}
+
+impl Guard {
+    /// Runs the member until `stop` is ready or etcd ends. Nothing else may ever start it. Call
+    /// this on the main thread: etcd dies with the thread that started it.
+    pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
+        let membership = Membership::new(self)?;
+        let (mut stop, mut damaged, mut starts) = (pin!(stop), false, 0);
+        loop {
+            let mut daemon = tokio::select! {
+                daemon = self.start(&membership, damaged) => daemon?,
+                () = &mut stop => return Ok(()),
+            };
+            starts += 1;
+            let pid = daemon.pid();
+            let ending = tokio::select! {
+                ending = daemon.ending() => ending?,
+                Err(error) = self.attend(&membership, pid) => return Err(error),
+                () = &mut stop => return daemon.stop().await,
+            };
+            match ending {
+                Ending { blames_disk: true, .. } if starts < MAX_STARTS => {
+                    warn!("this disk is damaged or out of date; the member will be replaced");
+                    damaged = true;
+                }
+                // A newcomer is turned away by a member that has not yet heard of it.
+                Ending { status, .. }
+                    if starts < MAX_STARTS && status.code().is_some() && self.disk.is_joining() => {
+                }
+                Ending { status, .. } => return Err(GuardError::Ended { status }),
+            }
+        }
+    }
+
+    async fn start(&self, membership: &Membership, damaged: bool) -> Result<Daemon> {
+        // Holding the member's own port also proves that it is stopped.
+        let reporter = Reporter::bind(&membership.me.peer).await?;
+        let log_end = if damaged { None } else { self.disk.log_end()? };
+        let report = Report { group: self.group.clone(), log_end, name: self.name.clone() };
+        let ground = tokio::select! {
+            ground = self.wait_for_ground(membership, &report) => ground?,
+            never = reporter.serve(&report) => match never {},
+        };
+        if ground == Ground::Barrier && log_end.is_none() {
+            self.disk.begin_joining()?;
+            tokio::select! {
+                () = membership.rejoin_as_learner() => {}
+                never = reporter.serve(&report) => match never {},
+            }
+        }
+        drop(reporter);
+        info!(?ground, ?log_end, "starting etcd");
+        Daemon::start(self, &membership.me, ground == Ground::Word(Word::New))
+    }
+
+    async fn wait_for_ground(&self, membership: &Membership, ours: &Report) -> Result<Ground> {
+        if fault::planted("BUG_SKIP_GUARD") && !self.disk.has_word(Word::New) {
+            return Ok(Ground::Word(Word::Good));
+        }
+        info!(log_end = ?ours.log_end, "waiting for the other members, or for an operator's word");
+        let barrier = async {
+            membership.barrier().await;
+            Ok(Ground::Barrier)
+        };
+        let otherwise = async {
+            loop {
+                if let Some(word) = self.disk.take_word()? {
+                    return Ok(Ground::Word(word));
+                }
+                let reports =
+                    membership.others.iter().map(|other| Report::fetch(&self.group, other));
+                let reports = future::join_all(reports).await;
+                if reports.iter().flatten().any(|theirs| ours.is_ahead_of(theirs)) {
+                    return Ok(Ground::Ahead);
+                }
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            ground = otherwise => ground,
+            ground = barrier => ground,
+        }
+    }
+
+    /// Sees a started member into service, and then waits for ever.
+    async fn attend(&self, membership: &Membership, pid: u32) -> Result<Infallible> {
+        if self.disk.is_joining() {
+            membership.promote().await;
+            self.disk.end_joining()?;
+        }
+        membership.wait_until_serving().await;
+        info!(pid, "the member votes and answers");
+        if let Some(file) = &self.pid_file {
+            std::fs::write(file, format!("{pid}\n"))
+                .map_err(GuardError::io("write the pid file"))?;
+        }
+        future::pending().await
+    }
+}

@@ -1,0 +1,104 @@
+//! How stopped members compare their logs.
+//!
+//! While etcd is stopped its peer port is free, so the guard answers there with one line. A group
+//! thus needs no further port, and an answer proves that the member is not running.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::wal::LogEnd;
+use super::{GuardError, Peer, RETRY_INTERVAL, Result, Url};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How long the ports of an etcd that was just killed may take to close.
+const PORT_PATIENCE: Duration = Duration::from_secs(10);
+
+const MAX_CONNECTIONS: usize = 64;
+const MAX_LINE_BYTES: u64 = 1024;
+
+/// A running etcd answers this at once, where it would wait in silence for anything less.
+const QUESTION: &[u8] = b"GET /tessera-guard HTTP/1.0\r\n\r\n";
+
+/// What a stopped member says of itself.
+pub(super) struct Report {
+    pub(super) group: String,
+    pub(super) name: String,
+    pub(super) log_end: Option<LogEnd>,
+}
+
+impl Report {
+    /// Names break ties, so that one member is always behind both others.
+    pub(super) fn is_ahead_of(&self, other: &Self) -> bool {
+        self.log_end.is_some() && (self.log_end, &self.name) > (other.log_end, &other.name)
+    }
+
+    /// `None` unless `peer` is stopped and its guard is waiting.
+    pub(super) async fn fetch(group: &str, peer: &Peer) -> Option<Self> {
+        let mut line = String::new();
+        let ask = async {
+            let mut stream = TcpStream::connect(peer.peer.address()).await?;
+            stream.write_all(QUESTION).await?;
+            stream.take(MAX_LINE_BYTES).read_to_string(&mut line).await
+        };
+        timeout(TIMEOUT, ask).await.ok()?.ok()?;
+        let mut report = Self { group: group.into(), name: peer.name.clone(), log_end: None };
+        let end = line.strip_prefix(&report.heading())?.strip_suffix('\n')?;
+        if end != "empty" {
+            let (term, index) = end.split_once(' ')?;
+            report.log_end = Some(LogEnd { term: term.parse().ok()?, index: index.parse().ok()? });
+        }
+        Some(report)
+    }
+
+    fn heading(&self) -> String {
+        format!("stopped {} {} ", self.group, self.name)
+    }
+
+    fn line(&self) -> String {
+        let end = self.log_end.map_or("empty".into(), |end| format!("{} {}", end.term, end.index));
+        format!("{}{end}\n", self.heading())
+    }
+}
+
+pub(super) struct Reporter(TcpListener);
+
+impl Reporter {
+    pub(super) async fn bind(peer_url: &Url) -> Result<Self> {
+        let (address, began) = (peer_url.listening().address(), Instant::now());
+        loop {
+            match TcpListener::bind(&address).await {
+                Err(_) if began.elapsed() < PORT_PATIENCE => sleep(RETRY_INTERVAL).await,
+                bound => {
+                    let action = format!("listen on {address} (is this member already running?)");
+                    return bound.map(Self).map_err(GuardError::io(action));
+                }
+            }
+        }
+    }
+
+    pub(super) async fn serve(&self, report: &Report) -> Infallible {
+        let mut connections = JoinSet::new();
+        loop {
+            if connections.len() == MAX_CONNECTIONS {
+                connections.join_next().await;
+            }
+            let Ok((mut stream, _)) = self.0.accept().await else {
+                sleep(RETRY_INTERVAL).await;
+                continue;
+            };
+            let line = report.line();
+            connections.spawn(timeout(TIMEOUT, async move {
+                // Running members call here too, and are simply hung up on.
+                let mut question = [0; QUESTION.len()];
+                stream.read_exact(&mut question).await?;
+                stream.write_all(if question == QUESTION { line.as_bytes() } else { &[] }).await
+            }));
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Finds where a stopped member's Raft log ends, by reading etcd's write-ahead log.
+//!
+//! The log is a series of files, each a series of frames: a 64-bit length, a record, and padding.
+//! A record's checksum continues from that of the one before it.
+
+use std::path::Path;
+use std::{fs, io};
+
+use prost::Message;
+
+const ENTRY: i64 = 2;
+const CHECKSUM: i64 = 4;
+const SNAPSHOT: i64 = 5;
+
+/// The last entry of a log. The order is Raft's: a greater end is more up to date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LogEnd {
+    pub(super) term: u64,
+    pub(super) index: u64,
+}
+
+#[derive(Message)]
+struct Record {
+    #[prost(int64, tag = "1")]
+    kind: i64,
+    #[prost(uint32, tag = "2")]
+    checksum: u32,
+    #[prost(bytes = "vec", tag = "3")]
+    data: Vec<u8>,
+}
+
+/// The start of an entry or of a snapshot, which number their fields differently.
+#[derive(Message)]
+struct Position {
+    #[prost(uint64, tag = "1")]
+    snapshot_index: u64,
+    #[prost(uint64, tag = "2")]
+    term: u64,
+    #[prost(uint64, tag = "3")]
+    entry_index: u64,
+}
+
+/// `None` if there is no log. A torn or damaged record ends the log, as it does for etcd.
+pub(super) fn log_end(folder: &Path) -> io::Result<Option<LogEnd>> {
+    let mut files = match fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?,
+    };
+    files.retain(|file| file.extension().is_some_and(|extension| extension == "wal"));
+    files.sort();
+    let mut end = None;
+    for file in files {
+        let bytes = fs::read(file)?;
+        let (mut rest, mut checksum) = (&bytes[..], 0);
+        while let Some(record) = next_record(&mut rest) {
+            checksum = match record.kind {
+                CHECKSUM => record.checksum,
+                _ => crc32c::crc32c_append(checksum, &record.data),
+            };
+            if checksum != record.checksum {
+                return Ok(end);
+            }
+            match (record.kind, Position::decode(&record.data[..])) {
+                // A new leader may overwrite entries, so the last written counts, not the greatest.
+                (ENTRY, Ok(at)) => end = Some(LogEnd { term: at.term, index: at.entry_index }),
+                (SNAPSHOT, Ok(at)) if at.term > 0 => {
+                    end = end.max(Some(LogEnd { term: at.term, index: at.snapshot_index }));
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(end)
+}
+
+fn next_record(rest: &mut &[u8]) -> Option<Record> {
+    let (header, body) = rest.split_first_chunk()?;
+    let header = u64::from_le_bytes(*header);
+    let (length, padding) = ((header << 8 >> 8) as usize, (header >> 56 & 7) as usize);
+    let record = body.get(..length).filter(|record| !record.is_empty())?;
+    *rest = body.get(length + padding..)?;
+    Record::decode(record).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn file_of(records: &[(i64, u64, u64)]) -> Vec<u8> {
+        let (mut bytes, mut checksum) = (Vec::new(), 0);
+        for &(kind, term, index) in records {
+            let (snapshot_index, entry_index) = if kind == ENTRY { (0, index) } else { (index, 0) };
+            let data = Position { snapshot_index, term, entry_index }.encode_to_vec();
+            checksum = crc32c::crc32c_append(checksum, &data);
+            let record = Record { kind, checksum, data }.encode_to_vec();
+            let padding = record.len().next_multiple_of(8) - record.len();
+            let flag = if padding > 0 { (0x80 | padding as u64) << 56 } else { 0 };
+            bytes.extend((record.len() as u64 | flag).to_le_bytes());
+            bytes.extend(record.into_iter().chain([0].repeat(padding)));
+        }
+        bytes
+    }
+
+    fn end_of(file: &[u8]) -> Option<(u64, u64)> {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("0-0.wal"), file).unwrap();
+        log_end(folder.path()).unwrap().map(|end| (end.term, end.index))
+    }
+
+    #[test]
+    fn the_end_follows_overwrites_and_snapshots_from_a_leader() {
+        assert_eq!(end_of(&file_of(&[(SNAPSHOT, 0, 0)])), None);
+        assert_eq!(end_of(&file_of(&[(ENTRY, 1, 8), (ENTRY, 1, 9), (ENTRY, 2, 8)])), Some((2, 8)));
+        assert_eq!(end_of(&file_of(&[(ENTRY, 1, 9), (SNAPSHOT, 1, 5)])), Some((1, 9)));
+        assert_eq!(end_of(&file_of(&[(ENTRY, 1, 9), (SNAPSHOT, 3, 70)])), Some((3, 70)));
+    }
+
+    #[test]
+    fn damage_never_makes_a_log_look_longer() {
+        let file = file_of(&[(ENTRY, 1, 8), (ENTRY, 1, 9)]);
+        for bit in 0..file.len() * 8 {
+            let mut flipped = file.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(end_of(&flipped) <= Some((1, 9)));
+            assert!(end_of(&file[..bit / 8]) <= Some((1, 8)));
+        }
+    }
+}
