@@ -3,6 +3,18 @@
 //! Each folder under `tests/` is one area and one test binary. Run them with `cargo xtask nextest`,
 //! which first builds the binaries that they start.
 
+mod deployment;
+mod real_client;
+mod relay;
+mod repository;
+
+pub mod files;
+
+pub use deployment::Deployment;
+pub use real_client::{Kind, RealClient};
+pub use relay::{Direction, Fault, Relay};
+pub use repository::{Repository, User};
+
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};

@@ -1,0 +1,168 @@
+//! The chunk API: Xet's routes for uploads, and Tessera's own list of a file's chunks.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::{Buf, Bytes};
+use reqwest::{Method, RequestBuilder, Url};
+use serde::Deserialize;
+use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
+use tessera_xet::{DedupAnswer, ListedChunk, Shard};
+use tokio::sync::Mutex;
+
+use crate::transport::Transport;
+use crate::{Client, Error, Result};
+
+const RENEWAL_MARGIN: Duration = Duration::from_secs(120);
+const LIST_ENTRY_BYTES: usize = 36;
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Access {
+    cas_url: String,
+    access_token: String,
+    exp: u64,
+}
+
+/// One line of the answer to a shard.
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+enum Frame {
+    Result,
+    Error {
+        message: String,
+        retryable: bool,
+    },
+    #[serde(other)]
+    StillWorking,
+}
+
+/// The chunk API, as one push or pull of one repository sees it.
+#[derive(Debug)]
+pub(crate) struct ChunkApi {
+    client: Client,
+    /// It names the upload's epoch, so it stays as it is when the token is renewed.
+    pub(crate) url: String,
+    token_url: Url,
+    access: Mutex<Access>,
+}
+
+impl ChunkApi {
+    /// Gets a token from the hub's `xet-read-token` or `xet-write-token` route.
+    pub(crate) async fn open(client: &Client, token_url: Url) -> Result<Self> {
+        let transport = &client.transport;
+        let access = transport.retry("getting a token", || ask(transport, &token_url)).await?;
+        let url = access.cas_url.trim_end_matches('/').to_owned();
+        Ok(Self { client: client.clone(), url, token_url, access: Mutex::new(access) })
+    }
+
+    async fn request(&self, method: Method, route: &str) -> Result<RequestBuilder> {
+        let transport = &self.client.transport;
+        let mut access = self.access.lock().await;
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        if (now + RENEWAL_MARGIN).as_secs() > access.exp {
+            *access = ask(transport, &self.token_url).await?;
+        }
+        let request = transport.http.request(method, format!("{}{route}", self.url));
+        Ok(request.bearer_auth(&access.access_token))
+    }
+
+    /// The body of a GET, or `None` for a 404.
+    async fn get(&self, route: &str) -> Result<Option<Vec<u8>>> {
+        let transport = &self.client.transport;
+        match transport.send(self.request(Method::GET, route).await?).await {
+            Err(error) if error.status() == Some(404) => Ok(None),
+            answer => transport.body(answer?).await.map(Some),
+        }
+    }
+
+    /// Packs that may hold `chunk` and the chunks after it.
+    pub(crate) async fn query(&self, chunk: Hash) -> Result<Option<DedupAnswer>> {
+        let attempt = || async {
+            let body = self.get(&format!("/v1/chunks/default/{chunk}")).await?;
+            body.map(|body| DedupAnswer::parse(&body).map_err(Error::garbled)).transpose()
+        };
+        self.client.transport.retry("asking what the hub has", attempt).await
+    }
+
+    pub(crate) async fn send_pack(&self, pack: Hash, body: &[Bytes]) -> Result<()> {
+        let transport = &self.client.transport;
+        let attempt = || async {
+            let request = self.request(Method::POST, &format!("/v1/xorbs/default/{pack}")).await?;
+            match transport.send_body(request, body, true).await {
+                // We made the pack, so it was sound when it left.
+                Err(error) if error.status() == Some(400) => {
+                    Err(Error::Mismatch(format!("a pack, as the hub received it ({error}),")))
+                }
+                answer => transport.body(answer?).await.map(drop),
+            }
+        };
+        transport.retry("sending a pack", attempt).await
+    }
+
+    /// Has the hub verify files and keep them. It shows signs of life while it reads them.
+    pub(crate) async fn send_shard(&self, shard: &Shard) -> Result<()> {
+        let (transport, body) = (&self.client.transport, [Bytes::from(shard.encode())]);
+        let attempt = || async {
+            let request = self.request(Method::POST, "/v2/shards").await?;
+            let mut answer = match transport.send_body(request, &body, false).await {
+                Err(Error::Answer { status: 400 | 404 | 409 | 410, message }) => {
+                    return Err(Error::Refused(message));
+                }
+                answer => answer?,
+            };
+            let mut unread = Vec::new();
+            while let Some(piece) = transport.piece(&mut answer).await? {
+                unread.extend_from_slice(&piece);
+                while let Some(end) = unread.iter().position(|&byte| byte == b'\n') {
+                    let line: Vec<u8> = unread.drain(..=end).collect();
+                    match serde_json::from_slice(&line).map_err(Error::garbled)? {
+                        Frame::StillWorking => {}
+                        Frame::Result => return Ok(()),
+                        Frame::Error { message, retryable: false } => {
+                            return Err(Error::Refused(message));
+                        }
+                        Frame::Error { message, .. } => {
+                            return Err(Error::Answer { status: 503, message });
+                        }
+                    }
+                }
+            }
+            Err(Error::garbled("it ends before the verdict on the upload"))
+        };
+        transport.retry("finishing the upload", attempt).await
+    }
+
+    /// A file's chunks, not yet checked against its hash. It has none until it has been converted.
+    pub(crate) async fn chunk_list(
+        &self,
+        file: Hash,
+        size: u64,
+    ) -> Result<Option<Vec<ListedChunk>>> {
+        let (mut chunks, mut offset) = (Vec::new(), 0);
+        while offset < size {
+            let Some(page) = self.get(&format!("/v1/chunk-lists/{file}?offset={offset}")).await?
+            else {
+                return Ok(None);
+            };
+            let mut page = &page[..];
+            if page.try_get_u64_le() != Ok(offset) || page.len() < LIST_ENTRY_BYTES {
+                return Err(Error::garbled("a page of a chunk list is out of place"));
+            }
+            for mut entry in page.chunks_exact(LIST_ENTRY_BYTES) {
+                let mut hash = Hash::default();
+                entry.copy_to_slice(&mut hash.0);
+                let plain_bytes = entry.get_u32_le();
+                offset += u64::from(plain_bytes);
+                if !(1..=MAX_CHUNK_BYTES).contains(&(plain_bytes as usize)) || offset > size {
+                    return Err(Error::garbled("a listed chunk has an impossible length"));
+                }
+                chunks.push(ListedChunk { hash, plain_bytes });
+            }
+        }
+        Ok(Some(chunks))
+    }
+}
+
+async fn ask(transport: &Transport, token_url: &Url) -> Result<Access> {
+    transport.json(transport.send(transport.request(Method::GET, token_url)).await?).await
+}

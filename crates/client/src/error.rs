@@ -1,0 +1,121 @@
+//! Why a transfer failed.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tessera_runtime::ErrorKind;
+
+/// The result of a call to the hub.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// A failure that retrying did not cure.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The hub's address is not a URL.
+    #[error("`{0}` is not a hub's address: write it as https://HOST or http://HOST:PORT")]
+    Address(String),
+    /// The text does not name a repository.
+    #[error("`{0}` is not a repository: write OWNER/NAME or datasets/OWNER/NAME")]
+    Name(String),
+    /// The path could lead out of its folder, or is not UTF-8.
+    #[error("`{0}` cannot be a path in a repository: it must be UTF-8, relative and free of `..`")]
+    Path(String),
+    /// There is nothing to transfer at this path.
+    #[error("there are no files at `{0}`")]
+    NoFiles(String),
+    /// The hub answered with an error.
+    #[error("{message} (HTTP {status})")]
+    Answer {
+        /// The HTTP status.
+        status: u16,
+        /// The hub's own words.
+        message: String,
+    },
+    /// The hub would not take the chunks that a push named.
+    #[error("the hub refused the upload: {0}")]
+    Refused(String),
+    /// The connection failed.
+    #[error("the connection to the hub failed: {}", root_cause(.0))]
+    Connection(reqwest::Error),
+    /// The connection stayed open, but nothing moved.
+    #[error("the hub was silent for {0:?}")]
+    Stalled(Duration),
+    /// The answer was cut short or could not be understood.
+    #[error("the hub's answer is garbled: {0}")]
+    Garbled(String),
+    /// Bytes did not have their hash.
+    #[error(
+        "{0} does not match its hash: suspect a proxy, or ask an operator to run `tessera check --read-data`"
+    )]
+    Mismatch(String),
+    /// A local file could not be read or written.
+    #[error("{}: {cause}", path.display())]
+    File {
+        /// Which.
+        path: PathBuf,
+        /// Why.
+        cause: io::Error,
+    },
+    /// A local file changed while it was being pushed.
+    #[error("{} changed while it was being read: push it again once it is finished", .0.display())]
+    Changed(PathBuf),
+    /// Another process is pulling the same file.
+    #[error("another pull is writing {}: wait for it to end", .0.display())]
+    Busy(PathBuf),
+}
+
+impl Error {
+    /// What the caller should do next.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Address(_) | Self::Name(_) | Self::Path(_) | Self::Refused(_) => {
+                ErrorKind::Invalid
+            }
+            Self::NoFiles(_) => ErrorKind::NotFound,
+            Self::Answer { status, .. } => match status {
+                401 | 403 => ErrorKind::Denied,
+                404 | 410 => ErrorKind::NotFound,
+                409 | 412 => ErrorKind::Conflict,
+                507 => ErrorKind::Full,
+                408 | 429 | 500 | 502..=504 => ErrorKind::Retry,
+                _ => ErrorKind::Invalid,
+            },
+            Self::Connection(_) | Self::Stalled(_) | Self::Garbled(_) => ErrorKind::Retry,
+            Self::Mismatch(_) => ErrorKind::Corrupt,
+            Self::File { cause, .. } => match cause.kind() {
+                io::ErrorKind::NotFound => ErrorKind::NotFound,
+                io::ErrorKind::PermissionDenied => ErrorKind::Denied,
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorKind::Full,
+                _ => ErrorKind::Invalid,
+            },
+            Self::Changed(_) | Self::Busy(_) => ErrorKind::Conflict,
+        }
+    }
+
+    pub(crate) fn status(&self) -> Option<u16> {
+        if let Self::Answer { status, .. } = self { Some(*status) } else { None }
+    }
+
+    /// For `map_err`: blames the file at `path`.
+    pub(crate) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::File { path: path.to_owned(), cause }
+    }
+
+    pub(crate) fn garbled(reason: impl ToString) -> Self {
+        Self::Garbled(reason.to_string())
+    }
+}
+
+/// A signed URL is a secret, so it is kept out of messages.
+impl From<reqwest::Error> for Error {
+    fn from(error: reqwest::Error) -> Self {
+        Self::Connection(error.without_url())
+    }
+}
+
+fn root_cause(error: &reqwest::Error) -> String {
+    let chain =
+        std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    chain.last().map(ToString::to_string).unwrap_or_default()
+}

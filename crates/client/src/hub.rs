@@ -1,0 +1,199 @@
+//! The hub's API: history, trees and the creation of repositories.
+
+use reqwest::header::{HeaderMap, LINK};
+use reqwest::{Method, Url};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tessera_chunking::{Hash, Sha256};
+
+use crate::repository::check_path;
+use crate::{Client, Error, Repository, Result};
+
+/// The hub takes this many paths in one request.
+pub(crate) const PATHS_PER_REQUEST: usize = 256;
+
+/// A commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    /// Forty hexadecimal digits.
+    pub id: String,
+    /// The first line of its message.
+    pub title: String,
+    /// The rest of its message.
+    #[serde(default)]
+    pub message: String,
+    /// When it was made, in RFC 3339.
+    pub date: String,
+    /// Who made it.
+    #[serde(default)]
+    pub authors: Vec<Author>,
+}
+
+/// Someone who made a commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Author {
+    /// Their name on the hub.
+    pub user: String,
+}
+
+/// A file or a folder, in the form in which the hub lists it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// `file` or `directory`.
+    #[serde(rename = "type")]
+    pub kind: String,
+    /// Its path from the top of the repository.
+    pub path: String,
+    /// A file's length in bytes.
+    #[serde(default)]
+    pub size: u64,
+    /// Git's name for it.
+    pub oid: String,
+    /// Present unless it is a folder or an inline file.
+    #[serde(rename = "lfs", default, skip_serializing_if = "Option::is_none")]
+    pub large: Option<LargeFile>,
+    /// The hash over a large file's chunks. Until it has been converted, its SHA-256 stands in.
+    #[serde(rename = "xetHash", default, skip_serializing_if = "Option::is_none")]
+    pub file_hash: Option<Hash>,
+}
+
+/// What a large file has beyond an inline one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LargeFile {
+    /// The hash of its bytes.
+    #[serde(rename = "oid")]
+    pub sha256: Sha256,
+}
+
+impl Entry {
+    /// Whether it is a file.
+    pub fn is_file(&self) -> bool {
+        self.kind == "file"
+    }
+
+    /// The hash of a file's bytes: SHA-256 if it is large, and Git's if it is inline.
+    pub fn content_id(&self) -> String {
+        self.large.map_or_else(|| self.oid.clone(), |large| large.sha256.to_string())
+    }
+}
+
+impl Client {
+    /// The newest `limit` commits that lead to `revision`, newest first.
+    pub async fn log(
+        &self,
+        repository: &Repository,
+        revision: &str,
+        limit: usize,
+    ) -> Result<Vec<Commit>> {
+        let mut url = self.api_url(repository, &["commits", revision]);
+        url.set_query(Some(&format!("limit={}", limit.min(1000))));
+        self.pages("reading the history", url, limit).await
+    }
+
+    /// The commit that `revision` names now. Pages are no snapshot, so all else is asked by its id.
+    pub async fn resolve(&self, repository: &Repository, revision: &str) -> Result<String> {
+        let newest = self.log(repository, revision, 1).await?.pop();
+        Ok(newest.ok_or_else(|| Error::NoFiles(format!("{repository}@{revision}")))?.id)
+    }
+
+    /// What `commit` has at `path`: a file, or the contents of a folder. The top folder is `""`.
+    pub async fn list(
+        &self,
+        repository: &Repository,
+        commit: &str,
+        path: &str,
+        recursive: bool,
+    ) -> Result<Vec<Entry>> {
+        let path = path.trim_end_matches('/');
+        let mut route = vec!["tree", commit];
+        if !path.is_empty() {
+            check_path(path)?;
+            match self.entries(repository, commit, &[path]).await?.pop() {
+                None => return Err(Error::NoFiles(format!("{repository}/{path}"))),
+                Some(entry) if entry.is_file() => return Ok(vec![entry]),
+                Some(_) => route.extend(path.split('/')),
+            }
+        }
+        let mut url = self.api_url(repository, &route);
+        url.set_query(recursive.then_some("recursive=true"));
+        self.pages("listing files", url, usize::MAX).await
+    }
+
+    /// Creates a repository, and says whether it is new.
+    pub async fn create(&self, repository: &Repository, is_private: bool) -> Result<bool> {
+        let kind = if repository.is_dataset { "dataset" } else { "model" };
+        let Repository { owner, name, .. } = repository;
+        let body =
+            json!({ "type": kind, "organization": owner, "name": name, "private": is_private });
+        let url = self.transport.url(["api", "repos", "create"]);
+        match self.post::<Value>("creating the repository", &url, &body).await {
+            Err(error) if error.status() == Some(409) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
+    /// The entries of those of `paths` that `commit` has.
+    pub(crate) async fn entries(
+        &self,
+        repository: &Repository,
+        commit: &str,
+        paths: &[&str],
+    ) -> Result<Vec<Entry>> {
+        let url = self.api_url(repository, &["paths-info", commit]);
+        let mut entries = Vec::new();
+        for paths in paths.chunks(PATHS_PER_REQUEST) {
+            let found: Vec<Entry> =
+                self.post("looking up files", &url, &json!({ "paths": paths })).await?;
+            entries.extend(found);
+        }
+        Ok(entries)
+    }
+
+    pub(crate) fn api_url(&self, repository: &Repository, route: &[&str]) -> Url {
+        self.transport.url([&repository.api_segments()[..], route].concat())
+    }
+
+    /// A POST that is safe to repeat.
+    pub(crate) async fn post<T: DeserializeOwned>(
+        &self,
+        doing: &str,
+        url: &Url,
+        body: &Value,
+    ) -> Result<T> {
+        let transport = &self.transport;
+        let attempt = || async {
+            transport
+                .json(transport.send(transport.request(Method::POST, url).json(body)).await?)
+                .await
+        };
+        transport.retry(doing, attempt).await
+    }
+
+    async fn pages<T: DeserializeOwned>(
+        &self,
+        doing: &str,
+        first: Url,
+        limit: usize,
+    ) -> Result<Vec<T>> {
+        let transport = &self.transport;
+        let (mut items, mut next) = (Vec::new(), Some(first));
+        while let Some(url) = next.filter(|_| items.len() < limit) {
+            let attempt = || async {
+                let answer = transport.send(transport.request(Method::GET, &url)).await?;
+                Ok((next_page(&url, answer.headers()), transport.json::<Vec<T>>(answer).await?))
+            };
+            let page;
+            (next, page) = transport.retry(doing, attempt).await?;
+            items.extend(page);
+        }
+        items.truncate(limit);
+        Ok(items)
+    }
+}
+
+fn next_page(current: &Url, headers: &HeaderMap) -> Option<Url> {
+    let mut links =
+        headers.get(LINK)?.to_str().ok()?.split('<').filter_map(|link| link.split_once('>'));
+    current.join(links.find(|(_, relation)| relation.contains("rel=\"next\""))?.0).ok()
+}

@@ -1,0 +1,190 @@
+//! A file being put together from chunks, by many threads, in any order.
+//!
+//! Invariant (exact): a chunk is marked present only by someone who has hashed its bytes.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
+use tessera_xet::ListedChunk;
+
+use super::partial::Partial;
+use crate::{Progress, Result};
+
+/// Which chunk lies where.
+#[derive(Debug)]
+pub(super) struct Layout {
+    hashes: Vec<Hash>,
+    /// Where each chunk starts, and then where the file ends.
+    offsets: Vec<u64>,
+}
+
+impl Layout {
+    pub(super) fn new(chunks: &[ListedChunk]) -> Self {
+        let mut offsets = vec![0];
+        for chunk in chunks {
+            offsets.push(offsets[offsets.len() - 1] + u64::from(chunk.plain_bytes));
+        }
+        Self { hashes: chunks.iter().map(|chunk| chunk.hash).collect(), offsets }
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.hashes.len()
+    }
+
+    /// The bytes of the file that these chunks make up.
+    pub(super) fn span(&self, chunks: Range<usize>) -> Range<u64> {
+        self.offsets[chunks.start]..self.offsets[chunks.end]
+    }
+
+    pub(super) fn length(&self, chunks: Range<usize>) -> usize {
+        (self.offsets[chunks.end] - self.offsets[chunks.start]) as usize
+    }
+
+    /// Whether `file` has chunk `index` in its place. If so, `buffer` holds it afterwards.
+    pub(super) fn is_in_place(&self, file: &File, index: usize, buffer: &mut Vec<u8>) -> bool {
+        buffer.resize(self.length(index..index + 1), 0);
+        file.read_exact_at(buffer, self.offsets[index]).is_ok()
+            && Hash::of_chunk(buffer) == self.hashes[index]
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Assembly {
+    pub(super) layout: Arc<Layout>,
+    partial: Partial,
+    progress: Arc<Progress>,
+    present: Vec<AtomicBool>,
+    /// The first place of each distinct chunk, and from each place the next of the same chunk.
+    first: HashMap<Hash, usize>,
+    next: Vec<Option<usize>>,
+}
+
+impl Assembly {
+    pub(super) fn new(
+        layout: Arc<Layout>,
+        partial: Partial,
+        progress: Arc<Progress>,
+    ) -> Result<Self> {
+        let count = layout.count();
+        partial.set_length(layout.span(0..count).end)?;
+        let (mut first, mut next) = (HashMap::with_capacity(count), vec![None; count]);
+        for index in (0..count).rev() {
+            next[index] = first.insert(layout.hashes[index], index);
+        }
+        let present = (0..count).map(|_| AtomicBool::new(false)).collect();
+        Ok(Self { layout, partial, progress, present, first, next })
+    }
+
+    pub(super) fn lacks(&self, index: usize) -> bool {
+        !self.present[index].load(Relaxed)
+    }
+
+    /// Puts `bytes` wherever the file wants them, and returns their hash.
+    pub(super) fn offer(&self, bytes: &[u8]) -> Result<Hash> {
+        let hash = Hash::of_chunk(bytes);
+        self.spread(&hash, bytes, None)?;
+        Ok(hash)
+    }
+
+    /// Takes the bytes that were fetched for chunk `index`, and says whether they are right.
+    pub(super) fn accept(&self, index: usize, bytes: &[u8]) -> Result<bool> {
+        Ok(self.offer(bytes)? == self.layout.hashes[index])
+    }
+
+    /// Keeps those of these chunks that an earlier pull left in their places.
+    pub(super) fn recover(&self, chunks: Range<usize>) -> Result<()> {
+        let mut buffer = Vec::with_capacity(MAX_CHUNK_BYTES);
+        for index in chunks {
+            if self.lacks(index) && self.layout.is_in_place(&self.partial.file, index, &mut buffer)
+            {
+                self.spread(&self.layout.hashes[index], &buffer, Some(index))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// All of a chunk's places are filled by whoever claims the first. If a write fails, so does
+    /// the pull, so the marks can be set beforehand.
+    fn spread(&self, hash: &Hash, bytes: &[u8], found_at: Option<usize>) -> Result<()> {
+        let first = self.first.get(hash).filter(|&&first| !self.present[first].swap(true, Relaxed));
+        for index in std::iter::successors(first.copied(), |&index| self.next[index]) {
+            self.present[index].store(true, Relaxed);
+            if found_at != Some(index) {
+                self.partial.write(self.layout.offsets[index], bytes)?;
+            }
+            self.progress.process(bytes.len() as u64);
+        }
+        Ok(())
+    }
+
+    /// The runs of chunks still to fetch, each distinct chunk once, each run about `most_bytes` at most.
+    pub(super) fn missing(&self, most_bytes: usize) -> Vec<Range<usize>> {
+        let mut runs: Vec<Range<usize>> = Vec::new();
+        let is_first = |index: usize| self.first[&self.layout.hashes[index]] == index;
+        for index in (0..self.layout.count()).filter(|&index| self.lacks(index) && is_first(index))
+        {
+            match runs.last_mut() {
+                Some(run) if run.end == index && self.layout.length(run.clone()) < most_bytes => {
+                    run.end += 1
+                }
+                _ => runs.push(index..index + 1),
+            }
+        }
+        runs
+    }
+
+    pub(super) fn is_whole(&self) -> bool {
+        !(0..self.layout.count()).any(|index| self.lacks(index))
+    }
+
+    pub(super) fn finish(&self) -> Result<()> {
+        assert!(self.is_whole(), "every missing chunk has been fetched");
+        self.partial.finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assembly(target: &std::path::Path, chunks: &[&[u8]]) -> Assembly {
+        let list = |bytes: &&[u8]| ListedChunk {
+            hash: Hash::of_chunk(bytes),
+            plain_bytes: bytes.len() as u32,
+        };
+        let layout = Layout::new(&chunks.iter().map(list).collect::<Vec<_>>());
+        Assembly::new(Arc::new(layout), Partial::open(target).unwrap(), Arc::default()).unwrap()
+    }
+
+    #[test]
+    fn a_repeated_chunk_is_fetched_once_and_wrong_bytes_are_not_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let target = folder.path().join("file");
+        let assembly = assembly(&target, &[b"aa", b"b", b"aa", b"ccc"]);
+        assert_eq!(assembly.missing(100), [0..2, 3..4]);
+        assert!(!assembly.accept(1, b"x").unwrap());
+        assert!(assembly.accept(0, b"aa").unwrap());
+        assert_eq!(assembly.missing(100), [1..2, 3..4]);
+        assert!(assembly.accept(1, b"b").unwrap() && assembly.accept(3, b"ccc").unwrap());
+        assembly.finish().unwrap();
+        assert_eq!(std::fs::read(target).unwrap(), b"aabaaccc");
+    }
+
+    #[test]
+    fn a_partial_file_of_another_version_gives_only_what_is_right() {
+        let folder = tempfile::tempdir().unwrap();
+        let target = folder.path().join("file");
+        Partial::open(&target).unwrap().write(0, b"aaXcccYY and a tail").unwrap();
+        let assembly = assembly(&target, &[b"aa", b"b", b"ccc", b"aa"]);
+        assembly.recover(0..4).unwrap();
+        assert_eq!(assembly.missing(100), vec![1..2; 1]);
+        assembly.offer(b"b").unwrap();
+        assembly.finish().unwrap();
+        assert_eq!(std::fs::read(target).unwrap(), b"aabcccaa");
+    }
+}

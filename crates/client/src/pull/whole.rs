@@ -1,0 +1,96 @@
+//! Pulls a file that has no chunk list: in order, under one hash that is checked at the end.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_runtime::compute;
+
+use super::Outcome;
+use super::partial::Partial;
+use super::source::Source;
+use crate::digest::Digest;
+use crate::{Error, Result};
+
+const RANGE_BYTES: u64 = 8 << 20;
+
+pub(super) async fn pull(source: &Source<'_>, target: &Path) -> Result<Outcome> {
+    let (entry, progress) = (source.entry, source.client.progress());
+    if target.metadata().is_ok_and(|found| found.is_file() && found.len() == entry.size)
+        && hash_file(Digest::like(entry), target.to_owned()).await?.finish() == entry.content_id()
+    {
+        progress.process(entry.size);
+        return Ok(Outcome::Unchanged);
+    }
+    let partial = Arc::new(Partial::open(target)?);
+    if partial.length()? > entry.size {
+        partial.set_length(0)?;
+    }
+    let attempt = || async {
+        match complete(source, &partial).await.map(Digest::finish) {
+            Ok(id) if id != entry.content_id() => {
+                // One hash cannot say which bytes are wrong.
+                partial.set_length(0)?;
+                progress.expect(entry.size);
+                Err(Error::Mismatch(entry.path.clone()))
+            }
+            // Each range has been retried already, so any other failure is final.
+            outcome => Ok(outcome),
+        }
+    };
+    source.client.transport.retry("verifying a file", attempt).await??;
+    partial.finish()?;
+    Ok(Outcome::Written)
+}
+
+/// Appends what the partial file lacks, and hashes all of it.
+async fn complete(source: &Source<'_>, partial: &Arc<Partial>) -> Result<Digest> {
+    let (client, size) = (source.client, source.entry.size);
+    let mut offset = partial.length()?;
+    let mut digest = hash_file(Digest::like(source.entry), partial.path.clone()).await?;
+    client.progress().process(offset);
+    let mut ranges = stream::iter((offset..size).step_by(RANGE_BYTES as usize))
+        .map(|start| fetch(source, start..size.min(start + RANGE_BYTES)))
+        .buffered(client.settings().streams);
+    while let Some(pieces) = ranges.try_next().await? {
+        let (partial, start) = (partial.clone(), offset);
+        (digest, offset) = compute(move || {
+            for piece in pieces {
+                digest.update(&piece);
+                partial.write(offset, &piece)?;
+                offset += piece.len() as u64;
+            }
+            Ok::<_, Error>((digest, offset))
+        })
+        .await?;
+        client.progress().process(offset - start);
+    }
+    Ok(digest)
+}
+
+async fn fetch(source: &Source<'_>, range: Range<u64>) -> Result<Vec<Bytes>> {
+    let length = (range.end - range.start) as usize;
+    let attempt = || async { source.open(range.clone()).await?.take(length).await };
+    source.client.transport.retry("fetching a range", attempt).await
+}
+
+async fn hash_file(mut digest: Digest, path: PathBuf) -> Result<Digest> {
+    compute(move || {
+        let file = File::open(&path).map_err(Error::file(&path))?;
+        let mut reader = BufReader::with_capacity(1 << 20, file);
+        loop {
+            let block = reader.fill_buf().map_err(Error::file(&path))?;
+            if block.is_empty() {
+                return Ok(digest);
+            }
+            digest.update(block);
+            let length = block.len();
+            reader.consume(length);
+        }
+    })
+    .await
+}

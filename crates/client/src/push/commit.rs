@@ -1,0 +1,106 @@
+//! Moves the branch, safely though the hub has no way to recognise a repeated commit.
+//!
+//! Invariant: each attempt names its parent and holds only what that parent lacks. So an attempt
+//! whose answer was lost is not repeated while its effect stands, and one that arrives late cannot
+//! undo a newer commit.
+
+use std::collections::HashMap;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use reqwest::Method;
+use reqwest::header::CONTENT_TYPE;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tessera_chunking::Sha256;
+
+use super::selection::LocalFile;
+use crate::digest::Digest;
+use crate::{Client, Error, Push, Repository, Result};
+
+/// One path's new content.
+pub(super) struct Change {
+    path: String,
+    /// What [`crate::Entry::content_id`] will be.
+    content_id: String,
+    line: Bytes,
+    inline_bytes: usize,
+}
+
+impl Change {
+    pub(super) fn large(file: &LocalFile, sha256: Sha256) -> Self {
+        let value =
+            json!({ "path": file.path, "algo": "sha256", "oid": sha256, "size": file.size });
+        Self {
+            path: file.path.clone(),
+            content_id: sha256.to_string(),
+            line: line("lfsFile", value),
+            inline_bytes: 0,
+        }
+    }
+
+    pub(super) async fn inline(file: &LocalFile) -> Result<Self> {
+        let bytes = tokio::fs::read(&file.source).await.map_err(Error::file(&file.source))?;
+        file.check_unchanged()?;
+        let mut digest = Digest::inline(file.size);
+        digest.update(&bytes);
+        let value = json!({ "path": file.path, "encoding": "base64", "content": BASE64_STANDARD.encode(&bytes) });
+        Ok(Self {
+            path: file.path.clone(),
+            content_id: digest.finish(),
+            line: line("file", value),
+            inline_bytes: bytes.len(),
+        })
+    }
+}
+
+fn line(key: &str, value: Value) -> Bytes {
+    format!("{}\n", json!({ "key": key, "value": value })).into()
+}
+
+/// Returns the commit that holds the changes, and how many of them the branch lacked at first.
+pub(super) async fn commit(
+    client: &Client,
+    repository: &Repository,
+    push: &Push,
+    changes: &[Change],
+) -> Result<(String, usize)> {
+    #[derive(Deserialize)]
+    struct Answer {
+        #[serde(rename = "commitOid")]
+        id: String,
+    }
+
+    let transport = &client.transport;
+    let url = client.api_url(repository, &["commit", &push.branch]);
+    let paths: Vec<&str> = changes.iter().map(|change| change.path.as_str()).collect();
+    let lacked_at_first = std::sync::OnceLock::new();
+    let attempt = || async {
+        let parent = client.resolve(repository, &push.branch).await?;
+        let entries = client.entries(repository, &parent, &paths).await?;
+        let present: HashMap<&str, String> =
+            entries.iter().map(|it| (&*it.path, it.content_id())).collect();
+        let is_lacking = |change: &&Change| present.get(&*change.path) != Some(&change.content_id);
+        let lacking: Vec<&Change> = changes.iter().filter(is_lacking).collect();
+        let changed = *lacked_at_first.get_or_init(|| lacking.len());
+        let message = match (&push.message, &lacking[..]) {
+            (_, []) => return Ok((parent, changed)),
+            (Some(message), _) => message.clone(),
+            (None, [only]) => format!("Push {}", only.path),
+            (None, _) => format!("Push {} files", lacking.len()),
+        };
+        let (title, rest) = message.split_once('\n').unwrap_or((&message, ""));
+        let header =
+            json!({ "summary": title, "description": rest.trim(), "parentCommit": parent });
+        let mut body = vec![line("header", header)];
+        body.extend(lacking.iter().map(|change| change.line.clone()));
+        client.progress().transfer(lacking.iter().map(|change| change.inline_bytes).sum());
+        let request =
+            transport.request(Method::POST, &url).header(CONTENT_TYPE, "application/x-ndjson");
+        let answer: Answer =
+            transport.json(transport.send_body(request, &body, false).await?).await?;
+        Ok((answer.id, changed))
+    };
+    transport.retry("committing", attempt).await
+}

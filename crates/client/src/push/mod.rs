@@ -1,0 +1,203 @@
+//! Sends a file or a folder, and commits it.
+//!
+//! ```text
+//! reader   cuts and hashes a file, on several threads
+//! packer   looks each chunk up in the index, and sends those that are new as packs
+//! journal  notes each pack that arrived, for the next push if this one is interrupted
+//! commit   moves the branch
+//! ```
+
+mod commit;
+mod index;
+mod journal;
+mod packer;
+mod reader;
+mod selection;
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_chunking::Sha256;
+use tessera_runtime::ErrorKind;
+use tessera_xet::{ListedFile, Shard};
+
+use self::commit::Change;
+use self::packer::{Packer, Upload};
+use self::selection::LocalFile;
+use crate::chunk_api::ChunkApi;
+use crate::{Client, Error, Repository, Result, Retry, Summary};
+
+/// One SHA-256 cannot use more than one core, so several files are read side by side.
+const FILES_AT_ONCE: usize = 4;
+/// Small files share a shard until it describes this much.
+const SHARD_BYTES: u64 = 64 << 20;
+const FILES_PER_SHARD: usize = 64;
+
+/// What to push, and where to.
+#[derive(Clone, Debug)]
+pub struct Push {
+    /// A local file or folder.
+    pub source: PathBuf,
+    /// Its path in the repository. By default a file keeps its name, and a folder's contents go to
+    /// the top.
+    pub path: Option<String>,
+    /// The branch to commit to.
+    pub branch: String,
+    /// The commit's message.
+    pub message: Option<String>,
+    /// Whether the repository is to be public, if the push has to create it.
+    pub create_public: bool,
+}
+
+impl Push {
+    /// A push to `main`.
+    pub fn new(source: impl Into<PathBuf>) -> Self {
+        let branch = "main".to_owned();
+        Self { source: source.into(), path: None, branch, message: None, create_public: false }
+    }
+}
+
+/// Which chunks an upload takes the hub to have. Each refusal lowers it by one step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Trust {
+    /// Those that an interrupted push sent, and those that the hub offers.
+    JournalAndOffers,
+    /// Only those that the hub offers now.
+    Offers,
+    /// None.
+    Nothing,
+}
+
+impl Client {
+    /// Commits a file or a folder, sending only the chunks that the hub lacks. It creates the
+    /// repository if need be, and makes no commit if nothing has changed.
+    pub async fn push(&self, repository: &Repository, push: &Push) -> Result<Summary> {
+        let moved_before = self.progress().moved_bytes();
+        let files = selection::select(push).await?;
+        let head = match self.resolve(repository, &push.branch).await {
+            Err(error) if error.kind() == ErrorKind::NotFound && push.branch == "main" => {
+                self.create(repository, !push.create_public).await?;
+                self.resolve(repository, &push.branch).await?
+            }
+            head => head?,
+        };
+        let total_bytes = files.iter().map(|file| file.size).sum();
+        let count = files.len();
+        let (large, inline) = selection::sort(self, repository, &push.branch, files).await?;
+        self.progress().expect(total_bytes);
+
+        let mut changes = Vec::new();
+        for file in &inline {
+            changes.push(Change::inline(file).await?);
+            self.progress().process(file.size);
+        }
+        let mut upload = None;
+        if !large.is_empty() {
+            let (finished, hashes) = self.upload(repository, &push.branch, &head, &large).await?;
+            changes
+                .extend(large.iter().zip(hashes).map(|(file, sha256)| Change::large(file, sha256)));
+            upload = Some(finished);
+        }
+        let (commit, changed) = commit::commit(self, repository, push, &changes).await?;
+        if let Some(upload) = upload {
+            upload.forget();
+        }
+        let moved_bytes = self.progress().moved_bytes() - moved_before;
+        Ok(Summary {
+            commit,
+            files: count,
+            unchanged_files: count - changed,
+            total_bytes,
+            moved_bytes,
+        })
+    }
+
+    /// Has the hub keep `files`. If it refuses, packs that we relied on have been collected.
+    async fn upload(
+        &self,
+        repository: &Repository,
+        branch: &str,
+        head: &str,
+        files: &[LocalFile],
+    ) -> Result<(Arc<Upload>, Vec<Sha256>)> {
+        let paths: Vec<&str> = files.iter().map(|file| file.path.as_str()).collect();
+        let entries = self.entries(repository, head, &paths).await?;
+        let committed: HashMap<String, Sha256> = entries
+            .into_iter()
+            .filter_map(|entry| Some((entry.path, entry.large?.sha256)))
+            .collect();
+        let mut trust = Trust::JournalAndOffers;
+        loop {
+            let api = ChunkApi::open(self, self.api_url(repository, &["xet-write-token", branch]))
+                .await?;
+            let upload = Arc::new(Upload::new(self, api, repository, trust).await);
+            let listed = send_packs(&upload, files).await?;
+            let hashes =
+                listed.iter().map(|file| file.sha256.expect("the reader hashes it")).collect();
+            let new = listed.into_iter().zip(files);
+            let new =
+                new.filter(|(listed, file)| listed.sha256.as_ref() != committed.get(&file.path));
+            let shards = into_shards(new.map(|(listed, _)| listed));
+            let verdict = stream::iter(0..shards.len())
+                .map(|index| upload.api.send_shard(&shards[index]))
+                .buffer_unordered(self.settings().streams)
+                .try_collect::<()>()
+                .await;
+            match verdict {
+                Err(error @ Error::Refused(_)) if trust != Trust::Nothing => {
+                    upload.forget();
+                    let retry = Retry {
+                        doing: "finishing the upload",
+                        error: &error,
+                        pause: Duration::ZERO,
+                    };
+                    (self.settings().on_retry)(&retry);
+                    self.progress().expect(files.iter().map(|file| file.size).sum());
+                    trust = if trust == Trust::Offers { Trust::Nothing } else { Trust::Offers };
+                }
+                verdict => return verdict.map(|()| (upload, hashes)),
+            }
+        }
+    }
+}
+
+/// Sends every new chunk of `files`, and describes each file by its terms.
+async fn send_packs(upload: &Arc<Upload>, files: &[LocalFile]) -> Result<Vec<ListedFile>> {
+    let next = AtomicUsize::new(0);
+    let lane = |_| async {
+        let (mut packer, mut drafts) = (Packer::new(upload.clone()), Vec::new());
+        loop {
+            let place = next.fetch_add(1, Relaxed);
+            let Some(file) = files.get(place) else { break };
+            drafts.push((place, packer.pack(file).await?));
+        }
+        packer.finish().await.map(|()| drafts)
+    };
+    let mut drafts: Vec<_> =
+        try_join_all((0..FILES_AT_ONCE).map(lane)).await?.into_iter().flatten().collect();
+    drafts.sort_by_key(|(place, _)| *place);
+    // Only now does every pack have a name, since a lane may use chunks in another's open pack.
+    Ok(drafts.into_iter().map(|(_, draft)| upload.describe(draft)).collect())
+}
+
+fn into_shards(files: impl Iterator<Item = ListedFile>) -> Vec<Shard> {
+    let (mut shards, mut bytes) = (Vec::<Shard>::new(), 0);
+    for file in files {
+        bytes += file.bytes();
+        match shards.last_mut() {
+            Some(shard) if bytes <= SHARD_BYTES && shard.files.len() < FILES_PER_SHARD => {
+                shard.files.push(file)
+            }
+            _ => {
+                bytes = file.bytes();
+                shards.push(Shard { files: vec![file], packs: Vec::new() });
+            }
+        }
+    }
+    shards
+}

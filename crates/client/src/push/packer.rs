@@ -1,0 +1,289 @@
+//! Decides which chunks to send, and sends them as packs while the file is still being read.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tessera_chunking::{Hash, Sha256, TreeHasher, verification_hash};
+use tessera_runtime::compute;
+use tessera_xet::xorb::{self, Scheme};
+use tessera_xet::{ListedChunk, ListedFile, ListedPack, Term};
+use tokio::sync::Semaphore;
+use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
+
+use super::Trust;
+use super::index::{Index, Place, Slot};
+use super::journal::Journal;
+use super::reader::{Chunk, Reader};
+use super::selection::LocalFile;
+use crate::chunk_api::ChunkApi;
+use crate::{Client, Repository, Result};
+
+/// The hub can be asked about a file's first chunk, and about one in this many of the others.
+const QUERY_ONE_IN: u64 = 1024;
+/// A file is fragmented while its latest terms average fewer chunks than `SHORT_RUN`. Shorter runs
+/// of old chunks are then sent again, because each costs every reader a seek.
+const SHORT_RUN: usize = 4;
+const LATEST_TERMS: usize = 128;
+
+/// What the packers of one attempt at an upload share.
+pub(super) struct Upload {
+    pub(super) api: ChunkApi,
+    client: Client,
+    trust: Trust,
+    index: Mutex<Index>,
+    journal: Option<Journal>,
+    /// The packs that the files turned out to use.
+    used: Mutex<HashSet<Hash>>,
+    /// Bounds the memory of packs that are closed but not yet sent.
+    sending: Arc<Semaphore>,
+}
+
+impl Upload {
+    pub(super) async fn new(
+        client: &Client,
+        api: ChunkApi,
+        repository: &Repository,
+        trust: Trust,
+    ) -> Self {
+        let settings = client.settings();
+        let destination = format!("{} {repository}", api.url);
+        let journal = settings.journal.as_deref().map(|top| Journal::new(top, &destination));
+        let mut index = Index::default();
+        if let (Some(journal), Trust::JournalAndOffers) = (journal.clone(), trust) {
+            compute(move || journal.load())
+                .await
+                .iter()
+                .for_each(|pack| index.add_journalled(pack));
+        }
+        let sending = Arc::new(Semaphore::new(settings.streams.div_ceil(2)));
+        Self {
+            api,
+            client: client.clone(),
+            trust,
+            index: index.into(),
+            journal,
+            used: Mutex::default(),
+            sending,
+        }
+    }
+
+    /// Puts the packs' names in place of their slots.
+    pub(super) fn describe(&self, draft: Draft) -> ListedFile {
+        let index = self.index.lock();
+        let name = |(slot, term): (Slot, Term)| Term { pack: index.name(slot), ..term };
+        let terms: Vec<Term> = draft.terms.into_iter().map(name).collect();
+        self.used.lock().extend(terms.iter().map(|term| term.pack));
+        ListedFile { hash: draft.tree.file_hash(), terms, sha256: draft.sha256 }
+    }
+
+    /// Takes this upload out of the journal, once it has been committed or refused.
+    pub(super) fn forget(&self) {
+        if let Some(journal) = &self.journal {
+            journal.forget(self.used.lock().drain());
+        }
+    }
+}
+
+/// A file's terms, whose packs may have no names yet.
+#[derive(Default)]
+pub(super) struct Draft {
+    terms: Vec<(Slot, Term)>,
+    /// The chunks of the last term.
+    run: Vec<Hash>,
+    tree: TreeHasher,
+    sha256: Option<Sha256>,
+}
+
+impl Draft {
+    fn is_continued_by(&self, place: Place) -> bool {
+        self.terms
+            .last()
+            .is_some_and(|(pack, term)| place == Place { pack: *pack, chunk: term.chunks.end })
+    }
+
+    fn is_fragmented(&self) -> bool {
+        self.terms.last_chunk::<LATEST_TERMS>().is_some_and(|latest| {
+            latest.iter().map(|(_, term)| term.chunks.len()).sum::<usize>()
+                < LATEST_TERMS * SHORT_RUN
+        })
+    }
+
+    fn push(&mut self, chunk: &Chunk, place: Place) {
+        if !self.is_continued_by(place) {
+            self.end_term();
+            let chunks = place.chunk..place.chunk;
+            self.terms.push((
+                place.pack,
+                Term { pack: Hash::default(), chunks, plain_bytes: 0, verification: None },
+            ));
+        }
+        let (_, term) = self.terms.last_mut().expect("one was just continued or begun");
+        term.chunks.end += 1;
+        term.plain_bytes += chunk.bytes.len() as u32;
+        self.run.push(chunk.hash);
+        self.tree.push(chunk.hash, chunk.bytes.len() as u64);
+    }
+
+    fn end_term(&mut self) {
+        if let Some((_, term)) = self.terms.last_mut() {
+            term.verification = Some(verification_hash(&self.run));
+            self.run.clear();
+        }
+    }
+}
+
+struct OpenPack {
+    slot: Slot,
+    chunks: Vec<ListedChunk>,
+    plain_bytes: usize,
+    /// Stretches of the body, each being compressed on a thread of its own.
+    parts: Vec<JoinHandle<Bytes>>,
+    unencoded: Vec<Bytes>,
+}
+
+impl OpenPack {
+    fn has_room_for(&self, chunk: &Chunk) -> bool {
+        self.chunks.len() < xorb::MAX_CHUNKS
+            && self.plain_bytes + chunk.bytes.len() <= xorb::MAX_PLAIN_BYTES
+    }
+
+    /// Doing this after each block also lets go of the block, of which the chunks are slices.
+    fn start_encoding(&mut self) {
+        let chunks = std::mem::take(&mut self.unencoded);
+        if !chunks.is_empty() {
+            self.parts.push(spawn_blocking(move || encode(&chunks)));
+        }
+    }
+}
+
+/// Compresses neighbouring chunks in the way that suits the first, if any way is worth the time.
+fn encode(chunks: &[Bytes]) -> Bytes {
+    let cost = |scheme: &Scheme| {
+        xorb::encode(&chunks[..1], *scheme).len() * if *scheme == Scheme::Raw { 19 } else { 20 }
+    };
+    let scheme = [Scheme::Raw, Scheme::Lz4, Scheme::GroupedLz4].into_iter().min_by_key(cost);
+    let mut body = Vec::with_capacity(chunks.iter().map(|it| it.len() + xorb::HEADER_BYTES).sum());
+    chunks
+        .iter()
+        .for_each(|chunk| xorb::encode_chunk(chunk, scheme.unwrap_or(Scheme::Raw), &mut body));
+    body.into()
+}
+
+/// Takes files one after another. Small ones share a pack.
+pub(super) struct Packer {
+    upload: Arc<Upload>,
+    open: Option<OpenPack>,
+    sends: JoinSet<Result<()>>,
+}
+
+impl Packer {
+    pub(super) fn new(upload: Arc<Upload>) -> Self {
+        Self { upload, open: None, sends: JoinSet::new() }
+    }
+
+    pub(super) async fn pack(&mut self, file: &LocalFile) -> Result<Draft> {
+        let (mut reader, mut draft) = (Reader::start(file), Draft::default());
+        while let Some(chunks) = reader.next().await {
+            self.ask_about(&chunks, draft.terms.is_empty()).await?;
+            for at in 0..chunks.len() {
+                let place = match self.find(&chunks[at..], &draft) {
+                    Some(place) => place,
+                    None => self.add(&chunks[at]).await?,
+                };
+                draft.push(&chunks[at], place);
+                self.upload.client.progress().process(chunks[at].bytes.len() as u64);
+            }
+            self.open.iter_mut().for_each(OpenPack::start_encoding);
+        }
+        draft.end_term();
+        draft.sha256 = Some(reader.finish().await?);
+        Ok(draft)
+    }
+
+    /// Sends the open pack, and waits until every pack has arrived.
+    pub(super) async fn finish(mut self) -> Result<()> {
+        self.close_pack().await?;
+        while let Some(sent) = self.sends.join_next().await {
+            sent.expect("sending does not panic")?;
+        }
+        Ok(())
+    }
+
+    async fn ask_about(&self, chunks: &[Chunk], is_start_of_file: bool) -> Result<()> {
+        let upload = &self.upload;
+        for (at, Chunk { hash, .. }) in chunks.iter().enumerate() {
+            let is_sampled =
+                (is_start_of_file && at == 0) || hash.last_word().is_multiple_of(QUERY_ONE_IN);
+            if is_sampled
+                && upload.trust != Trust::Nothing
+                && self.is_worth_asking(hash, is_start_of_file)
+                && let Some(answer) = upload.api.query(*hash).await?
+            {
+                upload.index.lock().add_offer(answer);
+            }
+        }
+        Ok(())
+    }
+
+    /// A resumed push has sent its first chunk, but still needs the offer that came with it.
+    fn is_worth_asking(&self, chunk: &Hash, is_start_of_file: bool) -> bool {
+        let index = self.upload.index.lock();
+        index.offered(chunk).is_none() && (is_start_of_file || index.sent(chunk).is_none())
+    }
+
+    /// Where the first of `chunks` already is, unless it is better sent again.
+    fn find(&self, chunks: &[Chunk], draft: &Draft) -> Option<Place> {
+        let index = self.upload.index.lock();
+        index.sent(&chunks[0].hash).or_else(|| {
+            let place = index.offered(&chunks[0].hash)?;
+            let mut ahead = chunks.iter().take(SHORT_RUN).enumerate();
+            let is_worth_a_seek = draft.is_continued_by(place)
+                || !draft.is_fragmented()
+                || ahead.all(|(step, chunk)| index.offered(&chunk.hash) == Some(place.plus(step)));
+            is_worth_a_seek.then_some(place)
+        })
+    }
+
+    async fn add(&mut self, chunk: &Chunk) -> Result<Place> {
+        if self.open.as_ref().is_some_and(|pack| !pack.has_room_for(chunk)) {
+            self.close_pack().await?;
+        }
+        let mut index = self.upload.index.lock();
+        let pack = self.open.get_or_insert_with(|| {
+            let (chunks, parts, unencoded) = Default::default();
+            OpenPack { slot: index.open_pack(), chunks, plain_bytes: 0, parts, unencoded }
+        });
+        let place = Place { pack: pack.slot, chunk: pack.chunks.len() as u32 };
+        index.add_sent(chunk.hash, place);
+        pack.chunks.push(ListedChunk { hash: chunk.hash, plain_bytes: chunk.bytes.len() as u32 });
+        pack.plain_bytes += chunk.bytes.len();
+        pack.unencoded.push(chunk.bytes.clone());
+        Ok(place)
+    }
+
+    async fn close_pack(&mut self) -> Result<()> {
+        let Some(mut pack) = self.open.take() else { return Ok(()) };
+        pack.start_encoding();
+        let tree: TreeHasher =
+            pack.chunks.iter().map(|it| (it.hash, it.plain_bytes.into())).collect();
+        let (upload, hash) = (self.upload.clone(), tree.pack_hash());
+        upload.index.lock().close_pack(pack.slot, hash);
+        let turn = upload.sending.clone().acquire_owned().await;
+        while let Some(sent) = self.sends.try_join_next() {
+            sent.expect("sending does not panic")?;
+        }
+        self.sends.spawn(async move {
+            let body =
+                futures::future::try_join_all(pack.parts).await.expect("encoding does not panic");
+            upload.api.send_pack(hash, &body).await?;
+            drop((body, turn));
+            if let Some(journal) = upload.journal.clone() {
+                compute(move || journal.note(ListedPack { hash, chunks: pack.chunks })).await;
+            }
+            Ok(())
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! Which local files a push covers, and which of them go inline.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde::Deserialize;
+use serde_json::json;
+use tessera_runtime::compute;
+use walkdir::WalkDir;
+
+use crate::hub::PATHS_PER_REQUEST;
+use crate::pull::PARTIAL_SUFFIX;
+use crate::repository::check_path;
+use crate::{Client, Error, Push, Repository, Result};
+
+/// The hub tells text from binary by this much of a file.
+const SAMPLE_BYTES: u64 = 512;
+
+#[derive(Clone, Debug)]
+pub(super) struct LocalFile {
+    pub(super) source: PathBuf,
+    /// Its path in the repository.
+    pub(super) path: String,
+    pub(super) size: u64,
+    modified: Option<SystemTime>,
+    sample: Vec<u8>,
+}
+
+impl LocalFile {
+    fn open(source: &Path, path: String) -> std::io::Result<Self> {
+        let (file, mut sample) = (File::open(source)?, Vec::new());
+        let metadata = file.metadata()?;
+        file.take(SAMPLE_BYTES).read_to_end(&mut sample)?;
+        let (size, modified) = (metadata.len(), metadata.modified().ok());
+        Ok(Self { source: source.to_owned(), path, size, modified, sample })
+    }
+
+    /// Call this after reading the file: a trainer may still have been writing it.
+    pub(super) fn check_unchanged(&self) -> Result<()> {
+        let now = self.source.metadata().map_err(Error::file(&self.source))?;
+        let is_same = (now.len(), now.modified().ok()) == (self.size, self.modified);
+        is_same.then_some(()).ok_or_else(|| Error::Changed(self.source.clone()))
+    }
+}
+
+pub(super) async fn select(push: &Push) -> Result<Vec<LocalFile>> {
+    let push = push.clone();
+    compute(move || walk(&push)).await
+}
+
+fn walk(push: &Push) -> Result<Vec<LocalFile>> {
+    let is_wanted = |found: &walkdir::DirEntry| {
+        let name = found.file_name().to_string_lossy();
+        found.depth() == 0 || (name != ".git" && !name.ends_with(PARTIAL_SUFFIX))
+    };
+    let walk = WalkDir::new(&push.source).follow_links(true).sort_by_file_name();
+    let mut files = Vec::new();
+    for found in walk.into_iter().filter_entry(is_wanted) {
+        let found = found.map_err(|error| {
+            let path = error.path().unwrap_or(&push.source).to_owned();
+            let cause = error.into_io_error();
+            Error::File {
+                path,
+                cause: cause.unwrap_or_else(|| std::io::Error::other("it is a loop of links")),
+            }
+        })?;
+        if !found.file_type().is_file() {
+            continue;
+        }
+        let prefix = Path::new(push.path.as_deref().unwrap_or(""));
+        let path = match push.path.as_deref() {
+            _ if found.depth() > 0 => {
+                prefix.join(found.path().strip_prefix(&push.source).expect("it is below"))
+            }
+            Some(path) if !path.ends_with('/') => path.into(),
+            _ => prefix.join(found.file_name()),
+        };
+        let path = path.to_str().ok_or_else(|| Error::Path(path.display().to_string()))?;
+        check_path(path)?;
+        files.push(
+            LocalFile::open(found.path(), path.to_owned()).map_err(Error::file(found.path()))?,
+        );
+    }
+    if files.is_empty() {
+        return Err(Error::NoFiles(push.source.display().to_string()));
+    }
+    Ok(files)
+}
+
+/// Splits files into large and inline, as the hub decides. Asking also tells the hub which earlier
+/// versions to offer chunks from.
+pub(super) async fn sort(
+    client: &Client,
+    repository: &Repository,
+    branch: &str,
+    files: Vec<LocalFile>,
+) -> Result<(Vec<LocalFile>, Vec<LocalFile>)> {
+    #[derive(Deserialize)]
+    struct Answer {
+        files: Vec<Mode>,
+    }
+    #[derive(Deserialize)]
+    #[serde(rename_all = "camelCase")]
+    struct Mode {
+        path: String,
+        upload_mode: String,
+    }
+
+    let url = client.api_url(repository, &["preupload", branch]);
+    let mut inline = HashSet::new();
+    for batch in files.chunks(PATHS_PER_REQUEST) {
+        let describe = |file: &LocalFile| json!({ "path": file.path, "size": file.size, "sample": BASE64_STANDARD.encode(&file.sample) });
+        let body = json!({ "files": batch.iter().map(describe).collect::<Vec<_>>() });
+        let answer: Answer = client.post("announcing files", &url, &body).await?;
+        inline.extend(
+            answer.files.into_iter().filter(|it| it.upload_mode == "regular").map(|it| it.path),
+        );
+    }
+    Ok(files.into_iter().partition(|file| file.size > 0 && !inline.contains(&file.path)))
+}

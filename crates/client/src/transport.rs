@@ -1,0 +1,167 @@
+//! Requests that never hang silently.
+//!
+//! Invariant: every wait on the network ends within the stall timeout of the last byte that moved,
+//! and every failure is either reported to `on_retry` or returned.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use reqwest::header::CONTENT_LENGTH;
+use reqwest::{Body, Method, RequestBuilder, Response, Url};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tessera_runtime::ErrorKind;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::{Error, Progress, Result, Retry, Settings};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(20);
+/// A bit flipped on the way does not flip again. One that does is damage, which waiting won't cure.
+const ATTEMPTS_AFTER_MISMATCH: u32 = 3;
+/// A body is handed over in slices, each of which shows that the connection is alive.
+const SLICE_BYTES: usize = 128 << 10;
+const MOST_ANSWER_BYTES: usize = 1 << 30;
+
+#[derive(Debug)]
+pub(crate) struct Transport {
+    pub(crate) settings: Settings,
+    pub(crate) progress: Arc<Progress>,
+    pub(crate) http: reqwest::Client,
+    hub: Url,
+}
+
+impl Transport {
+    pub(crate) fn new(mut settings: Settings) -> Result<Self> {
+        let hub =
+            Url::parse(&settings.url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+        let hub = hub.ok_or_else(|| Error::Address(settings.url.clone()))?;
+        settings.streams = settings.streams.max(1);
+        let agent = concat!("tessera/", env!("CARGO_PKG_VERSION"));
+        // Streams of HTTP/2 would share one connection's window, and stall together.
+        let http = reqwest::Client::builder().user_agent(agent).http1_only().build()?;
+        Ok(Self { settings, progress: Arc::default(), http, hub })
+    }
+
+    /// The hub's URL with these segments, each escaped as a whole.
+    pub(crate) fn url<'a>(&self, segments: impl IntoIterator<Item = &'a str>) -> Url {
+        let mut url = self.hub.clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(segments);
+        url
+    }
+
+    /// A request that carries the user's token if, and only if, it goes to the hub.
+    pub(crate) fn request(&self, method: Method, url: &Url) -> RequestBuilder {
+        let request = self.http.request(method, url.clone());
+        match &self.settings.token {
+            Some(token) if url.origin() == self.hub.origin() => request.bearer_auth(token),
+            _ => request,
+        }
+    }
+
+    /// Repeats `attempt`, with growing pauses, while it fails in a way that may pass.
+    pub(crate) async fn retry<T, F: Future<Output = Result<T>>>(
+        &self,
+        doing: &str,
+        mut attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        let (mut failures, mut mismatches, mut longest) = (0, 0, FIRST_PAUSE);
+        loop {
+            let error = match attempt().await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            failures += 1;
+            mismatches += u32::from(error.kind() == ErrorKind::Corrupt);
+            let may_pass = matches!(error.kind(), ErrorKind::Retry | ErrorKind::Corrupt)
+                || error.status() == Some(412);
+            if !may_pass
+                || failures >= self.settings.attempts
+                || mismatches >= ATTEMPTS_AFTER_MISMATCH
+            {
+                return Err(error);
+            }
+            let pause = longest.mul_f64(0.5 + tessera_runtime::random::<f64>() / 2.0);
+            (self.settings.on_retry)(&Retry { doing, error: &error, pause });
+            tokio::time::sleep(pause).await;
+            longest = LONGEST_PAUSE.min(longest * 2);
+        }
+    }
+
+    /// Sends a request once. An error status becomes an error.
+    pub(crate) async fn send(&self, request: RequestBuilder) -> Result<Response> {
+        self.check(self.in_time(request.send()).await?).await
+    }
+
+    /// Sends a long body once. It may take any time, as long as it keeps moving.
+    pub(crate) async fn send_body(
+        &self,
+        request: RequestBuilder,
+        parts: &[Bytes],
+        is_content: bool,
+    ) -> Result<Response> {
+        let mut slices = Vec::new();
+        for part in parts {
+            slices.extend(part.chunks(SLICE_BYTES).map(|slice| part.slice_ref(slice)));
+        }
+        let length: usize = parts.iter().map(Bytes::len).sum();
+        let moving = Arc::new(Notify::new());
+        let (moved, progress) = (moving.clone(), self.progress.clone());
+        let body = futures::stream::iter(slices).map(move |slice: Bytes| {
+            moved.notify_one();
+            progress.transfer(if is_content { slice.len() } else { 0 });
+            Ok::<_, std::convert::Infallible>(slice)
+        });
+        let stalled = async {
+            while timeout(self.settings.stall_timeout, moving.notified()).await.is_ok() {}
+        };
+        tokio::select! {
+            biased;
+            answer = request.header(CONTENT_LENGTH, length).body(Body::wrap_stream(body)).send() => {
+                self.check(answer?).await
+            }
+            () = stalled => Err(Error::Stalled(self.settings.stall_timeout)),
+        }
+    }
+
+    /// The next piece of an answer's body.
+    pub(crate) async fn piece(&self, answer: &mut Response) -> Result<Option<Bytes>> {
+        self.in_time(answer.chunk()).await
+    }
+
+    pub(crate) async fn body(&self, mut answer: Response) -> Result<Vec<u8>> {
+        let mut body = Vec::new();
+        while let Some(piece) = self.piece(&mut answer).await? {
+            if body.len() + piece.len() > MOST_ANSWER_BYTES {
+                return Err(Error::garbled("it does not end"));
+            }
+            body.extend_from_slice(&piece);
+        }
+        Ok(body)
+    }
+
+    pub(crate) async fn json<T: DeserializeOwned>(&self, answer: Response) -> Result<T> {
+        serde_json::from_slice(&self.body(answer).await?).map_err(Error::garbled)
+    }
+
+    async fn in_time<T>(&self, wait: impl Future<Output = reqwest::Result<T>>) -> Result<T> {
+        let limit = self.settings.stall_timeout;
+        Ok(timeout(limit, wait).await.map_err(|_| Error::Stalled(limit))??)
+    }
+
+    async fn check(&self, answer: Response) -> Result<Response> {
+        let status = answer.status();
+        if status.is_success() {
+            return Ok(answer);
+        }
+        let header = answer.headers().get("x-error-message");
+        let header = header.map(|text| String::from_utf8_lossy(text.as_bytes()).into_owned());
+        let body: Value = self.json(answer).await.unwrap_or_default();
+        let message = body["error"].as_str().map(String::from).or(header);
+        let message = message.unwrap_or_else(|| status.canonical_reason().unwrap_or("").to_owned());
+        Err(Error::Answer { status: status.as_u16(), message })
+    }
+}

@@ -1,0 +1,71 @@
+//! git-lfs. The hub holds the large files, and Git's own history goes to a folder.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+
+use super::RealClient;
+use crate::Repository;
+
+impl RealClient {
+    pub(super) async fn push_with_git(&self, repository: &Repository, folder: &Path) -> Result<()> {
+        let script = "
+            git init -q --bare \"$HOME/remote\"
+            git remote add origin \"$HOME/remote\"
+            echo '* filter=lfs -text' > .git/info/attributes
+            git add . && git commit -qm 'Add files' && git push origin HEAD
+        ";
+        self.in_clone(repository, folder, script).await.map(drop)
+    }
+
+    /// Does what a checkout does for one file, given the `start` that an earlier try left behind.
+    pub(super) async fn smudge(
+        &self,
+        repository: &Repository,
+        path: &str,
+        start: &[u8],
+        output: &Path,
+    ) -> Result<()> {
+        let (sha256, size) = self.user.pointer(repository, path).await?;
+        let folder = self.scratch()?;
+        let pointer = format!(
+            "version https://git-lfs.github.com/spec/v1\noid sha256:{sha256}\nsize {size}\n"
+        );
+        fs::write(folder.path().join("pointer"), pointer)?;
+        if !start.is_empty() {
+            let incomplete = folder.path().join(".git/lfs/incomplete");
+            fs::create_dir_all(&incomplete)?;
+            fs::write(incomplete.join(format!("{sha256}.part")), start)?;
+        }
+        let bytes = self.in_clone(repository, folder.path(), "git lfs smudge < pointer").await?;
+        Ok(fs::write(output, bytes)?)
+    }
+
+    /// The token comes from a credential helper, so git-lfs first asks without it and needs a 401.
+    async fn in_clone(
+        &self,
+        repository: &Repository,
+        folder: &Path,
+        script: &str,
+    ) -> Result<Vec<u8>> {
+        let (git, home) = (lab_tools::git_lfs()?, self.scratch()?);
+        let settings = format!(
+            "[user]\nname = {name}\nemail = {name}@example.org\n\
+             [lfs]\nurl = {}/{}.git/info/lfs\n\
+             [credential]\nhelper = \"!f() {{ echo username={name}; echo password={}; }}; f\"\n",
+            self.user.endpoint,
+            repository.id,
+            self.user.token,
+            name = self.user.name,
+        );
+        fs::write(home.path().join(".gitconfig"), settings)?;
+        let mut command = std::process::Command::new("/bin/sh");
+        command.arg("-ec").arg(format!("git init -q -b main; git lfs install >&2; {script}"));
+        command.current_dir(folder).envs(git.environment());
+        command.env("GIT_EXEC_PATH", git.root().join("usr/lib/git-core"));
+        command.env("GIT_TEMPLATE_DIR", git.root().join("usr/share/git-core/templates"));
+        command.env("GIT_CONFIG_NOSYSTEM", "1").env("GIT_TERMINAL_PROMPT", "0");
+        self.run(&command, home.path()).await
+    }
+}

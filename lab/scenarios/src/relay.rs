@@ -1,0 +1,147 @@
+//! A TCP relay that counts a client's bytes, and can fail at a chosen byte.
+//!
+//! A gateway builds its URLs from the request's `Host`, so a client that starts here stays here.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+/// Which way bytes flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// From the client.
+    Sent,
+    /// To the client.
+    Received,
+}
+
+/// What can go wrong on the way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// One byte arrives changed.
+    Corrupt,
+    /// One connection closes.
+    Cut,
+    /// One connection stays open and carries nothing more.
+    Stall,
+    /// So does every connection, until [`Relay::heal`].
+    StallAll,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    counts: [u64; 2],
+    planned: Option<(Fault, Direction, u64)>,
+    has_struck: bool,
+}
+
+impl State {
+    /// Counts `length` more bytes, and gives the fault that strikes them and the offset at which.
+    fn pass(&mut self, direction: Direction, length: usize) -> Option<(Fault, usize)> {
+        let before = self.counts[direction as usize];
+        let is_due = |&(_, way, at): &(_, _, u64)| way == direction && at < before + length as u64;
+        let due = self.planned.filter(is_due);
+        if let Some((Fault::StallAll, ..)) = due {
+            self.has_struck = true;
+            return Some((Fault::StallAll, 0));
+        }
+        self.counts[direction as usize] += length as u64;
+        let (fault, _, at) = due?;
+        (self.planned, self.has_struck) = (None, true);
+        Some((fault, (at - before) as usize))
+    }
+}
+
+/// A running relay. Dropping it closes its connections.
+#[derive(Debug)]
+pub struct Relay {
+    /// Where clients connect, with no slash at the end.
+    pub url: String,
+    state: Arc<Mutex<State>>,
+    _listener: JoinSet<()>,
+}
+
+impl Relay {
+    /// Starts a relay to the server at `url`.
+    pub async fn to(url: &str) -> Result<Self> {
+        let target: SocketAddr = url.trim_start_matches("http://").parse()?;
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let url = format!("http://{}", listener.local_addr()?);
+        let state = Arc::new(Mutex::new(State::default()));
+        let (mut task, shared) = (JoinSet::new(), state.clone());
+        task.spawn(async move {
+            let mut connections = JoinSet::new();
+            while let Ok((client, _)) = listener.accept().await {
+                connections.spawn(connect(client, target, shared.clone()));
+            }
+        });
+        Ok(Self { url, state, _listener: task })
+    }
+
+    /// How many bytes have passed, headers included.
+    pub fn count(&self, direction: Direction) -> u64 {
+        self.state.lock().counts[direction as usize]
+    }
+
+    /// Makes `fault` strike once `after_bytes` more have passed.
+    pub fn plan(&self, fault: Fault, direction: Direction, after_bytes: usize) {
+        let mut state = self.state.lock();
+        let at = state.counts[direction as usize] + after_bytes as u64;
+        (state.planned, state.has_struck) = (Some((fault, direction, at)), false);
+    }
+
+    /// Whether the planned fault has struck.
+    pub fn has_struck(&self) -> bool {
+        self.state.lock().has_struck
+    }
+
+    /// Cancels the planned fault. Connections that have stalled stay so.
+    pub fn heal(&self) {
+        self.state.lock().planned = None;
+    }
+}
+
+async fn connect(
+    mut client: TcpStream,
+    target: SocketAddr,
+    state: Arc<Mutex<State>>,
+) -> Result<()> {
+    let mut server = TcpStream::connect(target).await?;
+    client.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    let ((from_client, to_client), (from_server, to_server)) = (client.split(), server.split());
+    tokio::try_join!(
+        forward(from_client, to_server, Direction::Sent, &state),
+        forward(from_server, to_client, Direction::Received, &state),
+    )?;
+    Ok(())
+}
+
+async fn forward(
+    mut from: ReadHalf<'_>,
+    mut to: WriteHalf<'_>,
+    direction: Direction,
+    state: &Mutex<State>,
+) -> Result<()> {
+    let mut buffer = vec![0; 128 * 1024];
+    loop {
+        let length = from.read(&mut buffer).await?;
+        if length == 0 {
+            return Ok(to.shutdown().await?);
+        }
+        let fault = state.lock().pass(direction, length);
+        match fault {
+            None => {}
+            Some((Fault::Corrupt, offset)) => buffer[offset] ^= 0x10,
+            Some((Fault::Cut, _)) => anyhow::bail!("cut as planned"),
+            Some((Fault::Stall | Fault::StallAll, _)) => std::future::pending().await,
+        }
+        to.write_all(&buffer[..length]).await?;
+    }
+}

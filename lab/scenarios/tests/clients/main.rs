@@ -1,0 +1,44 @@
+//! Unmodified clients against every shape in which Tessera runs.
+
+mod deduplication;
+mod errors;
+mod matrix;
+mod operations;
+
+use anyhow::Result;
+use lab_scenarios::Deployment;
+
+/// Makes a test of each scenario on each deployment that is cheap to start, and one function that
+/// runs them all on a deployment that is not.
+macro_rules! scenarios {
+    ($($area:ident::$scenario:ident),* $(,)?) => {
+        scenarios!(@on embedded: $($area::$scenario),*);
+        scenarios!(@on before_migration: $($area::$scenario),*);
+    };
+    (@on $deployment:ident: $($area:ident::$scenario:ident),*) => {
+        mod $deployment {
+            $(
+                #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+                async fn $scenario() -> anyhow::Result<()> {
+                    crate::$area::$scenario(&crate::Deployment::$deployment().await?).await
+                }
+            )*
+        }
+    };
+}
+
+scenarios![
+    matrix::whatever_one_client_writes_every_other_reads,
+    matrix::a_file_of_several_packs_passes_between_the_protocols,
+    operations::every_repository_operation_works_through_python,
+    deduplication::each_kind_of_client_deduplicates_against_the_other,
+    deduplication::a_copy_in_another_repository_is_stored_once,
+    errors::python_raises_the_exception_that_fits,
+    errors::a_stranger_can_neither_read_nor_write,
+    errors::wrong_bytes_are_refused_and_change_nothing,
+];
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_client_reads_after_a_migration_what_any_wrote_before_it() -> Result<()> {
+    matrix::across_a_migration(&mut Deployment::before_migration().await?).await
+}

@@ -1,0 +1,23 @@
+//! Everything that a repository can do, through the real Python API.
+
+use anyhow::Result;
+use lab_scenarios::{Deployment, Kind, RealClient};
+use lab_tools::python::{HUB_0_16, XET_1_1_10, XET_1_4};
+use serde_json::json;
+
+use crate::matrix::for_each;
+
+/// The releases whose calls to the hub differ most.
+pub(crate) const PYTHONS: [Kind; 5] =
+    [Kind::Python(HUB_0_16), Kind::OLD, Kind::Python(XET_1_1_10), Kind::Python(XET_1_4), Kind::NEW];
+
+pub(crate) async fn every_repository_operation_works_through_python(on: &Deployment) -> Result<()> {
+    for_each(PYTHONS, async |index, kind| {
+        let user = on.user().await?.through(on.gateway(index));
+        // The legacy hub cannot purge, so nor can a repository over which it has authority.
+        let arguments = json!({ "user": user.name, "can_purge": on.legacy.is_none() });
+        let program = concat!(include_str!("expect.py"), include_str!("operations.py"));
+        RealClient::new(kind, &user)?.python(program, arguments).await.map(drop)
+    })
+    .await
+}
