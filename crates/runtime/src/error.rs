@@ -1,7 +1,10 @@
 //! The kinds of failure, named for what the caller should do next.
 
+use serde::{Deserialize, Serialize};
+
 /// Every crate's error has a `kind`. HTTP statuses and exit codes derive from it alone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum ErrorKind {
     /// Nothing is wrong with the request: send it again. A write may or may not have happened.
     Retry,

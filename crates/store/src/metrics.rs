@@ -20,6 +20,11 @@ pub(crate) struct Metrics {
 }
 
 impl Store {
+    /// The decoded bytes of the chunks that no cache held, since this handle was made.
+    pub fn missed_bytes(&self) -> u64 {
+        self.0.metrics.missed_bytes.get()
+    }
+
     /// Adds the store's metrics to a registry.
     pub fn register_metrics(&self, registry: &mut Registry) {
         let metrics = &self.0.metrics;

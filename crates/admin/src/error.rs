@@ -1,0 +1,72 @@
+//! Errors as the operator's API states them, and as the command line reads them back.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use tessera_runtime::ErrorKind;
+
+/// The result of a route.
+pub type Result<T, E = ApiError> = std::result::Result<T, E>;
+
+/// The body of every answer that is not a success.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ApiError {
+    /// What the caller should do next.
+    pub kind: ErrorKind,
+    /// What happened, and how to put it right.
+    #[serde(rename = "error")]
+    pub message: String,
+}
+
+impl ApiError {
+    /// An error of any kind.
+    pub fn new(kind: ErrorKind, message: impl ToString) -> Self {
+        Self { kind, message: message.to_string() }
+    }
+}
+
+impl std::fmt::Display for ApiError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for ApiError {}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = match self.kind {
+            ErrorKind::Retry => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::Conflict => StatusCode::CONFLICT,
+            ErrorKind::NotFound => StatusCode::NOT_FOUND,
+            ErrorKind::Denied => StatusCode::UNAUTHORIZED,
+            ErrorKind::Invalid => StatusCode::BAD_REQUEST,
+            ErrorKind::Full => StatusCode::INSUFFICIENT_STORAGE,
+            ErrorKind::Corrupt | ErrorKind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        if status.is_server_error() {
+            tracing::warn!(error = self.message, "an operator's request failed");
+        }
+        (status, Json(self)).into_response()
+    }
+}
+
+/// Lets `?` convert the error of any crate below, keeping its kind.
+macro_rules! convert {
+    ($($error:ty,)+) => {$(
+        impl From<$error> for ApiError {
+            fn from(error: $error) -> Self {
+                Self::new(error.kind(), error)
+            }
+        }
+    )+};
+}
+
+convert! {
+    tessera_metadata::Error,
+    tessera_objects::Error,
+    tessera_store::Error,
+    tessera_accounts::AccountsError,
+    tessera_catalog::CatalogError,
+}

@@ -1,0 +1,89 @@
+//! Probes for load balancers and for whoever restarts nodes. Each answers 200 or 503, in text.
+
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::get;
+use futures::future;
+use tessera_metadata::{Key, Partition};
+use tokio::time::timeout;
+
+use crate::{Admin, Node, NodeState, Role};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// How many partitions the readiness probe tries.
+const TRIED_PARTITIONS: usize = 3;
+
+type Verdict = Result<&'static str, (StatusCode, String)>;
+
+/// The probes that are cheap enough to be open to anyone, on both addresses.
+pub(crate) fn probes() -> Router<Admin> {
+    Router::new().route("/health/live", get(async || "live\n")).route("/health/ready", get(ready))
+}
+
+/// The probes that look at the whole store, on the admin address only.
+pub(crate) fn cluster_probes() -> Router<Admin> {
+    Router::new().route("/health/cluster", get(cluster)).route("/health/removable", get(removable))
+}
+
+/// One partition is enough: if an etcd group is down, no other node would do any better.
+async fn ready(State(admin): State<Admin>) -> Verdict {
+    if admin.this_node().state == NodeState::Draining {
+        return Err(refusal("this node is draining"));
+    }
+    let partitions = admin.store.metadata().partitions().take(TRIED_PARTITIONS);
+    let reads = partitions.map(|partition| Box::pin(admin.read_from(partition)));
+    future::select_ok(reads).await.map(|_| "ready\n").map_err(refusal)
+}
+
+async fn cluster(State(admin): State<Admin>) -> Verdict {
+    match &admin.problems().await[..] {
+        [] => Ok("healthy\n"),
+        problems => Err(refusal(problems.join("\n"))),
+    }
+}
+
+async fn removable(State(admin): State<Admin>) -> Verdict {
+    let (this, nodes) = (admin.this_node(), admin.nodes().await.map_err(refusal)?);
+    let is_covered = |role| nodes.iter().any(|node| node.name != this.name && node.is_live(role));
+    match this.roles.iter().find(|&&role| !is_covered(role)) {
+        None => Ok("removable\n"),
+        Some(Role::Gateway) => Err(refusal("this is the only live gateway")),
+        Some(Role::Worker) => Err(refusal("this is the only live worker")),
+    }
+}
+
+fn refusal(reason: impl std::fmt::Display) -> (StatusCode, String) {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
+}
+
+impl Admin {
+    /// What is wrong with either engine, as seen from this node.
+    pub(crate) async fn problems(&self) -> Vec<String> {
+        let (metadata, objects) = (self.store.metadata(), self.store.objects());
+        let reads = future::join_all(metadata.partitions().map(|each| self.read_from(each)));
+        let (reads, cells) = tokio::join!(reads, timeout(PATIENCE, objects.confirm_owner()));
+
+        let mut problems = Vec::new();
+        let failures: Vec<_> = reads.iter().filter_map(|read| read.as_ref().err()).collect();
+        if let Some(first) = failures.first() {
+            problems.push(format!("{} of {} partitions: {first}", failures.len(), reads.len()));
+        }
+        match cells {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => problems.push(error.to_string()),
+            Err(_) => problems.push("a cell of the object store does not answer".to_owned()),
+        }
+        problems
+    }
+
+    async fn read_from(&self, partition: Partition) -> Result<(), String> {
+        match timeout(PATIENCE, self.store.metadata().get(&Key::<Node>::new(partition))).await {
+            Ok(read) => read.map(drop).map_err(|error| error.to_string()),
+            Err(_) => Err("the metadata store does not answer".to_owned()),
+        }
+    }
+}

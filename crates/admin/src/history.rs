@@ -1,0 +1,101 @@
+//! The last hour of the whole store's traffic, added up from heartbeats, for the dashboard.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tessera_runtime::Timestamp;
+
+use crate::{Admin, Node, NodeState, Result, Role, Sample};
+
+const KEPT: Duration = Duration::from_secs(3600);
+
+/// Each node reading every heartbeat costs the square of their number. So beyond this many, a node
+/// seldom does so unless someone is watching.
+const SMALL_CLUSTER: usize = 16;
+const IDLE_INTERVAL: Duration = Duration::from_secs(300);
+
+/// The traffic of all nodes at one time.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Point {
+    at: Timestamp,
+    sent_bytes_per_second: f64,
+    received_bytes_per_second: f64,
+    missed_bytes_per_second: f64,
+    requests_per_second: f64,
+    errors_per_second: f64,
+    open_requests: u64,
+    median_first_byte_seconds: Option<f64>,
+    p99_first_byte_seconds: Option<f64>,
+}
+
+impl Point {
+    fn of(nodes: &[Node]) -> Self {
+        let heard = nodes.iter().filter(|node| node.state != NodeState::Silent);
+        let samples = heard.map(|node| &node.traffic).filter(|sample| sample.seconds > 0.0);
+        let rate = |count: fn(&Sample) -> u64| {
+            samples.clone().map(|sample| count(sample) as f64 / sample.seconds).sum()
+        };
+        let mut reads = Sample::default();
+        for sample in samples.clone() {
+            for (bucket, &count) in sample.first_byte_buckets.iter().enumerate() {
+                reads.count_reads(bucket, count);
+            }
+        }
+        Self {
+            at: Timestamp::now(),
+            sent_bytes_per_second: rate(|sample| sample.sent_bytes),
+            received_bytes_per_second: rate(|sample| sample.received_bytes),
+            missed_bytes_per_second: rate(|sample| sample.missed_bytes),
+            requests_per_second: rate(|sample| sample.requests),
+            errors_per_second: rate(|sample| sample.errors),
+            open_requests: samples.clone().map(|sample| sample.open_requests).sum(),
+            median_first_byte_seconds: reads.first_byte_seconds(0.5),
+            p99_first_byte_seconds: reads.first_byte_seconds(0.99),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct History(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    points: VecDeque<Point>,
+    node_count: usize,
+    is_spokesman: bool,
+    watched_at: Timestamp,
+}
+
+impl Admin {
+    pub(crate) fn history(&self) -> Vec<Point> {
+        let mut state = self.0.history.0.lock();
+        state.watched_at = Timestamp::now();
+        state.points.iter().cloned().collect()
+    }
+
+    /// Whether this node reports the whole store's metrics: the first live worker by name does.
+    pub(crate) fn is_spokesman(&self) -> bool {
+        self.0.history.0.lock().is_spokesman
+    }
+
+    pub(crate) async fn extend_history(&self) -> Result<()> {
+        let is_wanted = {
+            let state = self.0.history.0.lock();
+            let is_due = state.points.back().is_none_or(|last| last.at.age() > IDLE_INTERVAL);
+            is_due || state.node_count <= SMALL_CLUSTER || state.watched_at.age() < KEPT
+        };
+        if is_wanted {
+            let nodes = self.nodes().await?;
+            let mut state = self.0.history.0.lock();
+            state.node_count = nodes.len();
+            let first_worker = nodes.iter().find(|node| node.is_live(Role::Worker));
+            state.is_spokesman =
+                first_worker.is_some_and(|node| node.name == self.this_node().name);
+            state.points.push_back(Point::of(&nodes));
+            state.points.retain(|point| point.at.age() < KEPT);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+//! The operator's side of a node: API, health, metrics, audit log and dashboard.
+//!
+//! It is served on an address of its own, and any node answers for the whole store. No promise
+//! rests on anything here, so this crate may trust clocks and serve figures that are a little old.
+//!
+//! Each file of [`routes`] holds a few routes with their request and answer types, which the
+//! command line shares.
+
+mod audit;
+mod census;
+mod error;
+mod health;
+mod history;
+mod presence;
+mod traffic;
+
+pub mod routes;
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use prometheus_client::registry::Registry;
+use tessera_accounts::Accounts;
+use tessera_catalog::Catalog;
+use tessera_store::Store;
+
+pub use audit::AuditEntry;
+pub use census::{Census, Repositories};
+pub use error::{ApiError, Result};
+pub use presence::{Node, NodeState, Role};
+pub use traffic::Sample;
+
+/// The parts of a node that operators act on.
+pub struct Services {
+    /// Files, and through it both engines.
+    pub store: Store,
+    /// Users and tokens.
+    pub accounts: Accounts,
+    /// Repositories.
+    pub catalog: Catalog,
+}
+
+/// The state of every route. It dereferences to the node's [`Services`].
+#[derive(Clone)]
+pub struct Admin(Arc<Shared>);
+
+struct Shared {
+    services: Services,
+    presence: presence::Presence,
+    traffic: Arc<traffic::Traffic>,
+    history: history::History,
+    census: census::Taker,
+    registry: Registry,
+    metrics_token: Option<tessera_chunking::Sha256>,
+}
+
+impl Admin {
+    /// `registry` holds the metrics of the services. `metrics_token` may read them, and no more.
+    pub fn new(
+        services: Services,
+        node: Node,
+        mut registry: Registry,
+        metrics_token: Option<&str>,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            traffic: Arc::new(traffic::Traffic::new(&mut registry)),
+            census: census::Taker::new(&mut registry),
+            presence: presence::Presence::new(node, &mut registry),
+            history: history::History::default(),
+            metrics_token: metrics_token.map(|token| tessera_chunking::Sha256::of(token.as_ref())),
+            services,
+            registry,
+        }))
+    }
+}
+
+impl Deref for Admin {
+    type Target = Services;
+
+    fn deref(&self) -> &Services {
+        &self.0.services
+    }
+}

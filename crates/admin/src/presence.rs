@@ -1,0 +1,173 @@
+//! Heartbeats, by which any node can list the others.
+//!
+//! They are for operators' eyes only. Nodes do not need each other, so nothing waits on one.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Partition, Record, Transaction};
+use tessera_runtime::Timestamp;
+use tokio::time::{Instant, MissedTickBehavior, timeout};
+
+use crate::{Admin, Result, Sample};
+
+const HEARTBEAT: Duration = Duration::from_secs(5);
+const SILENT_AFTER: Duration = Duration::from_secs(20);
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
+const PARTITION: Partition = Partition(0);
+
+/// What a node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// It serves clients.
+    Gateway,
+    /// It migrates, collects and scrubs.
+    Worker,
+}
+
+/// How a node is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// It is at work.
+    Live,
+    /// It has been told to stop, and is finishing its requests.
+    Draining,
+    /// It has missed several heartbeats.
+    Silent,
+}
+
+/// A node, as of its last heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    /// Its name, which a restart keeps.
+    pub name: String,
+    /// The release that it runs.
+    pub version: String,
+    /// What it does.
+    pub roles: Vec<Role>,
+    /// Where it serves clients, if it is a gateway.
+    pub url: Option<String>,
+    /// How it is doing.
+    pub state: NodeState,
+    /// When it started.
+    pub started_at: Timestamp,
+    /// When it last said so.
+    pub seen_at: Timestamp,
+    /// What its clients did just before that.
+    pub traffic: Sample,
+}
+
+impl Record for Node {
+    const TABLE: &'static str = "node";
+}
+
+impl Node {
+    /// A node that is starting now.
+    pub fn starting(name: String, roles: Vec<Role>, url: Option<String>) -> Self {
+        let (version, now) = (env!("CARGO_PKG_VERSION").to_owned(), Timestamp::now());
+        let (state, traffic) = (NodeState::Live, Sample::default());
+        Self { name, version, roles, url, state, started_at: now, seen_at: now, traffic }
+    }
+
+    pub(crate) fn is_live(&self, role: Role) -> bool {
+        self.state == NodeState::Live && self.roles.contains(&role)
+    }
+
+    fn key(&self) -> Key<Self> {
+        Key::new(PARTITION).with(&self.name)
+    }
+}
+
+/// This node's own record.
+pub(crate) struct Presence(Mutex<Node>);
+
+impl Presence {
+    pub(crate) fn new(node: Node, registry: &mut Registry) -> Self {
+        let labels = vec![("name", node.name.clone()), ("version", node.version.clone())];
+        registry.register("node", "This node's name and release", Info::new(labels));
+        Self(Mutex::new(node))
+    }
+}
+
+impl Admin {
+    /// Sends heartbeats, and keeps the history of traffic, until it is dropped.
+    pub async fn beat(self) {
+        let mut ticks = tokio::time::interval(HEARTBEAT);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut before, mut since) = (Sample::default(), Instant::now() - HEARTBEAT);
+        loop {
+            ticks.tick().await;
+            let missed_bytes = self.store.missed_bytes();
+            let totals = Sample { missed_bytes, ..self.0.traffic.take_sample() };
+            self.0.presence.0.lock().traffic = Sample {
+                seconds: std::mem::replace(&mut since, Instant::now()).elapsed().as_secs_f64(),
+                sent_bytes: totals.sent_bytes - before.sent_bytes,
+                received_bytes: totals.received_bytes - before.received_bytes,
+                missed_bytes: totals.missed_bytes - before.missed_bytes,
+                ..totals.clone()
+            };
+            before = totals;
+            match timeout(HEARTBEAT, async {
+                self.announce().await.and(self.extend_history().await)
+            })
+            .await
+            {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => tracing::warn!(%error, "a heartbeat failed"),
+                Err(_) => tracing::warn!("a heartbeat timed out"),
+            }
+        }
+    }
+
+    /// Fails the readiness probe from now on.
+    pub fn start_draining(&self) {
+        self.0.presence.0.lock().state = NodeState::Draining;
+    }
+
+    /// Takes this node off the list. If that fails, it shows as silent for an hour.
+    pub async fn leave(&self) {
+        let mut transaction = Transaction::new(PARTITION);
+        transaction.delete(&self.this_node().key());
+        let _ = timeout(Duration::from_secs(1), self.store.metadata().commit(transaction)).await;
+    }
+
+    pub(crate) fn this_node(&self) -> Node {
+        Node { seen_at: Timestamp::now(), ..self.0.presence.0.lock().clone() }
+    }
+
+    /// Every node that has been heard from lately, by name.
+    pub(crate) async fn nodes(&self) -> Result<Vec<Node>> {
+        let metadata = self.store.metadata();
+        let mut nodes = vec![self.this_node()];
+        let mut records = metadata.scan_all(Key::<Node>::new(PARTITION));
+        while let Some((key, record)) = records.try_next().await? {
+            let mut node = record.value;
+            if node.seen_at.age() > FORGOTTEN_AFTER {
+                let mut transaction = Transaction::new(PARTITION);
+                transaction.require(&key, Some(record.version));
+                transaction.delete(&key);
+                let _ = metadata.commit(transaction).await?;
+            } else if node.name != nodes[0].name {
+                if node.seen_at.age() > SILENT_AFTER {
+                    node.state = NodeState::Silent;
+                }
+                nodes.push(node);
+            }
+        }
+        nodes.sort_by(|left, right| left.name.cmp(&right.name));
+        Ok(nodes)
+    }
+
+    async fn announce(&self) -> Result<()> {
+        let (node, mut transaction) = (self.this_node(), Transaction::new(PARTITION));
+        transaction.put(&node.key(), &node);
+        let _ = self.store.metadata().commit(transaction).await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,38 @@
+//! The operator's API. `docs/reference/openapi.yaml` describes it.
+
+pub mod accounts;
+pub mod audit;
+pub mod status;
+pub mod tokens;
+
+mod estate;
+mod guard;
+mod metrics;
+
+use axum::{Router, middleware};
+use tessera_runtime::ErrorKind;
+
+use crate::{Admin, ApiError, health, traffic};
+
+impl Admin {
+    /// Everything that the admin address serves.
+    pub fn router(&self) -> Router {
+        // Whatever is merged here needs the operator's token, and is audited unless it is a GET.
+        let api = Router::new()
+            .merge(accounts::routes())
+            .merge(audit::routes())
+            .merge(estate::routes())
+            .merge(status::routes())
+            .merge(tokens::routes())
+            .route_layer(middleware::from_fn_with_state(self.clone(), guard::operators_only));
+
+        api.merge(metrics::routes())
+            .merge(health::probes())
+            .merge(health::cluster_probes())
+            .fallback(async || {
+                ApiError::new(ErrorKind::NotFound, "no such route; is this node an older release?")
+            })
+            .layer(middleware::from_fn(traffic::identify))
+            .with_state(self.clone())
+    }
+}

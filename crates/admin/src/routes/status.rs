@@ -1,0 +1,46 @@
+//! The state of the whole store.
+
+use axum::extract::{Query, State};
+use axum::routing::get;
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+
+use crate::history::Point;
+use crate::{Admin, Census, Node, Result};
+
+/// How exact the figures must be.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StatusQuery {
+    /// Count now, however long that takes.
+    pub recount: bool,
+}
+
+/// What `tessera status` shows.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// What is stored.
+    #[serde(flatten)]
+    pub census: Census,
+    /// The nodes that have been heard from in the last hour.
+    pub nodes: Vec<Node>,
+    /// What is wrong with the metadata store or the object store.
+    pub problems: Vec<String>,
+}
+
+pub(super) fn routes() -> Router<Admin> {
+    Router::new().route("/api/status", get(status)).route("/api/traffic", get(traffic))
+}
+
+async fn status(
+    State(admin): State<Admin>,
+    Query(query): Query<StatusQuery>,
+) -> Result<Json<Status>> {
+    let (estate, nodes, problems) =
+        tokio::join!(admin.estate(query.recount), admin.nodes(), admin.problems());
+    Ok(Json(Status { census: estate?.census.clone(), nodes: nodes?, problems }))
+}
+
+async fn traffic(State(admin): State<Admin>) -> Json<Vec<Point>> {
+    Json(admin.history())
+}

@@ -1,0 +1,80 @@
+//! `tessera org`.
+
+use anyhow::Result;
+use reqwest::Method;
+use serde_json::json;
+use tessera_admin::routes::accounts::Organisation;
+
+use crate::operator::Operator;
+use crate::output::{Output, table};
+
+/// Manage organisations, whose members may read and write all their repositories
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  tessera org add lab ada\n  tessera org list")]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    operator: Operator,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Make an organisation with no members
+    #[command(after_help = "Examples:\n  tessera org create lab")]
+    Create {
+        /// Its name
+        #[arg(value_parser = name)]
+        organisation: String,
+    },
+    /// Add a user to an organisation, making either if need be
+    #[command(after_help = "Examples:\n  tessera org add lab ada")]
+    Add(Membership),
+    /// Take a user out of an organisation
+    #[command(after_help = "Examples:\n  tessera org remove lab ada")]
+    Remove(Membership),
+    /// List organisations and their members
+    #[command(after_help = "Examples:\n  tessera org list --json")]
+    List,
+}
+
+#[derive(clap::Args)]
+struct Membership {
+    /// The organisation
+    #[arg(value_parser = name)]
+    organisation: String,
+    /// The user
+    #[arg(value_parser = name)]
+    user: String,
+}
+
+/// Names go into a URL, where other characters would mean something else.
+fn name(text: &str) -> Result<String, &'static str> {
+    let is_plain = text.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
+    is_plain.then(|| text.to_owned()).ok_or("use only letters, digits, `-`, `_` and `.`")
+}
+
+pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result<()> {
+    let (method, path, done) = match verb {
+        Verb::Create { organisation } => {
+            (Method::PUT, organisation.clone(), format!("{organisation} is an organisation."))
+        }
+        Verb::Add(Membership { organisation, user }) => {
+            let done = format!("{user} is in {organisation}.");
+            (Method::PUT, format!("{organisation}/members/{user}"), done)
+        }
+        Verb::Remove(Membership { organisation, user }) => {
+            let done = format!("{user} is not in {organisation}.");
+            (Method::DELETE, format!("{organisation}/members/{user}"), done)
+        }
+        Verb::List => {
+            let all: Vec<Organisation> = operator.get("/api/organisations").await?;
+            let rows = all.iter().map(|each| [each.name.clone(), each.members.join(", ")]);
+            output.result(&all, table(["ORGANISATION", "MEMBERS"], rows));
+            return Ok(());
+        }
+    };
+    operator.send(operator.request(method, &format!("/api/organisations/{path}"))?).await?;
+    output.result(&json!({ "done": done }), &done);
+    Ok(())
+}

@@ -1,0 +1,28 @@
+//! `tessera serve`.
+
+use anyhow::Result;
+
+use crate::output::Output;
+use crate::settings::Settings;
+
+const EXAMPLES: &str = "\
+Examples:
+  tessera serve
+  tessera serve --data /var/lib/tessera --listen 0.0.0.0:8080
+  TESSERA_LEGACY_TOKEN=... tessera serve --legacy https://old-hub.example.com
+  tessera serve --config /etc/tessera.toml --roles worker";
+
+/// Run a node. With no settings, it is the whole store
+///
+/// It prints its addresses once it is ready. SIGTERM lets requests in progress finish; a second
+/// signal stops it at once, which loses nothing that was acknowledged.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    settings: Box<Settings>,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    crate::node::run(&args.settings, output).await
+}

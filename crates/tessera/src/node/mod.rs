@@ -1,0 +1,104 @@
+//! A node's life: bind, open the engines, serve, drain.
+
+mod engines;
+mod listener;
+mod process;
+mod services;
+mod tls;
+
+use std::io::Write;
+
+use anyhow::{Context, Result, anyhow};
+use serde_json::json;
+use tessera_admin::{Node, Role};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+pub(crate) use self::engines::Engines;
+use self::listener::Listener;
+use self::process::StopSignals;
+use self::services::Assembly;
+use self::tls::Tls;
+use crate::output::Output;
+use crate::settings::{ADMIN_TOKEN_FILE, Settings, secret};
+
+pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
+    process::start_logging(&settings.logging)?;
+    process::raise_file_limit();
+    let (network, data) = (&settings.network, &settings.data);
+    std::fs::create_dir_all(data)
+        .with_context(|| format!("cannot create {}; choose another with --data", data.display()))?;
+    let admin_token = admin_token(settings, output)?;
+
+    let tls = Tls::configured(network)?;
+    let bind = async |address: &str, flag: &str| {
+        let hint = || format!("cannot listen on {address}; choose another address with {flag}");
+        Listener::bind(address, tls.clone()).await.with_context(hint)
+    };
+    let operators = bind(&network.admin_listen, "--admin-listen").await?;
+    let clients = bind(&network.listen, "--listen").await?;
+    let (url, admin_url) = (clients.url(), operators.url());
+
+    let default_name = || format!("{}:{}", process::host_name(), operators.address.port());
+    let name = settings.name.clone().unwrap_or_else(default_name);
+    let gateway_url = settings.roles.contains(&Role::Gateway).then(|| url.clone());
+    let node = Node::starting(name.clone(), settings.roles.clone(), gateway_url);
+    let Assembly { gateway, admin, mut workers } =
+        Assembly::new(settings, node, &admin_token).await?;
+
+    let mut signals = StopSignals::new()?;
+    let stop = CancellationToken::new();
+    let mut background = JoinSet::new();
+    background.spawn(admin.clone().beat());
+    // Operators can watch a node until it has drained, so their address is not told to stop.
+    background.spawn(operators.serve(admin.router(), CancellationToken::new()));
+    let serving = tokio::spawn(clients.serve(admin.observe(gateway), stop.clone()));
+
+    tracing::info!(name, url, admin_url, "ready");
+    let text = format!("listening on {url}\noperators and the dashboard on {admin_url}");
+    output.result(&json!({ "name": name, "url": url, "admin_url": admin_url }), text);
+
+    // A worker that has panicked would otherwise leave a node that looks well and does nothing.
+    let outcome = tokio::select! {
+        () = signals.next() => Ok(()),
+        Some(Err(panic)) = workers.join_next() => Err(anyhow!("a worker stopped: {panic}")),
+    };
+
+    tracing::info!("draining; a second signal stops at once");
+    admin.start_draining();
+    // Workers survive a crash at any point, so they can simply be dropped.
+    workers.abort_all();
+    let drain = async {
+        sleep(network.drain_delay).await;
+        stop.cancel();
+        if timeout(network.drain_timeout, serving).await.is_err() {
+            tracing::warn!("some requests outlasted drain_timeout, and are cut off");
+        }
+        background.shutdown().await;
+        admin.leave().await;
+    };
+    tokio::select! {
+        () = drain => tracing::info!("stopped"),
+        () = signals.next() => tracing::warn!("stopped without draining"),
+    }
+    outcome
+}
+
+/// The operator's token from the settings, or else one that is made once and kept beside the data.
+fn admin_token(settings: &Settings, output: Output) -> Result<String> {
+    let read = |file| secret("TESSERA_ADMIN_TOKEN", file);
+    if let Some(token) = read(settings.network.admin_token_file.as_deref())? {
+        return Ok(token);
+    }
+    let file = settings.data.join(ADMIN_TOKEN_FILE);
+    if !file.exists() {
+        // The temporary file is private to this user, and appears whole or not at all.
+        let mut draft = tempfile::NamedTempFile::new_in(&settings.data)?;
+        writeln!(draft, "tsr_{}", hex::encode(tessera_runtime::random::<[u8; 20]>()))?;
+        draft.as_file().sync_all()?;
+        let _ = draft.persist_noclobber(&file);
+    }
+    output.note(format!("The operator's token is in {}.", file.display()));
+    read(Some(&file))?.context("the operator's token has vanished")
+}

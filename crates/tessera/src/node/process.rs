@@ -1,0 +1,56 @@
+//! What a node asks of its operating system: logs, open files and signals.
+
+use std::io::IsTerminal;
+
+use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tessera_runtime::ErrorKind;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::exit::failure;
+use crate::settings::{LogFormat, Logging};
+
+pub(super) fn start_logging(logging: &Logging) -> Result<()> {
+    let filter = EnvFilter::try_new(&logging.log).map_err(|error| {
+        failure(ErrorKind::Invalid, format!("the log filter is wrong: {error}"))
+    })?;
+    // A full disk under the log must not take the node down, as reporting that error would.
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
+    match logging.log_format {
+        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).with_span_list(false).init(),
+    }
+    Ok(())
+}
+
+/// The usual soft limit of 1,024 is far below the number of streams that a gateway holds.
+pub(super) fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+pub(super) fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// SIGTERM and SIGINT, which mean the same.
+pub(super) struct StopSignals(Signal, Signal);
+
+impl StopSignals {
+    pub(super) fn new() -> Result<Self> {
+        Ok(Self(signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?))
+    }
+
+    pub(super) async fn next(&mut self) {
+        tokio::select! {
+            _ = self.0.recv() => {}
+            _ = self.1.recv() => {}
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! A node's settings. Each is declared once, and is at once a flag, a variable and a key of the
+//! configuration file, in that order of precedence.
+
+pub(crate) mod file;
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use tessera_admin::Role;
+use tessera_runtime::ErrorKind;
+
+use crate::exit::failure;
+use crate::units::{parse_bytes, parse_duration};
+
+pub(crate) const DEFAULT_DATA: &str = "tessera-data";
+
+/// Where, in its data directory, a node keeps the operator's token if it had to make one.
+pub(crate) const ADMIN_TOKEN_FILE: &str = "admin-token";
+
+/// Everything about a node that can be set.
+#[derive(Clone, Debug, clap::Args)]
+pub(crate) struct Settings {
+    /// A TOML file whose keys are these flags, with `_` for `-`
+    #[arg(long, env = "TESSERA_CONFIG", value_name = "FILE")]
+    pub(crate) config: Option<PathBuf>,
+    /// The node's directory. With the embedded engines it holds the whole store
+    #[arg(long, env = "TESSERA_DATA", value_name = "DIR", default_value = DEFAULT_DATA)]
+    pub(crate) data: PathBuf,
+    /// What the node does: serve clients, or migrate and collect, or both
+    #[arg(long, env = "TESSERA_ROLES", value_delimiter = ',', default_value = "gateway,worker")]
+    #[arg(value_parser = PossibleValuesParser::new(["gateway", "worker"]).map(role))]
+    pub(crate) roles: Vec<Role>,
+    /// The node's name in `tessera status` [default: HOST:ADMIN-PORT]
+    #[arg(long, env = "TESSERA_NAME")]
+    pub(crate) name: Option<String>,
+    /// How many partitions the metadata has. It cannot change later [default: 16, or 4096 on etcd]
+    #[arg(long, env = "TESSERA_PARTITIONS", value_name = "COUNT")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    pub(crate) partitions: Option<u16>,
+    /// The cells that take new objects, numbered from 0 as the file lists them [default: all]
+    #[arg(long, env = "TESSERA_WRITE_CELLS", value_name = "NUMBERS", value_delimiter = ',')]
+    pub(crate) write_cells: Vec<u16>,
+    #[command(flatten)]
+    pub(crate) network: Network,
+    #[command(flatten)]
+    pub(crate) limits: Limits,
+    #[command(flatten)]
+    pub(crate) logging: Logging,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Network")]
+pub(crate) struct Network {
+    /// Where clients connect. Port 0 takes any free one
+    #[arg(long, env = "TESSERA_LISTEN", value_name = "ADDR", default_value = "127.0.0.1:8080")]
+    pub(crate) listen: String,
+    /// Where operators, Prometheus and the dashboard connect
+    #[arg(long, env = "TESSERA_ADMIN_LISTEN", value_name = "ADDR")]
+    #[arg(default_value = "127.0.0.1:8081")]
+    pub(crate) admin_listen: String,
+    /// The URL that clients are sent back to [default: the one that they used]
+    #[arg(long, env = "TESSERA_PUBLIC_URL", value_name = "URL")]
+    pub(crate) public_url: Option<reqwest::Url>,
+    /// How long a signed URL works. Most clients never renew one, so it must outlast a download
+    #[arg(long, env = "TESSERA_URL_LIFETIME", value_name = "TIME", default_value = "24h")]
+    #[arg(value_parser = parse_duration)]
+    pub(crate) url_lifetime: Duration,
+    /// A PEM certificate chain. With it, both addresses speak TLS. SIGHUP reloads it
+    #[arg(long, env = "TESSERA_TLS_CERTIFICATE", value_name = "FILE")]
+    pub(crate) tls_certificate: Option<PathBuf>,
+    /// The certificate's PEM private key
+    #[arg(long, env = "TESSERA_TLS_KEY", value_name = "FILE")]
+    pub(crate) tls_key: Option<PathBuf>,
+    /// A file with the operator's token, used unless TESSERA_ADMIN_TOKEN is set [default: one is
+    /// made in DIR/admin-token]
+    #[arg(long, env = "TESSERA_ADMIN_TOKEN_FILE", value_name = "FILE")]
+    pub(crate) admin_token_file: Option<PathBuf>,
+    /// A file with the token that /metrics needs, used unless TESSERA_METRICS_TOKEN is set
+    /// [default: it needs none]
+    #[arg(long, env = "TESSERA_METRICS_TOKEN_FILE", value_name = "FILE")]
+    pub(crate) metrics_token_file: Option<PathBuf>,
+    /// How long to go on taking connections after SIGTERM, while /health/ready already fails
+    #[arg(long, env = "TESSERA_DRAIN_DELAY", value_name = "TIME", default_value = "0s")]
+    #[arg(value_parser = parse_duration)]
+    pub(crate) drain_delay: Duration,
+    /// How long to wait after that for requests in progress
+    #[arg(long, env = "TESSERA_DRAIN_TIMEOUT", value_name = "TIME", default_value = "5m")]
+    #[arg(value_parser = parse_duration)]
+    pub(crate) drain_timeout: Duration,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Limits")]
+pub(crate) struct Limits {
+    /// Memory for decoded chunks
+    #[arg(long, env = "TESSERA_CACHE_MEMORY", value_name = "SIZE", default_value = "1GiB")]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) cache_memory: u64,
+    /// Memory for chunks that are being fetched, or are held for a reader
+    #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE", default_value = "512MiB")]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) read_memory: u64,
+    /// Memory for all uploads together. Those that do not fit wait their turn
+    #[arg(long, env = "TESSERA_UPLOAD_MEMORY", value_name = "SIZE", default_value = "4GiB")]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) upload_memory: u64,
+    /// How long a request is held while an engine is unavailable
+    #[arg(long, env = "TESSERA_PATIENCE", value_name = "TIME", default_value = "2m")]
+    #[arg(value_parser = parse_duration)]
+    pub(crate) patience: Duration,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Logging")]
+pub(crate) struct Logging {
+    /// What to log: a level, or a list such as `info,tessera_store=debug`
+    #[arg(long, env = "TESSERA_LOG", value_name = "FILTER", default_value = "info")]
+    pub(crate) log: String,
+    /// How to log, on standard error
+    #[arg(long, env = "TESSERA_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    pub(crate) log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(crate) enum LogFormat {
+    Text,
+    Json,
+}
+
+fn role(name: String) -> Role {
+    if name == "gateway" { Role::Gateway } else { Role::Worker }
+}
+
+/// A secret from a variable or else from a file. None is ever a flag, which any user could see.
+pub(crate) fn secret(variable: &str, file: Option<&Path>) -> Result<Option<String>> {
+    if let Some(secret) = std::env::var(variable).ok().filter(|secret| !secret.is_empty()) {
+        return Ok(Some(secret));
+    }
+    let Some(file) = file else { return Ok(None) };
+    let wrong =
+        |problem: String| failure(ErrorKind::Invalid, format!("{}: {problem}", file.display()));
+    let text = std::fs::read_to_string(file).map_err(|error| wrong(error.to_string()))?;
+    if std::fs::metadata(file)?.permissions().mode() & 0o007 != 0 {
+        return Err(wrong("every user can read this secret; run `chmod o= FILE`".to_owned()));
+    }
+    match text.trim() {
+        "" => Err(wrong("the file is empty; put the secret in it".to_owned())),
+        secret => Ok(Some(secret.to_owned())),
+    }
+}

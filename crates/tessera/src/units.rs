@@ -1,0 +1,80 @@
+//! Sizes, rates and times, as people write and read them.
+
+use std::time::Duration;
+
+use tessera_runtime::Timestamp;
+
+const PREFIXES: [&str; 6] = ["", "k", "M", "G", "T", "P"];
+
+/// Reads `512MiB` or `1.5GB`. Only zero may go without a unit.
+pub(crate) fn parse_bytes(text: &str) -> Result<u64, String> {
+    let unit = text.trim_start_matches(|c: char| c.is_ascii_digit() || c == '.');
+    let number = text[..text.len() - unit.len()].parse::<f64>().ok();
+    let scale = (0..).zip(PREFIXES).find_map(|(power, prefix)| {
+        let is = |suffix| unit.trim().eq_ignore_ascii_case(&format!("{prefix}{suffix}"));
+        is("B").then(|| 1000f64.powi(power)).or(is("iB").then(|| 1024f64.powi(power)))
+    });
+    match (number, scale) {
+        (Some(number), Some(scale)) => Ok((number * scale).round() as u64),
+        _ if text == "0" => Ok(0),
+        _ => Err("write a size with its unit, such as 512MiB or 2GB".to_owned()),
+    }
+}
+
+/// Reads `50MB/s`, as bytes a second.
+#[cfg_attr(not(test), expect(dead_code, reason = "the first command with a rate removes this"))]
+pub(crate) fn parse_rate(text: &str) -> Result<u64, String> {
+    parse_bytes(text.strip_suffix("/s").unwrap_or(text))
+        .map_err(|_| "write a rate with its unit, such as 50MB/s".to_owned())
+}
+
+/// Reads `90s` or `2h 30m`.
+pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
+    humantime::parse_duration(text)
+        .map_err(|_| "write a time with its unit, such as 90s, 15m or 30d".to_owned())
+}
+
+/// A size in decimal units, to three figures.
+pub(crate) fn bytes(count: u64) -> String {
+    let (mut value, mut prefix) = (count as f64, 0);
+    while value >= 999.5 && prefix + 1 < PREFIXES.len() {
+        (value, prefix) = (value / 1000.0, prefix + 1);
+    }
+    let decimals =
+        if prefix == 0 { 0 } else { usize::from(value < 99.95) + usize::from(value < 9.995) };
+    format!("{value:.decimals$} {}B", PREFIXES[prefix])
+}
+
+/// A length of time in its two largest units.
+pub(crate) fn duration(span: Duration) -> String {
+    let exact = humantime::format_duration(Duration::from_secs(span.as_secs())).to_string();
+    exact.split(' ').take(2).collect::<Vec<_>>().join(" ")
+}
+
+/// A time in UTC, to the second.
+pub(crate) fn date(time: Timestamp) -> String {
+    const END_OF_9999: Timestamp = Timestamp(253_402_300_799_000);
+    humantime::format_rfc3339_seconds(time.min(END_OF_9999).into()).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_need_a_unit() {
+        assert_eq!(parse_bytes("1.5GiB"), Ok(3 << 29));
+        assert_eq!(parse_bytes("64 KB"), Ok(64_000));
+        assert_eq!(parse_bytes("0"), Ok(0));
+        assert_eq!(parse_rate("50MB/s"), Ok(50_000_000));
+        for wrong in ["512", "MB", "-1MB", "1.2.3MB", "5 parsecs", ""] {
+            assert!(parse_bytes(wrong).is_err(), "{wrong}");
+        }
+    }
+
+    #[test]
+    fn sizes_show_three_figures() {
+        let shown = [0, 999, 1_234, 99_960, 999_600, 18_000_000_000_000_000].map(bytes);
+        assert_eq!(shown, ["0 B", "999 B", "1.23 kB", "100 kB", "1.00 MB", "18.0 PB"]);
+    }
+}
