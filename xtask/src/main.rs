@@ -1,5 +1,6 @@
 //! The project's chores. Each does its own set-up, so that it works on a fresh machine.
 
+mod demo;
 mod setup;
 mod step;
 mod test;
@@ -9,6 +10,12 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
+    /// Build for release, then migrate a legacy hub under live traffic.
+    Demo {
+        /// `--stay` leaves it running, and `--cluster` uses etcd and Ceph.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
     /// Run every check: format, lints, documentation, models and tests.
     Test,
     /// Build the binaries that scenarios start, then run some tests.
@@ -27,6 +34,7 @@ enum Task {
 fn main() -> anyhow::Result<()> {
     std::env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."))?;
     match Task::parse() {
+        Task::Demo { arguments } => demo::run(&arguments),
         Task::Test => test::everything(),
         Task::Nextest { arguments } => test::nextest(&arguments),
         Task::Models => test::models(),

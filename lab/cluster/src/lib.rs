@@ -10,7 +10,7 @@ mod operator;
 mod ports;
 mod process;
 
-pub use binaries::binary;
+pub use binaries::{binary, choose_tessera};
 pub use gates::{Gate, Gates};
 pub use legacy_hub::{LEGACY_TOKEN, LegacyHub};
 pub use node::{ADMIN_TOKEN, Node, NodeOptions};

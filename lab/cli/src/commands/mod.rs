@@ -1,4 +1,4 @@
-//! One file for each subcommand.
+//! The subcommands. Each has a file here, unless a library of the laboratory offers it whole.
 
 mod generate;
 mod legacy_hub;
@@ -9,6 +9,12 @@ mod torture;
 #[derive(Debug, clap::Parser)]
 #[command(name = "tessera-lab", version)]
 pub(crate) enum Command {
+    /// Measures the main job: the highest read load that is served on time.
+    Bench(lab_bench::main_job::Args),
+    /// Migrates a legacy hub under live traffic, in about a minute.
+    Demo(lab_bench::demo::Args),
+    /// Runs a benchmark of one thing.
+    Measure(lab_bench::measure::Args),
     /// Writes a chain of realistic checkpoints.
     Generate(generate::Args),
     /// Runs a stand-in for the legacy hub.
@@ -22,6 +28,9 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) async fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Bench(args) => lab_bench::main_job::run(args).await,
+            Self::Demo(args) => lab_bench::demo::run(args).await,
+            Self::Measure(args) => lab_bench::measure::run(args).await,
             Self::Generate(args) => generate::run(args),
             Self::LegacyHub(args) => legacy_hub::run(args).await,
             Self::LegacySeed(args) => legacy_seed::run(args),

@@ -1,0 +1,141 @@
+//! What the legacy hub holds at the start: chains of checkpoints, a thousandth of their real size.
+//!
+//! The seed decides the bytes but not the shape, and a larger estate extends a smaller one. So the
+//! most popular repositories have the same sizes in every run, and runs can be compared.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use lab_data::{Checkpoint, Dice, Overlap, Precision, Recipe};
+use lab_legacy_hub::{SeedFile, Seeder};
+use rayon::iter::{IntoParallelIterator, IntoParallelRefIterator, ParallelIterator};
+
+use super::workload::{CACHE_SHARE, MIGRATION_SHARE, Workload};
+
+/// The one user, who belongs to every account. The legacy hub reads it from [`USERS_FILE`].
+pub(crate) const TOKEN: &str = "laboratory-user-token";
+pub(crate) const USERS_FILE: &str = "users";
+
+const LEAST_FILE_BYTES: f64 = 1e6;
+const MOST_FILE_BYTES: f64 = 200e6;
+const GIANT: &str = "giant";
+const GIANT_SHARE: f64 = 1.0 / 3.0;
+const TEAMS: usize = 15;
+const ONE_FORK_IN: usize = 8;
+/// The backlog is a little more than the run can migrate, so that migration lasts throughout.
+const BACKLOG_MARGIN: f64 = 1.05;
+
+/// One repository, with a chain of checkpoints at a path each.
+pub(crate) struct Model {
+    pub(crate) id: String,
+    pub(crate) chain: Recipe,
+    pub(crate) versions: Vec<Arc<Checkpoint>>,
+    /// Whether it migrates during the run. The rest have switched before it.
+    pub(crate) in_backlog: bool,
+}
+
+impl Model {
+    pub(crate) fn bytes(&self) -> u64 {
+        self.versions.iter().map(|checkpoint| checkpoint.size()).sum()
+    }
+}
+
+pub(crate) fn path(version: usize) -> String {
+    format!("checkpoint-{version}/model.safetensors")
+}
+
+/// Every repository, the most popular first.
+pub(crate) struct Estate(pub(crate) Vec<Model>);
+
+impl Estate {
+    pub(crate) fn of(workload: &Workload) -> Self {
+        let backlog_bytes = workload.read_bytes() * MIGRATION_SHARE * BACKLOG_MARGIN;
+        let bytes = (2.0 * backlog_bytes).max(workload.shape.least_estate_bytes as f64);
+        Self::new(workload.seed, bytes, backlog_bytes)
+    }
+
+    pub(crate) fn new(seed: u64, wanted_bytes: f64, wanted_backlog_bytes: f64) -> Self {
+        let mut models: Vec<Model> = Vec::new();
+        let (mut bytes, mut backlog_bytes, mut giant_bytes) = (0.0, 0.0, 0.0);
+        while bytes < wanted_bytes || backlog_bytes < wanted_backlog_bytes {
+            let number = models.len();
+            let mut dice = Dice::new(0, number as u64);
+            let chain = match number % ONE_FORK_IN == ONE_FORK_IN - 1 {
+                true => {
+                    models[dice.below(number as u64) as usize].chain.version(1).fork(dice.roll())
+                }
+                false => chain(seed, number, &mut dice),
+            };
+            let versions =
+                (0..3 + dice.below(8) as u32).map(|version| chain.version(version).build());
+            let is_giant = giant_bytes < bytes * GIANT_SHARE;
+            let owner = if is_giant { GIANT.into() } else { team(number % TEAMS) };
+            let mut model = Model {
+                id: format!("{owner}/run-{seed}-model-{number}"),
+                chain,
+                versions: versions.map(Arc::new).collect(),
+                in_backlog: false,
+            };
+            let size = model.bytes() as f64;
+            bytes += size;
+            model.in_backlog = backlog_bytes
+                < bytes * wanted_backlog_bytes / wanted_bytes - size / 2.0
+                || bytes > wanted_bytes;
+            backlog_bytes += if model.in_backlog { size } else { 0.0 };
+            giant_bytes += if is_giant { size } else { 0.0 };
+            models.push(model);
+        }
+        Self(models)
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.0.iter().map(Model::bytes).sum()
+    }
+
+    /// Caches are keyed by content, so their share is of the distinct bytes, not of all.
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        let checkpoints = self.0.iter().flat_map(|model| &model.versions).map(Arc::as_ref);
+        (Checkpoint::distinct_bytes(checkpoints) as f64 * CACHE_SHARE) as u64
+    }
+
+    /// Adds the estate to a stopped legacy hub. It takes no disk, but every byte is hashed.
+    pub(crate) fn seed(&self, legacy_data: &Path) -> Result<()> {
+        let hash = |model: &Model| -> Vec<SeedFile> {
+            let versions = (0..model.versions.len() as u32).into_par_iter();
+            versions.map(|version| SeedFile::generated(model.chain.version(version))).collect()
+        };
+        let hashed: Vec<_> = self.0.par_iter().map(hash).collect();
+        let mut seeder = Seeder::open(legacy_data)?;
+        for (number, (model, files)) in self.0.iter().zip(hashed).enumerate() {
+            seeder.create(&model.id, number % 3 == 1)?;
+            for (version, file) in files.into_iter().enumerate() {
+                seeder.commit(
+                    &model.id,
+                    &format!("Checkpoint {version}"),
+                    [(path(version), file)],
+                )?;
+            }
+        }
+        let teams = (0..TEAMS).map(team).collect::<Vec<_>>().join(",");
+        std::fs::write(legacy_data.join(USERS_FILE), format!("user:{TOKEN}:{GIANT},{teams}\n"))?;
+        seeder.finish()
+    }
+}
+
+fn team(number: usize) -> String {
+    format!("team-{number}")
+}
+
+fn chain(seed: u64, number: usize, dice: &mut Dice) -> Recipe {
+    // Steps of the golden ratio spread even the first few sizes evenly over the orders of magnitude.
+    let scale = (0.7 + number as f64 * 0.618_033_988_75).fract();
+    let bytes = LEAST_FILE_BYTES * (MOST_FILE_BYTES / LEAST_FILE_BYTES).powf(scale);
+    Recipe {
+        precision: if dice.below(4) == 0 { Precision::Fp32 } else { Precision::Bf16 },
+        overlap: Overlap::ALL[number % Overlap::ALL.len()],
+        shared_percent: 60 + dice.below(31) as u8,
+        zero_percent: if dice.below(10) == 0 { 5 } else { 0 },
+        ..Recipe::new(Dice::new(seed, number as u64).roll(), bytes as u64)
+    }
+}

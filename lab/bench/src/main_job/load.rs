@@ -1,0 +1,177 @@
+//! The users. The loop is open: each transfer starts when it is due, whatever became of the others,
+//! and is timed from then. Every byte is compared with what it should be.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use lab_data::Checkpoint;
+use lab_driver::{Client, Content, Protocol, Repository};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::estate::{Estate, TOKEN, path};
+use super::record::{Class, Outcome, Record, Sample};
+use super::schedule::{Kind, Transfer, schedule};
+use super::workload::Workload;
+use crate::processes::{LOAD, Processes};
+
+/// A transfer is given up after this long, which is three times what the largest pull is allowed.
+const PATIENCE: Duration = Duration::from_secs(10);
+const READ_BACK_PATIENCE: Duration = Duration::from_secs(60);
+const READ_BACKS_IN_FLIGHT: usize = 8;
+
+/// Which part of the schedule this machine plays.
+#[derive(Debug, Clone, Copy, clap::Args)]
+pub(crate) struct Share {
+    /// This load machine's number, from 0.
+    #[arg(long, default_value_t = 0)]
+    pub(crate) index: usize,
+    /// How many load machines there are.
+    #[arg(long, default_value_t = 1, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
+    pub(crate) count: usize,
+}
+
+impl Share {
+    pub(crate) const ALL: Self = Self { index: 0, count: 1 };
+}
+
+/// Plays the schedule from `start`, and then reads back what it pushed.
+pub(crate) async fn play(
+    workload: Workload,
+    estate: &Estate,
+    gateways: &[String],
+    share: Share,
+    start: Instant,
+) -> Result<Record> {
+    let client = Client::new(&gateways[0]).token(TOKEN);
+    let mine = schedule(&workload, estate).into_iter().skip(share.index).step_by(share.count);
+    // Clients know nothing of where data lives, so gateways simply take turns.
+    let jobs = mine.zip(gateways.iter().cycle().skip(share.index));
+    let jobs: Vec<Job> =
+        jobs.map(|(transfer, url)| Job::new(transfer, estate, &client.at(url))).collect();
+
+    sleep_until(start).await;
+    let mut running = JoinSet::new();
+    let launch = async {
+        for job in jobs {
+            sleep_until(start + job.transfer.start).await;
+            running.spawn(async move { (job.run(start).await, job) });
+        }
+        sleep_until(start + workload.duration()).await;
+    };
+    let ((), processor_seconds) = Processes::this_one(LOAD).meter(launch).await;
+
+    let checked = stream::iter(running.join_all().await).map(async |(mut sample, job)| {
+        if sample.class == Class::Push && sample.outcome == Outcome::Verified {
+            sample.outcome = job.read_back().await;
+        }
+        sample
+    });
+    let samples = checked.buffer_unordered(READ_BACKS_IN_FLIGHT).collect().await;
+    Ok(Record { samples, processor_seconds, ..Record::new(workload) })
+}
+
+struct Job {
+    transfer: Transfer,
+    repository: Repository,
+    checkpoint: Arc<Checkpoint>,
+    in_backlog: bool,
+}
+
+impl Job {
+    fn new(transfer: Transfer, estate: &Estate, client: &Client) -> Self {
+        let model = &estate.0[transfer.model];
+        let checkpoint = model.versions.get(transfer.version).cloned();
+        let new = || Arc::new(model.chain.version(transfer.version as u32).build());
+        Self {
+            checkpoint: checkpoint.unwrap_or_else(new),
+            repository: client.model(&model.id),
+            in_backlog: model.in_backlog,
+            transfer,
+        }
+    }
+
+    async fn run(&self, run_start: Instant) -> Sample {
+        let Transfer { start, protocol, version, ref kind, .. } = self.transfer;
+        let (due, size, path) = (run_start + start, self.checkpoint.size(), path(version));
+        let lag_seconds = due.elapsed().as_secs_f64();
+        let (class, bytes, outcome) = match kind {
+            Kind::Pull(range) => {
+                let pull = pull(&self.repository, protocol, &path, &self.checkpoint, range.clone());
+                let class = if *range == (0..size) { Class::File } else { Class::Range };
+                (class, range.end - range.start, until(due + PATIENCE, pull).await)
+            }
+            Kind::Push => {
+                let content = Content::Generated(self.checkpoint.clone());
+                let push = async {
+                    self.repository.push(protocol, "main", &path, content).await?;
+                    Ok(Outcome::Verified)
+                };
+                (Class::Push, size, until(due + PATIENCE, push).await)
+            }
+        };
+        Sample {
+            class,
+            protocol,
+            in_backlog: self.in_backlog,
+            bytes,
+            start_seconds: start.as_secs_f64(),
+            lag_seconds,
+            seconds: due.elapsed().as_secs_f64(),
+            outcome,
+        }
+    }
+
+    /// An acknowledged push must be **saved**, for the other kind of client too.
+    async fn read_back(&self) -> Outcome {
+        let other = Protocol::BOTH[usize::from(self.transfer.protocol == Protocol::BOTH[0])];
+        let (path, whole) = (path(self.transfer.version), 0..self.checkpoint.size());
+        let pull = pull(&self.repository, other, &path, &self.checkpoint, whole);
+        until(Instant::now() + READ_BACK_PATIENCE, pull).await
+    }
+}
+
+/// Pulls a range of a file that is known to exist on `main`, and checks it.
+pub(crate) async fn pull(
+    repository: &Repository,
+    protocol: Protocol,
+    path: &str,
+    expected: &Checkpoint,
+    range: Range<u64>,
+) -> lab_driver::Result<Outcome> {
+    let wrong = |what: &str| Ok(Outcome::Wrong(format!("{}/{path} {what}", repository.id())));
+    let file = match repository.resolve("main", path).await {
+        Err(error) if error.status() == Some(404) => return wrong("is missing"),
+        file => file?,
+    };
+    if file.size != expected.size() {
+        return wrong("has the wrong size");
+    }
+    if protocol == Protocol::Xet && file.xet.is_none() {
+        return Ok(Outcome::Failed("the file is not offered as chunks".into()));
+    }
+    let differs = AtomicBool::new(false);
+    let check = |offset, bytes: &[u8]| {
+        differs.fetch_or(!expected.matches(offset, bytes), Ordering::Relaxed);
+    };
+    let streamed = repository.stream(protocol, &file, range, &check).await;
+    if differs.into_inner() {
+        wrong("has wrong bytes")
+    } else {
+        streamed.map(|()| Outcome::Verified)
+    }
+}
+
+async fn until(
+    deadline: Instant,
+    work: impl Future<Output = lab_driver::Result<Outcome>>,
+) -> Outcome {
+    match timeout_at(deadline, work).await {
+        Ok(outcome) => outcome.unwrap_or_else(|error| Outcome::Failed(error.to_string())),
+        Err(_) => Outcome::Failed("it took so long that it was given up".into()),
+    }
+}

@@ -1,0 +1,36 @@
+//! The main job: people pull checkpoints at peak, through either protocol, while pushes continue
+//! and the estate migrates.
+//!
+//! A `workload` of a few numbers decides an `estate` and a `schedule`, so every machine works them
+//! out alike. `load` plays the users and `operate` the operator. Each makes a `record`; records
+//! merge, and `report` judges them. `search` does all this on one machine, at rising loads, and
+//! `steps` offers each part as a command of its own, for many machines.
+
+pub(crate) mod estate;
+pub(crate) mod load;
+pub(crate) mod operate;
+pub(crate) mod record;
+mod report;
+pub(crate) mod schedule;
+mod search;
+mod steps;
+pub(crate) mod workload;
+
+/// The command line of `tessera-lab bench`.
+#[derive(Debug, clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Option<steps::Step>,
+    #[command(flatten)]
+    search: search::Args,
+}
+
+/// Runs the whole benchmark, or one machine's step of it.
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    crate::processes::allow_many_connections()?;
+    match args.step {
+        Some(step) => step.run().await,
+        None => search::run(args.search).await,
+    }
+}

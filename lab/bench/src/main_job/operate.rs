@@ -1,0 +1,76 @@
+//! The operator, who migrates part of the estate before the run and the backlog during it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lab_cluster::Operator;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::estate::Estate;
+use super::record::{Operations, Record};
+use super::workload::Workload;
+use crate::metrics::Metrics;
+use crate::processes::Processes;
+
+/// How long the rest of the backlog may take once the load has ended, with no limit on its rate.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Migrates everything but the backlog, as fast as it will go.
+pub(crate) async fn prepare(estate: &Estate, operator: &Operator) -> Result<()> {
+    migrate(operator, &["start", "--rate", "unlimited"], estate, false).await?;
+    migrate(operator, &["wait"], estate, false).await
+}
+
+/// Migrates the backlog from `start`, at its share of the load. `nodes` must list every node.
+pub(crate) async fn operate(
+    workload: Workload,
+    estate: &Estate,
+    nodes: &[Operator],
+    start: Instant,
+) -> Result<Record> {
+    let operator = &nodes[0];
+    sleep_until(start).await;
+    let before = Metrics::read(nodes).await?;
+    let rate = format!("{}B/s", workload.migration_bytes_per_second());
+    migrate(operator, &["start", "--rate", &rate], estate, true).await?;
+    sleep_until(start + workload.duration()).await;
+    let counted = Metrics::read(nodes).await?.since(&before);
+
+    // The limit stays until the last pull has had its time, so as not to make that pull late.
+    sleep_until(start + workload.duration() + Duration::from_secs(4)).await;
+    operator.run(&["migrate", "rate", "unlimited"]).await?;
+    let finished = timeout(PATIENCE, migrate(operator, &["wait"], estate, true)).await;
+    let status = operator.status().await?;
+    let total = |name: &str| status[name].as_u64().with_context(|| format!("no {name} in status"));
+    let operations = Operations {
+        counted,
+        logical_bytes: total("logical_bytes")?,
+        stored_bytes: total("stored_bytes")?,
+        finished: matches!(finished, Ok(Ok(()))),
+    };
+    Ok(Record { operations: Some(operations), ..Record::new(workload) })
+}
+
+/// Notes the processor time that daemons use while the load lasts.
+pub(crate) async fn watch(workload: Workload, daemons: &Processes, start: Instant) -> Record {
+    sleep_until(start).await;
+    let ((), processor_seconds) = daemons.meter(sleep_until(start + workload.duration())).await;
+    Record { processor_seconds, ..Record::new(workload) }
+}
+
+/// Runs `tessera migrate` on the backlog, or on the rest.
+async fn migrate(
+    operator: &Operator,
+    words: &[&str],
+    estate: &Estate,
+    backlog: bool,
+) -> Result<()> {
+    let chosen = estate.0.iter().filter(|model| model.in_backlog == backlog);
+    let chosen: Vec<_> = chosen.map(|model| format!("--repository=models/{}", model.id)).collect();
+    let chosen: Vec<_> = chosen.iter().map(String::as_str).collect();
+    // Naming no repository would mean all of them.
+    if !chosen.is_empty() {
+        operator.run(&[&["migrate"], words, &chosen].concat()).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! What one machine saw of a run. Records merge, so no figure is an average of averages.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use lab_driver::Protocol;
+use serde::{Deserialize, Serialize};
+
+use super::workload::{Workload, allowed_seconds};
+use crate::metrics::Metrics;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub(crate) workload: Workload,
+    pub(crate) samples: Vec<Sample>,
+    /// By role, while the load lasted.
+    pub(crate) processor_seconds: BTreeMap<String, f64>,
+    pub(crate) operations: Option<Operations>,
+}
+
+/// One pull or push.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub(crate) class: Class,
+    pub(crate) protocol: Protocol,
+    pub(crate) in_backlog: bool,
+    pub(crate) bytes: u64,
+    /// When it was due, from the start of the run.
+    pub(crate) start_seconds: f64,
+    /// From then until the load generator began it, and until it ended.
+    pub(crate) lag_seconds: f64,
+    pub(crate) seconds: f64,
+    pub(crate) outcome: Outcome,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Class {
+    File,
+    Range,
+    Push,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Outcome {
+    Verified,
+    Failed(String),
+    /// A promise was broken.
+    Wrong(String),
+}
+
+impl Sample {
+    pub(crate) fn is_on_time(&self) -> bool {
+        self.outcome == Outcome::Verified && self.seconds <= allowed_seconds(self.bytes)
+    }
+}
+
+/// What the operator saw.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Operations {
+    /// What the nodes counted while the load lasted.
+    pub(crate) counted: Metrics,
+    /// The store's totals, once migration has ended.
+    pub(crate) logical_bytes: u64,
+    pub(crate) stored_bytes: u64,
+    /// Whether the backlog then migrated to its end.
+    pub(crate) finished: bool,
+}
+
+impl Record {
+    pub(crate) fn new(workload: Workload) -> Self {
+        Self { workload, samples: Vec::new(), processor_seconds: BTreeMap::new(), operations: None }
+    }
+
+    pub(crate) fn merge(mut self, other: Self) -> Result<Self> {
+        ensure!(self.workload == other.workload, "these records are of different runs");
+        self.samples.extend(other.samples);
+        for (role, seconds) in other.processor_seconds {
+            *self.processor_seconds.entry(role).or_default() += seconds;
+        }
+        self.operations = self.operations.or(other.operations);
+        Ok(self)
+    }
+}

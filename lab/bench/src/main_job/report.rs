@@ -1,0 +1,205 @@
+//! The verdict on one run, and the figures behind it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use lab_data::format_bytes;
+use lab_driver::Protocol;
+use serde::Serialize;
+
+use super::estate::Estate;
+use super::record::{Class, Operations, Outcome, Record, Sample};
+use super::schedule::schedule;
+use super::workload::{LEAST_MIGRATION_SHARE, ON_TIME_SHARE, Workload, allowed_seconds, gigabits};
+use crate::processes::{LEGACY_HUB, LOAD};
+use crate::quantile;
+
+const ERRORS_SHOWN: usize = 3;
+const MIGRATED_BYTES: &str = "migration_copied_bytes";
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Report {
+    pub(crate) workload: Workload,
+    /// Why this load was not served on time. If it was, there is nothing here.
+    pub(crate) failures: Vec<String>,
+    /// Answers that broke a promise.
+    pub(crate) wrong_answers: usize,
+    estate_bytes: u64,
+    cache_bytes: u64,
+    transfers: Vec<Row>,
+    push_gbps: f64,
+    migration_gbps: f64,
+    logical_bytes: u64,
+    stored_bytes: u64,
+    /// Stored bytes fetched, for each byte served from the store and for each that missed the cache.
+    fetched_per_byte_served: f64,
+    fetched_per_byte_missed: f64,
+    busy_cores: BTreeMap<String, f64>,
+    /// The offered load over the cores of every daemon, engines included.
+    pub(crate) gbps_per_busy_core: f64,
+    /// How late the load generator began transfers. That time counts against the server.
+    lag_p99_ms: f64,
+    errors: Vec<String>,
+}
+
+/// Some of the transfers.
+#[derive(Debug, Serialize)]
+struct Row {
+    name: String,
+    count: usize,
+    on_time_share: f64,
+    errors: usize,
+    p50_ms: f64,
+    p99_ms: f64,
+    most_ms: f64,
+    /// The time taken over the time allowed, at the 99th percentile.
+    p99_of_allowance: f64,
+}
+
+impl Row {
+    fn new(name: impl ToString, samples: &[Sample], wanted: impl Fn(&Sample) -> bool) -> Self {
+        let samples: Vec<_> = samples.iter().filter(|sample| wanted(sample)).collect();
+        let on_time = samples.iter().filter(|sample| sample.is_on_time()).count();
+        let milliseconds =
+            |share| quantile(samples.iter().map(|sample| sample.seconds * 1e3), share);
+        let used = samples.iter().map(|sample| sample.seconds / allowed_seconds(sample.bytes));
+        Self {
+            name: name.to_string(),
+            count: samples.len(),
+            on_time_share: on_time as f64 / samples.len().max(1) as f64,
+            errors: samples.iter().filter(|sample| sample.outcome != Outcome::Verified).count(),
+            p50_ms: milliseconds(0.5),
+            p99_ms: milliseconds(0.99),
+            most_ms: milliseconds(1.0),
+            p99_of_allowance: quantile(used, 0.99),
+        }
+    }
+}
+
+impl Report {
+    pub(crate) fn new(record: &Record) -> Self {
+        let Record { workload, samples, processor_seconds, operations } = record;
+        let (estate, seconds) = (Estate::of(workload), workload.shape.seconds as f64);
+        let operated = |figure: fn(&Operations) -> u64| operations.as_ref().map_or(0, figure);
+        let counted = |name| operations.as_ref().map_or(0.0, |seen| seen.counted.get(name));
+        let fetched_per = |name| counted("store_fetched_bytes") / counted(name).max(1.0);
+        let pushed = samples.iter().filter(|sample| sample.class == Class::Push);
+        let pushed = pushed.filter(|push| push.outcome == Outcome::Verified).map(|push| push.bytes);
+        let busy_cores: BTreeMap<_, _> =
+            processor_seconds.iter().map(|(role, used)| (role.clone(), used / seconds)).collect();
+        let daemons =
+            busy_cores.iter().filter(|(role, _)| ![LEGACY_HUB, LOAD].contains(&role.as_str()));
+        let (mut wrong, mut failed) = (Vec::new(), Vec::new());
+        for sample in samples {
+            match &sample.outcome {
+                Outcome::Verified => {}
+                Outcome::Failed(reason) => failed.push(reason.clone()),
+                Outcome::Wrong(reason) => wrong.push(reason.clone()),
+            }
+        }
+        let mut report = Self {
+            workload: *workload,
+            failures: Vec::new(),
+            wrong_answers: wrong.len(),
+            estate_bytes: estate.bytes(),
+            cache_bytes: estate.cache_bytes(),
+            transfers: rows(samples),
+            push_gbps: gigabits(pushed.sum::<u64>() as f64) / seconds,
+            migration_gbps: gigabits(counted(MIGRATED_BYTES)) / seconds,
+            logical_bytes: operated(|seen| seen.logical_bytes),
+            stored_bytes: operated(|seen| seen.stored_bytes),
+            fetched_per_byte_served: fetched_per("store_read_bytes"),
+            fetched_per_byte_missed: fetched_per("store_missed_bytes"),
+            gbps_per_busy_core: workload.gbps / daemons.map(|(_, cores)| cores).sum::<f64>(),
+            busy_cores,
+            lag_p99_ms: quantile(samples.iter().map(|sample| sample.lag_seconds * 1e3), 0.99),
+            errors: wrong.into_iter().chain(failed).take(ERRORS_SHOWN).collect(),
+        };
+        report.judge(record, schedule(workload, &estate).len());
+        report
+    }
+
+    fn judge(&mut self, record: &Record, scheduled: usize) {
+        let mut require =
+            |holds: bool, failure: String| self.failures.extend((!holds).then_some(failure));
+        let recorded = record.samples.len();
+        require(
+            recorded == scheduled,
+            format!("{recorded} of {scheduled} transfers were recorded"),
+        );
+        require(self.wrong_answers == 0, format!("{} answers were wrong", self.wrong_answers));
+        for Row { name, on_time_share, .. } in &self.transfers[..Protocol::BOTH.len()] {
+            let failure = format!("{:.1}% of {name} were on time", 100.0 * on_time_share);
+            require(*on_time_share >= ON_TIME_SHARE, failure);
+        }
+        let pushes = record.samples.iter().filter(|sample| sample.class == Class::Push);
+        let failed = pushes.filter(|push| push.outcome != Outcome::Verified).count();
+        require(failed == 0, format!("{failed} pushes failed"));
+        let share = self.migration_gbps / self.workload.gbps;
+        let failure = format!("migration ran at {:.1}% of the reads", 100.0 * share);
+        require(share >= LEAST_MIGRATION_SHARE, failure);
+        let finished = record.operations.as_ref().is_some_and(|seen| seen.finished);
+        require(finished, "migration did not reach its end".into());
+    }
+}
+
+/// The first rows, one for each protocol, are those that are judged.
+fn rows(samples: &[Sample]) -> Vec<Row> {
+    let pulls = |name: &str, wanted: &dyn Fn(&Sample) -> bool| {
+        Row::new(name, samples, |sample| sample.class != Class::Push && wanted(sample))
+    };
+    let mut rows = Vec::new();
+    for protocol in Protocol::BOTH {
+        rows.push(pulls(&format!("{protocol} pulls"), &|sample| sample.protocol == protocol));
+    }
+    for (name, class) in [("files", Class::File), ("ranges", Class::Range)] {
+        for (part, in_backlog) in [("switched", false), ("backlog", true)] {
+            let wanted = |sample: &Sample| (sample.class, sample.in_backlog) == (class, in_backlog);
+            rows.push(pulls(&format!("{name}, {part}"), &wanted));
+        }
+    }
+    for protocol in Protocol::BOTH {
+        let wanted = |sample: &Sample| (sample.class, sample.protocol) == (Class::Push, protocol);
+        rows.push(Row::new(format!("{protocol} pushes"), samples, wanted));
+    }
+    rows
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Workload { seed, gbps, shape } = self.workload;
+        let verdict = match self.failures.is_empty() {
+            true => "on time".into(),
+            false => format!("NOT on time: {}", self.failures.join("; ")),
+        };
+        writeln!(out, "{gbps:.1} Gb/s for {} s, seed {seed}: {verdict}", shape.seconds)?;
+        if shape.spare_legacy_hub {
+            writeln!(out, "  no push went to the legacy hub, which is easier than the main job")?;
+        }
+        let headings = "count  on time  errors   p50 ms   p99 ms   max ms  p99/allowed";
+        writeln!(out, "  {:18}  {headings}", "")?;
+        for row in &self.transfers {
+            let Row { name, count, errors, p50_ms, p99_ms, most_ms, p99_of_allowance, .. } = row;
+            write!(out, "  {name:18}{count:7}{:8.1}%{errors:8}", 100.0 * row.on_time_share)?;
+            writeln!(out, "{p50_ms:9.1}{p99_ms:9.1}{most_ms:9.1}{p99_of_allowance:13.2}")?;
+        }
+        for (name, rate) in [("pushes", self.push_gbps), ("migration", self.migration_gbps)] {
+            writeln!(out, "  {name:12}{rate:.2} Gb/s, {:.1}% of the reads", 100.0 * rate / gbps)?;
+        }
+        let [estate, cache, logical, stored] =
+            [self.estate_bytes, self.cache_bytes, self.logical_bytes, self.stored_bytes]
+                .map(format_bytes);
+        writeln!(out, "  estate      {estate}, with {cache} allowed for caches")?;
+        writeln!(out, "  stored      {stored} for {logical} of files")?;
+        let (served, missed) = (self.fetched_per_byte_served, self.fetched_per_byte_missed);
+        writeln!(
+            out,
+            "  fetched     {served:.2} bytes per byte served, {missed:.2} per byte missed"
+        )?;
+        let cores = self.busy_cores.iter().map(|(role, cores)| format!("{role} {cores:.2}"));
+        writeln!(out, "  busy cores  {}", cores.collect::<Vec<_>>().join(", "))?;
+        writeln!(out, "  efficiency  {:.2} Gb/s per busy core", self.gbps_per_busy_core)?;
+        writeln!(out, "  load lag    {:.1} ms at p99", self.lag_p99_ms)?;
+        self.errors.iter().try_for_each(|error| writeln!(out, "  error       {error}"))
+    }
+}

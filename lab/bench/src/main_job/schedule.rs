@@ -1,0 +1,129 @@
+//! Every pull and push of a run, and when it starts. Nothing here depends on how the server does.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use lab_data::Dice;
+use lab_driver::Protocol;
+
+use super::estate::Estate;
+use super::workload::{PUSH_SHARE, Workload};
+
+/// Ranges run from one tensor's worth to the piece that hf_transfer asks for.
+const LEAST_RANGE_BYTES: u64 = 64 << 10;
+const MOST_RANGE_BYTES: u64 = 10 << 20;
+
+#[derive(Debug, Clone)]
+pub(crate) struct Transfer {
+    pub(crate) start: Duration,
+    pub(crate) protocol: Protocol,
+    pub(crate) model: usize,
+    pub(crate) version: usize,
+    pub(crate) kind: Kind,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) enum Kind {
+    Pull(Range<u64>),
+    /// Adds the next version to the model's chain.
+    Push,
+}
+
+/// The transfers, in the order of their starts.
+pub(crate) fn schedule(workload: &Workload, estate: &Estate) -> Vec<Transfer> {
+    let mut dice = Dice::new(workload.seed, u64::MAX);
+    let mut transfers = pulls(workload, estate, &mut dice);
+    transfers.extend(pushes(workload, estate, &mut dice));
+    transfers.sort_by_key(|transfer| transfer.start);
+    transfers
+}
+
+/// Repositories are chosen by Zipf's law. Half the pulls want the newest checkpoint and half any,
+/// and half want a whole file and half a range.
+fn pulls(workload: &Workload, estate: &Estate, dice: &mut Dice) -> Vec<Transfer> {
+    let mut total_weight = 0.0;
+    let thresholds = (1..=estate.0.len()).map(|rank| {
+        total_weight += 1.0 / rank as f64;
+        total_weight
+    });
+    let thresholds: Vec<f64> = thresholds.collect();
+
+    let (mut pulls, mut bytes) = (Vec::new(), 0.0);
+    while bytes < workload.read_bytes() {
+        let drawn = dice.fraction() * total_weight;
+        let model = thresholds.partition_point(|&threshold| threshold < drawn);
+        let versions = &estate.0[model].versions;
+        let version = (dice.below(2 * versions.len() as u64) as usize).min(versions.len() - 1);
+        let size = versions[version].size();
+        let length = match dice.below(2) {
+            0 => size,
+            _ => dice.log_uniform(LEAST_RANGE_BYTES, MOST_RANGE_BYTES.min(size / 2)),
+        };
+        let offset = dice.below(size - length);
+        bytes += length as f64;
+        pulls.push(Transfer {
+            // Independent uniform starts are a Poisson process with a known total.
+            start: workload.duration().mul_f64(dice.fraction()),
+            protocol: Protocol::BOTH[pulls.len() % 2],
+            model,
+            version,
+            kind: Kind::Pull(offset..offset + length),
+        });
+    }
+    pulls
+}
+
+/// Training runs save at their own steady pace, so repositories take turns.
+fn pushes(workload: &Workload, estate: &Estate, dice: &mut Dice) -> Vec<Transfer> {
+    let is_open = |model: &usize| !(workload.shape.spare_legacy_hub && estate.0[*model].in_backlog);
+    let mut models: Vec<usize> = (0..estate.0.len()).filter(is_open).collect();
+    dice.shuffle(&mut models);
+    let wanted_bytes = workload.read_bytes() * PUSH_SHARE;
+    let (mut pushes, mut bytes) = (Vec::new(), 0.0);
+    for (turn, &model) in models.iter().cycle().enumerate() {
+        if bytes >= wanted_bytes {
+            break;
+        }
+        let versions = &estate.0[model].versions;
+        pushes.push(Transfer {
+            start: workload.duration().mul_f64(bytes / wanted_bytes),
+            protocol: Protocol::BOTH[turn % 2],
+            model,
+            version: versions.len() + turn / models.len(),
+            kind: Kind::Push,
+        });
+        bytes += versions[0].size() as f64;
+    }
+    pushes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::main_job::workload::{MIGRATION_SHARE, Shape};
+
+    #[test]
+    fn every_load_keeps_the_proportions_of_the_main_job() {
+        let shape =
+            Shape { seconds: 20, least_estate_bytes: 8_000_000_000, spare_legacy_hub: false };
+        for gbps in [2.0, 20.0, 250.0] {
+            let workload = Workload { seed: 1, gbps, shape };
+            let estate = Estate::of(&workload);
+            let (mut pulled, mut pushed) = (0, 0);
+            for Transfer { model, kind, .. } in schedule(&workload, &estate) {
+                match kind {
+                    Kind::Pull(range) => pulled += range.end - range.start,
+                    Kind::Push => pushed += estate.0[model].versions[0].size(),
+                }
+            }
+            let backlog = estate.0.iter().filter(|model| model.in_backlog);
+            let backlog: u64 = backlog.map(|model| model.bytes()).sum();
+            for (bytes, share) in [(pulled, 1.0), (pushed, PUSH_SHARE), (backlog, MIGRATION_SHARE)]
+            {
+                let wanted = share * workload.read_bytes();
+                assert!((wanted..wanted * 1.1 + 2e9).contains(&(bytes as f64)), "{gbps}: {share}");
+            }
+            assert!(estate.cache_bytes() < estate.bytes() / 4);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Benchmarks of one thing each, one to a file. Each prints its figures beside their targets.
+
+mod dedup;
+mod large_file;
+mod long_manifest;
+mod table;
+
+use lab_cluster::Node;
+use lab_driver::{Client, Repository};
+
+/// The command line of `tessera-lab measure`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    benchmark: Benchmark,
+    /// The `tessera` to run, instead of the one beside this program.
+    #[arg(long, value_name = "PATH", global = true)]
+    tessera: Option<std::path::PathBuf>,
+    /// Prints the result as JSON.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Benchmark {
+    /// What chains of checkpoints take, against exact deduplication.
+    Dedup(dedup::Args),
+    /// The speed and the node's peak memory for one large file, up and down.
+    LargeFile(large_file::Args),
+    /// Range reads from a file of 1.5 million chunks, against those from a small file.
+    LongManifest(long_manifest::Args),
+}
+
+/// Runs one benchmark. Missing a target is a result, not an error.
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    args.tessera.as_deref().map(lab_cluster::choose_tessera).transpose()?;
+    let table = match args.benchmark {
+        Benchmark::Dedup(args) => dedup::run(args).await?,
+        Benchmark::LargeFile(args) => large_file::run(args).await?,
+        Benchmark::LongManifest(args) => long_manifest::run(args).await?,
+    };
+    crate::print(&table, args.json)
+}
+
+/// A new repository, as its owner reaches it.
+async fn new_model(node: &Node, name: &str) -> anyhow::Result<Repository> {
+    let token = node.operator.create_token("ada").await?;
+    let model = Client::new(&node.url).token(&token).model(&format!("ada/{name}"));
+    model.create(false).await?;
+    Ok(model)
+}
