@@ -1,0 +1,81 @@
+//! What operations cost, counted in calls and bytes.
+
+use tessera_catalog::{Catalog, Change, RefName};
+
+use crate::watched::Cost;
+use crate::{World, proposal, put};
+
+async fn world_with(files: usize) -> World {
+    let world = World::new().await;
+    let file = world.upload("old").await;
+    let paths = (0..files).map(|number| format!("data/train/part-{number:07}-of-9999999.parquet"));
+    let changes = paths.map(|path| put(&path, file)).chain([put("README.md", file)]);
+    world.catalog.commit(&world.repository, &proposal(changes)).await.unwrap();
+    world
+}
+
+async fn cold_commit(world: &World, change: Change) -> Cost {
+    world.engine.take_cost();
+    world.other_node().commit(&world.repository, &proposal([change])).await.unwrap();
+    world.engine.take_cost()
+}
+
+#[tokio::test]
+async fn a_commit_costs_what_it_changes() {
+    let mut costs = Vec::new();
+    for files in [1_000, 100_000] {
+        let world = world_with(files).await;
+        let change = put("data/train/part-0000500-of-9999999.parquet", world.upload("new").await);
+        costs.push(cold_commit(&world, change).await);
+    }
+    let [small, large] = costs[..] else { unreachable!() };
+    assert_eq!((small.commits, large.commits), (1, 1));
+    assert!(
+        large.written_bytes < 10_000 && large.written_bytes < 2 * small.written_bytes,
+        "{costs:?}"
+    );
+    assert!(large.reads < 2 * small.reads, "{costs:?}");
+}
+
+#[tokio::test]
+async fn deleting_a_folder_reads_only_its_edges() {
+    let world = world_with(100_000).await;
+    let cost = cold_commit(&world, Change::DeleteFolder("data".to_owned())).await;
+    assert!(cost.reads < 16 && cost.written_bytes < 1_000, "{cost:?}");
+    assert_eq!(world.paths().await, ["README.md"]);
+}
+
+#[tokio::test]
+async fn a_branch_costs_one_record() {
+    let world = world_with(10_000).await;
+    let head = world.at("main").await.unwrap().head;
+    world.engine.take_cost();
+    world
+        .catalog
+        .create_ref(&world.repository, &RefName::Branch("b".to_owned()), head)
+        .await
+        .unwrap();
+    assert!(world.engine.take_cost().written_bytes < 128);
+}
+
+#[tokio::test]
+async fn a_warm_node_resolves_a_path_with_one_read() {
+    let world = world_with(10_000).await;
+    let resolve = async |catalog: &Catalog, revision: &str| {
+        let located = catalog.locate(&world.repository.name, revision).await.unwrap().unwrap();
+        let snapshot = located.snapshot.unwrap();
+        let file =
+            catalog.tree(snapshot.repository, snapshot.head.tree).get("README.md").await.unwrap();
+        assert!(
+            catalog.file_hashes(&snapshot, &[file.unwrap().sha256]).await.unwrap()[0].is_some()
+        );
+    };
+    let pinned = world.at("main").await.unwrap().head.commit.to_string();
+    for revision in ["main", &pinned] {
+        let node = world.other_node();
+        resolve(&node, revision).await;
+        world.engine.take_cost();
+        resolve(&node, revision).await;
+        assert_eq!(world.engine.take_cost(), Cost { reads: 1, ..Cost::default() });
+    }
+}

@@ -1,0 +1,99 @@
+//! Names, incarnations and refs, when writes arrive late.
+
+use futures::TryStreamExt;
+use tessera_catalog::{CatalogError, Commit, Kind, RefName, Repository};
+
+use crate::watched::Mishap;
+use crate::{World, create, proposal, put};
+
+#[tokio::test]
+async fn a_repository_made_again_inherits_nothing_even_on_a_warm_node() {
+    let world = World::new().await;
+    let file = world.upload("x").await;
+    let old = world.catalog.commit(&world.repository, &proposal([put("a", file)])).await.unwrap();
+    assert!(world.at(&old.commit.to_string()).await.is_some());
+
+    let other = world.other_node();
+    other.delete(&world.repository).await.unwrap();
+    let new = create(&other, "ada/engine").await;
+    assert_eq!(world.at("main").await.unwrap().head.height, 0);
+    assert!(world.at(&old.commit.to_string()).await.is_none());
+    assert!(world.catalog.find(world.repository.id).await.unwrap().is_none());
+
+    // Those who opened the old incarnation reach neither it nor the new one.
+    let late = world.catalog.commit(&world.repository, &proposal([put("b", file)])).await;
+    assert!(matches!(late, Err(CatalogError::RepositoryNotFound(_))));
+    world.catalog.delete(&world.repository).await.unwrap();
+    assert!(world.catalog.find(new.id).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_delayed_creation_does_not_bring_back_a_deleted_branch() {
+    let world = World::new().await;
+    let (branch, head) = (RefName::Branch("b".to_owned()), world.at("main").await.unwrap().head);
+    world.engine.plan(Mishap::Delayed);
+    world.catalog.create_ref(&world.repository, &branch, head).await.unwrap();
+    world.catalog.delete_ref(&world.repository, &branch).await.unwrap();
+    world.engine.deliver_late().await;
+    assert!(world.at("b").await.is_none());
+}
+
+#[tokio::test]
+async fn a_branch_comes_before_a_tag_of_the_same_name() {
+    let world = World::new().await;
+    let first = world.at("main").await.unwrap().head;
+    world
+        .catalog
+        .create_ref(&world.repository, &RefName::Tag("main".to_owned()), first)
+        .await
+        .unwrap();
+    let second = world.catalog.commit(&world.repository, &proposal([])).await.unwrap();
+    for (revision, head) in
+        [("main", second), ("refs/heads/main", second), ("refs/tags/main", first)]
+    {
+        assert_eq!(world.at(revision).await.unwrap().head, head);
+    }
+}
+
+#[tokio::test]
+async fn clearing_a_deleted_repository_spares_its_successor() {
+    let world = World::new().await;
+    let file = world.upload("x").await;
+    world.catalog.commit(&world.repository, &proposal([put("a", file)])).await.unwrap();
+    world.catalog.delete(&world.repository).await.unwrap();
+    let new = create(&world.catalog, "ada/engine").await;
+    world.catalog.clear(world.repository.id).await.unwrap();
+
+    for (id, left) in [(world.repository.id, 0), (new.id, 1)] {
+        let commits: Vec<_> =
+            world.store.metadata().scan_all(id.key::<Commit>()).try_collect().await.unwrap();
+        assert_eq!((commits.len(), world.catalog.refs(id).await.unwrap().len()), (left, left));
+    }
+}
+
+#[tokio::test]
+async fn listings_page_through_every_name_once() {
+    let world = World::new().await;
+    for number in 0..20 {
+        for owner in ["ada", "ada-b", "datasets/ada"] {
+            create(&world.catalog, &format!("{owner}/{number}")).await;
+        }
+    }
+    for (kind, owner, count) in
+        [(Kind::Model, None, 41), (Kind::Model, Some("ada"), 21), (Kind::Dataset, None, 20)]
+    {
+        let mut listed = Vec::<Repository>::new();
+        loop {
+            let after = listed.last().map(|last| &last.name);
+            let page = world.catalog.list(kind, owner, after, 3).await.unwrap();
+            if page.is_empty() {
+                break;
+            }
+            listed.extend(page);
+        }
+        assert_eq!(listed.len(), count);
+        listed.sort_by_key(|repository| repository.id);
+        listed.dedup_by_key(|repository| repository.id);
+        assert_eq!(listed.len(), count);
+    }
+}
