@@ -9,6 +9,8 @@
 
 mod api;
 mod body;
+mod bridge;
+mod chunk_api;
 mod error;
 mod lfs;
 mod request;
@@ -35,6 +37,7 @@ struct Gateway {
     config: GatewayConfig,
     /// Admits the commits that are large enough for their memory to matter.
     large_commits: Semaphore,
+    shard_memory_kib: Semaphore,
 }
 
 type Shared = Arc<Gateway>;
@@ -42,9 +45,12 @@ type Shared = Arc<Gateway>;
 /// Every route that clients use.
 pub fn router(hub: Hub, config: GatewayConfig) -> Router {
     let large_commits = Semaphore::new(api::LARGE_COMMITS_AT_ONCE);
+    let shard_memory_kib = Semaphore::new(chunk_api::SHARD_MEMORY_KIB);
     Router::new()
         .merge(api::routes())
         .merge(lfs::routes())
+        .merge(bridge::routes())
+        .merge(chunk_api::routes())
         .fallback(async || ApiError::new(StatusCode::NOT_FOUND, "this hub serves no such route"))
-        .with_state(Arc::new(Gateway { hub, config, large_commits }))
+        .with_state(Arc::new(Gateway { hub, config, large_commits, shard_memory_kib }))
 }

@@ -30,6 +30,12 @@ pub enum HubError {
     ObjectNotFound(Sha256),
     #[error("object {sha256} has {stored} bytes, not {claimed}")]
     WrongObjectSize { sha256: Sha256, stored: u64, claimed: u64 },
+    #[error("this token of the chunk API only reads: get one from xet-write-token")]
+    PassOnlyReads,
+    #[error(
+        "this upload names chunks that are not here: run it again, and they will be sent ({0})"
+    )]
+    StaleChunks(tessera_store::Error),
     #[error("parentCommit must be 5 to 40 hex digits of a commit's id")]
     InvalidParent,
     #[error("{what} is limited to {limit}: {advice}")]
@@ -54,6 +60,8 @@ impl HubError {
             Self::WrongObjectSize { .. } | Self::InvalidParent | Self::TooLarge { .. } => {
                 ErrorKind::Invalid
             }
+            Self::PassOnlyReads => ErrorKind::Denied,
+            Self::StaleChunks(_) => ErrorKind::Invalid,
             Self::Accounts(error) => error.kind(),
             Self::Catalog(error) => error.kind(),
             Self::Store(error) => error.kind(),

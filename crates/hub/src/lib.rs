@@ -10,7 +10,9 @@
 mod access;
 mod answer;
 mod browse;
+mod chunks;
 mod commit;
+mod content;
 mod copy;
 mod download;
 mod error;
@@ -20,6 +22,7 @@ mod refs;
 mod repositories;
 mod upload;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_accounts::{Accounts, Signer};
@@ -27,6 +30,7 @@ use tessera_catalog::Catalog;
 use tessera_store::Store;
 
 pub use answer::{FileInfo, Info, Item, LfsFile, LogEntry, Page, Summary, TreeEntry};
+pub use chunks::{IssuedPass, Pass};
 pub use commit::{CommitHeader, Draft, MAX_INLINE_BYTES, Operation};
 pub use download::{ContentTicket, Resolved};
 pub use error::{HubError, Result};
@@ -57,12 +61,20 @@ pub struct Hub {
     store: Store,
     signer: Signer,
     config: HubConfig,
+    served: Arc<content::Served>,
 }
 
 impl Hub {
     /// A hub for the files in this store.
     pub fn new(store: Store, accounts: Accounts, signer: Signer, config: HubConfig) -> Self {
-        Self { accounts, catalog: Catalog::new(store.clone()), store, signer, config }
+        Self {
+            accounts,
+            catalog: Catalog::new(store.clone()),
+            store,
+            signer,
+            config,
+            served: Arc::default(),
+        }
     }
 
     /// Users and tokens.

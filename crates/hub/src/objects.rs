@@ -47,6 +47,8 @@ impl Hub {
         files: &[Sha256],
     ) -> Result<()> {
         let repository = self.open(caller, name, Access::Write).await?;
-        Ok(self.store.purge(repository.id, files).await?)
+        self.store.purge(repository.id, files).await?;
+        self.served.forget(repository.id);
+        Ok(())
     }
 }

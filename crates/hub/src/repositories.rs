@@ -43,7 +43,9 @@ impl Hub {
     /// Deletes a repository and all its files.
     pub async fn delete_repository(&self, caller: &Caller, name: &RepositoryName) -> Result<()> {
         let repository = self.open(caller, name, Access::Write).await?;
-        hold(|| self.catalog.delete(&repository)).await
+        hold(|| self.catalog.delete(&repository)).await?;
+        self.served.forget(repository.id);
+        Ok(())
     }
 
     /// Hides or publishes a repository. Signed download URLs work until they expire.

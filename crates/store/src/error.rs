@@ -16,7 +16,7 @@ pub enum Error {
     Metadata(Arc<tessera_metadata::Error>),
     #[error(transparent)]
     Objects(Arc<tessera_objects::Error>),
-    #[error("the upload's body broke off: {0}")]
+    #[error("the upload's body is malformed or broke off: {0}")]
     Body(Arc<dyn std::error::Error + Send + Sync>),
     #[error("the upload was declared as {declared} bytes, but {received} arrived")]
     WrongSize { declared: u64, received: u64 },
@@ -32,9 +32,7 @@ pub enum Error {
     TooLarge,
     #[error("a term in pack {pack} does not match the chunks that it names")]
     WrongTerm { pack: Hash },
-    #[error(
-        "pack {pack} lacks chunks that this upload names, or they were never sent: upload again"
-    )]
+    #[error("chunks of pack {pack} were neither sent with this token nor offered to it")]
     NotGranted { pack: Hash },
     #[error("the file has too many separate runs of chunks: {0}")]
     TooFragmented(Arc<tessera_formats::Error>),

@@ -20,7 +20,7 @@ const PLACES_PER_HINT: usize = 4;
 const WRITES_AT_ONCE: usize = 16;
 
 /// A file of some repository.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId {
     /// The repository.
     pub repository: RepositoryId,

@@ -1,0 +1,118 @@
+//! The bridge: whole files and byte ranges at signed URLs, rebuilt from chunks.
+//!
+//! Invariant (exact): a response holds bytes of one file, since its URL names the content. If
+//! they cannot all be had the connection breaks, which no client takes for success.
+
+mod body;
+mod range;
+
+use std::fmt::Write;
+use std::ops::Range;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::header::{
+    ACCEPT_RANGES, CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_RANGE, CONTENT_TYPE, ETAG, IF_RANGE,
+    X_CONTENT_TYPE_OPTIONS,
+};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
+use axum::response::Response;
+use axum::routing::get;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_hub::{ContentTicket, Hub};
+
+pub(crate) use self::body::{Source, respond};
+pub(crate) use self::range::{Wanted, content_range, unsatisfiable};
+use crate::Shared;
+use crate::error::Result;
+
+pub(crate) fn routes() -> Router<Shared> {
+    Router::new().route("/content/{ticket}", get(content))
+}
+
+async fn content(
+    State(gateway): State<Shared>,
+    Path(ticket): Path<String>,
+    method: Method,
+    request: HeaderMap,
+) -> Result<Response> {
+    let hub = &gateway.hub;
+    let ticket = hub.content_ticket(&ticket)?;
+    let (size, etag) = (ticket.size, format!("\"{}\"", ticket.etag()));
+    let resumes_another_file = request.get(IF_RANGE).is_some_and(|tag| *tag != etag);
+    let wanted = if resumes_another_file { Wanted::Whole } else { Wanted::of(&request, size) };
+    // HEAD must not wait for the object store, but should notice that a file was deleted.
+    let read =
+        |range: Range<u64>| hub.read(&ticket, if method == Method::HEAD { 0..0 } else { range });
+
+    let mut response = match wanted {
+        Wanted::Whole => respond(StatusCode::OK, size, read(0..size).await?).await?,
+        // Old hf_transfer probes even an empty file with a range, and dies on a 416.
+        Wanted::Nothing if size == 0 => {
+            let mut response = respond(StatusCode::OK, 0, read(0..0).await?).await?;
+            response.headers_mut().insert(CONTENT_RANGE, HeaderValue::from_static("bytes */0"));
+            response
+        }
+        Wanted::Nothing => return Ok(unsatisfiable(size)),
+        Wanted::One(range) => {
+            let source = read(range.clone()).await?;
+            let mut response =
+                respond(StatusCode::PARTIAL_CONTENT, range.end - range.start, source).await?;
+            response.headers_mut().insert(CONTENT_RANGE, content_range(&range, size));
+            response
+        }
+        Wanted::Several(ranges) => {
+            drop(read(0..0).await?);
+            several(hub, &ticket, ranges)
+        }
+    };
+    describe(&ticket, etag, response.headers_mut());
+    Ok(response)
+}
+
+fn describe(ticket: &ContentTicket, etag: String, headers: &mut HeaderMap) {
+    let printable = |text: String| HeaderValue::try_from(text).expect("it is printable ASCII");
+    headers.insert(ETAG, printable(etag));
+    headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+    headers.insert(CACHE_CONTROL, HeaderValue::from_static("private, max-age=3600, immutable"));
+    // Users' files must never run as pages of this site.
+    headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    if let Some(commit) = ticket.commit {
+        headers.insert("x-repo-commit", printable(commit.to_string()));
+    }
+    if !ticket.file_name.is_empty() {
+        let mut disposition = "attachment; filename*=UTF-8''".to_owned();
+        for byte in ticket.file_name.bytes() {
+            match byte {
+                b'0'..=b'9' | b'A'..=b'Z' | b'a'..=b'z' | b'-' | b'.' | b'_' => {
+                    disposition.push(byte.into())
+                }
+                _ => write!(disposition, "%{byte:02X}").expect("a string takes any text"),
+            }
+        }
+        headers.insert(CONTENT_DISPOSITION, printable(disposition));
+    }
+}
+
+/// Several ranges as `multipart/byteranges`, read one after another.
+fn several(hub: &Hub, ticket: &ContentTicket, ranges: Vec<Range<u64>>) -> Response {
+    let boundary = format!("{:032x}", tessera_runtime::random::<u128>());
+    let content_type = format!("multipart/byteranges; boundary={boundary}");
+    let end = Bytes::from(format!("\r\n--{boundary}--\r\n"));
+    let (hub, ticket) = (hub.clone(), ticket.clone());
+    let parts = stream::iter(ranges).then(move |range| {
+        let (hub, ticket) = (hub.clone(), ticket.clone());
+        let (first, last, size) = (range.start, range.end - 1, ticket.size);
+        let head = format!("\r\n--{boundary}\r\nContent-Type: application/octet-stream\r\nContent-Range: bytes {first}-{last}/{size}\r\n\r\n");
+        async move { hub.read(&ticket, range).await.map(|bytes| stream::iter([Ok(head.into())]).chain(bytes)) }
+    });
+    let mut response =
+        Response::new(Body::from_stream(parts.try_flatten().chain(stream::iter([Ok(end)]))));
+    *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+    response
+        .headers_mut()
+        .insert(CONTENT_TYPE, content_type.try_into().expect("it is printable ASCII"));
+    response
+}

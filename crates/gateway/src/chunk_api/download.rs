@@ -1,0 +1,120 @@
+//! Reading by chunks: what to fetch, the fetches themselves, and a file's real list of chunks.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::header::CONTENT_RANGE;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use bytes::BufMut;
+use serde::Serialize;
+use tessera_xet::reconstruction::{FetchV1, Term, V1, V2};
+
+use super::Named;
+use super::framing::Segment;
+use super::pass::Shown;
+use crate::Shared;
+use crate::bridge::{Wanted, content_range, respond, unsatisfiable};
+use crate::error::{ApiError, Result};
+use crate::request::{BaseUrl, Query};
+
+/// How much of a file one chunk list covers. No chunk but a file's last is under 8 KiB, so even
+/// the longest list has about 65,536 entries.
+const LISTED_BYTES: u64 = 512 << 20;
+
+pub(super) async fn reconstruction_v1(
+    gateway: State<Shared>,
+    pass: Shown,
+    base: BaseUrl,
+    file: Path<Named>,
+    request: HeaderMap,
+) -> Result<Response> {
+    reconstruction::<V1>(gateway, pass, base, file, request).await
+}
+
+pub(super) async fn reconstruction_v2(
+    gateway: State<Shared>,
+    pass: Shown,
+    base: BaseUrl,
+    file: Path<Named>,
+    request: HeaderMap,
+) -> Result<Response> {
+    reconstruction::<V2>(gateway, pass, base, file, request).await
+}
+
+async fn reconstruction<Answer: From<V1> + Serialize>(
+    State(gateway): State<Shared>,
+    Shown(pass): Shown,
+    base: BaseUrl,
+    Path(Named { hash }): Path<Named>,
+    request: HeaderMap,
+) -> Result<Response> {
+    let ticket = gateway.hub.locate(&pass, &hash).await?;
+    let range = match Wanted::of(&request, ticket.size) {
+        Wanted::Whole => 0..ticket.size,
+        Wanted::One(range) => range,
+        // Clients page past the end, and take this for the end.
+        Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(ticket.size)),
+    };
+    let content = base.content(&gateway.hub.sign_content(&ticket));
+    let (segments, offset_into_first_range) = Segment::covering(ticket.size, range);
+    let mut answer = V1 { offset_into_first_range, ..V1::default() };
+    for (segment, chunks) in segments {
+        let (pack, plain, wire) =
+            (segment.name(&ticket.sha256), segment.in_file(&chunks), segment.on_wire(&chunks));
+        // The last part says nothing new, but old clients merge fetches that have the same URL.
+        let url = format!("{content}/{}/{}-{}", segment.number, chunks.start, chunks.end);
+        answer.terms.push(Term {
+            pack,
+            plain_bytes: (plain.end - plain.start) as u32,
+            chunks: chunks.clone(),
+        });
+        answer
+            .fetches
+            .insert(pack, vec![FetchV1 { chunks, url, bytes: wire.start..=wire.end - 1 }]);
+    }
+    Ok(Json(Answer::from(answer)).into_response())
+}
+
+pub(super) async fn fetch(
+    State(gateway): State<Shared>,
+    Path((ticket, number, _)): Path<(String, u64, String)>,
+    request: HeaderMap,
+) -> Result<Response> {
+    let ticket = gateway.hub.content_ticket(&ticket)?;
+    let segment = Segment::of(ticket.size, number)
+        .ok_or_else(|| ApiError::new(StatusCode::NOT_FOUND, "the file has no such segment"))?;
+    let (status, wire) = match Wanted::of(&request, segment.wire_bytes()) {
+        Wanted::Whole => (StatusCode::OK, 0..segment.wire_bytes()),
+        Wanted::One(range) => (StatusCode::PARTIAL_CONTENT, range),
+        Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(segment.wire_bytes())),
+    };
+    let plain = gateway.hub.read(&ticket, segment.in_file(&Segment::chunks_in(&wire))).await?;
+    let mut response =
+        respond(status, wire.end - wire.start, segment.frame(wire.clone(), plain)).await?;
+    if status == StatusCode::PARTIAL_CONTENT {
+        response.headers_mut().insert(CONTENT_RANGE, content_range(&wire, segment.wire_bytes()));
+    }
+    Ok(response)
+}
+
+/// Our own addition to the protocol, with which a client reuses chunks that it has on disk: the
+/// offset of the chunk that holds byte `offset`, and from that chunk on each one's hash and length.
+pub(super) async fn chunk_list(
+    State(gateway): State<Shared>,
+    Shown(pass): Shown,
+    Path(Named { hash }): Path<Named>,
+    query: Query,
+) -> Result<Vec<u8>> {
+    let offset = query
+        .get("offset")
+        .map_or(Ok(0), str::parse)
+        .map_err(|_| ApiError::invalid("offset must be a number"))?;
+    let ticket = gateway.hub.locate(&pass, &hash).await?;
+    let (start, chunks) = gateway.hub.list_chunks(&ticket, offset, LISTED_BYTES).await?;
+    let mut body = start.to_le_bytes().to_vec();
+    for (hash, plain_bytes) in chunks {
+        body.put_slice(hash.as_bytes());
+        body.put_u32_le(plain_bytes);
+    }
+    Ok(body)
+}

@@ -1,0 +1,69 @@
+//! Handing out passes to the chunk API, and reading them from requests.
+
+use axum::Json;
+use axum::extract::{FromRequestParts, State};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use serde_json::json;
+use tessera_hub::{Access, Caller, IssuedPass, Pass, RepositoryName};
+
+use crate::Shared;
+use crate::error::{ApiError, Result};
+use crate::request::{Asking, BaseUrl, Target, shown_token};
+
+/// It starts with a character that no account's name can.
+pub(super) const PREFIX: &str = "/-/cas";
+
+pub(super) async fn to_read(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    base: BaseUrl,
+    target: Target,
+) -> Result<Response> {
+    issue(&gateway, &caller, &target.name, &base, Access::Read).await
+}
+
+pub(super) async fn to_write(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    base: BaseUrl,
+    target: Target,
+) -> Result<Response> {
+    issue(&gateway, &caller, &target.name, &base, Access::Write).await
+}
+
+async fn issue(
+    gateway: &Shared,
+    caller: &Caller,
+    name: &RepositoryName,
+    base: &BaseUrl,
+    access: Access,
+) -> Result<Response> {
+    let IssuedPass { pass, expires, memory } = gateway.hub.issue_pass(caller, name, access).await?;
+    let url = format!("{}{PREFIX}/{memory}", base.0);
+    // A client's Rust half reads the body, and its Python half the headers.
+    let body = Json(json!({ "casUrl": url, "accessToken": pass, "exp": expires.seconds() }));
+    let headers = [
+        ("x-xet-cas-url", url),
+        ("x-xet-access-token", pass),
+        ("x-xet-token-expiration", expires.seconds().to_string()),
+        ("cache-control", "no-store".to_owned()),
+    ];
+    Ok((headers, body).into_response())
+}
+
+/// The pass that came with a request.
+pub(super) struct Shown(pub(super) Pass);
+
+impl FromRequestParts<Shared> for Shown {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
+        let pass = shown_token(&parts.headers).and_then(|signed| gateway.hub.pass(&signed).ok());
+        let refusal = "this needs an unexpired token from xet-read-token or xet-write-token";
+        let pass = pass.ok_or_else(|| ApiError::new(StatusCode::UNAUTHORIZED, refusal))?;
+        let session = parts.headers.get("x-xet-session-id");
+        Ok(Self(pass.in_session(session.map_or(&[], |session| session.as_bytes()))))
+    }
+}

@@ -1,0 +1,214 @@
+//! What a client of the chunk protocol can ask for, and the pass that lets it.
+//!
+//! Stock clients reuse packs that they remember without asking, and if one has been collected no
+//! error makes them forget it. But they keep a separate memory for each chunk-API URL. So that URL
+//! holds an *epoch*, and a refusal starts a new one: the user's next attempt then succeeds.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::Stream;
+use serde::{Deserialize, Serialize};
+use tessera_accounts::{Access, Caller, TokenId};
+use tessera_catalog::RepositoryName;
+use tessera_chunking::{Hash, Sha256};
+use tessera_metadata::{Key, Record, Transaction};
+use tessera_runtime::{Timestamp, random};
+use tessera_store::{
+    Error as StoreError, Grantee, OfferedPack, RepositoryId, StatedFile, Upload, UploadId,
+};
+
+use crate::{ContentTicket, Hub, HubError, Result, hold};
+
+const PURPOSE: &str = "chunk API";
+/// Long, because a renewed pass looks like a new upload, and leaves the old one's pins to expire.
+const PASS_LIFETIME: Duration = Duration::from_secs(6 * 3600);
+/// How often a file is secured again if a timer ends its upload meanwhile.
+const ATTEMPTS: usize = 3;
+
+/// Signed, it lets its holder use the chunk API in one repository, for as long as the token may.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pass {
+    repository: RepositoryId,
+    token: TokenId,
+    /// Only a pass to write has one.
+    upload: Option<UploadId>,
+}
+
+impl Pass {
+    /// Tells apart uploads that share a pass, as those of some clients do, by their session.
+    pub fn in_session(self, session: &[u8]) -> Self {
+        let derive = |upload: UploadId| Sha256::of(&[&upload.0, session].concat());
+        let shorten = |hash: Sha256| UploadId(*hash.0.first_chunk().expect("a hash is longer"));
+        Self { upload: self.upload.map(derive).map(shorten), ..self }
+    }
+}
+
+/// What a client needs to use the chunk API.
+#[derive(Clone, Debug)]
+pub struct IssuedPass {
+    /// A signed [`Pass`].
+    pub pass: String,
+    /// When it stops working.
+    pub expires: Timestamp,
+    /// Goes into the URL, and so selects which of its memories the client uses.
+    pub memory: String,
+}
+
+/// The present epoch of one token.
+#[derive(Serialize, Deserialize)]
+struct Epoch(u32);
+
+impl Record for Epoch {
+    const TABLE: &'static str = "epoch";
+}
+
+impl Hub {
+    /// Gives a pass to read a repository, or to make one upload to it.
+    pub async fn issue_pass(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        access: Access,
+    ) -> Result<IssuedPass> {
+        let (repository, token) = (self.open(caller, name, access).await?.id, caller.token_id());
+        let (upload, memory) = match access {
+            Access::Read => (None, "read".to_owned()),
+            Access::Write => {
+                let key = self.epoch_key(token);
+                let epoch = hold(|| async {
+                    self.store.metadata().get(&key).await.map_err(StoreError::from)
+                })
+                .await?;
+                (
+                    Some(UploadId::random()),
+                    format!("{token}-{:x}", epoch.map_or(0, |epoch| epoch.value.0)),
+                )
+            }
+        };
+        let expires = Timestamp::now() + PASS_LIFETIME;
+        Ok(IssuedPass {
+            pass: self.signer.sign(PURPOSE, &Pass { repository, token, upload }, expires),
+            expires,
+            memory,
+        })
+    }
+
+    /// The pass that a request shows, if it is ours and has not expired.
+    pub fn pass(&self, signed: &str) -> Result<Pass> {
+        Ok(self.signer.verify(PURPOSE, signed)?)
+    }
+
+    /// A ticket for the file that has this file hash, or this SHA-256, in the pass's repository.
+    pub async fn locate(&self, pass: &Pass, hash: &Hash) -> Result<ContentTicket> {
+        let repository = pass.repository;
+        let (open, alias) = futures::join!(
+            self.reopen(pass.token, repository, Access::Read),
+            self.store.sha256_of(repository, hash)
+        );
+        open?;
+        let sha256 = alias?.unwrap_or(Sha256::from(*hash));
+        let root = self
+            .served_root(repository, sha256)
+            .await?
+            .ok_or(HubError::ObjectNotFound(Sha256::from(*hash)))?;
+        Ok(ContentTicket {
+            repository,
+            sha256,
+            size: root.size,
+            file_name: String::new(),
+            commit: None,
+            blob: None,
+        })
+    }
+
+    /// The hashes and lengths of a file's chunks in `bytes` from `offset`, and where the first starts.
+    pub async fn list_chunks(
+        &self,
+        ticket: &ContentTicket,
+        offset: u64,
+        bytes: u64,
+    ) -> Result<(u64, Vec<(Hash, u32)>)> {
+        let root = self.served_root(ticket.repository, ticket.sha256).await?;
+        let root = root.ok_or(HubError::ObjectNotFound(ticket.sha256))?;
+        let range = offset.min(root.size)..offset.saturating_add(bytes).min(root.size);
+        Ok(self.store.list_chunks(&root, range).await?)
+    }
+
+    /// Packs whose chunks this upload need not send.
+    pub async fn offer_chunks(&self, pass: &Pass, chunk: &Hash) -> Result<Vec<OfferedPack>> {
+        let upload = self.admit_upload(pass).await?;
+        let may_read =
+            |other| async move { self.may_read(pass.token, other).await.unwrap_or(false) };
+        Ok(self.store.offer(&upload, chunk, may_read).await?)
+    }
+
+    /// Stores a pack whose decoded chunks arrive in batches.
+    pub async fn receive_pack<E>(
+        &self,
+        pass: &Pass,
+        pack: Hash,
+        wire_bytes: u64,
+        batches: impl Stream<Item = Result<Vec<Bytes>, E>> + Send,
+    ) -> Result<()>
+    where
+        E: std::error::Error + Send + Sync + 'static,
+    {
+        Ok(self
+            .store
+            .receive_pack(&self.admit_upload(pass).await?, pack, wire_bytes, batches)
+            .await?)
+    }
+
+    /// Makes roots of the files of a shard. Success is the acknowledgement.
+    pub async fn accept_files(&self, pass: &Pass, files: &[StatedFile]) -> Result<()> {
+        let upload = self.admit_upload(pass).await?;
+        if files.is_empty() {
+            return Ok(());
+        }
+        let mut accepted = Err(StoreError::UploadEnded);
+        for _ in 0..ATTEMPTS {
+            if matches!(accepted, Err(StoreError::UploadEnded)) {
+                accepted = self.store.accept(&upload, files).await;
+            }
+        }
+        match accepted {
+            Err(
+                error @ (StoreError::NotGranted { .. }
+                | StoreError::Gone { .. }
+                | StoreError::Damaged { .. }),
+            ) => {
+                hold(|| self.begin_epoch(pass.token)).await?;
+                // Under its new epoch the client will start again from nothing.
+                self.store.end_upload(&upload, files).await.ok();
+                Err(HubError::StaleChunks(error))
+            }
+            Err(error) => Err(error.into()),
+            Ok(_) => {
+                self.store.end_upload(&upload, files).await.ok();
+                Ok(())
+            }
+        }
+    }
+
+    /// The upload that a pass is for, if its token may still write.
+    pub async fn admit_upload(&self, pass: &Pass) -> Result<Upload> {
+        let id = pass.upload.ok_or(HubError::PassOnlyReads)?;
+        self.reopen(pass.token, pass.repository, Access::Write).await?;
+        // Grants follow the token and not its user, or a limited token would inherit the others'.
+        let mut grantee = [0; 16];
+        grantee[..8].copy_from_slice(&pass.token.0);
+        Ok(Upload { repository: pass.repository, id, grantee: Grantee(grantee) })
+    }
+
+    async fn begin_epoch(&self, token: TokenId) -> Result<(), StoreError> {
+        let key = self.epoch_key(token);
+        let mut transaction = Transaction::new(key.partition());
+        transaction.put(&key, &Epoch(random()));
+        Ok(self.store.metadata().commit(transaction).await.map(drop)?)
+    }
+
+    fn epoch_key(&self, token: TokenId) -> Key<Epoch> {
+        Key::new(self.store.metadata().partition_of(&token.0)).with(token)
+    }
+}
