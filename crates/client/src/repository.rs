@@ -14,6 +14,11 @@ pub struct Repository {
 }
 
 impl Repository {
+    /// Its name, without its owner.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
     /// The segments under which the hub's API has it.
     pub(crate) fn api_segments(&self) -> Vec<&str> {
         vec!["api", if self.is_dataset { "datasets" } else { "models" }, &self.owner, &self.name]

@@ -4,9 +4,10 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
+use serde_json::json;
 use tessera_hub::hold;
 
-use super::json::{EntryJson, RepositoryJson, Sibling};
+use super::json::{EntryJson, RepositoryJson, Sibling, date};
 use super::paging::Paging;
 use crate::Shared;
 use crate::body::{Small, parse_json};
@@ -43,7 +44,16 @@ pub(super) async fn tree(
     let page =
         hold(|| gateway.hub.tree(&caller, &target.name, place, recursive, paging.cursor(), limit))
             .await?;
-    Ok(paging.reply(page, EntryJson::from))
+    // The file system of huggingface_hub 0.16 opens nothing without a `lastCommit`. We do not know
+    // which commit last touched a path, so we give the listed one, which is never too early.
+    let mut last_commit = None;
+    if paging.query.is_set("expand") {
+        let log = hold(|| gateway.hub.history(&caller, &target.name, place.0, None, 1)).await?;
+        last_commit = log.items.first().map(|commit| {
+            json!({ "id": commit.id.to_string(), "title": commit.title, "date": date(commit.date) })
+        });
+    }
+    Ok(paging.reply(page, |entry| EntryJson::from(entry).with_last_commit(last_commit.clone())))
 }
 
 #[derive(Deserialize)]

@@ -117,6 +117,14 @@ pub(super) struct EntryJson {
     lfs: Option<Lfs>,
     #[serde(skip_serializing_if = "Option::is_none")]
     xet_hash: Option<Hash>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_commit: Option<serde_json::Value>,
+}
+
+impl EntryJson {
+    pub(super) fn with_last_commit(self, last_commit: Option<serde_json::Value>) -> Self {
+        Self { last_commit, ..self }
+    }
 }
 
 impl From<TreeEntry> for EntryJson {
@@ -129,6 +137,7 @@ impl From<TreeEntry> for EntryJson {
                 path,
                 lfs: None,
                 xet_hash: None,
+                last_commit: None,
             },
             Item::File(file) => Self {
                 r#type: "file",
@@ -137,6 +146,7 @@ impl From<TreeEntry> for EntryJson {
                 path,
                 lfs: Lfs::new(&file, LfsHash::Oid),
                 xet_hash: file.xet_hash,
+                last_commit: None,
             },
         }
     }
