@@ -7,7 +7,7 @@
 //! unknown outcome, a conflict may be with our own earlier attempt, since overwritten.
 
 use crate::engine::Verdict;
-use crate::{Error, Metadata, Result, Transaction, Version};
+use crate::{Error, Key, MAX_OPERATIONS, Metadata, Record, Result, Transaction, Version};
 
 /// How often a transaction is sent. An engine spends its own deadline on each attempt.
 const MAX_ATTEMPTS: usize = 8;
@@ -57,6 +57,25 @@ impl Metadata {
             }
         }
         Err(Error::Unsettled)
+    }
+
+    /// Deletes every record under `prefix`, unread and on no condition. Any of the deletes may land
+    /// late, so this is only for keys that will never be wanted again.
+    pub async fn delete_all<R: Record>(&self, prefix: Key<R>) -> Result<()> {
+        let partition = self.checked(prefix.partition());
+        loop {
+            let page = self.engine().scan(partition, prefix.range(None), MAX_OPERATIONS).await?;
+            let mut transaction = Transaction::new(partition);
+            for (key, _) in &page {
+                transaction.delete(&Key::<R>::from_bytes(partition, key.to_vec()));
+            }
+            if !page.is_empty() {
+                self.commit(transaction).await.map(drop)?;
+            }
+            if page.len() < MAX_OPERATIONS {
+                return Ok(());
+            }
+        }
     }
 
     async fn find_applied(

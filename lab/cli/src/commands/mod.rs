@@ -3,6 +3,7 @@
 mod generate;
 mod legacy_hub;
 mod legacy_seed;
+mod simulate;
 mod torture;
 
 /// Tessera's laboratory.
@@ -21,6 +22,8 @@ pub(crate) enum Command {
     LegacyHub(legacy_hub::Args),
     /// Adds many small repositories to a stopped legacy hub.
     LegacySeed(legacy_seed::Args),
+    /// Runs the real code in a seeded simulation, with faults at every call.
+    Simulate(simulate::Args),
     /// Checks every promise under faults and load.
     Torture(Box<torture::Args>),
 }
@@ -34,6 +37,7 @@ impl Command {
             Self::Generate(args) => generate::run(args),
             Self::LegacyHub(args) => legacy_hub::run(args).await,
             Self::LegacySeed(args) => legacy_seed::run(args),
+            Self::Simulate(args) => simulate::run(args),
             Self::Torture(args) => torture::run(*args).await,
         }
     }

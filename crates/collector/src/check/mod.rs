@@ -1,0 +1,167 @@
+//! Finds every root that is not whole.
+//!
+//! A check has two passes, so that a chunk in 50,000 files is read once. The first compares each
+//! pack with its object, and keeps the verdict in the pack's record (`packs.rs`). The second
+//! compares each root with the records of its packs (`roots.rs`). The scrub makes the same two
+//! passes slowly, a partition at a time (`scrub.rs`).
+//!
+//! Invariant: a check that races with uploads and collection reports no false damage. A record is
+//! blamed only if it was read again after the failure, and had not changed.
+
+mod packs;
+mod roots;
+mod scrub;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+use tessera_chunking::{Hash, Sha256};
+use tessera_formats::ChunkSet;
+use tessera_metadata::{Key, Metadata, Partition, Record, Version};
+use tessera_runtime::Throttle;
+use tessera_store::PackRecord;
+use tokio::sync::Semaphore;
+
+use crate::run::RECORDS_AT_ONCE;
+use crate::steps::{pack_of, patiently};
+use crate::{Collector, Result};
+
+const PARTITIONS_AT_ONCE: usize = 4;
+
+/// How many whole packs are in memory at once.
+const PACKS_AT_ONCE: usize = 8;
+
+const REMEMBERED_PACKS: usize = 10_000;
+
+/// The most damaged files that a report names.
+const NAMED_FILES: usize = 10_000;
+
+/// How closely packs are looked at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Depth {
+    /// Each object is there, has its full length, and starts with the right table.
+    Structure,
+    /// Also, each chunk decodes to bytes that have its hash.
+    Data,
+}
+
+/// What a check found.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CheckReport {
+    /// How many packs were checked.
+    pub packs: u64,
+    /// How many of them are damaged. One that no file needs is only garbage.
+    pub damaged_packs: u64,
+    /// How many roots were checked.
+    pub files: u64,
+    /// Those that are not whole.
+    pub damage: Damage,
+}
+
+/// Roots that are not whole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Damage {
+    /// How many there are.
+    pub count: u64,
+    /// The first of them.
+    pub files: Vec<DamagedFile>,
+}
+
+/// A root that is not whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DamagedFile {
+    /// The name of its repository.
+    pub repository: String,
+    /// Its content.
+    pub sha256: Sha256,
+    /// A ref whose history has the file, and a path that it has there, if any commit has it.
+    pub place: Option<(String, String)>,
+    /// What is wrong.
+    pub problem: String,
+}
+
+/// Each partition keeps what the last check or scrub found among its roots.
+impl Record for Damage {
+    const TABLE: &'static str = "damage";
+}
+
+impl Damage {
+    fn add(&mut self, other: Self) {
+        self.count += other.count;
+        self.files.extend(other.files.into_iter().take(NAMED_FILES - self.files.len()));
+    }
+}
+
+/// One check, or one stretch of the scrub.
+struct Check<'a> {
+    collector: &'a Collector,
+    throttle: &'a Throttle,
+    memory: Semaphore,
+    /// Which chunks of a damaged pack are lost, as of a version of its record.
+    lost: Cache<(Hash, Version), ChunkSet>,
+}
+
+impl Collector {
+    /// Checks every pack and every root. Damage is recorded, so that a new upload can heal it.
+    pub async fn check(&self, depth: Depth, throttle: &Throttle) -> Result<CheckReport> {
+        let check = &Check::new(self, throttle);
+        let mut report = CheckReport::default();
+        let in_partition =
+            |partition| patiently(&self.settings, move || check.packs_in(partition, depth));
+        let all: Vec<_> = self.store.metadata().partitions().map(in_partition).collect();
+        let mut counts = stream::iter(all).buffer_unordered(PARTITIONS_AT_ONCE);
+        while let Some((packs, damaged)) = counts.try_next().await? {
+            report.packs += packs;
+            report.damaged_packs += damaged;
+        }
+        (report.files, report.damage) = check.all_roots().await?;
+        Ok(report)
+    }
+
+    /// The damage that the latest check or scrub of each partition found.
+    pub async fn known_damage(&self) -> Result<Damage> {
+        let keys: Vec<Key<Damage>> = self.store.metadata().partitions().map(Key::new).collect();
+        let mut all = Damage::default();
+        for found in self.store.metadata().get_many(&keys).await?.into_iter().flatten() {
+            all.add(found.value);
+        }
+        Ok(all)
+    }
+}
+
+impl<'a> Check<'a> {
+    fn new(collector: &'a Collector, throttle: &'a Throttle) -> Self {
+        let (memory, lost) = (Semaphore::new(PACKS_AT_ONCE), Cache::new(REMEMBERED_PACKS));
+        Self { collector, throttle, memory, lost }
+    }
+
+    fn metadata(&self) -> &'a Metadata {
+        self.collector.store.metadata()
+    }
+
+    /// How many packs a partition has, and how many of them are damaged.
+    async fn packs_in(&self, partition: Partition, depth: Depth) -> Result<(u64, u64)> {
+        let records = self.metadata().scan_all(Key::<PackRecord>::new(partition)).err_into();
+        let verdicts = records.map_ok(|(key, record)| self.pack(pack_of(&key), record, depth));
+        let mut verdicts = verdicts.try_buffer_unordered(RECORDS_AT_ONCE).boxed();
+        let (mut packs, mut damaged) = (0, 0);
+        while let Some(is_damaged) = verdicts.try_next().await? {
+            packs += 1;
+            damaged += u64::from(is_damaged);
+        }
+        Ok((packs, damaged))
+    }
+
+    async fn all_roots(&self) -> Result<(u64, Damage)> {
+        let settings = &self.collector.settings;
+        let in_partition = |partition| patiently(settings, move || self.roots_in(partition));
+        let all: Vec<_> = self.metadata().partitions().map(in_partition).collect();
+        let mut findings = stream::iter(all).buffered(PARTITIONS_AT_ONCE);
+        let (mut files, mut damage) = (0, Damage::default());
+        while let Some((checked, found)) = findings.try_next().await? {
+            files += checked;
+            damage.add(found);
+        }
+        Ok((files, damage))
+    }
+}

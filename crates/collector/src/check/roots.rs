@@ -1,0 +1,115 @@
+//! Compares roots with the records of their packs, and names those that are not whole.
+
+use futures::{StreamExt, TryStreamExt};
+use tessera_chunking::{Hash, Sha256};
+use tessera_formats::ChunkSet;
+use tessera_metadata::{Key, Partition, Transaction, Versioned};
+use tessera_store::{Manifest, PackRecord, RepositoryId, Retired, Root};
+
+use super::{Check, Damage, DamagedFile};
+use crate::Result;
+use crate::manifest::needs_of;
+use crate::run::RECORDS_AT_ONCE;
+
+/// The most damaged files that are named in one partition. Their record must fit a transaction.
+const NAMED_PER_PARTITION: usize = 200;
+
+struct Finding {
+    repository: RepositoryId,
+    sha256: Sha256,
+    problem: String,
+}
+
+impl Check<'_> {
+    /// Checks a partition's roots, and records the result. Returns how many there were, too.
+    pub(super) async fn roots_in(&self, partition: Partition) -> Result<(u64, Damage)> {
+        let roots = self.metadata().scan_all(Key::<Root>::new(partition)).err_into();
+        let verdicts = roots.map_ok(|(key, root)| self.root(key, root));
+        let mut verdicts = verdicts.try_buffered(RECORDS_AT_ONCE).boxed();
+        let (mut files, mut damage, mut findings) = (0, Damage::default(), Vec::new());
+        while let Some(finding) = verdicts.try_next().await? {
+            files += 1;
+            damage.count += u64::from(finding.is_some());
+            findings.extend(finding.filter(|_| findings.len() < NAMED_PER_PARTITION));
+        }
+        for findings in findings.chunk_by(|a, b| a.repository == b.repository) {
+            damage.files.extend(self.name(findings).await?);
+        }
+
+        let key = Key::<Damage>::new(partition);
+        if self.metadata().get(&key).await?.map(|known| known.value).unwrap_or_default() != damage {
+            let mut transaction = Transaction::new(partition);
+            transaction.put(&key, &damage);
+            self.metadata().commit(transaction).await.map(drop)?;
+        }
+        Ok((files, damage))
+    }
+
+    async fn root(&self, key: Key<Root>, mut root: Versioned<Root>) -> Result<Option<Finding>> {
+        let (repository, sha256) = Root::identify(&key);
+        while let Some(problem) = self.problem(&sha256, &root.value).await? {
+            // It may have been purged and swept, or healed, while we were looking.
+            match self.metadata().get_together((&key, &repository.key::<Retired>())).await? {
+                (None, _) | (_, Some(_)) => break,
+                (Some(now), None) if now.version != root.version => root = now,
+                (Some(_), None) => return Ok(Some(Finding { repository, sha256, problem })),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn problem(&self, sha256: &Sha256, root: &Root) -> Result<Option<String>> {
+        if let Manifest::Embedded(bytes) = &root.manifest {
+            return Ok((Sha256::of(bytes) != *sha256).then(|| "its bytes have changed".into()));
+        }
+        let needs = match needs_of(&self.collector.store, &root.manifest, self.throttle).await? {
+            Ok(needs) => needs.chunks,
+            Err(lacking) => return Ok(Some(format!("manifest {} is lost", lacking.pack()))),
+        };
+        let keys: Vec<_> =
+            needs.keys().map(|pack| PackRecord::key(self.metadata(), pack)).collect();
+        for ((pack, chunks), record) in needs.iter().zip(self.metadata().get_many(&keys).await?) {
+            let lost = self.lost_among(*pack, chunks, record).await?;
+            if lost > 0 {
+                return Ok(Some(format!("pack {pack} has lost {lost} of its chunks")));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A damaged pack harms only the files that need the chunks that are lost.
+    async fn lost_among(
+        &self,
+        pack: Hash,
+        needed: &ChunkSet,
+        mut record: Option<Versioned<PackRecord>>,
+    ) -> Result<usize> {
+        while let Some(seen) = record {
+            if !seen.value.damaged {
+                return Ok(needed.difference(&seen.value.present).len());
+            }
+            let sound = seen.value.present.difference(&self.lost_chunks(pack, &seen).await?);
+            record = self.metadata().get(&PackRecord::key(self.metadata(), &pack)).await?;
+            if record.as_ref().is_some_and(|now| now.version == seen.version) {
+                return Ok(needed.difference(&sound).len());
+            }
+        }
+        Ok(needed.len())
+    }
+
+    /// Puts the findings in one repository into its users' terms.
+    async fn name(&self, findings: &[Finding]) -> Result<Vec<DamagedFile>> {
+        let (catalog, id) = (&self.collector.catalog, findings[0].repository);
+        let name =
+            catalog.name_of(id).await?.map_or_else(|| id.to_string(), |name| name.to_string());
+        let files: Vec<_> = findings.iter().map(|finding| finding.sha256).collect();
+        let mut paths = catalog.paths_of(id, &files).await?;
+        let named = findings.iter().map(|Finding { sha256, problem, .. }| DamagedFile {
+            repository: name.clone(),
+            sha256: *sha256,
+            place: paths.remove(sha256).map(|(found, path)| (found.short().to_owned(), path)),
+            problem: problem.clone(),
+        });
+        Ok(named.collect())
+    }
+}

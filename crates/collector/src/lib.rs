@@ -1,0 +1,57 @@
+//! Reclaims space while uploads go on, and checks that what remains is whole.
+//!
+//! | To follow | Start at |
+//! |---|---|
+//! | why nothing reachable is ever swept | `protocol.rs`, with `rely.rs` in the store |
+//! | all that one collection does, in order | `run.rs` |
+//! | how a mark outgrows one machine | `marks.rs` and `helpers.rs` |
+//! | `tessera check`, and the scrub | `check/mod.rs` |
+//!
+//! The collector takes no lock and holds no lease. Any number may run at once, and one may stop or
+//! sleep for a week at any `await`.
+
+mod check;
+mod compact;
+mod error;
+mod forecast;
+mod helpers;
+mod hints;
+mod manifest;
+mod marks;
+mod metrics;
+mod protocol;
+mod references;
+mod report;
+mod run;
+mod schedule;
+mod settings;
+mod steps;
+mod strays;
+mod tidy;
+
+use std::sync::Arc;
+
+use tessera_catalog::Catalog;
+use tessera_store::Store;
+
+pub use check::{CheckReport, Damage, DamagedFile, Depth};
+pub use error::{Error, Result};
+pub use report::{MarkCost, Report};
+pub use schedule::LastRun;
+pub use settings::{DeletionCap, Options, Settings};
+
+/// A handle to collection and checking. It holds nothing but metrics.
+#[derive(Clone)]
+pub struct Collector {
+    store: Store,
+    catalog: Catalog,
+    settings: Settings,
+    metrics: Arc<metrics::Metrics>,
+}
+
+impl Collector {
+    /// The collector of this store, and of its catalog.
+    pub fn new(store: Store, catalog: Catalog, settings: Settings) -> Self {
+        Self { store, catalog, settings, metrics: Arc::default() }
+    }
+}

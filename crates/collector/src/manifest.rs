@@ -1,0 +1,109 @@
+//! Reads a manifest whole, in one request and past every cache.
+//!
+//! Readers' caches would hide damage from a check, and a mark would empty them of all that is hot.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tessera_chunking::Hash;
+use tessera_formats::{ChunkSet, Index, Page, Table};
+use tessera_runtime::{ErrorKind, Throttle, compute};
+use tessera_store::{Manifest, PackRecord, Store};
+
+use crate::steps::REQUEST_BYTES;
+use crate::{MarkCost, Result};
+
+/// The chunks that a file needs, those that hold its manifest included.
+#[derive(Default)]
+pub(crate) struct Needs {
+    pub(crate) chunks: BTreeMap<Hash, ChunkSet>,
+    pub(crate) cost: MarkCost,
+}
+
+/// Why a manifest could not be had.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lacking {
+    /// By its record, or for want of one, it is not all there: not yet, or not any more.
+    NotStored(Hash),
+    /// Its record says that it is there, and it is not.
+    Damaged(Hash),
+}
+
+impl Lacking {
+    pub(crate) fn pack(self) -> Hash {
+        let (Self::NotStored(pack) | Self::Damaged(pack)) = self;
+        pack
+    }
+}
+
+impl Needs {
+    fn add(&mut self, page: &Page) {
+        for run in page.runs() {
+            self.chunks.entry(run.pack).or_default().insert_range(run.chunks());
+        }
+        self.cost.runs += page.runs().len() as u64;
+    }
+}
+
+/// What a manifest needs. The outer error is an engine's, and the inner one the manifest's.
+pub(crate) async fn needs_of(
+    store: &Store,
+    manifest: &Manifest,
+    throttle: &Throttle,
+) -> Result<Result<Needs, Lacking>> {
+    let mut needs = Needs::default();
+    match manifest {
+        Manifest::Embedded(_) => {}
+        Manifest::Inline(page) => needs.add(page),
+        Manifest::Paged(pack) => return fetch(store, *pack, throttle).await,
+    }
+    Ok(Ok(needs))
+}
+
+async fn fetch(store: &Store, pack: Hash, throttle: &Throttle) -> Result<Result<Needs, Lacking>> {
+    let key = PackRecord::key(store.metadata(), &pack);
+    let mut failed = None;
+    loop {
+        let record = store.metadata().get(&key).await?.map(|record| record.value);
+        let Some(record) = record.filter(has_every_chunk) else {
+            return Ok(Err(Lacking::NotStored(pack)));
+        };
+        // An object that its record still names was not replaced while we were reading it.
+        if failed.as_ref() == Some(&record.object) {
+            return Ok(Err(Lacking::Damaged(pack)));
+        }
+        throttle.admit(record.object_bytes.max(REQUEST_BYTES)).await;
+        match store.objects().get_whole(&record.object).await {
+            Ok(object) => {
+                if let Some(needs) = compute(move || parse(pack, &object)).await {
+                    return Ok(Ok(needs));
+                }
+            }
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {}
+            Err(error) => return Err(error.into()),
+        }
+        failed = Some(record.object);
+    }
+}
+
+fn has_every_chunk(record: &PackRecord) -> bool {
+    record.table_bytes == Table::bytes_for(record.present.len() as u32)
+}
+
+fn parse(pack: Hash, object: &Bytes) -> Option<Needs> {
+    let table = Table::parse(object).ok()?;
+    if table.pack_hash() != pack || table.object_bytes() > object.len() as u64 {
+        return None;
+    }
+    let chunk = |number: u32| {
+        let entry = table.entries().get(number as usize)?;
+        entry.decode(object.slice(entry.span())).ok()
+    };
+    let mut needs = Needs::default();
+    for (number, _) in Index::parse(&chunk(Index::CHUNK)?).ok()?.pages() {
+        needs.add(&Page::parse(&chunk(number)?).ok()?);
+    }
+    needs.chunks.insert(pack, table.present());
+    (needs.cost.manifests, needs.cost.manifest_bytes) = (1, object.len() as u64);
+    Some(needs)
+}

@@ -1,0 +1,183 @@
+//! The set of marked chunks, which need not fit in memory.
+//!
+//! Marks arrive by repository and are wanted by pack. When too many have gathered they are spilled
+//! to the object store, sorted by their packs' partitions, so that each partition's marks can be
+//! had later with one small read of each spill.
+//!
+//! Invariant (reachable): marks are never dropped. A spill that is missing or damaged stops the run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Hash;
+use tessera_formats::{ChunkSet, checksum};
+use tessera_metadata::Partition;
+use tessera_objects::{ObjectKey, Objects};
+use tessera_runtime::{ErrorKind, Timestamp, random};
+use tessera_store::{RepositoryId, Store};
+use tokio::sync::Mutex;
+
+use crate::manifest::Needs;
+use crate::run::RunId;
+use crate::{Error, MarkCost, Result};
+
+/// The folder of all spills.
+pub(crate) const SPILLS: &str = "marks/";
+
+const SPILLS_AT_ONCE: usize = 16;
+
+/// The marks on the packs of one partition.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct MarkedPacks(BTreeMap<Hash, ChunkSet>);
+
+impl MarkedPacks {
+    /// Those of a pack's `chunks` that bear no mark.
+    pub(crate) fn unmarked(&self, pack: &Hash, chunks: &ChunkSet) -> ChunkSet {
+        self.0.get(pack).map_or_else(|| chunks.clone(), |marked| chunks.difference(marked))
+    }
+
+    /// Says whether these are the pack's first marks.
+    fn add(&mut self, pack: Hash, chunks: ChunkSet) -> bool {
+        match self.0.get_mut(&pack) {
+            Some(marked) if marked.contains_all(&chunks) => false,
+            Some(marked) => {
+                *marked = marked.union(&chunks);
+                false
+            }
+            None => self.0.insert(pack, chunks).is_none(),
+        }
+    }
+}
+
+/// An object that holds marks: one section for each partition, in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Spill {
+    object: ObjectKey,
+    /// Where each section ends, and its checksum.
+    sections: Vec<(u64, u32)>,
+}
+
+impl Spill {
+    /// The folder of one run's spills.
+    pub(crate) fn folder(run: RunId) -> String {
+        format!("{SPILLS}{}-{:016x}/", run.began.0, run.nonce)
+    }
+
+    /// When the run began that wrote a spill.
+    pub(crate) fn date(object: &ObjectKey) -> Option<Timestamp> {
+        object.name.strip_prefix(SPILLS)?.split_once('-')?.0.parse().ok().map(Timestamp)
+    }
+
+    async fn load(&self, objects: &Objects, partition: Partition) -> Result<MarkedPacks> {
+        let lost = || Error::MarksLost { object: self.object.to_string() };
+        let place = usize::from(partition.0);
+        let start = place.checked_sub(1).map_or(0, |before| self.sections[before].0);
+        let (end, expected) = self.sections[place];
+        let section = objects.get(&self.object, start..end).await.map_err(|error| {
+            if error.kind() == ErrorKind::Retry { error.into() } else { lost() }
+        })?;
+        if checksum(&section) != expected {
+            return Err(lost());
+        }
+        postcard::from_bytes(&section).map_err(|_| lost())
+    }
+}
+
+/// The result of a mark.
+#[derive(Default)]
+pub(crate) struct Marks {
+    in_memory: BTreeMap<Partition, MarkedPacks>,
+    packs_in_memory: usize,
+    pub(crate) spills: Vec<Spill>,
+    pub(crate) cost: MarkCost,
+}
+
+impl Marks {
+    /// All the marks on one partition's packs.
+    pub(crate) async fn load(
+        &self,
+        objects: &Objects,
+        partition: Partition,
+    ) -> Result<MarkedPacks> {
+        let mut all = self.in_memory.get(&partition).cloned().unwrap_or_default();
+        let loads: Vec<_> =
+            self.spills.iter().map(|spill| spill.load(objects, partition)).collect();
+        let mut sections = stream::iter(loads).buffer_unordered(SPILLS_AT_ONCE);
+        while let Some(MarkedPacks(section)) = sections.try_next().await? {
+            for (pack, chunks) in section {
+                all.add(pack, chunks);
+            }
+        }
+        Ok(all)
+    }
+
+    /// Moves the marks that are in memory to the object store. If that fails, they stay.
+    pub(crate) async fn spill(&mut self, store: &Store, run: RunId) -> Result<()> {
+        if self.packs_in_memory == 0 {
+            return Ok(());
+        }
+        let (mut bytes, mut sections, none) = (Vec::new(), Vec::new(), MarkedPacks::default());
+        for partition in store.metadata().partitions() {
+            let (start, marked) = (bytes.len(), self.in_memory.get(&partition).unwrap_or(&none));
+            bytes = postcard::to_extend(marked, bytes).expect("marks can be serialised");
+            sections.push((bytes.len() as u64, checksum(&bytes[start..])));
+        }
+        let name = format!("{}{:032x}", Spill::folder(run), random::<u128>());
+        let object = ObjectKey { cell: store.objects().choose_cell(), name };
+        store.objects().put(&object, bytes.into()).await?;
+        self.spills.push(Spill { object, sections });
+        self.cost.spills += 1;
+        self.in_memory.clear();
+        self.packs_in_memory = 0;
+        Ok(())
+    }
+}
+
+/// Gathers marks from many references at once. They all wait while it spills.
+pub(crate) struct Marker {
+    marks: Mutex<Marks>,
+    capacity_packs: usize,
+    run: RunId,
+    ignored: BTreeSet<RepositoryId>,
+}
+
+impl Marker {
+    pub(crate) fn new(run: RunId, capacity_packs: usize) -> Self {
+        Self { marks: Mutex::default(), capacity_packs, run, ignored: BTreeSet::new() }
+    }
+
+    /// Leaves out deleted repositories that a real run would have cleared by now.
+    pub(crate) fn ignoring(self, ignored: BTreeSet<RepositoryId>) -> Self {
+        Self { ignored, ..self }
+    }
+
+    pub(crate) fn is_ignoring(&self, repository: RepositoryId) -> bool {
+        self.ignored.contains(&repository)
+    }
+
+    pub(crate) async fn add(&self, store: &Store, needs: Needs) -> Result<()> {
+        let mut marks = self.marks.lock().await;
+        marks.cost += needs.cost;
+        for (pack, chunks) in needs.chunks {
+            let partition = store.metadata().partition_of(pack.as_bytes());
+            let is_new = marks.in_memory.entry(partition).or_default().add(pack, chunks);
+            marks.packs_in_memory += usize::from(is_new);
+        }
+        if marks.packs_in_memory >= self.capacity_packs {
+            marks.spill(store, self.run).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes in what another worker marked.
+    pub(crate) fn adopt(&mut self, spills: Vec<Spill>, cost: MarkCost) {
+        let marks = self.marks.get_mut();
+        marks.spills.extend(spills);
+        marks.cost += MarkCost { helped_stretches: 1, ..cost };
+    }
+
+    pub(crate) fn finish(self) -> Marks {
+        self.marks.into_inner()
+    }
+}

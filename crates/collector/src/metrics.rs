@@ -1,0 +1,48 @@
+//! What the collector counts for Prometheus.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::{Collector, Report};
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    runs: Counter,
+    failures: Counter,
+    swept_packs: Counter,
+    compacted_packs: Counter,
+    freed_bytes: Counter,
+    held_back_bytes: Gauge,
+    pub(crate) verified_bytes: Counter,
+}
+
+impl Metrics {
+    pub(crate) fn count_run(&self, report: &Report, finished: bool) {
+        self.runs.inc();
+        self.failures.inc_by(u64::from(!finished));
+        self.swept_packs.inc_by(report.swept_packs);
+        self.compacted_packs.inc_by(report.compacted_packs);
+        self.freed_bytes.inc_by(report.freed_bytes);
+        self.held_back_bytes.set(report.held_back_bytes as i64);
+    }
+}
+
+impl Collector {
+    /// Adds `gc_*` and `check_*`, which count this node's work.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        let metrics = &*self.metrics;
+        for (name, help, counter) in [
+            ("gc_runs", "Collections that ended", &metrics.runs),
+            ("gc_failures", "Collections that ended with an error", &metrics.failures),
+            ("gc_swept_packs", "Packs deleted whole", &metrics.swept_packs),
+            ("gc_compacted_packs", "Packs rewritten without dead chunks", &metrics.compacted_packs),
+            ("gc_freed_bytes", "Space that came back", &metrics.freed_bytes),
+            ("check_verified_bytes", "Bytes read by checks and the scrub", &metrics.verified_bytes),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        let help = "Garbage that the last run left because of its cap";
+        registry.register("gc_held_back_bytes", help, metrics.held_back_bytes.clone());
+    }
+}

@@ -1,0 +1,180 @@
+//! The collector's half of collection: condemn, note, mark, sweep (`models/gc.pml`).
+//!
+//! Invariant (reachable): a chunk is swept only if it was condemned at a noted version of its
+//! record, a mark that began after the note found nothing that refers to it, and the record still
+//! has that version.
+//!
+//! A writer pins and then looks for condemned chunks; we condemn and then look for pins. If it
+//! looked before our note, its pin was there before our mark, which sees the pin or the root that
+//! it became. If it looked afterwards, it rescued the chunk, and the version is no longer ours.
+//!
+//! Nothing here depends on how long a step takes, or on being the only collector. The types carry
+//! the order: a sweep needs the [`Marked`] that only a [`Noted`] can become.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use tessera_chunking::Hash;
+use tessera_formats::ChunkSet;
+use tessera_metadata::{Key, Partition, Transaction, Version, Versioned};
+use tessera_runtime::{Timestamp, fault};
+use tessera_store::{PackRecord, Pin, Root};
+
+use crate::Result;
+use crate::marks::{Marker, Marks};
+use crate::run::{RECORDS_AT_ONCE, Run, share_of};
+use crate::steps::{each, pack_of};
+
+/// The versions of records whose condemned chunks have had their grace.
+#[derive(Default)]
+struct Noted(BTreeMap<Partition, Vec<(Hash, Version)>>);
+
+/// A note, and a mark that began after it.
+struct Marked {
+    noted: Noted,
+    marks: Marks,
+}
+
+impl Run<'_> {
+    /// Sweeps what earlier runs condemned, and condemns what a later run may sweep.
+    pub(crate) async fn collect_packs(&self) -> Result<()> {
+        let mut earlier = None;
+        if self.options.grace.is_zero() {
+            // With no grace to wait out, this run does the earlier one's work too.
+            let marks = self.mark_everything().await?;
+            self.condemn(&marks).await?;
+            earlier = Some(marks);
+        }
+        let noted = self.note().await?;
+        fault::gate("gc-after-note").await;
+        let marked = match earlier {
+            Some(_) if noted.0.is_empty() => return Ok(()),
+            Some(marks) if fault::planted("BUG_MARK_BEFORE_CONDEMN") => Marked { noted, marks },
+            _ => self.mark(noted).await?,
+        };
+        fault::gate("gc-after-mark").await;
+        self.sweep(&marked).await?;
+        self.condemn(&marked.marks).await
+    }
+
+    /// Step 1. The mark may be of any age: a wrong choice costs a writer one rescue.
+    async fn condemn(&self, marks: &Marks) -> Result<()> {
+        self.each_partition(|partition| async move {
+            let marked = &marks.load(self.store.objects(), partition).await?;
+            let records = self.metadata().scan_all(Key::<PackRecord>::new(partition)).err_into();
+            let condemn = |(key, record): (_, Versioned<PackRecord>)| async move {
+                let unmarked = marked.unmarked(&pack_of(&key), &record.value.present);
+                self.condemn_chunks(key, record, unmarked).await
+            };
+            records.try_for_each_concurrent(RECORDS_AT_ONCE, condemn).await
+        })
+        .await
+    }
+
+    async fn condemn_chunks(
+        &self,
+        key: Key<PackRecord>,
+        Versioned { value: mut record, version }: Versioned<PackRecord>,
+        unmarked: ChunkSet,
+    ) -> Result<()> {
+        let earlier = record.condemned.clone();
+        record.condemned = unmarked.intersection(&earlier);
+        // More chunks would restart the grace of those that are waiting, perhaps for ever.
+        let is_waiting = !record.condemned.is_empty() && !self.is_due(&record);
+        if record.condemned != unmarked && !is_waiting {
+            (record.condemned, record.condemned_at) = (unmarked, Timestamp::now());
+        }
+        if record.condemned == earlier {
+            return Ok(());
+        }
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, Some(version));
+        transaction.put(&key, &record);
+        if self.metadata().commit(transaction).await?.is_committed() {
+            self.count_condemned(&record, &record.condemned.difference(&earlier));
+        }
+        Ok(())
+    }
+
+    /// Step 2, first half. What does not fit in memory waits for the next run.
+    async fn note(&self) -> Result<Noted> {
+        let room = self.settings.noted_packs.div_ceil(self.metadata().partitions().len());
+        let note = |partition| async move {
+            let mut records = self.metadata().scan_all(Key::<PackRecord>::new(partition));
+            let mut noted = Vec::new();
+            while noted.len() < room
+                && let Some((key, Versioned { value: record, version })) =
+                    records.try_next().await?
+            {
+                if self.is_due(&record) && self.is_worth_sweeping(&record, &record.condemned) {
+                    noted.push((pack_of(&key), version));
+                }
+            }
+            Ok((!noted.is_empty()).then_some((partition, noted)))
+        };
+        Ok(Noted(self.map_partitions(note).await?.into_iter().flatten().collect()))
+    }
+
+    /// Step 2, second half.
+    async fn mark(&self, noted: Noted) -> Result<Marked> {
+        Ok(Marked { marks: self.mark_everything().await?, noted })
+    }
+
+    /// Pins first, and then roots: a pin that becomes a root meanwhile is met as one or the other.
+    pub(crate) async fn mark_partition(&self, partition: Partition, marker: &Marker) -> Result<()> {
+        let pins = self.mark_all::<Pin>(partition, marker);
+        let roots = self.mark_all::<Root>(partition, marker);
+        if fault::planted("BUG_ROOTS_BEFORE_PINS") {
+            return roots.await.and(pins.await);
+        }
+        pins.await?;
+        fault::gate("gc-between-pins-and-roots").await;
+        roots.await
+    }
+
+    /// Step 3.
+    async fn sweep(&self, Marked { noted, marks }: &Marked) -> Result<()> {
+        self.each_partition(|partition| async move {
+            let Some(noted) = noted.0.get(&partition) else { return Ok(()) };
+            let marked = &marks.load(self.store.objects(), partition).await?;
+            each(noted.clone(), RECORDS_AT_ONCE, |(pack, version)| async move {
+                let key = PackRecord::key(self.metadata(), &pack);
+                let Some(record) = self.metadata().get(&key).await? else { return Ok(()) };
+                if record.version != version && !fault::planted("BUG_SWEEP_ON_FLAG") {
+                    return Ok(());
+                }
+                let PackRecord { condemned, present, .. } = &record.value;
+                let all = fault::planted("BUG_SWEEP_ALL_UNMARKED");
+                let dead = marked.unmarked(&pack, if all { present } else { condemned });
+                self.sweep_chunks(pack, record, dead).await
+            })
+            .await
+        })
+        .await
+    }
+
+    /// Both ways of sweeping are conditional on the record's version, and delete the object last.
+    async fn sweep_chunks(
+        &self,
+        pack: Hash,
+        record: Versioned<PackRecord>,
+        dead: ChunkSet,
+    ) -> Result<()> {
+        if dead.is_empty() || !self.may_delete(share_of(&record.value, &dead)) {
+            return Ok(());
+        }
+        if dead != record.value.present {
+            return self.compact(pack, record, dead).await;
+        }
+        let key = PackRecord::key(self.metadata(), &pack);
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, Some(record.version));
+        transaction.delete(&key);
+        if self.metadata().commit(transaction).await?.is_committed() {
+            fault::gate("gc-before-delete").await;
+            self.delete(&record.value.object).await?;
+            self.count_swept(&record.value);
+        }
+        Ok(())
+    }
+}

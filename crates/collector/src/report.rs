@@ -1,0 +1,66 @@
+//! What a collection did.
+
+use serde::{Deserialize, Serialize};
+
+/// The counts of one collection. Those of a dry run say what would have happened.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Whether nothing was changed.
+    pub dry_run: bool,
+    /// How long it took.
+    pub seconds: f64,
+    /// The work of its last mark.
+    pub mark: MarkCost,
+    /// Packs in which chunks were condemned.
+    pub condemned_packs: u64,
+    /// About how much those chunks take.
+    pub condemned_bytes: u64,
+    /// Packs that were deleted whole.
+    pub swept_packs: u64,
+    /// Packs that were rewritten without their dead chunks.
+    pub compacted_packs: u64,
+    /// The size of their new objects.
+    pub rewritten_bytes: u64,
+    /// Deleted objects that no record named.
+    pub strays: u64,
+    /// The space that came back, from all of these.
+    pub freed_bytes: u64,
+    /// Garbage that was left because of the deletion cap.
+    pub held_back_bytes: u64,
+    /// Uploads that had been idle for too long.
+    pub ended_uploads: u64,
+    /// Deleted repositories whose records were removed.
+    pub cleared_repositories: u64,
+    /// Hints that named only files that have gone.
+    pub dropped_hints: u64,
+}
+
+/// The work of one mark, by all the workers whose marks were used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MarkCost {
+    /// Pins and roots.
+    pub references: u64,
+    /// Manifests that had to be fetched, because they were too long to lie in their roots.
+    pub manifests: u64,
+    /// The size of those.
+    pub manifest_bytes: u64,
+    /// The runs of chunks in all manifests.
+    pub runs: u64,
+    /// How often marks were moved from memory to the object store.
+    pub spills: u64,
+    /// Stretches of partitions that other workers marked.
+    pub helped_stretches: u64,
+    /// How long it took.
+    pub seconds: f64,
+}
+
+impl std::ops::AddAssign for MarkCost {
+    fn add_assign(&mut self, other: Self) {
+        self.references += other.references;
+        self.manifests += other.manifests;
+        self.manifest_bytes += other.manifest_bytes;
+        self.runs += other.runs;
+        self.spills += other.spills;
+        self.helped_stretches += other.helped_stretches;
+    }
+}

@@ -1,0 +1,223 @@
+//! One collection from start to end: its order of work, its allowances and its counts.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tessera_formats::ChunkSet;
+use tessera_metadata::{Key, Metadata, Partition};
+use tessera_objects::ObjectKey;
+use tessera_runtime::{Throttle, Timestamp, random};
+use tessera_store::{PackRecord, Store};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use crate::steps::{REQUEST_BYTES, patiently};
+use crate::{Collector, DeletionCap, Error, Options, Report, Result, Settings};
+
+/// How many records of one partition are worked on at once.
+pub(crate) const RECORDS_AT_ONCE: usize = 32;
+
+const PARTITIONS_AT_ONCE: usize = 4;
+
+/// Each holds a pack in memory twice.
+const COMPACTIONS_AT_ONCE: usize = 4;
+
+/// A pack with less than one part in this many dead is rewritten only out of a small allowance.
+/// So a small store is left with no garbage, and a large one does not move 64 MiB to gain 64 KiB.
+const WORTH_COMPACTING: usize = 10;
+const UNPROFITABLE_BYTES: u64 = 4 << 30;
+
+/// The default cap is one part in this many of the store, but never less than `LEAST_CAP_BYTES`.
+const CAPPED_PART: u64 = 20;
+const LEAST_CAP_BYTES: u64 = 256 << 30;
+
+pub(crate) struct Run<'a> {
+    pub(crate) collector: &'a Collector,
+    pub(crate) store: &'a Store,
+    pub(crate) settings: &'a Settings,
+    pub(crate) options: &'a Options,
+    pub(crate) throttle: &'a Throttle,
+    pub(crate) id: RunId,
+    pub(crate) report: Mutex<Report>,
+    pub(crate) compactions: Semaphore,
+    may_delete: Allowance,
+    may_waste: Allowance,
+}
+
+/// Names a run's temporary records and objects, and dates them in case it never removes them.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub(crate) struct RunId {
+    pub(crate) began: Timestamp,
+    pub(crate) nonce: u64,
+}
+
+impl Collector {
+    /// One whole collection. It may be dropped at any point, and any number may run at once.
+    pub async fn collect(&self, options: &Options, throttle: &Throttle) -> Result<Report> {
+        let began = Instant::now();
+        let run = Run::new(self, options, throttle);
+        let outcome = run.collect().await;
+        let report = Report { seconds: began.elapsed().as_secs_f64(), ..run.report.into_inner() };
+        if !options.dry_run {
+            self.metrics.count_run(&report, outcome.is_ok());
+            self.record_run(&report, outcome.as_ref().err()).await;
+        }
+        outcome.map(|()| report)
+    }
+}
+
+impl<'a> Run<'a> {
+    pub(crate) fn new(
+        collector: &'a Collector,
+        options: &'a Options,
+        throttle: &'a Throttle,
+    ) -> Self {
+        Self {
+            collector,
+            store: &collector.store,
+            settings: &collector.settings,
+            options,
+            throttle,
+            id: RunId { began: Timestamp::now(), nonce: random() },
+            report: Mutex::new(Report { dry_run: options.dry_run, ..Report::default() }),
+            compactions: Semaphore::new(COMPACTIONS_AT_ONCE),
+            may_delete: Allowance(0.into()),
+            may_waste: Allowance(UNPROFITABLE_BYTES.into()),
+        }
+    }
+
+    async fn collect(&self) -> Result<()> {
+        patiently(self.settings, || self.prepare()).await?;
+        self.each_partition(|partition| self.clear_deleted_repositories(partition)).await?;
+        self.each_partition(|partition| self.end_abandoned_uploads(partition)).await?;
+        let collected =
+            if self.options.dry_run { self.forecast().await } else { self.collect_packs().await };
+        // Whatever cannot be removed now is removed as a leftover by a later run.
+        self.remove_own_marks().await.ok();
+        collected?;
+        self.each_partition(|partition| self.cancel_old_intents(partition)).await?;
+        for cell in self.store.objects().cells() {
+            patiently(self.settings, || self.delete_strays(cell)).await?;
+        }
+        if !self.options.dry_run {
+            self.forget_missing_files().await?;
+            self.each_partition(|partition| self.drop_old_grants(partition)).await?;
+            patiently(self.settings, || self.remove_leftover_marks()).await?;
+        }
+        Ok(())
+    }
+
+    async fn prepare(&self) -> Result<()> {
+        self.store.objects().confirm_owner().await?;
+        if self.metadata().hold().await?.is_some() && !self.options.dry_run {
+            return Err(Error::Held);
+        }
+        self.may_delete.set(match self.options.cap {
+            DeletionCap::Bytes(bytes) => bytes,
+            DeletionCap::Unlimited => u64::MAX,
+            DeletionCap::Proportional => {
+                LEAST_CAP_BYTES.max(self.estimate_size().await? / CAPPED_PART)
+            }
+        });
+        Ok(())
+    }
+
+    /// Packs are spread by hash, so one partition is a fair sample.
+    async fn estimate_size(&self) -> Result<u64> {
+        let records = self.metadata().scan_all(Key::<PackRecord>::new(Partition(0)));
+        let bytes =
+            records.try_fold(0, async |sum, (_, record)| Ok(sum + record.value.object_bytes));
+        Ok(bytes.await? * self.metadata().partitions().len() as u64)
+    }
+
+    pub(crate) fn metadata(&self) -> &Metadata {
+        self.store.metadata()
+    }
+
+    /// Does `work`, which must be safe to repeat, in every partition.
+    pub(crate) async fn map_partitions<T, F>(&self, work: impl Fn(Partition) -> F) -> Result<Vec<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let work = &work;
+        let patient = |partition| patiently(self.settings, move || work(partition));
+        let all: Vec<_> = self.metadata().partitions().map(patient).collect();
+        stream::iter(all).buffer_unordered(PARTITIONS_AT_ONCE).try_collect().await
+    }
+
+    pub(crate) async fn each_partition<F>(&self, work: impl Fn(Partition) -> F) -> Result<()>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        self.map_partitions(work).await.map(drop)
+    }
+
+    /// Whether a record has condemned chunks whose grace is over. The grace is only a courtesy.
+    pub(crate) fn is_due(&self, record: &PackRecord) -> bool {
+        !record.condemned.is_empty() && record.condemned_at.age() >= self.options.grace
+    }
+
+    /// Whether something that has been idle since then may be taken for abandoned.
+    pub(crate) fn is_idle(&self, since: Timestamp, at_most: Duration) -> bool {
+        since.age() >= self.options.upload_timeout.min(at_most)
+    }
+
+    /// Whether sweeping these chunks would be worth its cost.
+    pub(crate) fn is_worth_sweeping(&self, record: &PackRecord, chunks: &ChunkSet) -> bool {
+        chunks.len() * WORTH_COMPACTING >= record.present.len()
+            || self.may_waste.take(record.object_bytes)
+    }
+
+    /// Takes bytes from the deletion cap, or reports them as held back by it.
+    pub(crate) fn may_delete(&self, bytes: u64) -> bool {
+        let is_allowed = self.may_delete.take(bytes);
+        if !is_allowed {
+            self.report.lock().held_back_bytes += bytes;
+        }
+        is_allowed
+    }
+
+    pub(crate) async fn delete(&self, object: &ObjectKey) -> Result<()> {
+        self.throttle.admit(REQUEST_BYTES).await;
+        patiently(self.settings, || async { Ok(self.store.objects().delete(object).await?) }).await
+    }
+
+    pub(crate) fn count_condemned(&self, record: &PackRecord, chunks: &ChunkSet) {
+        let mut report = self.report.lock();
+        report.condemned_packs += u64::from(!chunks.is_empty());
+        report.condemned_bytes += share_of(record, chunks);
+    }
+
+    pub(crate) fn count_swept(&self, record: &PackRecord) {
+        let mut report = self.report.lock();
+        report.swept_packs += 1;
+        report.freed_bytes += record.object_bytes;
+    }
+
+    pub(crate) fn count_compacted(&self, record: &PackRecord, rewritten_bytes: u64) {
+        let mut report = self.report.lock();
+        report.compacted_packs += 1;
+        report.rewritten_bytes += rewritten_bytes;
+        report.freed_bytes += record.object_bytes.saturating_sub(rewritten_bytes);
+    }
+}
+
+/// About how much of a pack's object some of its chunks take, without reading its table.
+pub(crate) fn share_of(record: &PackRecord, chunks: &ChunkSet) -> u64 {
+    record.object_bytes * chunks.len() as u64 / record.present.len().max(1) as u64
+}
+
+struct Allowance(AtomicU64);
+
+impl Allowance {
+    fn set(&self, bytes: u64) {
+        self.0.store(bytes, Ordering::Relaxed);
+    }
+
+    fn take(&self, bytes: u64) -> bool {
+        let less = |left: u64| left.checked_sub(bytes);
+        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, less).is_ok()
+    }
+}

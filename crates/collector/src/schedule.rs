@@ -1,0 +1,81 @@
+//! When background work is due, among any number of workers and with no master.
+//!
+//! A turn only spares work. A wrong clock makes work early or late, and never wrong.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Partition, Record, Transaction};
+use tessera_runtime::{Throttle, Timestamp};
+
+use crate::{Collector, Error, Options, Report, Result};
+
+/// When someone last began a scheduled collection.
+#[derive(Serialize, Deserialize)]
+struct Turn(Timestamp);
+
+impl Record for Turn {
+    const TABLE: &'static str = "collection-turn";
+}
+
+/// The latest collection to have ended, on any node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LastRun {
+    /// When it ended.
+    pub ended_at: Timestamp,
+    /// What it had done by then.
+    pub report: Report,
+    /// What stopped it, if it did not finish.
+    pub error: Option<String>,
+}
+
+impl Record for LastRun {
+    const TABLE: &'static str = "last-collection";
+}
+
+impl Collector {
+    /// Collects, if no worker has begun to within `interval`. A new store waits one interval.
+    pub async fn collect_if_due(
+        &self,
+        interval: Duration,
+        options: &Options,
+        throttle: &Throttle,
+    ) -> Result<Option<Report>> {
+        match self.take_turn(interval).await? {
+            true => self.collect(options, throttle).await.map(Some),
+            false => Ok(None),
+        }
+    }
+
+    /// The latest collection to have ended, unless there has been none.
+    pub async fn last_run(&self) -> Result<Option<LastRun>> {
+        Ok(self.store.metadata().get(&Key::new(Partition(0))).await?.map(|last| last.value))
+    }
+
+    pub(crate) async fn record_run(&self, report: &Report, error: Option<&Error>) {
+        let (report, error) = (report.clone(), error.map(Error::to_string));
+        let mut transaction = Transaction::new(Partition(0));
+        let last = LastRun { ended_at: Timestamp::now(), report, error };
+        transaction.put(&Key::new(Partition(0)), &last);
+        if let Err(error) = self.store.metadata().commit(transaction).await {
+            tracing::warn!(%error, "the end of a collection was not recorded");
+        }
+    }
+
+    async fn take_turn(&self, interval: Duration) -> Result<bool> {
+        let key = Key::<Turn>::new(Partition(0));
+        let last = self.store.metadata().get(&key).await?;
+        if last.as_ref().is_some_and(|last| !has_passed(last.value.0, interval)) {
+            return Ok(false);
+        }
+        let mut transaction = Transaction::new(Partition(0));
+        transaction.require(&key, last.as_ref().map(|last| last.version));
+        transaction.put(&key, &Turn(Timestamp::now()));
+        Ok(self.store.metadata().commit(transaction).await?.is_committed() && last.is_some())
+    }
+}
+
+/// A date far in the future came from a wrong clock, and must not put work off until then.
+pub(crate) fn has_passed(since: Timestamp, interval: Duration) -> bool {
+    since.age() >= interval || since > Timestamp::now() + interval
+}

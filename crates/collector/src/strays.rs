@@ -1,0 +1,76 @@
+//! Objects that no record names: left by a crash, a lost race or a PUT that landed late.
+//!
+//! Invariant (reachable): what is read here only chooses candidates. `Store::discard` decides, by
+//! cancelling the object's intent and then reading the record.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::stream::TryChunksError;
+use tessera_chunking::Hash;
+use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Transaction};
+use tessera_objects::{Cell, ObjectKey};
+use tessera_runtime::fault;
+use tessera_store::{Intent, PackRecord};
+
+use crate::Result;
+use crate::run::{RECORDS_AT_ONCE, Run};
+use crate::steps::{REQUEST_BYTES, each};
+
+/// An intent covers one PUT, and cancelling it only makes a live writer send that again.
+const LONGEST_PUT: Duration = Duration::from_secs(600);
+
+impl Run<'_> {
+    /// Turns the objects of writers who have gone quiet into strays.
+    pub(crate) async fn cancel_old_intents(&self, partition: Partition) -> Result<()> {
+        let intents = self.metadata().scan_all(Key::<Intent>::new(partition));
+        let cancelled =
+            intents.try_for_each_concurrent(RECORDS_AT_ONCE, |(key, intent)| async move {
+                if self.is_idle(intent.value.since, LONGEST_PUT) && !self.options.dry_run {
+                    let mut transaction = Transaction::new(partition);
+                    transaction.delete(&key);
+                    self.metadata().commit(transaction).await.map(drop)?;
+                }
+                Ok(())
+            });
+        Ok(cancelled.await?)
+    }
+
+    pub(crate) async fn delete_strays(&self, cell: Cell) -> Result<()> {
+        let mut pages = self.store.objects().list(cell, "").try_chunks(MAX_OPERATIONS);
+        while let Some(page) = pages.try_next().await.map_err(|TryChunksError(_, error)| error)? {
+            // An object whose name we did not make is not ours to delete.
+            let ours = |(object, bytes)| Some((Intent::pack_of(&object)?, object, bytes));
+            let page: Vec<_> = page.into_iter().filter_map(ours).collect();
+            let key = |(pack, ..): &(Hash, _, _)| PackRecord::key(self.metadata(), pack);
+            let records =
+                self.metadata().get_many(&page.iter().map(key).collect::<Vec<_>>()).await?;
+            let mut unnamed = Vec::new();
+            for ((pack, object, bytes), record) in page.into_iter().zip(records) {
+                if record.is_none_or(|record| record.value.object != object) {
+                    unnamed.push((pack, object, bytes));
+                }
+            }
+            let delete = |(pack, object, bytes)| self.delete_stray(pack, object, bytes);
+            each(unnamed, RECORDS_AT_ONCE, delete).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_stray(&self, pack: Hash, object: ObjectKey, bytes: u64) -> Result<()> {
+        let intent = self.metadata().get(&Intent::key(self.metadata(), &pack, &object)).await?;
+        let is_awaited =
+            intent.is_some_and(|intent| !self.is_idle(intent.value.since, LONGEST_PUT));
+        if is_awaited || !self.may_delete(bytes) {
+            return Ok(());
+        }
+        self.throttle.admit(REQUEST_BYTES).await;
+        fault::gate("gc-before-stray").await;
+        if self.options.dry_run || self.store.discard(&pack, &object).await? {
+            let mut report = self.report.lock();
+            report.strays += 1;
+            report.freed_bytes += bytes;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! Records whose time is over: those of deleted repositories and abandoned uploads, and old grants.
+//!
+//! These are the collector's only timers. One that fires early fails an upload, and no more.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
+use tessera_store::{
+    Expected, FileHashAlias, Grant, Pin, Purged, Purges, Recent, RepositoryId, Retired, Root,
+    UploadId,
+};
+
+use crate::Result;
+use crate::references::repository_of;
+use crate::run::{RECORDS_AT_ONCE, Run};
+
+/// How much of a pin's key names its upload.
+const UPLOAD_BYTES: usize = size_of::<RepositoryId>() + size_of::<UploadId>();
+
+impl Run<'_> {
+    /// The deleted repositories of a partition that still have records.
+    pub(crate) async fn uncleared(
+        &self,
+        partition: Partition,
+    ) -> Result<Vec<(RepositoryId, Retired)>> {
+        let retired = self.metadata().scan_all(Key::<Retired>::new(partition));
+        let uncleared = retired.try_filter_map(|(key, Versioned { value, .. })| {
+            std::future::ready(Ok((!value.cleared).then(|| (repository_of(&key), value))))
+        });
+        Ok(uncleared.try_collect().await?)
+    }
+
+    pub(crate) async fn clear_deleted_repositories(&self, partition: Partition) -> Result<()> {
+        for (repository, retired) in self.uncleared(partition).await? {
+            if !self.options.dry_run {
+                self.clear(repository, retired).await?;
+            }
+            self.report.lock().cleared_repositories += 1;
+        }
+        Ok(())
+    }
+
+    /// An incarnation never comes back, so these deletes may land at any time.
+    async fn clear(&self, repository: RepositoryId, retired: Retired) -> Result<()> {
+        let metadata = self.metadata();
+        futures::try_join!(
+            metadata.delete_all(repository.key::<Pin>()),
+            metadata.delete_all(repository.key::<Root>()),
+            metadata.delete_all(repository.key::<FileHashAlias>()),
+            metadata.delete_all(repository.key::<Purged>()),
+        )?;
+        self.collector.catalog.clear(repository).await?;
+        let mut transaction = Transaction::new(repository.partition());
+        transaction.delete(&repository.key::<Purges>());
+        transaction.delete(&repository.key::<Recent>());
+        transaction.delete(&repository.key::<Expected>());
+        transaction.put(&repository.key(), &Retired { cleared: true, ..retired });
+        Ok(metadata.commit(transaction).await.map(drop)?)
+    }
+
+    /// Deletes the pins of every upload that has written none for too long.
+    pub(crate) async fn end_abandoned_uploads(&self, partition: Partition) -> Result<()> {
+        let mut pins = self.metadata().scan_all(Key::<Pin>::new(partition));
+        let mut next = pins.try_next().await?;
+        while let Some(upload) = next.as_ref().map(|(key, _)| key.suffix()[..UPLOAD_BYTES].to_vec())
+        {
+            let (mut its_pins, mut is_idle) = (Vec::new(), true);
+            while let Some((key, pin)) = next.take_if(|(key, _)| key.suffix().starts_with(&upload))
+            {
+                is_idle &= self.is_idle(pin.value.since, Duration::MAX);
+                its_pins.push((key, pin.version));
+                next = pins.try_next().await?;
+            }
+            if is_idle && (self.options.dry_run || self.delete_unchanged(&its_pins).await?) {
+                self.report.lock().ended_uploads += 1;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn drop_old_grants(&self, partition: Partition) -> Result<()> {
+        let grants = self.metadata().scan_all(Key::<Grant>::new(partition)).err_into();
+        let drop_if_old = |(key, grant): (_, Versioned<Grant>)| async move {
+            if grant.value.renewed.age() >= Grant::LIFETIME + self.options.grace {
+                self.delete_unchanged(&[(key, grant.version)]).await?;
+            }
+            Ok(())
+        };
+        grants.try_for_each_concurrent(RECORDS_AT_ONCE, drop_if_old).await
+    }
+
+    /// Deletes records of one partition, and gives up on finding one that has been written since.
+    async fn delete_unchanged<R: Record>(&self, records: &[(Key<R>, Version)]) -> Result<bool> {
+        for batch in records.chunks(MAX_OPERATIONS) {
+            let mut transaction = Transaction::new(batch[0].0.partition());
+            for (key, version) in batch {
+                transaction.require(key, Some(*version));
+                transaction.delete(key);
+            }
+            if !self.metadata().commit(transaction).await?.is_committed() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,53 @@
+//! A client that sends chunks: it asks what it need not send, sends the rest, and states its file.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::slice;
+
+use futures::stream;
+use tessera_chunking::{Hash, TreeHasher, verification_hash};
+use tessera_runtime::random;
+use tessera_store::{Grantee, RepositoryId, Result, StatedFile, Term, Upload, UploadId};
+use tokio::time::sleep;
+
+use crate::content::Content;
+use crate::dice::below;
+use crate::node::Node;
+
+pub(super) async fn upload(node: &Node, repository: RepositoryId, file: &Content) -> Result<()> {
+    let upload = Upload { repository, id: UploadId::random(), grantee: Grantee(random()) };
+    let mut places = BTreeMap::new();
+    let asked = file.chunks[below(file.chunks.len())].0;
+    for pack in node.store.offer(&upload, &asked, |_| async { true }).await? {
+        let offered = (0..).zip(pack.chunks).filter_map(|(number, chunk)| Some((chunk?.0, number)));
+        places.extend(offered.map(|(chunk, number)| (chunk, (pack.hash, number))));
+    }
+
+    let new = file.chunks.iter().filter(|(chunk, _)| !places.contains_key(chunk));
+    let new: BTreeMap<_, _> = new.cloned().collect();
+    if !new.is_empty() {
+        let lengths = new.iter().map(|(chunk, plain)| (*chunk, plain.len() as u64));
+        let pack = lengths.collect::<TreeHasher>().pack_hash();
+        let body = stream::iter([Ok::<_, Infallible>(new.values().cloned().collect())]);
+        node.store.receive_pack(&upload, pack, file.size(), body).await?;
+        places.extend((0..).zip(new.keys()).map(|(number, chunk)| (*chunk, (pack, number))));
+    }
+
+    // Every chunk has now been promised, and the client may take its time.
+    sleep(node.world().climate.rest()).await;
+    let stated = state(file, &places);
+    node.store.accept(&upload, slice::from_ref(&stated)).await?;
+    node.store.end_upload(&upload, &[stated]).await.ok();
+    Ok(())
+}
+
+fn state(file: &Content, places: &BTreeMap<Hash, (Hash, u32)>) -> StatedFile {
+    let terms = file.chunks.iter().map(|(chunk, plain)| {
+        let (pack, number) = places[chunk];
+        let (plain_bytes, verification) = (plain.len() as u32, Some(verification_hash([chunk])));
+        Term { pack, chunks: number..number + 1, plain_bytes, verification }
+    });
+    let lengths = file.chunks.iter().map(|(chunk, plain)| (*chunk, plain.len() as u64));
+    let file_hash = lengths.collect::<TreeHasher>().file_hash();
+    StatedFile { file_hash, sha256: Some(file.sha256), terms: terms.collect() }
+}

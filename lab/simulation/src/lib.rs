@@ -1,0 +1,30 @@
+//! A seeded, deterministic simulation of the real code.
+//!
+//! A *schedule* is one story told from one seed, on one thread and in virtual time. The nodes are
+//! the product's own crates. Only what they call is simulated, and every call may stall, be
+//! refused, lose its request or its answer, take effect late, or kill its caller (`link.rs`).
+//! Each promise has a checker of its own (`promises/`).
+//!
+//! ```
+//! use lab_simulation::{Schedule, Story};
+//!
+//! let outcome = Schedule { story: Story::Collection, seed: 7, planted: None }.run();
+//! assert_eq!(outcome.violation, None);
+//! ```
+
+mod collection;
+mod content;
+mod dice;
+mod link;
+mod node;
+mod promises;
+mod schedule;
+mod search;
+mod stores;
+mod trace;
+mod weather;
+mod world;
+
+pub use promises::{Promise, Violation};
+pub use schedule::{BUGS, Outcome, Schedule, Story};
+pub use search::{Findings, search};

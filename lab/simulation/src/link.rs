@@ -1,0 +1,143 @@
+//! A node's only way to the world: every call to a store passes through here, and meets its fate.
+//!
+//! The stores themselves are the in-memory engines, which never wait. All time passes on the link,
+//! so each call takes effect at one instant, as an atomic block of `models/` does.
+
+use std::fmt::Debug;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::dice::chance;
+use crate::weather::{Fate, Weather};
+use crate::world::World;
+
+/// What the caller learns when it does not get an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Failure {
+    /// The call never takes effect.
+    Refused,
+    /// The call may have taken effect, or may yet.
+    Unknown,
+}
+
+/// A kind of call: whether it can change anything, its verb, and the table that it is about.
+#[derive(Clone, Copy, Hash)]
+pub(crate) enum Kind<'a> {
+    Read(&'static str, &'a [u8]),
+    Write(&'static str, &'a [u8]),
+}
+
+/// The connections of one life of one node.
+#[derive(Clone)]
+pub(crate) struct Link {
+    pub(crate) world: Arc<World>,
+    pub(crate) name: Arc<str>,
+    /// Once cancelled, nothing more leaves the node or reaches it.
+    pub(crate) life: CancellationToken,
+    pub(crate) weather: Arc<Mutex<Weather>>,
+}
+
+impl Link {
+    pub(crate) fn new(world: &Arc<World>, name: &str) -> Self {
+        let (life, weather) = (CancellationToken::new(), Arc::default());
+        Self { world: world.clone(), name: name.into(), life, weather }
+    }
+
+    /// Makes a call. `effect` must not wait. Dropping the call does not recall it.
+    pub(crate) async fn call<T: Debug + Send + 'static>(
+        &self,
+        kind: Kind<'_>,
+        describe: impl FnOnce() -> String,
+        effect: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, Failure> {
+        self.stop_if_dead().await;
+        let (climate, writes) = (&self.world.climate, matches!(kind, Kind::Write(..)));
+        let fate = match self.world.is_calm() {
+            true => Fate::Answered,
+            false => self.weather.lock().fate(climate, kind),
+        };
+        self.world.trace.count(fate.name(), 1);
+        let call = if self.world.trace.keeps_lines() { describe() } else { String::new() };
+        if fate != Fate::Answered {
+            self.world.trace.note(&self.name, format_args!("{}: {call}", fate.name()));
+        }
+        let (there, back) = (climate.hop(), climate.hop());
+        let outcome = match fate {
+            Fate::Answered => Ok(self.exchange(there, back, writes, call, effect).await),
+            Fate::Stalled if chance(0.5) => {
+                Ok(self.exchange(climate.stall(), back, writes, call, effect).await)
+            }
+            Fate::Stalled => Ok(self.exchange(there, climate.stall(), writes, call, effect).await),
+            Fate::Refused => Err(Failure::Refused),
+            Fate::RequestLost => Err(Failure::Unknown),
+            Fate::AnswerLost => {
+                self.exchange(there, back, writes, call, effect).await;
+                Err(Failure::Unknown)
+            }
+            Fate::Late => {
+                self.send(climate.stall(), writes, call, effect);
+                Err(Failure::Unknown)
+            }
+            Fate::Crashed => {
+                if chance(0.5) {
+                    let delay = if chance(0.5) { there } else { climate.stall() };
+                    self.send(delay, writes, call, effect);
+                }
+                self.life.cancel();
+                Err(Failure::Unknown)
+            }
+        };
+        if outcome.is_err() {
+            sleep(there + back).await;
+        }
+        self.stop_if_dead().await;
+        outcome
+    }
+
+    async fn exchange<T: Debug + Send + 'static>(
+        &self,
+        there: Duration,
+        back: Duration,
+        writes: bool,
+        call: String,
+        effect: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let answer = self.send(there, writes, call, effect).await.expect("a store does not panic");
+        sleep(back).await;
+        answer
+    }
+
+    fn send<T: Debug + Send + 'static>(
+        &self,
+        delay: Duration,
+        writes: bool,
+        call: String,
+        effect: impl Future<Output = T> + Send + 'static,
+    ) -> tokio::task::JoinHandle<T> {
+        let (world, name) = (self.world.clone(), self.name.clone());
+        tokio::spawn(async move {
+            sleep(delay).await;
+            let answer = effect.now_or_never().expect("a simulated store never waits");
+            if writes {
+                world.trace.note(&name, format_args!("{call} -> {answer:?}"));
+                world.audit();
+            } else {
+                world.trace.note(&name, format_args!("{call}"));
+            }
+            answer
+        })
+    }
+
+    /// Tasks that a dead node had spawned are not ours to abort, but they can do nothing more.
+    async fn stop_if_dead(&self) {
+        if self.life.is_cancelled() {
+            pending().await
+        }
+    }
+}

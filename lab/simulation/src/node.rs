@@ -1,0 +1,70 @@
+//! A node: the product's own crates, wired to a link. It comes back empty after a crash.
+
+use std::fmt::Arguments;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessera_catalog::Catalog;
+use tessera_collector::{Collector, Settings};
+use tessera_metadata::Metadata;
+use tessera_objects::{Objects, Owner};
+use tessera_store::{Config, Store};
+
+use crate::content::BLOCK_BYTES;
+use crate::dice::{chance, one_of};
+use crate::link::Link;
+use crate::weather::Weather;
+use crate::world::World;
+
+#[derive(Clone)]
+pub(crate) struct Node {
+    pub(crate) link: Link,
+    pub(crate) store: Store,
+    pub(crate) catalog: Catalog,
+}
+
+impl Node {
+    pub(crate) fn start(world: &Arc<World>, name: &str) -> Self {
+        let link = Link::new(world, name);
+        let metadata = Metadata::new(Arc::new(link.clone()), world.truth.partitions().len() as u16);
+        let objects = Objects::new(Owner::default(), vec![Arc::new(link.clone())]);
+        // A cache that had to choose what to evict would choose by a hash that no seed controls.
+        let cache_bytes = if chance(0.7) { 0 } else { 64 << 20 };
+        let pack_bytes = (one_of(&[1, 2, 4, 4]) * BLOCK_BYTES) as u64;
+        let store =
+            Store::new(metadata, objects, Config { cache_bytes, pack_bytes, ..Config::default() });
+        Self { link, catalog: Catalog::new(store.clone()), store }
+    }
+
+    pub(crate) fn world(&self) -> &Arc<World> {
+        &self.link.world
+    }
+
+    /// A collector with limits so low that spills and helpers come into play.
+    pub(crate) fn collector(&self) -> Collector {
+        let usual = Settings::default();
+        let settings = Settings {
+            marked_packs: if chance(0.15) { 2 } else { usual.marked_packs },
+            mark_alone_for: if chance(0.15) { Duration::ZERO } else { usual.mark_alone_for },
+            ..usual
+        };
+        Collector::new(self.store.clone(), self.catalog.clone(), settings)
+    }
+
+    pub(crate) fn note(&self, what: Arguments<'_>) {
+        self.world().trace.note(&self.link.name, what);
+    }
+
+    /// Rests, and then runs one operation in weather of its own. `None` if the node crashed in it.
+    pub(crate) async fn attempt<T>(
+        &mut self,
+        operation: impl AsyncFnOnce(&Self) -> T,
+    ) -> Option<T> {
+        tokio::time::sleep(self.world().climate.rest()).await;
+        if self.link.life.is_cancelled() {
+            *self = Self::start(self.world(), &self.link.name);
+        }
+        *self.link.weather.lock() = Weather::draw();
+        self.link.life.run_until_cancelled(operation(self)).await
+    }
+}

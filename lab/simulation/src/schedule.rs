@@ -1,0 +1,119 @@
+//! One story, told from one seed.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessera_runtime::simulation;
+
+use crate::world::World;
+use crate::{Promise, Violation, collection};
+
+/// In virtual time. A story that is still going by then is waiting for something that never comes.
+const LONGEST_STORY: Duration = Duration::from_secs(60 * 24 * 3600);
+
+/// Every bug that `models/` names, with the story that exposes it.
+pub const BUGS: &[(&str, Story)] = &[
+    ("BUG_CHECK_BEFORE_PIN", Story::Collection),
+    ("BUG_COMMIT_UNFENCED", Story::Collection),
+    ("BUG_COPY_UNCHECKED", Story::Collection),
+    ("BUG_KEY_IS_HASH", Story::Collection),
+    ("BUG_MARK_BEFORE_CONDEMN", Story::Collection),
+    ("BUG_NO_INTENT", Story::Collection),
+    ("BUG_NO_RESCUE", Story::Collection),
+    ("BUG_ROOTS_BEFORE_PINS", Story::Collection),
+    ("BUG_SWEEP_ALL_UNMARKED", Story::Collection),
+    ("BUG_SWEEP_ON_FLAG", Story::Collection),
+];
+
+/// What the nodes of a schedule are doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Story {
+    /// Uploads of both kinds, copies, purges and reads, against collectors with no grace.
+    Collection,
+}
+
+impl Story {
+    /// Every story.
+    pub const ALL: &[Self] = &[Self::Collection];
+
+    /// Its name on the command line.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Collection => "collection",
+        }
+    }
+
+    async fn tell(self, world: &Arc<World>) {
+        match self {
+            Self::Collection => collection::tell(world).await,
+        }
+    }
+}
+
+/// All that decides what happens. It displays as the command that replays it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Schedule {
+    /// What the nodes do.
+    pub story: Story,
+    /// The source of every choice.
+    pub seed: u64,
+    /// One of [`BUGS`], which only a debug build can plant.
+    pub planted: Option<&'static str>,
+}
+
+/// What came of a schedule.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// The first broken promise, which ended it.
+    pub violation: Option<Violation>,
+    /// How often each kind of fault struck, and each kind of operation succeeded.
+    pub counts: BTreeMap<&'static str, u64>,
+    /// Every call and operation in order, if it was [replayed](Schedule::replay).
+    pub lines: Vec<String>,
+}
+
+impl Schedule {
+    /// Runs it on this thread.
+    pub fn run(self) -> Outcome {
+        self.simulate(false)
+    }
+
+    /// Runs it, and keeps its trace.
+    pub fn replay(self) -> Outcome {
+        self.simulate(true)
+    }
+
+    fn simulate(self, keep_lines: bool) -> Outcome {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_time().start_paused(true).build().expect("it needs no I/O");
+        let _context = runtime.enter();
+        let _simulation = simulation::enter(self.seed, self.planted);
+        let world = World::new(keep_lines);
+        let story = async {
+            tokio::select! {
+                biased;
+                () = world.broken.cancelled() => {}
+                () = self.story.tell(&world) => {}
+                () = tokio::time::sleep(LONGEST_STORY) => {
+                    world.violate(Promise::Progress, "the story never ended");
+                }
+            }
+        };
+        if catch_unwind(AssertUnwindSafe(|| runtime.block_on(story))).is_err() {
+            world.violate(Promise::Progress, "something panicked");
+        }
+        let (counts, lines) = (world.trace.counts(), world.trace.lines());
+        Outcome { violation: world.violation(), counts, lines }
+    }
+}
+
+impl fmt::Display for Schedule {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (story, seed) = (self.story.name(), self.seed);
+        write!(out, "cargo run -p lab-cli -- simulate --story {story} --replay {seed}")?;
+        self.planted.map_or(Ok(()), |bug| write!(out, " --plant {bug}"))
+    }
+}

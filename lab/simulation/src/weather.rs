@@ -1,0 +1,106 @@
+//! How hostile a schedule is, and what that means for each call.
+//!
+//! A race needs twenty calls to go right and one to stall, and would drown if every fault were
+//! always on. So each schedule leaves some kinds of fault out (its climate), and each operation
+//! meets its own weather: often none, and often a weakness for one or two kinds of call.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use tessera_runtime::random;
+
+use crate::dice::{below, chance, one_of, span_up_to};
+
+/// Longer than every timer of the product, but for the grace period.
+const VERY_LONG: Duration = Duration::from_secs(3 * 24 * 3600);
+
+/// What happens to one call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// It takes effect, and is answered.
+    Answered,
+    /// The same, but its caller sleeps for a long time first, or before it hears the answer.
+    Stalled,
+    /// It fails, and never takes effect.
+    Refused,
+    /// It never takes effect, and the caller cannot tell.
+    RequestLost,
+    /// It takes effect, and the caller cannot tell.
+    AnswerLost,
+    /// The caller gives up on it, and it takes effect afterwards.
+    Late,
+    /// The caller's node dies, while the call is on its way or just before.
+    Crashed,
+}
+
+impl Fate {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Answered => "calls answered",
+            Self::Stalled => "calls stalled",
+            Self::Refused => "calls refused",
+            Self::RequestLost => "requests lost",
+            Self::AnswerLost => "answers lost",
+            Self::Late => "late effects",
+            Self::Crashed => "crashes",
+        }
+    }
+}
+
+/// What holds throughout a schedule.
+pub(crate) struct Climate {
+    faults: Vec<Fate>,
+    /// About how long operations wait and calls stall, so that the two overlap.
+    pace: Duration,
+}
+
+impl Climate {
+    pub(crate) fn draw() -> Self {
+        let others =
+            [Fate::Refused, Fate::RequestLost, Fate::AnswerLost, Fate::Late, Fate::Crashed];
+        let mut faults = vec![Fate::Stalled; 4];
+        faults.extend(others.into_iter().filter(|_| chance(0.3)));
+        Self { faults, pace: Duration::from_millis(one_of(&[100, 300, 300, 1_000, 10_000])) }
+    }
+
+    /// The time that a healthy call takes in one direction.
+    pub(crate) fn hop(&self) -> Duration {
+        Duration::from_millis(1 + below(2) as u64)
+    }
+
+    /// The time between two operations of one node.
+    pub(crate) fn rest(&self) -> Duration {
+        if chance(0.3) { Duration::ZERO } else { self.pace.mul_f64(random()) }
+    }
+
+    pub(crate) fn stall(&self) -> Duration {
+        if chance(0.01) { span_up_to(VERY_LONG) } else { self.pace.mul_f64(2.0 * random::<f64>()) }
+    }
+}
+
+/// The faults that one operation meets.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Weather {
+    /// The likelihood of a fault in any call.
+    background: f64,
+    /// Picks the kinds of call that are struck far more often than that.
+    weakness: Option<u64>,
+}
+
+impl Weather {
+    pub(crate) fn draw() -> Self {
+        Self { background: one_of(&[0.0, 0.0, 0.01, 0.1]), weakness: chance(0.6).then(random) }
+    }
+
+    pub(crate) fn fate(&self, climate: &Climate, kind_of_call: impl Hash) -> Fate {
+        let is_weak = self.weakness.is_some_and(|salt| {
+            let mut hasher = DefaultHasher::new();
+            (salt, kind_of_call).hash(&mut hasher);
+            hasher.finish().is_multiple_of(5)
+        });
+        match chance(if is_weak { 0.5 } else { self.background }) {
+            true => one_of(&climate.faults),
+            false => Fate::Answered,
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The stores as they really are, and the verdict on the schedule.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use tessera_metadata::{MemoryEngine, Metadata};
+use tessera_objects::MemoryBucket;
+use tokio_util::sync::CancellationToken;
+
+use crate::dice::one_of;
+use crate::promises::reachable::Reachable;
+use crate::trace::Trace;
+use crate::weather::Climate;
+use crate::{Promise, Violation};
+
+/// All that the nodes of one schedule share.
+pub(crate) struct World {
+    pub(crate) engine: Arc<MemoryEngine>,
+    pub(crate) bucket: Arc<MemoryBucket>,
+    /// The metadata as only a checker can see it: at once, and with no faults.
+    pub(crate) truth: Metadata,
+    pub(crate) climate: Climate,
+    pub(crate) trace: Trace,
+    /// Cancelled by the first violation.
+    pub(crate) broken: CancellationToken,
+    violation: Mutex<Option<Violation>>,
+    is_calm: AtomicBool,
+    reachable: Reachable,
+}
+
+impl World {
+    pub(crate) fn new(keep_lines: bool) -> Arc<Self> {
+        let engine = Arc::new(MemoryEngine::default());
+        Arc::new(Self {
+            truth: Metadata::new(engine.clone(), one_of(&[1, 1, 2, 3])),
+            engine,
+            bucket: Arc::default(),
+            climate: Climate::draw(),
+            trace: Trace::new(keep_lines),
+            broken: CancellationToken::new(),
+            violation: Mutex::default(),
+            is_calm: AtomicBool::new(true),
+            reachable: Reachable::default(),
+        })
+    }
+
+    /// Runs the part of a story in which faults strike.
+    pub(crate) async fn storm<T>(&self, part: impl Future<Output = T>) -> T {
+        self.trace.note("world", format_args!("faults begin"));
+        self.is_calm.store(false, Ordering::Relaxed);
+        let outcome = part.await;
+        self.is_calm.store(true, Ordering::Relaxed);
+        self.trace.note("world", format_args!("faults end"));
+        outcome
+    }
+
+    pub(crate) fn is_calm(&self) -> bool {
+        self.is_calm.load(Ordering::Relaxed)
+    }
+
+    /// Checks what must hold at every instant. It is called after every change to a store.
+    pub(crate) fn audit(&self) {
+        if let Err(problem) = self.reachable.audit(self) {
+            self.violate(Promise::Reachable, problem);
+        }
+    }
+
+    pub(crate) fn violate(&self, promise: Promise, what: impl Display) {
+        let violation = Violation { promise, what: what.to_string() };
+        self.trace.note("checker", format_args!("{violation}"));
+        self.violation.lock().get_or_insert(violation);
+        self.broken.cancel();
+    }
+
+    pub(crate) fn violation(&self) -> Option<Violation> {
+        self.violation.lock().clone()
+    }
+}
