@@ -22,7 +22,7 @@ const MOST_FILE_BYTES: f64 = 200e6;
 const GIANT: &str = "giant";
 const GIANT_SHARE: f64 = 1.0 / 3.0;
 const TEAMS: usize = 15;
-const ONE_FORK_IN: usize = 8;
+const ONE_FORK_IN: usize = 7;
 /// The backlog is a little more than the run can migrate, so that migration lasts throughout.
 const BACKLOG_MARGIN: f64 = 1.05;
 
@@ -51,8 +51,7 @@ pub(crate) struct Estate(pub(crate) Vec<Model>);
 impl Estate {
     pub(crate) fn of(workload: &Workload) -> Self {
         let backlog_bytes = workload.read_bytes() * MIGRATION_SHARE * BACKLOG_MARGIN;
-        let bytes = (2.0 * backlog_bytes).max(workload.shape.least_estate_bytes as f64);
-        Self::new(workload.seed, bytes, backlog_bytes)
+        Self::new(workload.seed, workload.shape.least_estate_bytes as f64, backlog_bytes)
     }
 
     pub(crate) fn new(seed: u64, wanted_bytes: f64, wanted_backlog_bytes: f64) -> Self {
@@ -71,17 +70,15 @@ impl Estate {
                 (0..3 + dice.below(8) as u32).map(|version| chain.version(version).build());
             let is_giant = giant_bytes < bytes * GIANT_SHARE;
             let owner = if is_giant { GIANT.into() } else { team(number % TEAMS) };
-            let mut model = Model {
+            let model = Model {
                 id: format!("{owner}/run-{seed}-model-{number}"),
                 chain,
                 versions: versions.map(Arc::new).collect(),
-                in_backlog: false,
+                // Popular and unpopular repositories alike have yet to move.
+                in_backlog: number % 2 == 1 && backlog_bytes < wanted_backlog_bytes,
             };
             let size = model.bytes() as f64;
             bytes += size;
-            model.in_backlog = backlog_bytes
-                < bytes * wanted_backlog_bytes / wanted_bytes - size / 2.0
-                || bytes > wanted_bytes;
             backlog_bytes += if model.in_backlog { size } else { 0.0 };
             giant_bytes += if is_giant { size } else { 0.0 };
             models.push(model);

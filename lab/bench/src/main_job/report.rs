@@ -35,7 +35,7 @@ pub(crate) struct Report {
     fetched_per_byte_served: f64,
     fetched_per_byte_missed: f64,
     busy_cores: BTreeMap<String, f64>,
-    /// The offered load over the cores of every daemon, engines included.
+    /// The offered load over the cores of every daemon, engines included, or 0 if none was watched.
     pub(crate) gbps_per_busy_core: f64,
     /// How late the load generator began transfers. That time counts against the server.
     lag_p99_ms: f64,
@@ -89,6 +89,7 @@ impl Report {
             processor_seconds.iter().map(|(role, used)| (role.clone(), used / seconds)).collect();
         let daemons =
             busy_cores.iter().filter(|(role, _)| ![LEGACY_HUB, LOAD].contains(&role.as_str()));
+        let daemon_cores: f64 = daemons.map(|(_, cores)| cores).sum();
         let (mut wrong, mut failed) = (Vec::new(), Vec::new());
         for sample in samples {
             match &sample.outcome {
@@ -110,7 +111,7 @@ impl Report {
             stored_bytes: operated(|seen| seen.stored_bytes),
             fetched_per_byte_served: fetched_per("store_read_bytes"),
             fetched_per_byte_missed: fetched_per("store_missed_bytes"),
-            gbps_per_busy_core: workload.gbps / daemons.map(|(_, cores)| cores).sum::<f64>(),
+            gbps_per_busy_core: if daemon_cores > 0.0 { workload.gbps / daemon_cores } else { 0.0 },
             busy_cores,
             lag_p99_ms: quantile(samples.iter().map(|sample| sample.lag_seconds * 1e3), 0.99),
             errors: wrong.into_iter().chain(failed).take(ERRORS_SHOWN).collect(),

@@ -43,7 +43,7 @@ pub(crate) struct Shape {
     /// How long the load lasts.
     #[arg(long, default_value_t = 15)]
     pub(crate) seconds: u64,
-    /// The least size of the estate. It grows to twice what the run will migrate.
+    /// The least size of the estate. It grows to about twice what the run will migrate.
     #[arg(long = "estate", value_name = "SIZE", default_value = "8GB", value_parser = parse_bytes)]
     pub(crate) least_estate_bytes: u64,
     /// Pushes only to repositories that have switched, when the legacy hub is too small to take its
