@@ -1,5 +1,6 @@
 //! The `tessera` binary: a node, the operator's commands, and the client.
 
+mod client;
 mod commands;
 mod exit;
 mod node;
@@ -23,6 +24,7 @@ const EXAMPLES: &str = "\
 Examples:
   tessera serve                  Start a whole store in ./tessera-data
   tessera token create ada       Make a user, and print her token
+  tessera push ada/llama ./out   Commit a folder, sending only what is new
   tessera status                 See what is stored, and what it saves";
 
 /// Keeps large, overlapping files as deduplicated chunks.

@@ -3,7 +3,11 @@
 mod audit;
 mod completions;
 mod config;
+mod log;
+mod ls;
 mod org;
+mod pull;
+mod push;
 mod serve;
 mod status;
 mod token;
@@ -15,6 +19,10 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    Push(push::Args),
+    Pull(pull::Args),
+    Ls(ls::Args),
+    Log(log::Args),
     Serve(serve::Args),
     Config(config::Args),
     Status(status::Args),
@@ -27,6 +35,10 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) async fn run(self, output: Output, matches: &ArgMatches) -> Result<()> {
         match self {
+            Self::Push(args) => push::run(args, output).await,
+            Self::Pull(args) => pull::run(args, output).await,
+            Self::Ls(args) => ls::run(args, output).await,
+            Self::Log(args) => log::run(args, output).await,
             Self::Serve(args) => serve::run(args, output).await,
             Self::Config(args) => config::run(args, output, matches),
             Self::Status(args) => status::run(args, output).await,

@@ -1,0 +1,74 @@
+//! What `push`, `pull`, `ls` and `log` share: the way to a hub, and how a transfer is shown.
+
+mod meter;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tessera_client::{Client, Error, Repository, Settings};
+use tessera_runtime::ErrorKind;
+
+pub(crate) use self::meter::{Direction, Meter};
+use crate::exit::failure;
+use crate::units::parse_duration;
+
+/// A repository, and how to reach it.
+#[derive(clap::Args)]
+pub(crate) struct Remote {
+    /// OWNER/NAME, or datasets/OWNER/NAME
+    pub(crate) repository: Repository,
+    /// The hub's address
+    #[arg(
+        long,
+        env = "TESSERA_URL",
+        default_value = "http://127.0.0.1:8080",
+        help_heading = "Hub"
+    )]
+    url: String,
+    /// Your token. Public repositories can be read without one
+    #[arg(long, env = "TESSERA_TOKEN", hide_env_values = true, help_heading = "Hub")]
+    token: Option<String>,
+    /// Send a request again if nothing has moved for this long
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = parse_duration, help_heading = "Hub")]
+    stall_timeout: Duration,
+    /// Give up once a request has failed this many times
+    #[arg(long, value_name = "N", default_value_t = 10, help_heading = "Hub")]
+    attempts: u32,
+    /// How many connections a large file may use
+    #[arg(long, value_name = "N", default_value_t = 8, help_heading = "Hub")]
+    streams: usize,
+}
+
+impl Remote {
+    /// A client whose retries `meter` announces.
+    pub(crate) fn connect(&self, meter: &Meter) -> Result<Client> {
+        let meter = meter.clone();
+        let settings = Settings {
+            token: self.token.clone(),
+            stall_timeout: self.stall_timeout,
+            attempts: self.attempts,
+            streams: self.streams,
+            on_retry: Arc::new(move |retry| meter.announce(retry)),
+            ..Settings::new(&self.url)
+        };
+        Client::new(settings).map_err(|error| self.explain(error))
+    }
+
+    /// Adds the fix that only the command line knows.
+    pub(crate) fn explain(&self, error: Error) -> anyhow::Error {
+        let fix = match (&error, error.kind()) {
+            (Error::Answer { .. }, ErrorKind::Denied | ErrorKind::NotFound)
+                if self.token.is_none() =>
+            {
+                "\nNo token was given: set TESSERA_TOKEN, or pass --token.".to_owned()
+            }
+            (_, ErrorKind::Retry) => format!(
+                "\nCheck that the hub is at {} (--url), then run this again: a transfer resumes.",
+                self.url
+            ),
+            _ => String::new(),
+        };
+        failure(error.kind(), format!("{error}{fix}"))
+    }
+}

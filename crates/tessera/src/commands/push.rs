@@ -1,0 +1,50 @@
+//! `tessera push`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tessera_client::Push;
+
+use crate::client::{Direction, Meter, Remote};
+use crate::output::Output;
+
+const EXAMPLES: &str = "\
+Examples:
+  tessera push ada/llama model.safetensors
+  tessera push ada/llama out/step-200 step-200 -m 'After warm-up'
+  tessera push datasets/ada/words ./words --public";
+
+/// Commit a file or a folder, sending only the chunks that the hub lacks
+///
+/// The repository is created if need be. After an interruption, run the same command again: it
+/// carries on from the last pack that arrived. Nothing in the repository is deleted.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    remote: Remote,
+    /// A local file or folder
+    source: PathBuf,
+    /// Its path in the repository [default: a file's name, or the top for a folder]
+    path: Option<String>,
+    /// The commit's message
+    #[arg(long, short)]
+    message: Option<String>,
+    /// The branch to commit to
+    #[arg(long, default_value = "main")]
+    branch: String,
+    /// If the repository has to be created, let anyone read it
+    #[arg(long)]
+    public: bool,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    let Args { remote, source, path, message, branch, public } = args;
+    let push = Push { source, path, branch, message, create_public: public };
+    let meter = Meter::new(output);
+    let client = remote.connect(&meter)?;
+    let pushed =
+        meter.watch(Direction::Push, client.progress(), client.push(&remote.repository, &push));
+    meter.conclude(Direction::Push, &pushed.await.map_err(|error| remote.explain(error))?);
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! When nothing goes wrong.
+
+use anyhow::Result;
+use lab_scenarios::files::{MIB, ensure_same, mixture, next_checkpoint, noise};
+use lab_scenarios::{Deployment, Kind, RealClient};
+use serde_json::{Value, json};
+
+use crate::Desk;
+
+fn column(rows: &Value, field: &str) -> Value {
+    rows.as_array().into_iter().flatten().map(|row| row[field].clone()).collect()
+}
+
+async fn a_folder_goes_there_and_back(desk: Desk) -> Result<()> {
+    let files = [
+        ("config.json", b"{}".to_vec()),
+        ("empty", Vec::new()),
+        ("weights/a b%#?é.bin", mixture(1, 9 * MIB)),
+        ("weights/copy.bin", mixture(1, 9 * MIB)),
+        ("weights/small.bin", noise(2, 5_000)),
+        ("weights/zeros.bin", vec![0; 40 * MIB]),
+    ];
+    for (path, bytes) in &files {
+        desk.write(&format!("out/{path}"), bytes)?;
+    }
+    desk.write("out/.git/HEAD", b"not ours")?;
+    let pushed = desk.run("push out -m First").await?;
+    assert!(pushed.sent < 9 * MIB, "{}", pushed.sent);
+
+    assert_eq!(desk.run("pull --to in").await?.result["commit"], pushed.result["commit"]);
+    files.iter().try_for_each(|(path, bytes)| desk.holds(&format!("in/{path}"), bytes))?;
+    assert_eq!(
+        column(&desk.run("ls").await?.result, "path"),
+        json!(["config.json", "empty", "weights"])
+    );
+    assert_eq!(column(&desk.run("ls weights/small.bin").await?.result, "size"), json!([5_000]));
+
+    for again in ["push out", "pull --to in"] {
+        let done = desk.run(again).await?;
+        assert_eq!(done.result["unchanged_files"], files.len(), "{again}");
+        assert!(done.sent + done.received < MIB, "{again}");
+    }
+    desk.write("out/config.json", b"[]")?;
+    desk.run("push out").await?;
+    assert_eq!(
+        column(&desk.run("log -n 2").await?.result, "title"),
+        json!(["Push config.json", "First"])
+    );
+    let first = pushed.result["commit"].as_str().unwrap_or_default();
+    desk.run(&format!("pull config.json --to out --revision {first}")).await?;
+    desk.holds("out/config.json", b"{}")
+}
+
+#[tokio::test]
+async fn a_folder_goes_there_and_back_after_the_switch() -> Result<()> {
+    a_folder_goes_there_and_back(Desk::new().await?).await
+}
+
+#[tokio::test]
+async fn a_folder_goes_there_and_back_before_the_switch() -> Result<()> {
+    a_folder_goes_there_and_back(Desk::at(Deployment::before_migration().await?).await?).await
+}
+
+#[tokio::test]
+async fn only_the_changes_of_the_next_checkpoint_move_either_way() -> Result<()> {
+    let desk = Desk::new().await?;
+    let first = noise(3, 80 * MIB);
+    let second = next_checkpoint(&first, 4);
+    let changed = 10 * MIB..11 * MIB;
+
+    desk.user.create_repository("model").await?;
+    let old_client = RealClient::new(Kind::OLD, &desk.user)?;
+    old_client.upload(&desk.repository, &[("step-1/model.bin", &first)]).await?;
+    desk.write("model.bin", &second)?;
+    assert!(changed.contains(&desk.run("push model.bin step-2/").await?.sent));
+    for reader in [Kind::OLD, Kind::NEW] {
+        let reader = RealClient::new(reader, &desk.user)?;
+        ensure_same(&reader.download(&desk.repository, "step-2/model.bin").await?, &second)?;
+    }
+
+    // The first is beside the second, in its place, or somewhere that the user names.
+    desk.run("pull step-1 --to beside").await?;
+    desk.write("over/step-2/model.bin", &first)?;
+    for (folder, more) in [("beside", ""), ("over", ""), ("elsewhere", " --like beside/step-1")] {
+        let received = desk.run(&format!("pull step-2 --to {folder}{more}")).await?.received;
+        assert!(changed.contains(&received), "{folder}: {received}");
+        desk.holds(&format!("{folder}/step-2/model.bin"), &second)?;
+    }
+    desk.holds("beside/step-1/model.bin", &first)
+}
+
+#[tokio::test]
+async fn each_mistake_has_its_exit_code_and_its_fix() -> Result<()> {
+    let mut desk = Desk::new().await?;
+    desk.fails("pull", 3, "404").await?;
+    desk.fails("push absent", 3, "absent").await?;
+    desk.write("a.txt", b"a")?;
+    desk.fails("push a.txt ../a.txt", 2, "relative").await?;
+    desk.run("push a.txt").await?;
+    desk.fails("pull b.txt", 3, "b.txt").await?;
+    desk.fails("push a.txt --branch absent", 3, "absent").await?;
+    let nowhere = lab_cluster::free_address()?;
+    desk.fails(&format!("ls --attempts 2 --url http://{nowhere}"), 8, "--url").await?;
+    desk.user.token = "wrong".into();
+    desk.fails("log", 4, "401").await
+}

@@ -1,0 +1,170 @@
+//! Interruptions, refusals, damage and silence.
+
+use anyhow::{Context, Result};
+use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{Deployment, Direction, Fault, Kind, RealClient, eventually};
+use reqwest::Method;
+use serde_json::json;
+
+use crate::Desk;
+
+const PACK_BYTES: usize = 64 * MIB;
+
+impl Desk {
+    /// A desk whose repository has `model.bin`.
+    async fn with_model(bytes: &[u8]) -> Result<Self> {
+        let desk = Self::new().await?;
+        desk.write("model.bin", bytes)?;
+        desk.run("push model.bin").await?;
+        Ok(desk)
+    }
+
+    /// A desk whose `model.bin` is on the legacy hub only, and so has no chunk list.
+    async fn with_unconverted_model(bytes: &[u8]) -> Result<Self> {
+        let desk = Self::at(Deployment::before_migration().await?).await?;
+        let direct = desk.user.through(&desk.deployment.legacy.as_ref().context("it has one")?.url);
+        direct.create_repository("model").await?;
+        RealClient::new(Kind::Curl, &direct)?
+            .upload(&desk.repository, &[("model.bin", bytes)])
+            .await?;
+        Ok(desk)
+    }
+
+    /// Lets a command move `bytes`, and kills it once `is_far_enough`.
+    async fn interrupt(
+        &self,
+        line: &str,
+        way: Direction,
+        bytes: usize,
+        is_far_enough: impl Fn() -> bool,
+    ) -> Result<()> {
+        self.relay.plan(Fault::StallAll, way, bytes);
+        let mut child = self.command(&format!("{line} --streams 1"))?.spawn()?;
+        eventually("it has stalled", async || Ok(self.relay.has_struck() && is_far_enough()))
+            .await?;
+        child.kill().await?;
+        self.relay.heal();
+        Ok(())
+    }
+
+    async fn interrupt_push_after_one_pack(&self) -> Result<()> {
+        let has_noted_a_pack = || {
+            let journals = std::fs::read_dir(self.path(".cache/tessera/pushes"))
+                .into_iter()
+                .flatten()
+                .flatten();
+            let mut notes =
+                journals.flat_map(|journal| std::fs::read_dir(journal.path())).flatten().flatten();
+            notes.any(|note| note.metadata().is_ok_and(|found| found.len() > 0))
+        };
+        self.interrupt("push model.bin", Direction::Sent, PACK_BYTES + 4 * MIB, has_noted_a_pack)
+            .await
+    }
+}
+
+#[tokio::test]
+async fn an_interrupted_push_resumes_after_its_last_pack() -> Result<()> {
+    let (desk, bytes) = (Desk::new().await?, noise(1, PACK_BYTES + 16 * MIB));
+    desk.write("model.bin", &bytes)?;
+    desk.interrupt_push_after_one_pack().await?;
+    desk.fails("ls model.bin", 3, "model.bin").await?;
+
+    let resumed = desk.run("push model.bin").await?;
+    assert!(resumed.sent < 17 * MIB, "{}", resumed.sent);
+    assert_eq!(std::fs::read_dir(desk.path(".cache/tessera/pushes"))?.count(), 0);
+    desk.run("pull --to in").await?;
+    desk.holds("in/model.bin", &bytes)
+}
+
+#[tokio::test]
+async fn a_push_that_names_a_collected_pack_recovers_by_itself() -> Result<()> {
+    let (desk, bytes) = (Desk::new().await?, noise(2, PACK_BYTES + 16 * MIB));
+    desk.write("model.bin", &bytes)?;
+    desk.interrupt_push_after_one_pack().await?;
+    // Its pins go with the repository, and then nothing keeps the pack that the journal names.
+    let name = json!({ "organization": desk.user.name, "name": "model" });
+    desk.user
+        .request(Method::DELETE, "/api/repos/delete")
+        .json(&name)
+        .send()
+        .await?
+        .error_for_status()?;
+    desk.deployment.operator.run(&["gc", "run", "--grace", "0s"]).await?;
+
+    let recovered = desk.run("push model.bin").await?;
+    assert!(recovered.retries.contains("refused"), "{}", recovered.retries);
+    desk.run("pull --to in").await?;
+    desk.holds("in/model.bin", &bytes)
+}
+
+#[tokio::test]
+async fn an_interrupted_pull_resumes_and_leaves_the_old_file_until_it_is_done() -> Result<()> {
+    let bytes = noise(3, 48 * MIB);
+    for desk in [Desk::with_model(&bytes).await?, Desk::with_unconverted_model(&bytes).await?] {
+        desk.write("in/model.bin", b"old")?;
+        let partial = desk.path("in/.model.bin.tessera-partial");
+        let has_half =
+            || std::fs::read(&partial).is_ok_and(|part| part.starts_with(&bytes[..24 * MIB]));
+        desk.interrupt("pull --to in", Direction::Received, 28 * MIB, has_half).await?;
+        desk.holds("in/model.bin", b"old")?;
+
+        let resumed = desk.run("pull --to in").await?;
+        assert!(resumed.received < 25 * MIB, "{}", resumed.received);
+        desk.holds("in/model.bin", &bytes)?;
+        assert!(!partial.exists());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_pull_gets_past_a_changed_byte_a_cut_and_a_stall() -> Result<()> {
+    let bytes = noise(4, 12 * MIB);
+    for desk in [Desk::with_model(&bytes).await?, Desk::with_unconverted_model(&bytes).await?] {
+        for (fault, phrase) in
+            [(Fault::Corrupt, "its hash"), (Fault::Cut, "connection"), (Fault::Stall, "silent")]
+        {
+            desk.relay.plan(fault, Direction::Received, 5 * MIB);
+            let pulled =
+                desk.run(&format!("pull --to {fault:?} --stall-timeout 3s --streams 1")).await?;
+            assert!(pulled.retries.contains(phrase), "{fault:?}: {}", pulled.retries);
+            desk.holds(&format!("{fault:?}/model.bin"), &bytes)?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_gets_past_a_changed_byte_a_cut_and_a_stall() -> Result<()> {
+    let desk = Desk::new().await?;
+    let faults =
+        [(Fault::Corrupt, "its hash"), (Fault::Cut, "connection"), (Fault::Stall, "silent")];
+    for (seed, (fault, phrase)) in (5..).zip(faults) {
+        let bytes = noise(seed, 12 * MIB);
+        desk.write("model.bin", &bytes)?;
+        desk.relay.plan(fault, Direction::Sent, 5 * MIB);
+        let pushed = desk.run("push model.bin --stall-timeout 3s").await?;
+        assert!(pushed.retries.contains(phrase), "{fault:?}: {}", pushed.retries);
+        desk.run("pull --to in").await?;
+        desk.holds("in/model.bin", &bytes)?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hub_that_stays_silent_ends_the_pull_with_an_error() -> Result<()> {
+    let desk = Desk::with_model(&noise(8, 12 * MIB)).await?;
+    desk.relay.plan(Fault::StallAll, Direction::Received, 5 * MIB);
+    desk.fails("pull --to in --stall-timeout 2s --attempts 2", 8, "silent").await?;
+    assert!(!desk.path("in/model.bin").exists());
+    Ok(())
+}
+
+#[tokio::test]
+async fn damage_to_a_local_file_is_found_and_mended_chunk_by_chunk() -> Result<()> {
+    let bytes = noise(9, 12 * MIB);
+    let (desk, mut damaged) = (Desk::with_model(&bytes).await?, bytes.clone());
+    damaged[7 * MIB] ^= 1;
+    desk.write("in/model.bin", &damaged)?;
+    assert!(desk.run("pull --to in").await?.received < MIB / 2);
+    desk.holds("in/model.bin", &bytes)
+}
