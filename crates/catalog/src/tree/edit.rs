@@ -103,7 +103,7 @@ type Children = Vec<(String, NodeId)>;
 
 impl Tree<'_> {
     /// Becomes the edited tree. The new nodes are drafts, readable here and nowhere else.
-    pub(crate) async fn apply(&mut self, edit: &Edit) -> Result<()> {
+    pub async fn apply(&mut self, edit: &Edit) -> Result<()> {
         let mut level = match self.id.0 {
             Some(root) => self.rewrite(root, Span::default(), edit).await?,
             None => self.rewrite_leaf(&[], Span::default(), edit),

@@ -30,7 +30,7 @@ impl Catalog {
 impl Tree<'_> {
     /// Stores all but the last of the drafts. The transaction that holds those is less than half
     /// full, so that a commit and its ref can join them.
-    pub(crate) async fn save(&self) -> Result<Transaction> {
+    pub async fn save(&self) -> Result<Transaction> {
         let mut batch = Transaction::new(self.repository.partition());
         for (id, node) in &self.drafts {
             batch.put(&Node::key(self.repository, *id), node);

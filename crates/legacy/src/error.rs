@@ -1,0 +1,91 @@
+//! How a call to the legacy hub can fail, and what that says about whether it took effect.
+
+use tessera_runtime::ErrorKind;
+
+/// The result of a call to the legacy hub.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failed call. For a write, the variant is all that anyone will ever know of its outcome.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The hub understood the request and said no. Nothing changed.
+    #[error("{}", .0.message)]
+    Refused(Refusal),
+    /// The request never reached the hub, or was turned away unread. It is safe to send again.
+    #[error("the legacy hub cannot be reached ({reason}); try again")]
+    NotSent {
+        /// What the network or the hub said.
+        reason: String,
+    },
+    /// No usable answer came. A write may have taken effect, or may still do so at any time.
+    #[error("the legacy hub did not answer properly ({reason}); try again")]
+    Unknown {
+        /// What the network or the hub said.
+        reason: String,
+    },
+    /// The hub does not accept the operator's token. Nothing changed.
+    #[error("the legacy hub rejects the operator's token: correct TESSERA_LEGACY_TOKEN")]
+    OperatorRejected,
+}
+
+/// The hub's own account of why it said no.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    /// The HTTP status, from 400 to 499.
+    pub status: u16,
+    /// What was not there, if that is the reason.
+    pub absent: Option<Absent>,
+    /// Words for a person.
+    pub message: String,
+}
+
+/// What a request named that the hub does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absent {
+    /// The repository is missing, or is not the caller's to see.
+    Repository,
+    /// The branch, tag or commit.
+    Revision,
+    /// The path.
+    Entry,
+    /// The bytes of a large file.
+    Object,
+}
+
+impl Error {
+    /// The refusal that says that something is not there.
+    pub fn not_found(absent: Absent, message: impl Into<String>) -> Self {
+        Self::Refused(Refusal { status: 404, absent: Some(absent), message: message.into() })
+    }
+
+    pub(crate) fn unknown(reason: impl ToString) -> Self {
+        Self::Unknown { reason: reason.to_string() }
+    }
+
+    /// The status of a refusal.
+    pub fn status(&self) -> Option<u16> {
+        match self {
+            Self::Refused(refusal) => Some(refusal.status),
+            Self::NotSent { .. } | Self::Unknown { .. } | Self::OperatorRejected => None,
+        }
+    }
+
+    /// What the hub said that it does not have.
+    pub fn absent(&self) -> Option<Absent> {
+        match self {
+            Self::Refused(refusal) => refusal.absent,
+            Self::NotSent { .. } | Self::Unknown { .. } | Self::OperatorRejected => None,
+        }
+    }
+
+    /// What the caller should do next.
+    pub fn kind(&self) -> ErrorKind {
+        match (self.absent(), self.status()) {
+            (Some(_), _) | (_, Some(404)) => ErrorKind::NotFound,
+            (_, Some(401 | 403)) => ErrorKind::Denied,
+            (_, Some(409 | 412)) => ErrorKind::Conflict,
+            (_, Some(_)) => ErrorKind::Invalid,
+            (_, None) => ErrorKind::Retry,
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! The Git LFS batch call, which hands out the URLs of large files.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use reqwest::header::{ACCEPT, CONTENT_TYPE};
+use reqwest::{RequestBuilder, Url};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tessera_catalog::RepositoryName;
+use tessera_chunking::Sha256;
+
+use super::{HttpHub, transport};
+use crate::{Absent, Credential, Error, LegacyHub, Object, Refusal, Result, all_pages};
+
+pub(super) const LFS_JSON: &str = "application/vnd.git-lfs+json";
+/// What git-lfs itself sends at most, and so what any hub accepts.
+const OBJECTS_PER_CALL: usize = 100;
+
+#[derive(Deserialize)]
+struct Reply {
+    objects: Vec<Answer>,
+}
+
+#[derive(Deserialize)]
+struct Answer {
+    oid: Sha256,
+    #[serde(default)]
+    size: u64,
+    actions: Option<Actions>,
+    error: Option<Complaint>,
+}
+
+#[derive(Clone, Deserialize)]
+struct Complaint {
+    code: u16,
+    #[serde(default)]
+    message: String,
+}
+
+#[derive(Clone, Default, Deserialize)]
+pub(super) struct Actions {
+    /// The object's size, as the answer gave it.
+    #[serde(skip)]
+    size: u64,
+    download: Option<Action>,
+    pub(super) upload: Option<Action>,
+    pub(super) verify: Option<Action>,
+}
+
+#[derive(Clone, Deserialize)]
+pub(super) struct Action {
+    pub(super) href: String,
+    #[serde(default)]
+    pub(super) header: BTreeMap<String, Value>,
+}
+
+impl Action {
+    pub(super) fn text(&self, name: &str) -> Option<String> {
+        let value = self.header.get(name)?;
+        Some(value.as_str().map_or_else(|| value.to_string(), str::to_owned))
+    }
+
+    pub(super) fn apply_headers(&self, request: RequestBuilder) -> RequestBuilder {
+        (self.header.keys().filter_map(|name| Some((name, self.text(name)?))))
+            .fold(request, |request, (name, value)| request.header(name, value))
+    }
+}
+
+impl From<Complaint> for Error {
+    fn from(Complaint { code, message }: Complaint) -> Self {
+        match code {
+            404 | 410 => Self::not_found(Absent::Object, "the legacy hub does not have it"),
+            429 | 500.. => Self::unknown(message),
+            status => Self::Refused(Refusal { status, absent: None, message }),
+        }
+    }
+}
+
+impl HttpHub {
+    /// One result for each object, in order. The call changes nothing, so it may be repeated.
+    async fn batch(
+        &self,
+        repository: &RepositoryName,
+        operation: &str,
+        objects: &[Object],
+    ) -> Result<Vec<Result<Actions>>> {
+        let list =
+            objects.iter().map(|object| json!({ "oid": object.sha256, "size": object.size }));
+        let transfers =
+            if operation == "upload" { &["basic", "multipart"][..] } else { &["basic"] };
+        let body = json!({
+            "operation": operation,
+            "transfers": transfers,
+            "objects": list.collect::<Vec<_>>(),
+            "hash_algo": "sha256",
+        });
+        let url = self.web(repository, ".git", &["info", "lfs", "objects", "batch"]);
+        let reply: Reply = transport::repeat(self.deadlines, || async {
+            let request = (self.clients.reads.post(url.clone()))
+                .header(ACCEPT, LFS_JSON)
+                .header(CONTENT_TYPE, LFS_JSON)
+                .body(body.to_string());
+            let reply = self.send(&Credential::Operator, request, self.deadlines.silence).await?;
+            transport::json(reply, self.deadlines.silence).await
+        })
+        .await?;
+        let result_for = |object: &Object| {
+            let answer = (reply.objects.iter().find(|answer| answer.oid == object.sha256))
+                .ok_or_else(|| Error::unknown("it left an object out of a batch"))?;
+            match answer.error.clone() {
+                Some(complaint) => Err(complaint.into()),
+                None => {
+                    Ok(Actions { size: answer.size, ..answer.actions.clone().unwrap_or_default() })
+                }
+            }
+        };
+        Ok(objects.iter().map(result_for).collect())
+    }
+
+    pub(super) async fn batch_one(
+        &self,
+        repository: &RepositoryName,
+        operation: &str,
+        object: Object,
+    ) -> Result<Actions> {
+        self.batch(repository, operation, &[object]).await?.remove(0)
+    }
+
+    pub(super) async fn download_url(
+        &self,
+        repository: &RepositoryName,
+        object: Object,
+    ) -> Result<Url> {
+        url_of(self.batch_one(repository, "download", object).await?)
+    }
+
+    /// Asks for download URLs, and keeps them: a download often follows.
+    pub(super) async fn has_objects(
+        &self,
+        repository: &RepositoryName,
+        objects: &[Object],
+    ) -> Result<Vec<bool>> {
+        let mut held = Vec::with_capacity(objects.len());
+        for objects in objects.chunks(OBJECTS_PER_CALL) {
+            let results = self.batch(repository, "download", objects).await?;
+            for (object, result) in objects.iter().zip(results) {
+                held.push(match result.and_then(url_of) {
+                    Ok(url) => {
+                        self.urls.insert((repository.clone(), object.sha256), url);
+                        true
+                    }
+                    Err(Error::Refused(_)) => false,
+                    Err(error) => return Err(error),
+                });
+            }
+        }
+        Ok(held)
+    }
+
+    /// A batch must state sizes, so this states zero. A hub may answer with the true one, or echo
+    /// ours, or refuse. Only in the first case is the listing of all objects spared.
+    pub(super) async fn find_sizes(
+        &self,
+        repository: &RepositoryName,
+        files: &[Sha256],
+    ) -> Result<Vec<Option<u64>>> {
+        let mut sizes = BTreeMap::new();
+        for files in files.chunks(OBJECTS_PER_CALL) {
+            let objects: Vec<_> = files.iter().map(|&sha256| Object { sha256, size: 0 }).collect();
+            let results = match self.batch(repository, "download", &objects).await {
+                Err(error @ Error::Refused(_)) if error.absent().is_none() => Vec::new(),
+                results => results?,
+            };
+            for (sha256, actions) in files.iter().zip(results) {
+                if let Ok(actions @ Actions { size: size @ 1.., .. }) = actions {
+                    self.urls.insert((repository.clone(), *sha256), url_of(actions)?);
+                    sizes.insert(*sha256, size);
+                }
+            }
+        }
+        if let Some(last) = files.iter().filter(|sha256| !sizes.contains_key(sha256)).max() {
+            let mut listing = all_pages(|cursor| self.objects(repository, cursor));
+            while let Some(stored) = listing.try_next().await?
+                && stored.object.sha256 <= *last
+            {
+                sizes.insert(stored.object.sha256, stored.object.size);
+            }
+        }
+        Ok(files.iter().map(|sha256| sizes.get(sha256).copied()).collect())
+    }
+}
+
+fn url_of(actions: Actions) -> Result<Url> {
+    let download = actions.download.ok_or_else(|| Error::unknown("it gave no download URL"))?;
+    download.href.parse().map_err(Error::unknown)
+}

@@ -1,0 +1,241 @@
+//! The hub's JSON. Whatever a promise rests on is required; dates and prose may be missing.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tessera_catalog::{Kind, RefName, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_runtime::Timestamp;
+
+use crate::{self as model, Change, Error, Listed, NewCommit, Result};
+
+#[derive(Deserialize)]
+pub(super) struct Whoami {
+    name: String,
+    #[serde(default)]
+    orgs: Vec<Named>,
+}
+
+#[derive(Deserialize)]
+struct Named {
+    name: String,
+}
+
+impl From<Whoami> for model::Identity {
+    fn from(Whoami { name, orgs }: Whoami) -> Self {
+        Self { user: name, organisations: orgs.into_iter().map(|named| named.name).collect() }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct Repository {
+    #[serde(rename = "_id")]
+    incarnation: String,
+    id: String,
+    private: bool,
+    sha: Option<String>,
+    created_at: Option<String>,
+    last_modified: Option<String>,
+}
+
+impl Repository {
+    pub(super) fn listed(self, kind: Kind) -> Result<Listed> {
+        let Ok(name) = RepositoryName::within(kind, &self.id) else {
+            return Ok(Listed::Misnamed(format!("{}/{}", kind.plural(), self.id)));
+        };
+        Ok(Listed::Repository(model::Repository {
+            name,
+            id: self.incarnation,
+            private: self.private,
+            commit: self.sha.as_deref().filter(|sha| !sha.is_empty()).map(parse).transpose()?,
+            created: date(self.created_at),
+            modified: date(self.last_modified),
+        }))
+    }
+
+    /// A hub that ignores case would otherwise make one repository look like many.
+    pub(super) fn named(self, asked: &RepositoryName) -> Result<model::Repository> {
+        match self.listed(asked.kind())? {
+            Listed::Repository(repository) if repository.name == *asked => Ok(repository),
+            _ => Err(Error::not_found(model::Absent::Repository, format!("{asked} not found"))),
+        }
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct Snapshot {
+    #[serde(flatten)]
+    repository: Repository,
+    siblings: Vec<Sibling>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Sibling {
+    rfilename: String,
+    blob_id: String,
+    size: u64,
+    lfs: Option<Lfs>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Lfs {
+    sha256: Option<Sha256>,
+    oid: Option<Sha256>,
+    size: u64,
+}
+
+impl Snapshot {
+    pub(super) fn of(self, asked: &RepositoryName) -> Result<model::Snapshot> {
+        let entry = |sibling: Sibling| {
+            Ok((sibling.rfilename, file(&sibling.blob_id, sibling.size, sibling.lfs)?))
+        };
+        let mut files: Vec<_> = self.siblings.into_iter().map(entry).collect::<Result<_>>()?;
+        files.sort_unstable_by(|(left, _), (right, _)| left.cmp(right));
+        Ok(model::Snapshot { repository: self.repository.named(asked)?, files })
+    }
+}
+
+fn file(blob: &str, size: u64, lfs: Option<Lfs>) -> Result<model::File> {
+    let blob = parse(blob)?;
+    let Some(lfs) = lfs else { return Ok(model::File { blob, size, sha256: None }) };
+    let sha256 =
+        lfs.sha256.or(lfs.oid).ok_or_else(|| Error::unknown("a large file has no hash"))?;
+    Ok(model::File { blob, size: lfs.size, sha256: Some(sha256) })
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+pub(super) enum Entry {
+    File { path: String, oid: String, size: u64, lfs: Option<Lfs> },
+    Directory { path: String },
+}
+
+impl TryFrom<Entry> for model::Entry {
+    type Error = Error;
+
+    fn try_from(entry: Entry) -> Result<Self> {
+        Ok(match entry {
+            Entry::File { path, oid, size, lfs } => {
+                Self { path, file: Some(file(&oid, size, lfs)?) }
+            }
+            Entry::Directory { path } => Self { path, file: None },
+        })
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct Refs {
+    branches: Vec<Ref>,
+    tags: Vec<Ref>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Ref {
+    name: String,
+    target_commit: String,
+}
+
+impl Refs {
+    pub(super) fn sorted(self) -> Result<Vec<(RefName, tessera_catalog::CommitId)>> {
+        let branches =
+            self.branches.into_iter().map(|it| (RefName::Branch(it.name), it.target_commit));
+        let tags = self.tags.into_iter().map(|it| (RefName::Tag(it.name), it.target_commit));
+        let refs = branches.chain(tags).map(|(name, target)| Ok((name, parse(&target)?)));
+        let mut refs: Vec<_> = refs.collect::<Result<_>>()?;
+        refs.sort_unstable();
+        Ok(refs)
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct Commit {
+    id: String,
+    title: Option<String>,
+    message: Option<String>,
+    date: Option<String>,
+    #[serde(default)]
+    authors: Vec<Author>,
+}
+
+#[derive(Deserialize)]
+struct Author {
+    user: Option<String>,
+}
+
+impl TryFrom<Commit> for model::Commit {
+    type Error = Error;
+
+    fn try_from(commit: Commit) -> Result<Self> {
+        Ok(Self {
+            id: parse(&commit.id)?,
+            title: commit.title.unwrap_or_default(),
+            message: commit.message.unwrap_or_default(),
+            date: date(commit.date),
+            authors: commit.authors.into_iter().filter_map(|author| author.user).collect(),
+        })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct LfsFile {
+    file_oid: Sha256,
+    size: u64,
+    filename: Option<String>,
+    pushed_at: Option<String>,
+}
+
+impl From<LfsFile> for model::StoredObject {
+    fn from(file: LfsFile) -> Self {
+        Self {
+            object: model::Object { sha256: file.file_oid, size: file.size },
+            path: file.filename.unwrap_or_default(),
+            pushed: date(file.pushed_at),
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct Committed {
+    pub(super) commit_oid: String,
+}
+
+/// A commit as the hub takes it: one JSON object a line.
+pub(super) fn commit_lines(commit: &NewCommit) -> String {
+    let mut header = json!({ "summary": commit.title, "description": commit.message });
+    if let Some(parent) = &commit.parent {
+        header["parentCommit"] = parent.as_str().into();
+    }
+    let changes = commit.changes.iter().map(|change| match change {
+        Change::Large { path, sha256, size } => {
+            let mut file = json!({ "path": path, "algo": "sha256", "oid": sha256 });
+            if let Some(size) = *size {
+                file["size"] = size.into();
+            }
+            ("lfsFile", file)
+        }
+        Change::Inline { path, content } => {
+            let content = BASE64_STANDARD.encode(content);
+            ("file", json!({ "path": path, "encoding": "base64", "content": content }))
+        }
+        Change::DeleteFile { path } => ("deletedFile", json!({ "path": path })),
+        Change::DeleteFolder { path } => ("deletedFolder", json!({ "path": path })),
+    });
+    let line = |(key, value): (&str, Value)| format!("{}\n", json!({ "key": key, "value": value }));
+    std::iter::once(("header", header)).chain(changes).map(line).collect()
+}
+
+pub(super) fn parse<T: std::str::FromStr>(text: &str) -> Result<T> {
+    text.parse().map_err(|_| Error::unknown(format!("{text:?} is not a valid id or size")))
+}
+
+fn date(text: Option<String>) -> Timestamp {
+    let time = text.and_then(|text| humantime::parse_rfc3339_weak(&text).ok());
+    Timestamp(0)
+        + time.and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok()).unwrap_or_default()
+}

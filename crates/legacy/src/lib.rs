@@ -1,0 +1,157 @@
+//! The legacy hub, as Tessera sees it: an ordinary server with no fence, lock or change feed.
+//!
+//! [`LegacyHub`] lists everything that migration may rely on, and [`HttpHub`] speaks it. A
+//! simulation supplies another. Nothing here knows about authority or the chunk store.
+
+mod error;
+mod http;
+mod model;
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tessera_catalog::{CommitId, Kind, RefName, RepositoryName};
+use tessera_chunking::Sha256;
+
+pub use error::{Absent, Error, Refusal, Result};
+pub use http::{Deadlines, HttpHub, SetupError};
+pub use model::{
+    Change, Commit, Content, Credential, Cursor, Entry, File, Identity, Listed, NewCommit, Object,
+    Page, Repository, Resolved, Snapshot, StoredObject, Write,
+};
+
+/// The bytes of a file, on their way in or out.
+pub type Body = BoxStream<'static, Result<Bytes>>;
+
+/// What the legacy hub offers.
+///
+/// A read sees every write that was acknowledged before it began, and is repeated through passing
+/// faults. A write is sent once, and its [`Error`] says what is known of the outcome. Calls that
+/// take no [`Credential`] are the operator's. No bytes are checked against their hash here.
+#[async_trait]
+pub trait LegacyHub: Send + Sync + 'static {
+    /// Whose token this is, or `None` if the hub rejects it.
+    async fn whoami(&self, token: &str) -> Result<Option<Identity>>;
+
+    /// One page of all repositories of a kind, oldest first.
+    async fn repositories(
+        &self,
+        kind: Kind,
+        owner: Option<&str>,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<Listed>>;
+
+    /// Which incarnation has this name now.
+    async fn repository(&self, repository: &RepositoryName) -> Result<Repository>;
+
+    /// Every file of one revision, as of one instant.
+    async fn snapshot(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        revision: &str,
+    ) -> Result<Snapshot>;
+
+    /// Every branch and tag.
+    async fn refs(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+    ) -> Result<Vec<(RefName, CommitId)>>;
+
+    /// One page of history, newest first. Pages agree with each other only for a commit id.
+    async fn commits(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        revision: &str,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<Commit>>;
+
+    /// One page of a commit's whole tree.
+    async fn tree(
+        &self,
+        repository: &RepositoryName,
+        commit: CommitId,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<Entry>>;
+
+    /// The entries at those of `paths` that exist.
+    async fn paths(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        revision: &str,
+        paths: &[String],
+    ) -> Result<Vec<Entry>>;
+
+    /// One page of a repository's large files, committed or not, in hash order.
+    async fn objects(
+        &self,
+        repository: &RepositoryName,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<StoredObject>>;
+
+    /// What a path names, in one round trip.
+    async fn resolve(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        revision: &str,
+        path: &str,
+    ) -> Result<Resolved>;
+
+    /// The whole of an inline file.
+    async fn read_inline(
+        &self,
+        repository: &RepositoryName,
+        commit: CommitId,
+        path: &str,
+    ) -> Result<Bytes>;
+
+    /// Which of these large files the repository has.
+    async fn has(&self, repository: &RepositoryName, objects: &[Object]) -> Result<Vec<bool>>;
+
+    /// The size of each of these large files, if the repository has it.
+    async fn sizes(
+        &self,
+        repository: &RepositoryName,
+        files: &[Sha256],
+    ) -> Result<Vec<Option<u64>>>;
+
+    /// A range of a large file. The stream ends early only with an error.
+    fn download(&self, repository: &RepositoryName, object: Object, range: Range<u64>) -> Body;
+
+    /// Stores a large file. `body` is left unread if the repository has it already.
+    async fn upload(&self, repository: &RepositoryName, object: Object, body: Body) -> Result<()>;
+
+    /// Sends a write once. A commit, and nothing else, is answered with an id.
+    async fn write(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        write: &Write,
+    ) -> Result<Option<CommitId>>;
+}
+
+/// Every item of a paged listing. A page is fetched only once the one before has been used up.
+pub fn all_pages<'a, T, F>(
+    mut fetch: impl FnMut(Option<Cursor>) -> F + Send + 'a,
+) -> BoxStream<'a, Result<T>>
+where
+    T: Send + 'a,
+    F: Future<Output = Result<Page<T>>> + Send + 'a,
+{
+    let pages = stream::try_unfold(Some(None), move |position: Option<Option<Cursor>>| {
+        let page = position.map(&mut fetch);
+        async move {
+            let Some(page) = page else { return Ok::<_, Error>(None) };
+            let Page { items, next } = page.await?;
+            Ok(Some((stream::iter(items).map(Ok::<_, Error>), next.map(Some))))
+        }
+    });
+    pages.try_flatten().boxed()
+}

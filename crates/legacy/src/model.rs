@@ -1,0 +1,205 @@
+//! What is asked of the legacy hub and what it answers, free of its wire format.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{BlobId, CommitId, RefName, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_runtime::Timestamp;
+
+/// In whose name a request is made.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Credential {
+    /// Sees only public repositories.
+    Anonymous,
+    /// Sees and writes everything, so the request must have been authorised already.
+    Operator,
+    /// A user's own token, so that the hub records them as the author.
+    User(String),
+}
+
+/// The owner of a token.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// The user's name.
+    pub user: String,
+    /// The organisations that they belong to.
+    pub organisations: Vec<String>,
+}
+
+/// Where the next page of a listing starts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor(pub String);
+
+/// Part of a listing. It may be short, or even empty, without being the last.
+#[derive(Clone, Debug)]
+pub struct Page<T> {
+    /// This page's items.
+    pub items: Vec<T>,
+    /// `None` on the last page.
+    pub next: Option<Cursor>,
+}
+
+/// One incarnation of a repository.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Repository {
+    /// Its name.
+    pub name: RepositoryName,
+    /// The hub's `_id`, which changes when the repository is deleted and made again.
+    pub id: String,
+    /// Whether only its owners may read it.
+    pub private: bool,
+    /// The commit of `main`, or of the revision that was asked for.
+    pub commit: Option<CommitId>,
+    /// When it was made.
+    pub created: Timestamp,
+    /// When that commit was made.
+    pub modified: Timestamp,
+}
+
+/// A line of the list of repositories.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Listed {
+    /// The usual case.
+    Repository(Repository),
+    /// Its name, given here, is not one that Tessera can serve.
+    Misnamed(String),
+}
+
+/// A repository, with all the files of one revision.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    /// The incarnation that was read.
+    pub repository: Repository,
+    /// Sorted by path.
+    pub files: Vec<(String, File)>,
+}
+
+/// A large file, which the hub keeps under its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Object {
+    /// The hash of its bytes.
+    pub sha256: Sha256,
+    /// Its length in bytes.
+    pub size: u64,
+}
+
+/// A large file in a repository's list of them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredObject {
+    /// The file.
+    pub object: Object,
+    /// A path that names it, or nothing if no commit does.
+    pub path: String,
+    /// When it was uploaded, to the second.
+    pub pushed: Timestamp,
+}
+
+/// A file in a tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct File {
+    /// Git's id for the content, or for the pointer of a large file.
+    pub blob: BlobId,
+    /// The content's length in bytes.
+    pub size: u64,
+    /// `None` for an inline file, whose SHA-256 the hub does not list.
+    pub sha256: Option<Sha256>,
+}
+
+/// A line of a tree's listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// The full path.
+    pub path: String,
+    /// `None` for a folder.
+    pub file: Option<File>,
+}
+
+/// A commit. History is linear, so its parent is the next in any listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Commit {
+    /// Unique only within its repository.
+    pub id: CommitId,
+    /// The first line of what its author wrote.
+    pub title: String,
+    /// The rest.
+    pub message: String,
+    /// When it was made, to the second.
+    pub date: Timestamp,
+    /// Users' names.
+    pub authors: Vec<String>,
+}
+
+/// What a path names at some revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Resolved {
+    /// The commit that the revision meant.
+    pub commit: CommitId,
+    /// `None` if that commit has no such file.
+    pub content: Option<Content>,
+}
+
+/// The immutable name of a file's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Content {
+    /// To be [downloaded](crate::LegacyHub::download).
+    Large(Object),
+    /// To be [read](crate::LegacyHub::read_inline) by commit and path.
+    Inline {
+        /// Git's id for the bytes.
+        blob: BlobId,
+        /// Their length.
+        size: u64,
+    },
+}
+
+/// A change to a repository, other than an upload.
+#[derive(Clone, Debug)]
+pub enum Write {
+    /// Makes the repository.
+    Create {
+        /// Whether only its owners may read it.
+        private: bool,
+    },
+    /// Deletes the repository.
+    Delete,
+    /// Makes a branch or a tag.
+    CreateRef {
+        /// What to make.
+        name: RefName,
+        /// The revision that it starts at.
+        revision: String,
+    },
+    /// Deletes a branch or a tag.
+    DeleteRef(RefName),
+    /// Adds a commit to a branch.
+    Commit(NewCommit),
+}
+
+/// A commit that has yet to be made.
+#[derive(Clone, Debug)]
+pub struct NewCommit {
+    /// The branch to move.
+    pub branch: String,
+    /// The first line.
+    pub title: String,
+    /// The rest.
+    pub message: String,
+    /// The branch must be at a commit whose id starts with this.
+    pub parent: Option<String>,
+    /// Applied in order.
+    pub changes: Vec<Change>,
+}
+
+/// One line of a commit.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the fields are the protocol's")]
+pub enum Change {
+    /// Names an uploaded file. A copy states no size.
+    Large { path: String, sha256: Sha256, size: Option<u64> },
+    /// Carries a small file.
+    Inline { path: String, content: Bytes },
+    /// Deletes a file.
+    DeleteFile { path: String },
+    /// Deletes all that lies under a folder.
+    DeleteFolder { path: String },
+}

@@ -1,0 +1,122 @@
+//! Authority over a repository: legacy -> sealed -> switched, and a seal may fall back.
+//!
+//! Invariant (kept): every step is conditional on the version of the repository's record, and a
+//! version is never reused. So a switch happens only if its own seal has stood since before it
+//! listed the legacy refs, and while that seal stood nobody was given an answer from the legacy hub.
+//!
+//! A timer decides when a seal is broken, and nothing else.
+
+use std::time::Duration;
+
+use tessera_catalog::{Authority, Repository, RepositoryName, RepositoryRecord};
+use tessera_metadata::Outcome;
+use tessera_runtime::fault;
+use tokio::time::{Instant, sleep};
+
+use crate::{Error, Migration, Result};
+
+/// Patience doubles with each break this many times: to 8 s, since a client's HEAD allows 10.
+const MAX_DOUBLINGS: u32 = 3;
+const SHORTEST_POLL: Duration = Duration::from_millis(2);
+const LONGEST_POLL: Duration = Duration::from_millis(50);
+
+/// A repository as one worker sealed it. Only [`Migration::seal`] makes one.
+pub(crate) struct Seal(Repository);
+
+impl Seal {
+    pub(crate) fn repository(&self) -> &Repository {
+        &self.0
+    }
+}
+
+impl Migration {
+    /// Seals a repository that the legacy hub has authority over, if it is still as `seen`.
+    pub(crate) async fn seal(&self, seen: &Repository) -> Result<Seal> {
+        let Authority::Legacy { legacy_id, breaks } = seen.authority.clone() else {
+            return Err(Error::Overtaken);
+        };
+        assert!(!seen.deleted, "a tombstone is never sealed");
+        let sealed = self.step(seen, Authority::Sealed { legacy_id, breaks }).await?;
+        sealed.map(Seal).ok_or(Error::Overtaken)
+    }
+
+    /// Gives up one's own seal, so that nobody has to wait to break it.
+    pub(crate) async fn release(&self, seal: Seal) -> Result<()> {
+        self.fall_back(&seal.0, 0).await.map(drop)
+    }
+
+    /// Takes authority for good, if the seal still stands.
+    pub(crate) async fn take_authority(&self, seal: &Seal) -> Result<()> {
+        let mut sealed = seal.0.clone();
+        if fault::planted("BUG_SWITCH_ON_STATE") {
+            sealed = self.catalog.lookup(&sealed.name).await?.filter(is_sealed).unwrap_or(sealed);
+        }
+        let legacy_id = sealed.authority.legacy_id().map(str::to_owned);
+        let switched = self.step(&sealed, Authority::Switched { legacy_id }).await?;
+        switched.map(drop).ok_or(Error::Overtaken)
+    }
+
+    /// Reads a name's record, and waits for the outcome of any seal that it finds.
+    ///
+    /// Unless the result is switched, there was a moment during this call when the name was not
+    /// sealed. It may have been sealed again since, but that seal's listing has yet to begin.
+    pub(crate) async fn settled(&self, name: &RepositoryName) -> Result<Option<Repository>> {
+        let found = self.catalog.lookup(name).await?;
+        let Some(sealed) = found.clone().filter(is_sealed) else { return Ok(found) };
+        let began = Instant::now();
+        loop {
+            let waited = began.elapsed();
+            if waited < self.patience_with(&sealed) {
+                sleep((waited / 8).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
+            } else if self.fall_back(&sealed, 1).await? {
+                tracing::info!(repository = %name, ?waited, "broke a seal");
+                self.metrics.broken_seals.inc();
+            }
+            let now = self.catalog.lookup(name).await?;
+            if now.as_ref().is_none_or(|now| now.version != sealed.version) {
+                self.metrics.seal_wait_seconds.observe(began.elapsed().as_secs_f64());
+                return Ok(now);
+            }
+        }
+    }
+
+    fn patience_with(&self, sealed: &Repository) -> Duration {
+        let Authority::Sealed { breaks, .. } = sealed.authority else { return Duration::ZERO };
+        self.settings.seal_patience * (1 << breaks.min(MAX_DOUBLINGS))
+    }
+
+    /// Whether it was this call that ended the seal.
+    async fn fall_back(&self, sealed: &Repository, more_breaks: u32) -> Result<bool> {
+        let Authority::Sealed { legacy_id, breaks } = sealed.authority.clone() else {
+            unreachable!("only a seal can fall back");
+        };
+        let legacy = Authority::Legacy { legacy_id, breaks: breaks.saturating_add(more_breaks) };
+        Ok(self.step(sealed, legacy).await?.is_some())
+    }
+
+    /// `None` if the record is no longer as `seen`.
+    async fn step(&self, seen: &Repository, authority: Authority) -> Result<Option<Repository>> {
+        assert!(!seen.authority.is_switched(), "a switch is for ever");
+        let record = RepositoryRecord { authority, ..seen.record.clone() };
+        let transaction = self.catalog.replacing(&seen.name, Some(seen), &record);
+        Ok(match self.metadata.commit(transaction).await? {
+            Outcome::Committed(version) => {
+                Some(Repository { name: seen.name.clone(), record, version })
+            }
+            Outcome::Conflict => None,
+        })
+    }
+}
+
+pub(crate) fn is_sealed(repository: &Repository) -> bool {
+    matches!(repository.authority, Authority::Sealed { .. })
+}
+
+pub(crate) fn is_switched(record: &Option<Repository>) -> bool {
+    record.as_ref().is_some_and(|record| record.authority.is_switched())
+}
+
+/// Whether this is a repository that exists, and that the legacy hub answers for.
+pub(crate) fn is_legacy(repository: &Repository) -> bool {
+    !repository.deleted && !repository.authority.is_switched()
+}

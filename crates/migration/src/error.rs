@@ -1,0 +1,71 @@
+//! What can go wrong in forwarding and migrating.
+
+use tessera_runtime::ErrorKind;
+
+/// The result of a call to this crate.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(
+        "the repository moved to new storage while this write was on its way, and the write may or may not have happened: look before sending it again"
+    )]
+    CrossedTheSwitch,
+    #[error("{}", .0.join("; "))]
+    BadFiles(Vec<String>),
+    #[error("the repository was sealed, switched or deleted while this worker was busy with it")]
+    Overtaken,
+    #[error("the job has been given to another worker")]
+    LeaseLost,
+    #[error("the legacy hub's history of {0} contradicts itself")]
+    BrokenHistory(tessera_catalog::CommitId),
+    #[error("the migration has not started: run `tessera migrate start`")]
+    NotStarted,
+    #[error("the migration is paused: run `tessera migrate resume`")]
+    Paused,
+    #[error("another verification has been started since this one: wait for that one instead")]
+    Superseded,
+    #[error("too many others are changing the same record: try again")]
+    Contended,
+    #[error(transparent)]
+    Legacy(#[from] tessera_legacy::Error),
+    #[error(transparent)]
+    Catalog(#[from] tessera_catalog::CatalogError),
+    #[error(transparent)]
+    Accounts(#[from] tessera_accounts::AccountsError),
+    #[error(transparent)]
+    Store(#[from] tessera_store::Error),
+    #[error(transparent)]
+    Metadata(#[from] tessera_metadata::Error),
+}
+
+impl Error {
+    /// What the caller should do next.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::CrossedTheSwitch | Self::Overtaken | Self::LeaseLost | Self::Contended => {
+                ErrorKind::Retry
+            }
+            Self::BadFiles(_) | Self::BrokenHistory(_) => ErrorKind::Corrupt,
+            Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
+            Self::Legacy(error) => error.kind(),
+            Self::Catalog(error) => error.kind(),
+            Self::Accounts(error) => error.kind(),
+            Self::Store(error) => error.kind(),
+            Self::Metadata(error) => error.kind(),
+        }
+    }
+
+    /// Whether the repository changed under a worker, who should simply look at it again.
+    pub(crate) fn is_overtaken(&self) -> bool {
+        use tessera_catalog::CatalogError::Store;
+        use tessera_store::Error::Retired;
+        match self {
+            Self::Overtaken | Self::Store(Retired) | Self::Catalog(Store(Retired)) => true,
+            Self::Legacy(error) => error.absent() == Some(tessera_legacy::Absent::Repository),
+            _ => false,
+        }
+    }
+}

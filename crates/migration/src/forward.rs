@@ -1,0 +1,173 @@
+//! The forwarding rule: ask the legacy hub, and *then* see who has authority.
+//!
+//! Invariant (kept): a forwarded write is acknowledged only if the repository was unsealed at some
+//! moment after the write landed, so that any switch has yet to list it, or if the refs as they
+//! stood at the switch show its effect.
+//!
+//! Invariant (fresh): the legacy hub's answer to a read is used only on the first of those
+//! conditions. Authority is never cached, and a write whose outcome is unknown is never sent again.
+
+use std::time::Duration;
+
+use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
+use tessera_legacy::{self as legacy, Credential, Write};
+use tessera_runtime::{ErrorKind, fault};
+use tokio::time::{Instant, sleep};
+
+use crate::authority::{is_legacy, is_switched};
+use crate::{Error, MAX_ATTEMPTS, Migration, Result};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Longer than an election in the metadata store.
+const LONGEST_RETRYING: Duration = Duration::from_secs(60);
+
+/// What became of a write that was offered to the legacy hub.
+#[derive(Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Forwarded {
+    /// It may be acknowledged: with this id, if it is a commit.
+    Done(Option<CommitId>),
+    /// It had no effect, and the repository is ours now. Make it here.
+    Ours,
+    /// This commit landed after the switch had looked. Apply it anew, and then
+    /// [say so](Migration::note_applied_anew).
+    Missed(CommitId),
+}
+
+impl Migration {
+    /// Whether a request that has found this record must go through [`Self::read`].
+    pub fn must_ask(&self, record: Option<&Repository>) -> bool {
+        record.is_none_or(|record| {
+            !record.authority.is_switched()
+                || fault::planted("BUG_CACHED_AUTHORITY") && record.authority.legacy_id().is_some()
+        })
+    }
+
+    /// Lets `ask` put a question to the legacy hub, and returns its answer if that may be used.
+    ///
+    /// `seen` is the name's record, from any time since the request began. `None` means that the
+    /// catalog has the answer: the name is switched, or stands for nothing on either side.
+    pub async fn read<T, F: Future<Output = T>>(
+        &self,
+        name: &RepositoryName,
+        mut seen: Option<Repository>,
+        ask: impl Fn(Repository) -> F,
+    ) -> Result<Option<T>> {
+        if let Some(seen) = seen.clone().filter(|_| fault::planted("BUG_CACHED_AUTHORITY")) {
+            return Ok(Some(ask(seen).await));
+        }
+        for _ in 0..MAX_ATTEMPTS {
+            if !is_switched(&seen) && !seen.as_ref().is_some_and(is_legacy) {
+                seen = self.confirm(name).await?;
+            }
+            let Some(repository) = seen.filter(is_legacy) else { return Ok(None) };
+            let asked = repository.id;
+            let answer = ask(repository).await;
+            fault::gate("read-after-forward").await;
+            if fault::planted("BUG_READ_UNCHECKED") {
+                return Ok(Some(answer));
+            }
+            seen = self.settled(name).await?;
+            if seen.as_ref().is_some_and(|now| is_legacy(now) && now.id == asked) {
+                self.metrics.forwarded_reads.inc();
+                return Ok(Some(answer));
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// Sends an authorised write to the legacy hub, unless the name is switched.
+    ///
+    /// A new ref must start at a commit id, or its effect could not be recognised.
+    pub async fn write(
+        &self,
+        credential: &Credential,
+        name: &RepositoryName,
+        write: &Write,
+    ) -> Result<Forwarded> {
+        let began = Instant::now();
+        let answer = loop {
+            if is_switched(&patiently(|| self.settled(name)).await?) {
+                return Ok(Forwarded::Ours);
+            }
+            fault::gate("write-before-forward").await;
+            match self.legacy.write(credential, name, write).await {
+                // Old clients never retry a write, so it is held while the hub restarts.
+                Err(legacy::Error::NotSent { .. }) if began.elapsed() < self.settings.hold => {
+                    sleep(RETRY_PAUSE).await;
+                }
+                Err(refusal @ legacy::Error::Refused(_)) => break Err(refusal),
+                answer => break Ok(answer?),
+            }
+        };
+        self.metrics.forwarded_writes.inc();
+        fault::gate("write-after-forward").await;
+        if matches!(write, Write::Create { .. } | Write::Delete) {
+            patiently(|| self.reconcile(name)).await?;
+        }
+
+        let after = if fault::planted("BUG_ACK_UNCHECKED") {
+            None
+        } else if fault::planted("BUG_ACK_WHILE_SEALED") {
+            self.catalog.lookup(name).await?
+        } else {
+            patiently(|| self.settled(name)).await?
+        };
+        let Some(switched) = after.filter(|after| after.authority.is_switched()) else {
+            return Ok(Forwarded::Done(answer?));
+        };
+        // A refusal changed nothing, but may rest on a state that no longer counts.
+        let Ok(commit) = answer else { return Ok(Forwarded::Ours) };
+        if patiently(|| self.switch_saw(&switched, write, commit)).await? {
+            return Ok(Forwarded::Done(commit));
+        }
+        self.metrics.missed_writes.inc();
+        commit.map(Forwarded::Missed).ok_or(Error::CrossedTheSwitch)
+    }
+
+    /// Whether the refs as they stood at the switch show the effect of a write that has landed.
+    async fn switch_saw(
+        &self,
+        switched: &Repository,
+        write: &Write,
+        commit: Option<CommitId>,
+    ) -> Result<bool> {
+        // A name is born switched only once the legacy hub has denied it.
+        let imported = switched.authority.legacy_id().is_some();
+        Ok(match write {
+            Write::Create { .. } => imported,
+            Write::Delete => !imported && !self.was_imported(&switched.name).await?,
+            Write::DeleteRef(name) => {
+                imported && self.imported_ref(switched.id, name).await?.is_none()
+            }
+            Write::CreateRef { name, revision } => (self.imported_ref(switched.id, name).await?)
+                .is_some_and(|head| head.commit.to_string() == *revision),
+            Write::Commit(new) => {
+                let commit = commit.expect("a commit that landed has an id");
+                if fault::planted("BUG_STORED_MEANS_IMPORTED") {
+                    return Ok(self.catalog.commit_by_id(switched.id, commit).await?.is_some());
+                }
+                let branch = RefName::Branch(new.branch.clone());
+                match self.imported_ref(switched.id, &branch).await? {
+                    Some(head) => self.reaches(switched.id, head, commit).await?,
+                    None => false,
+                }
+            }
+        })
+    }
+}
+
+/// Repeats a step before or after a forward, since the write as a whole cannot be repeated.
+async fn patiently<T, F: Future<Output = Result<T>>>(step: impl Fn() -> F) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        match step().await {
+            Err(error)
+                if error.kind() == ErrorKind::Retry && began.elapsed() < LONGEST_RETRYING =>
+            {
+                sleep(RETRY_PAUSE).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Moves the bytes of one file from the legacy hub into the store, by the path that uploads take.
+//!
+//! Invariant (saved): a file gets a root only if its bytes have the hash that the legacy hub gave.
+//! One that is missing or different is reported by name, and never skipped.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
+use tessera_legacy::{self as legacy, Absent};
+use tessera_runtime::fault;
+use tessera_store::{self as store, Claim, Origin, RepositoryId, WriteOptions};
+
+use super::Wanted;
+use crate::{Error, Migration, Result};
+
+/// How many bad files one attempt names before it gives up on the rest.
+const MAX_NAMED: usize = 20;
+
+impl Migration {
+    /// Copies files in order, going on past those that are bad.
+    pub(crate) async fn copy_files(
+        &self,
+        name: &RepositoryName,
+        repository: RepositoryId,
+        files: &[Wanted],
+    ) -> Result<()> {
+        let mut bad = Vec::new();
+        for file in files {
+            match self.copy_large(name, repository, file).await {
+                Err(Error::BadFiles(named)) if bad.len() < MAX_NAMED => bad.extend(named),
+                Err(Error::BadFiles(_)) => break,
+                copied => copied?,
+            }
+        }
+        if bad.is_empty() { Ok(()) } else { Err(Error::BadFiles(bad)) }
+    }
+
+    pub(crate) async fn copy_large(
+        &self,
+        name: &RepositoryName,
+        repository: RepositoryId,
+        file: &Wanted,
+    ) -> Result<()> {
+        let legacy::Object { sha256, size } = file.object;
+        fault::gate("worker-before-copy").await;
+        let download = self.legacy.download(name, file.object, 0..size);
+        let body =
+            stream::try_unfold((self.clone(), download), |(migration, mut download)| async move {
+                let turn = migration.courtesy.turn().await;
+                let piece = download.try_next().await?;
+                drop(turn);
+                let Some(piece) = piece else { return Ok(None) };
+                migration.metrics.copied_bytes.inc_by(piece.len() as u64);
+                migration.pace(piece.len() as u64).await?;
+                fault::gate("worker-mid-copy").await;
+                Ok::<_, Error>(Some((piece, (migration, download))))
+            });
+        let options =
+            WriteOptions { like: file.like.clone(), origin: Origin::Import, inline: false };
+        let claim = Claim { size, sha256: Some(sha256) };
+        let reason = match self.store.write(repository, claim, options, body.boxed()).await {
+            Ok(_) | Err(store::Error::Purged { .. }) => return Ok(()),
+            Err(store::Error::WrongSha256 { actual, .. }) => {
+                format!("the legacy hub's bytes have another hash, {actual}")
+            }
+            Err(store::Error::Body(cause)) => blame(cause)?,
+            Err(error) => return Err(error.into()),
+        };
+        let path = if file.path.is_empty() { "an uncommitted object" } else { &file.path };
+        Err(Error::BadFiles(vec![format!("{path} (SHA-256 {sha256}): {reason}")]))
+    }
+
+    pub(crate) async fn copy_inline(
+        &self,
+        repository: &Repository,
+        commit: CommitId,
+        path: &str,
+        blob: BlobId,
+    ) -> Result<File> {
+        let bad =
+            |reason: &str| Error::BadFiles(vec![format!("{path} (commit {commit}): {reason}")]);
+        let content: Bytes = match self.legacy.read_inline(&repository.name, commit, path).await {
+            Err(error) if error.absent() != Some(Absent::Repository) => {
+                return Err(bad(&error.to_string()));
+            }
+            content => content?,
+        };
+        self.metrics.copied_bytes.inc_by(content.len() as u64);
+        let file = File::inline(&content);
+        if file.blob != blob {
+            return Err(bad("the legacy hub's bytes do not have the blob id that it lists"));
+        }
+        let options = WriteOptions { like: Vec::new(), origin: Origin::Import, inline: true };
+        let claim = Claim { size: file.size, sha256: Some(file.sha256) };
+        let body = stream::iter([Ok::<_, Error>(content)]);
+        match self.store.write(repository.id, claim, options, body).await {
+            Ok(_) | Err(store::Error::Purged { .. }) => Ok(file),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+/// What is wrong with a file whose download broke off, or an error if the file is not to blame.
+fn blame(cause: Arc<dyn std::error::Error + Send + Sync>) -> Result<String> {
+    match cause.downcast_ref() {
+        Some(Error::Legacy(
+            error @ (legacy::Error::Refused(_) | legacy::Error::Unknown { .. }),
+        )) if error.absent() != Some(Absent::Repository) => Ok(error.to_string()),
+        Some(Error::Legacy(error)) => Err(error.clone().into()),
+        _ => Err(store::Error::Body(cause).into()),
+    }
+}

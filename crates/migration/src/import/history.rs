@@ -1,0 +1,270 @@
+//! Imports commits, oldest first, keeping their ids, dates, authors and ETags.
+//!
+//! The legacy hub cannot say what a commit changed, so each one's whole tree is fetched, several at
+//! a time, and compared with its parent's.
+//!
+//! Invariant (kept): no commit that a worker stores takes effect after the switch.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_catalog::{BlobId, Commit, CommitId, Edit, File, Head, RefName, Repository};
+use tessera_legacy::{self as legacy, Credential, Object, all_pages};
+use tessera_metadata::Version;
+
+use super::{Import, Occasion, REQUESTS_AT_ONCE, Wanted};
+use crate::{Error, MAX_ATTEMPTS, Migration, Result};
+
+/// How many commits and changes are held in memory before they are stored. Strands are planned a
+/// batch at a time, so a large batch deduplicates best.
+const BATCH_ITEMS: usize = 100_000;
+/// Under a seal, a small one soon shows whether the seal still stands.
+const SEALED_BATCH_ITEMS: usize = 256;
+
+type Files = Vec<(String, legacy::File)>;
+
+pub(crate) struct Imported {
+    /// What each ref stands for here.
+    pub(crate) heads: Vec<(RefName, Head)>,
+    pub(crate) new_commits: usize,
+}
+
+/// A commit that has yet to be stored.
+struct Pending {
+    commit: legacy::Commit,
+    parent: Option<CommitId>,
+    /// `None` deletes a path.
+    changes: Vec<(String, Option<legacy::File>)>,
+}
+
+/// What storing has learnt so far.
+struct Stored {
+    heads: BTreeMap<CommitId, Head>,
+    /// The latest known version of the repository's record.
+    version: Version,
+}
+
+impl Import<'_> {
+    /// Imports every commit that these refs reach, and secures every file that is wanted.
+    pub(crate) async fn history(mut self, refs: &[(RefName, CommitId)]) -> Result<Imported> {
+        let (migration, repository) = (self.migration, self.repository);
+        let mut stored = Stored { heads: BTreeMap::new(), version: repository.version };
+        let unseen = self.unseen_commits(refs, &mut stored.heads).await?;
+        let new_commits = unseen.len();
+
+        // A commit's base is the tree before it in this list, unless it starts a branch.
+        let previous: Vec<_> =
+            [None].into_iter().chain(unseen.iter().map(|it| Some(it.commit.id))).collect();
+        let fetch = |(pending, previous): (Pending, Option<CommitId>)| async move {
+            let base = async {
+                match pending.parent {
+                    None => Ok(Some(Files::new())),
+                    parent if parent == previous => Ok(None),
+                    Some(parent) => migration.files_at(repository, parent).await.map(Some),
+                }
+            };
+            let trees =
+                tokio::try_join!(biased; base, migration.files_at(repository, pending.commit.id))?;
+            Ok::<_, Error>((pending, trees))
+        };
+        let mut trees = stream::iter(unseen.into_iter().zip(previous))
+            .map(fetch)
+            .buffered(REQUESTS_AT_ONCE)
+            .boxed();
+
+        let limit =
+            if self.occasion == Occasion::Sealed { SEALED_BATCH_ITEMS } else { BATCH_ITEMS };
+        let (mut batch, mut items, mut last_tree) = (Vec::new(), 0, Files::new());
+        while let Some((mut pending, (base, tree))) = trees.try_next().await? {
+            pending.changes = self.compare(base.as_ref().unwrap_or(&last_tree), &tree);
+            items += 1 + pending.changes.len();
+            batch.push(pending);
+            last_tree = tree;
+            if items >= limit {
+                self.store_batch(std::mem::take(&mut batch), &mut stored).await?;
+                items = 0;
+            }
+        }
+        let objects = std::mem::take(&mut self.objects).into_iter();
+        self.wanted.extend(objects.map(|it| Wanted {
+            object: it.object,
+            path: it.path,
+            like: Vec::new(),
+        }));
+        self.store_batch(batch, &mut stored).await?;
+
+        let heads = refs.iter().map(|(name, id)| (name.clone(), stored.heads[id])).collect();
+        Ok(Imported { heads, new_commits })
+    }
+
+    /// The commits that the refs reach and we lack, each after its parent, `main`'s first.
+    async fn unseen_commits(
+        &self,
+        refs: &[(RefName, CommitId)],
+        heads: &mut BTreeMap<CommitId, Head>,
+    ) -> Result<Vec<Pending>> {
+        let (migration, repository) = (self.migration, self.repository);
+        let mut tips: Vec<_> =
+            refs.iter().map(|(name, id)| (*name != RefName::main(), *id)).collect();
+        tips.sort_by_key(|(is_side, _)| *is_side);
+        let keys: Vec<_> = tips.iter().map(|(_, id)| Commit::key(repository.id, *id)).collect();
+        for ((_, id), found) in tips.iter().zip(migration.metadata.get_many(&keys).await?) {
+            heads.extend(found.map(|found| (*id, found.value.head(*id))));
+        }
+
+        let (mut unseen, mut listed) = (Vec::new(), BTreeSet::new());
+        for (_, tip) in tips {
+            if heads.contains_key(&tip) || listed.contains(&tip) {
+                continue;
+            }
+            let (mut line, mut parent) = (Vec::<legacy::Commit>::new(), None);
+            let revision = tip.to_string();
+            let mut log = all_pages(|cursor| {
+                migration.legacy.commits(&Credential::Operator, &repository.name, &revision, cursor)
+            });
+            while let Some(commit) = log.try_next().await? {
+                let id = commit.id;
+                if let Some(known) = migration.catalog.commit_by_id(repository.id, id).await? {
+                    heads.insert(id, known.head(id));
+                }
+                if heads.contains_key(&id) || listed.contains(&id) {
+                    parent = Some(id);
+                    break;
+                }
+                line.push(commit);
+            }
+            let starts_at_tip = line.first().map(|commit| commit.id).or(parent) == Some(tip);
+            if !starts_at_tip || !line.iter().all(|commit| listed.insert(commit.id)) {
+                return Err(Error::BrokenHistory(tip));
+            }
+            for commit in line.into_iter().rev() {
+                let parent = parent.replace(commit.id);
+                unseen.push(Pending { commit, parent, changes: Vec::new() });
+            }
+        }
+        Ok(unseen)
+    }
+
+    /// What changed from `before` to `after`. New large files become wanted.
+    fn compare(&mut self, before: &Files, after: &Files) -> Vec<(String, Option<legacy::File>)> {
+        let mut before: BTreeMap<&str, _> =
+            before.iter().map(|(path, file)| (&**path, file)).collect();
+        let mut changes = Vec::new();
+        for (path, file) in after {
+            let old = before.remove(&**path);
+            if old != Some(file) {
+                changes.push((path.clone(), Some(*file)));
+                self.wanted.extend(file.sha256.map(|sha256| Wanted {
+                    object: Object { sha256, size: file.size },
+                    path: path.clone(),
+                    like: old.and_then(|old| old.sha256).into_iter().collect(),
+                }));
+            }
+        }
+        changes.extend(before.into_keys().map(|path| (path.to_owned(), None)));
+        changes
+    }
+
+    async fn store_batch(&mut self, batch: Vec<Pending>, stored: &mut Stored) -> Result<()> {
+        self.secure_wanted().await?;
+        let inline = self.copy_inline_files(&batch).await?;
+        for Pending { commit, parent, changes } in batch {
+            let mut edit = Edit::default();
+            for (path, file) in changes {
+                match file {
+                    None => edit.delete(path),
+                    Some(legacy::File { blob, size, sha256: Some(sha256) }) => {
+                        edit.put(path, File { sha256, size, blob, lfs: true });
+                    }
+                    Some(file) => edit.put(path, inline[&file.blob]),
+                }
+            }
+            self.store_commit(commit, parent.map(|parent| stored.heads[&parent]), &edit, stored)
+                .await?;
+        }
+        // What was stored survives the break, but there is no point in going on.
+        if self.occasion == Occasion::Sealed && stored.version != self.repository.version {
+            return Err(Error::Overtaken);
+        }
+        Ok(())
+    }
+
+    async fn copy_inline_files(&self, batch: &[Pending]) -> Result<BTreeMap<BlobId, File>> {
+        let mut places = BTreeMap::<BlobId, (CommitId, String)>::new();
+        for Pending { commit, changes, .. } in batch {
+            for (path, file) in changes {
+                if let Some(legacy::File { blob, sha256: None, .. }) = file {
+                    places.entry(*blob).or_insert_with(|| (commit.id, path.clone()));
+                }
+            }
+        }
+        let (migration, repository) = (self.migration, self.repository);
+        let paced = self.occasion == Occasion::Backlog;
+        let copy = |(blob, (commit, path)): (BlobId, (CommitId, String))| async move {
+            let file = migration.copy_inline(repository, commit, &path, blob).await?;
+            if paced {
+                migration.pace(file.size).await?;
+            }
+            Ok((blob, file))
+        };
+        stream::iter(places).map(copy).buffered(REQUESTS_AT_ONCE).boxed().try_collect().await
+    }
+
+    async fn store_commit(
+        &self,
+        theirs: legacy::Commit,
+        parent: Option<Head>,
+        edit: &Edit,
+        stored: &mut Stored,
+    ) -> Result<()> {
+        let (migration, repository) = (self.migration, self.repository);
+        let mut tree =
+            migration.catalog.tree(repository.id, parent.map(|it| it.tree).unwrap_or_default());
+        tree.apply(edit).await?;
+        let legacy::Commit { id, title, message, date, authors } = theirs;
+        let commit = Commit {
+            parent: parent.map(|parent| parent.commit),
+            height: parent.map_or(0, |parent| parent.height + 1),
+            tree: tree.id(),
+            title,
+            message,
+            authors,
+            date,
+        };
+        let mut writes = tree.save().await?;
+        let head = commit.put(&mut writes, repository.id, id);
+        for _ in 0..MAX_ATTEMPTS {
+            let mut transaction = writes.clone();
+            transaction
+                .require(&migration.catalog.name_key(&repository.name), Some(stored.version));
+            if migration.metadata.commit(transaction).await?.is_committed() {
+                migration.metrics.imported_commits.inc();
+                stored.heads.insert(id, head);
+                return Ok(());
+            }
+            // A seal that was made or broken meanwhile does not matter. A switch does.
+            let still_ours = |now: &Repository| {
+                (now.id, now.deleted, now.authority.is_switched())
+                    == (repository.id, false, repository.authority.is_switched())
+            };
+            let now = migration.catalog.lookup(&repository.name).await?;
+            stored.version = now.filter(still_ours).ok_or(Error::Overtaken)?.version;
+        }
+        Err(Error::Contended)
+    }
+}
+
+impl Migration {
+    async fn files_at(&self, repository: &Repository, commit: CommitId) -> Result<Files> {
+        let revision = commit.to_string();
+        let snapshot =
+            self.legacy.snapshot(&Credential::Operator, &repository.name, &revision).await?;
+        if repository.authority.legacy_id() != Some(&snapshot.repository.id) {
+            return Err(Error::Overtaken);
+        }
+        if snapshot.repository.commit != Some(commit) {
+            return Err(Error::BrokenHistory(commit));
+        }
+        Ok(snapshot.files)
+    }
+}

@@ -1,0 +1,160 @@
+//! Copies a repository's files and history from the legacy hub.
+//!
+//! Files are copied by SHA-256 and commits by id, so no copy can be stale, and what has been
+//! stored is the only checkpoint that is needed.
+//!
+//! Invariant (kept): a commit is stored only after its parent, and only once each of its files has
+//! a root, or a tombstone, or a place in a stored strand. A strand is removed only when each of its
+//! files has one of the first two.
+
+mod copy;
+mod history;
+mod refs;
+mod strand;
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_catalog::Repository;
+use tessera_chunking::Sha256;
+use tessera_legacy::{StoredObject, all_pages};
+use tessera_metadata::Transaction;
+use tessera_store::RepositoryId;
+
+pub(crate) use strand::{Strand, StrandId, Wanted};
+
+use crate::work::Task;
+use crate::{Error, Migration, Result};
+
+/// How many requests for small things one import keeps in flight.
+const REQUESTS_AT_ONCE: usize = 8;
+/// Up to this much is copied on the spot, since a job would cost more than it could save.
+const ON_THE_SPOT_BYTES: u64 = 16 << 20;
+
+/// Why something is being imported, which decides what may be done about its files.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Occasion {
+    /// The first pass.
+    Backlog,
+    /// A later pass. Its inline files are not rate-limited, or a busy repository would never switch.
+    CatchUp,
+    /// Clients are waiting, so no large file is copied.
+    Sealed,
+    /// `verify` has found something that arrived after the switch. All is copied on the spot.
+    Late,
+}
+
+/// One pass over one repository.
+pub(crate) struct Import<'a> {
+    migration: &'a Migration,
+    repository: &'a Repository,
+    occasion: Occasion,
+    /// Large files that the commits in hand add, in history order.
+    wanted: Vec<Wanted>,
+    /// Every large file that the legacy hub listed, in order of upload. They go after those.
+    objects: Vec<StoredObject>,
+    /// Files that this pass has already dealt with.
+    secured: BTreeSet<Sha256>,
+}
+
+impl<'a> Import<'a> {
+    pub(crate) fn new(
+        migration: &'a Migration,
+        repository: &'a Repository,
+        occasion: Occasion,
+    ) -> Self {
+        let (wanted, objects, secured) = Default::default();
+        Self { migration, repository, occasion, wanted, objects, secured }
+    }
+
+    /// Extends the pass to objects that no commit names. Returns the size of all objects.
+    pub(crate) async fn want_all_objects(&mut self) -> Result<u64> {
+        self.objects = self.migration.legacy_objects(&self.repository.name).await?;
+        Ok(self.objects.iter().map(|stored| stored.object.size).sum())
+    }
+
+    /// Extends the pass to these files.
+    pub(crate) fn want(&mut self, files: Vec<Wanted>) {
+        self.wanted.extend(files);
+    }
+
+    /// Sees to it that every wanted file has a root, a tombstone or a place in a stored strand.
+    async fn secure_wanted(&mut self) -> Result<()> {
+        let (migration, repository) = (self.migration, self.repository);
+        let mut wanted = std::mem::take(&mut self.wanted);
+        wanted.retain(|file| self.secured.insert(file.object.sha256));
+        let strands = Strand::spin(migration.lacking(repository.id, wanted).await?);
+        let on_the_spot = match self.occasion {
+            Occasion::Sealed => false,
+            Occasion::Late => true,
+            Occasion::Backlog | Occasion::CatchUp => {
+                strands.iter().map(Strand::bytes).sum::<u64>() <= ON_THE_SPOT_BYTES
+            }
+        };
+        let late = self.occasion == Occasion::Late;
+        let secure = |strand: Strand| async move {
+            if on_the_spot {
+                match migration.copy_files(&repository.name, repository.id, &strand.files).await {
+                    // As a job of its own it is retried, and reported, without holding up the rest.
+                    Err(Error::BadFiles(_)) if !late => {}
+                    copied => return copied,
+                }
+            }
+            migration.store_strand(repository, &strand).await
+        };
+        let at_once = if on_the_spot { 1 } else { REQUESTS_AT_ONCE };
+        stream::iter(strands).map(secure).buffered(at_once).try_collect().await
+    }
+}
+
+impl Migration {
+    /// A repository's large files on the legacy hub, in order of upload.
+    pub(crate) async fn legacy_objects(
+        &self,
+        name: &tessera_catalog::RepositoryName,
+    ) -> Result<Vec<StoredObject>> {
+        let pages = all_pages(|cursor| self.legacy.objects(name, cursor));
+        let mut objects: Vec<StoredObject> = pages.try_collect().await?;
+        objects.sort_by_key(|stored| stored.pushed);
+        Ok(objects)
+    }
+
+    /// Those of these files that have neither a root nor a tombstone.
+    pub(crate) async fn lacking(
+        &self,
+        repository: RepositoryId,
+        files: Vec<Wanted>,
+    ) -> Result<Vec<Wanted>> {
+        let mut lacking = Vec::new();
+        for batch in files.chunks(tessera_metadata::MAX_OPERATIONS) {
+            let hashes: Vec<_> = batch.iter().map(|file| file.object.sha256).collect();
+            let roots = self.store.roots(repository, &hashes).await?;
+            let purged = self.store.purged(repository, &hashes).await?;
+            let found = batch.iter().zip(roots).zip(purged);
+            lacking.extend(
+                found
+                    .filter(|((_, root), purged)| root.is_none() && !purged)
+                    .map(|((file, _), _)| file.clone()),
+            );
+        }
+        Ok(lacking)
+    }
+
+    pub(crate) async fn has_strands(&self, repository: RepositoryId) -> Result<bool> {
+        Ok(!self.metadata.scan(&repository.key::<Strand>(), None, 1).await?.is_empty())
+    }
+
+    async fn store_strand(&self, repository: &Repository, files: &Strand) -> Result<()> {
+        let (name, strand, bytes_left) = (repository.name.clone(), files.id(), files.bytes());
+        let mut transaction = Transaction::new(repository.id.partition());
+        self.store.require_alive(&mut transaction, repository.id);
+        transaction.put(&Strand::key(repository.id, strand), files);
+        self.enqueue(
+            &mut transaction,
+            Task::Strand { name, repository: repository.id, strand, bytes_left },
+        );
+        let stored = self.metadata.commit(transaction).await?.is_committed();
+        self.news.notify_one();
+        stored.then_some(()).ok_or(Error::Overtaken)
+    }
+}

@@ -1,0 +1,132 @@
+//! Divides a repository's files among workers without hurting deduplication.
+//!
+//! Two versions of a checkpoint that are copied at the same time cannot find each other's chunks.
+//! So files that are probably alike form a *strand*, which one worker copies in history order.
+//! Different strands, such as the shards of one model, are copied side by side.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessera_chunking::{Sha256, Sha256Hasher};
+use tessera_legacy::Object;
+use tessera_metadata::{Key, Record};
+use tessera_store::RepositoryId;
+
+/// A longer run of versions is cut, so that it too can be shared out. A cut costs at most one
+/// whole file: 2% more space where 90% of each version is shared with the one before.
+const MAX_FILES: usize = 512;
+/// Families are joined until they are worth a job.
+const WORTHWHILE_BYTES: u64 = 32 << 20;
+
+/// A large file that has no root yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Wanted {
+    pub(crate) object: Object,
+    /// Empty if no commit names it.
+    pub(crate) path: String,
+    /// The files that it probably resembles, likeliest first.
+    pub(crate) like: Vec<Sha256>,
+}
+
+/// Files that must have roots before their repository can switch, in the order to copy them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Strand {
+    pub(crate) files: Vec<Wanted>,
+}
+
+impl Record for Strand {
+    const TABLE: &'static str = "migration-strand";
+}
+
+/// A hash of a strand's files, so that a key always stands for the same duty.
+pub(crate) type StrandId = [u8; 16];
+
+impl Strand {
+    pub(crate) fn key(repository: RepositoryId, id: StrandId) -> Key<Self> {
+        repository.key().with(id)
+    }
+
+    pub(crate) fn id(&self) -> StrandId {
+        let mut hasher = Sha256Hasher::new();
+        self.files.iter().for_each(|file| hasher.update(file.object.sha256.as_bytes()));
+        *hasher.finish().0.first_chunk().expect("a hash is longer than an id")
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.object.size).sum()
+    }
+
+    /// Sorts files, given in history order, into strands.
+    pub(crate) fn spin(wanted: Vec<Wanted>) -> Vec<Self> {
+        let mut families = BTreeMap::<String, Vec<Wanted>>::new();
+        for mut file in wanted {
+            let family = families.entry(family_of(&file.path)).or_default();
+            let previous = family.last().map(|previous| previous.object.sha256);
+            file.like.extend(previous.filter(|previous| !file.like.contains(previous)));
+            family.push(file);
+        }
+        let mut strands = Vec::<Self>::new();
+        for run in families.values().flat_map(|family| family.chunks(MAX_FILES)) {
+            match strands.last_mut() {
+                Some(last)
+                    if last.bytes() < WORTHWHILE_BYTES
+                        && last.files.len() + run.len() <= MAX_FILES =>
+                {
+                    last.files.extend_from_slice(run);
+                }
+                _ => strands.push(Self { files: run.to_vec() }),
+            }
+        }
+        strands
+    }
+}
+
+/// A file's name without its folder, and without any number but that of a shard. The others count
+/// steps, epochs and dates, which is how versions differ.
+fn family_of(path: &str) -> String {
+    let name = path.rsplit('/').next().unwrap_or(path);
+    let is_digit = |letter: char| letter.is_ascii_digit();
+    let shard = name.rsplit_once("-of-").map_or("", |(before, _)| {
+        before[before.trim_end_matches(is_digit).len()..].trim_start_matches('0')
+    });
+    format!("{}/{shard}", name.replace(is_digit, ""))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn spin(paths: &[&str], size: u64) -> Vec<Strand> {
+        let wanted = paths.iter().enumerate().map(|(index, path)| Wanted {
+            object: Object { sha256: Sha256::of(&index.to_le_bytes()), size },
+            path: (*path).to_owned(),
+            like: Vec::new(),
+        });
+        Strand::spin(wanted.collect())
+    }
+
+    #[test]
+    fn versions_share_a_strand_and_shards_do_not() {
+        let paths = [
+            "step-900/model-00001-of-00002.bin",
+            "step-900/model-00002-of-00002.bin",
+            "epoch9.pt",
+            "step-1000/model-00001-of-00002.bin",
+            "epoch10.pt",
+        ];
+        let strands = spin(&paths, 1 << 30);
+        let found: Vec<Vec<_>> = strands
+            .iter()
+            .map(|strand| strand.files.iter().map(|file| &*file.path).collect())
+            .collect();
+        assert_eq!(found, [vec![paths[2], paths[4]], vec![paths[0], paths[3]], vec![paths[1]]]);
+        assert_eq!(strands[0].files[1].like, [strands[0].files[0].object.sha256]);
+    }
+
+    #[test]
+    fn small_families_are_joined_and_long_ones_cut() {
+        assert_eq!(spin(&["a", "b", "c"], 1 << 10).len(), 1);
+        let lengths: Vec<_> = spin(&["a"; 600], 1 << 30).iter().map(|it| it.files.len()).collect();
+        assert_eq!(lengths, [512, 88]);
+    }
+}

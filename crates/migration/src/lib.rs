@@ -1,0 +1,167 @@
+//! Takes repositories over from the legacy hub while everyone keeps working.
+//!
+//! Authority over a repository goes legacy -> sealed -> switched. Until it is switched, gateways
+//! forward to the legacy hub, and workers copy its content by SHA-256 and its history by commit id.
+//!
+//! | To follow | Start at |
+//! |---|---|
+//! | who has authority, and how a seal is made and broken | `authority.rs` |
+//! | when a forwarded request may be answered | `forward.rs` |
+//! | the switch | `switch.rs` |
+//! | which legacy repository a name stands for | `adopt.rs` |
+//! | copying files and history | `import/mod.rs` |
+//! | jobs, fairness and the rate limit | `work/mod.rs` |
+//! | plan, status and verify | `report/mod.rs` |
+//!
+//! The first three keep the promises, and are modelled in `models/switch.pml` and `import.pml`.
+
+mod adopt;
+mod authority;
+mod control;
+mod error;
+mod forward;
+mod import;
+mod metrics;
+mod progress;
+mod report;
+mod switch;
+mod tokens;
+mod work;
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use tessera_accounts::{Accounts, TokenId};
+use tessera_catalog::{Catalog, RepositoryName};
+use tessera_legacy::LegacyHub;
+use tessera_metadata::{Metadata, Partition};
+use tessera_store::{RepositoryId, Store};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+pub use control::{Goal, Selection};
+pub use error::{Error, Result};
+pub use forward::Forwarded;
+pub use report::{
+    AccountStatus, Blocked, Finding, Phase, Plan, Remaining, RepositoryStatus, Stage, Status,
+    Tally, Verification,
+};
+
+/// How often a read-then-write is tried while others keep getting in between.
+const MAX_ATTEMPTS: usize = 32;
+
+/// The size of each cache of small things.
+const CACHED_ITEMS: usize = 50_000;
+
+/// What can be tuned. No promise depends on any of it.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How many jobs this node's worker runs at once.
+    pub jobs: usize,
+    /// How long after a worker was last heard from its job goes to another.
+    pub lease: Duration,
+    /// How long anyone waits for a repository's first seal before breaking it.
+    pub seal_patience: Duration,
+    /// How long a write is held while the legacy hub cannot be reached.
+    pub hold: Duration,
+    /// How long the legacy hub's word on a token is relied on before it is asked again.
+    pub token_lifetime: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            jobs: 16,
+            lease: Duration::from_secs(10),
+            seal_patience: Duration::from_secs(1),
+            hold: Duration::from_secs(25),
+            token_lifetime: Duration::from_secs(30),
+        }
+    }
+}
+
+/// One node's part in the migration. It holds only caches, and clones share them.
+#[derive(Clone)]
+pub struct Migration(Arc<Shared>);
+
+#[doc(hidden)]
+pub struct Shared {
+    metadata: Metadata,
+    store: Store,
+    catalog: Catalog,
+    accounts: Accounts,
+    legacy: Arc<dyn LegacyHub>,
+    settings: Settings,
+    metrics: metrics::Metrics,
+    /// The operator's orders, and when the reading of them began.
+    control: Mutex<Option<(Arc<control::Control>, Instant)>>,
+    /// Incarnations that the legacy hub has vouched for since the start.
+    vouched_for: Cache<RepositoryId, ()>,
+    /// When this node last asked the legacy hub about a token.
+    tokens_asked: Cache<TokenId, Instant>,
+    credit: tokio::sync::Mutex<work::Credit>,
+    courtesy: work::Courtesy,
+    census: Mutex<Option<report::Census>>,
+    census_turn: Arc<tokio::sync::Mutex<()>>,
+    /// Tells this node's worker that there may be a new job.
+    news: Notify,
+}
+
+impl Deref for Migration {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl Migration {
+    /// Makes no request. Nothing is copied until someone runs [`Self::work`].
+    pub fn new(
+        store: Store,
+        catalog: Catalog,
+        accounts: Accounts,
+        legacy: Arc<dyn LegacyHub>,
+        settings: Settings,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            metadata: store.metadata().clone(),
+            store,
+            catalog,
+            accounts,
+            legacy,
+            metrics: metrics::Metrics::default(),
+            control: Mutex::new(None),
+            vouched_for: Cache::new(CACHED_ITEMS),
+            tokens_asked: Cache::new(CACHED_ITEMS),
+            credit: tokio::sync::Mutex::default(),
+            courtesy: work::Courtesy::new(settings.jobs.max(1)),
+            census: Mutex::new(None),
+            census_turn: Arc::default(),
+            news: Notify::new(),
+            settings,
+        }))
+    }
+
+    /// The legacy hub. What it says of anything mutable counts only inside [`Self::read`].
+    pub fn legacy(&self) -> &Arc<dyn LegacyHub> {
+        &self.legacy
+    }
+
+    /// Tells this node's copies that a user is about, so that they may give way.
+    pub fn note_user(&self) {
+        self.courtesy.note_user();
+    }
+
+    /// Tells them how long a user waited for one round trip to the legacy hub.
+    pub fn note_round_trip(&self, took: Duration) {
+        self.courtesy.note_round_trip(took);
+    }
+
+    fn partition_of(&self, name: &RepositoryName) -> Partition {
+        self.catalog.name_key(name).partition()
+    }
+}

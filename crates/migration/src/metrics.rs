@@ -1,0 +1,56 @@
+//! What this node has done for the migration.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::Migration;
+
+pub(crate) struct Metrics {
+    pub(crate) copied_bytes: Counter,
+    pub(crate) imported_commits: Counter,
+    pub(crate) switches: Counter,
+    pub(crate) broken_seals: Counter,
+    pub(crate) failed_jobs: Counter,
+    pub(crate) forwarded_reads: Counter,
+    pub(crate) forwarded_writes: Counter,
+    pub(crate) missed_writes: Counter,
+    pub(crate) seal_wait_seconds: Histogram,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            copied_bytes: Counter::default(),
+            imported_commits: Counter::default(),
+            switches: Counter::default(),
+            broken_seals: Counter::default(),
+            failed_jobs: Counter::default(),
+            forwarded_reads: Counter::default(),
+            forwarded_writes: Counter::default(),
+            missed_writes: Counter::default(),
+            seal_wait_seconds: Histogram::new(exponential_buckets(1.0 / 256.0, 2.0, 13)),
+        }
+    }
+}
+
+impl Migration {
+    /// Adds this node's counts to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        let (registry, metrics) = (registry.sub_registry_with_prefix("migration"), &self.metrics);
+        for (name, help, counter) in [
+            ("copied_bytes", "Bytes that workers read from the legacy hub", &metrics.copied_bytes),
+            ("imported_commits", "Commits imported", &metrics.imported_commits),
+            ("switches", "Repositories switched", &metrics.switches),
+            ("broken_seals", "Seals broken by someone kept waiting", &metrics.broken_seals),
+            ("failed_jobs", "Turns at a job that ended in an error", &metrics.failed_jobs),
+            ("forwarded_reads", "Reads answered by the legacy hub", &metrics.forwarded_reads),
+            ("forwarded_writes", "Writes sent to the legacy hub", &metrics.forwarded_writes),
+            ("missed_writes", "Forwarded writes that a switch did not see", &metrics.missed_writes),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        let help = "How long requests waited for a seal";
+        registry.register("seal_wait_seconds", help, metrics.seal_wait_seconds.clone());
+    }
+}

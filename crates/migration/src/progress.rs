@@ -1,0 +1,53 @@
+//! How far the workers have come with one name.
+
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Repository, RepositoryName};
+use tessera_metadata::{Key, Record, Transaction};
+use tessera_store::RepositoryId;
+
+use crate::{Error, Migration, Result};
+
+/// Written once a repository's objects have all been listed, and copied or put in strands.
+///
+/// It goes when the legacy repository does. After a switch it stays for ever, even if the
+/// repository is deleted here, so that `verify` knows why the legacy hub still has one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub(crate) repository: RepositoryId,
+    pub(crate) legacy_id: String,
+    /// The size of its large files when they were listed.
+    pub(crate) bytes: u64,
+    /// Whether everything was copied, and it was then left unswitched.
+    pub(crate) parked: bool,
+}
+
+impl Record for Progress {
+    const TABLE: &'static str = "migration-progress";
+}
+
+impl Migration {
+    pub(crate) fn progress_key(&self, name: &RepositoryName) -> Key<Progress> {
+        Key::new(self.partition_of(name)).with(name.to_string())
+    }
+
+    pub(crate) async fn progress(&self, name: &RepositoryName) -> Result<Option<Progress>> {
+        Ok(self.metadata.get(&self.progress_key(name)).await?.map(|found| found.value))
+    }
+
+    /// For a switched name: whether it came from the legacy hub, whatever it stands for now.
+    pub(crate) async fn was_imported(&self, name: &RepositoryName) -> Result<bool> {
+        Ok(self.progress(name).await?.is_some())
+    }
+
+    pub(crate) async fn note_progress(&self, seen: &Repository, progress: &Progress) -> Result<()> {
+        let mut transaction = Transaction::new(seen.id.partition());
+        transaction.require(&self.catalog.name_key(&seen.name), Some(seen.version));
+        transaction.put(&self.progress_key(&seen.name), progress);
+        self.metadata
+            .commit(transaction)
+            .await?
+            .is_committed()
+            .then_some(())
+            .ok_or(Error::Overtaken)
+    }
+}

@@ -1,0 +1,160 @@
+//! Takes one repository to its goal: import until little is left, seal, import the rest, switch.
+//!
+//! Invariant (kept): the refs that a switch makes final were listed after its seal was made, belong
+//! to the incarnation that was sealed, and reach only files that have a root or were purged.
+
+use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
+use tessera_legacy::Credential;
+use tessera_runtime::fault;
+
+use crate::authority::{Seal, is_legacy};
+use crate::import::{Import, Occasion};
+use crate::progress::Progress;
+use crate::{Error, Goal, Migration, Result};
+
+/// A pass that found no more commits than this leaves little for the seal.
+const FEW_COMMITS: usize = 4;
+/// Catching up stops after this many passes, however well it is going.
+const MAX_PASSES: usize = 16;
+
+/// Where a worker left a repository.
+pub(crate) enum Left {
+    /// At its goal, or with none: it is switched, parked, deleted or not selected.
+    Finished,
+    /// With strands that must be copied first.
+    Copying,
+}
+
+impl Migration {
+    pub(crate) async fn advance(&self, name: &RepositoryName) -> Result<Left> {
+        if self.current_control().await?.goals.of(name).is_none() {
+            return Ok(Left::Finished);
+        }
+        // Another worker's seal gets the same patience from us as from anyone.
+        self.settled(name).await?;
+        let Some(seen) = self.reconcile(name).await?.filter(is_legacy) else {
+            return Ok(Left::Finished);
+        };
+        if self.has_strands(seen.id).await? {
+            return Ok(Left::Copying);
+        }
+        let progress = self.catch_up(&seen).await?;
+        if self.has_strands(seen.id).await? {
+            return Ok(Left::Copying);
+        }
+
+        fault::gate("worker-before-seal").await;
+        let control = self.current_control().await?;
+        if control.paused {
+            return Err(Error::Paused);
+        }
+        if control.goals.of(name) != Some(Goal::Switch) {
+            self.note_progress(&seen, &Progress { parked: true, ..progress }).await?;
+            return Ok(Left::Finished);
+        }
+        self.switch(seen).await
+    }
+
+    /// Imports while everyone keeps writing, for as long as that leaves less and less to do.
+    async fn catch_up(&self, seen: &Repository) -> Result<Progress> {
+        let known = self.progress(&seen.name).await?;
+        let mut commits = usize::MAX;
+        let progress = match known.filter(|known| known.repository == seen.id && !known.parked) {
+            // Whatever has been uploaded since came through a gateway, and has a root already.
+            Some(known) => known,
+            None => {
+                let mut import = Import::new(self, seen, Occasion::Backlog);
+                let bytes = import.want_all_objects().await?;
+                commits = self.pass(import, seen).await?;
+                let legacy_id = seen.authority.legacy_id().unwrap_or_default().to_owned();
+                let progress = Progress { repository: seen.id, legacy_id, bytes, parked: false };
+                self.note_progress(seen, &progress).await?;
+                progress
+            }
+        };
+        for _ in 0..MAX_PASSES {
+            if commits <= FEW_COMMITS || self.has_strands(seen.id).await? {
+                break;
+            }
+            let before = commits;
+            commits = self.pass(Import::new(self, seen, Occasion::CatchUp), seen).await?;
+            if commits >= before {
+                break;
+            }
+        }
+        Ok(progress)
+    }
+
+    /// Imports all that the legacy refs reach now, and returns how many commits were new.
+    async fn pass(&self, import: Import<'_>, seen: &Repository) -> Result<usize> {
+        let refs = self.legacy_refs(&seen.name).await?;
+        fault::gate("worker-after-listing").await;
+        let imported = import.history(&refs).await?;
+        fault::gate("worker-before-refs").await;
+        self.write_refs(seen, imported.heads).await?;
+        Ok(imported.new_commits)
+    }
+
+    /// After a break, seals again at once: writers who outrun the import can only be caught up with
+    /// while they are held, and each break buys more time.
+    async fn switch(&self, mut seen: Repository) -> Result<Left> {
+        for _ in 0..MAX_PASSES {
+            let early = match fault::planted("BUG_LIST_BEFORE_SEAL") {
+                true => Some(self.legacy_refs(&seen.name).await?),
+                false => None,
+            };
+            fault::gate("worker-sealing").await;
+            let seal = self.seal(&seen).await?;
+            let left = self.switch_under(&seal, early).await;
+            if matches!(left, Ok(Left::Finished)) {
+                tracing::info!(repository = %seen.name, "switched");
+                self.metrics.switches.inc();
+                return left;
+            }
+            self.release(seal).await?;
+            if !matches!(left, Err(Error::Overtaken)) || self.current_control().await?.paused {
+                return left;
+            }
+            let now = self.reconcile(&seen.name).await?;
+            seen = now.filter(|now| is_legacy(now) && now.id == seen.id).ok_or(Error::Overtaken)?;
+        }
+        Err(Error::Overtaken)
+    }
+
+    async fn switch_under(
+        &self,
+        seal: &Seal,
+        early: Option<Vec<(RefName, CommitId)>>,
+    ) -> Result<Left> {
+        let sealed = seal.repository();
+        fault::gate("worker-after-seal").await;
+        let refs = match early {
+            Some(refs) => refs,
+            None => self.legacy_refs(&sealed.name).await?,
+        };
+        fault::gate("worker-after-sealed-listing").await;
+        // An id is never reused. If the name still has it after the listing, it had it throughout.
+        let import = Import::new(self, sealed, Occasion::Sealed);
+        let (there, imported) =
+            tokio::join!(biased; self.incarnation_there(&sealed.name), import.history(&refs));
+        if there?.is_none_or(|there| sealed.authority.legacy_id() != Some(&there.id)) {
+            return Err(Error::Overtaken);
+        }
+        let heads = imported?.heads;
+        // A commit is stored only once each of its files has a root, a tombstone or a strand.
+        if self.has_strands(sealed.id).await? {
+            return Ok(Left::Copying);
+        }
+        self.write_refs(sealed, heads).await?;
+        fault::gate("worker-before-switch").await;
+        self.take_authority(seal).await?;
+        Ok(Left::Finished)
+    }
+
+    pub(crate) async fn legacy_refs(
+        &self,
+        name: &RepositoryName,
+    ) -> Result<Vec<(RefName, CommitId)>> {
+        Ok(self.legacy.refs(&Credential::Operator, name).await?)
+    }
+}

@@ -1,0 +1,95 @@
+//! The job of listing the legacy hub, a page at a time, and queueing a job for each repository.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_catalog::Kind;
+use tessera_legacy::{Cursor, Listed, Repository};
+
+use super::{Job, Lease, Next, Task};
+use crate::{Migration, Result, Selection};
+
+const REPOSITORIES_AT_ONCE: usize = 64;
+
+/// What a listing is for. Each asking has a number, so that an old one cannot pass for a new one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Migrate { listing: u64 },
+    Verify { round: u64, selection: Selection },
+}
+
+impl Migration {
+    pub(super) async fn enrol(
+        &self,
+        lease: &Lease,
+        purpose: &Purpose,
+        mut kind: Kind,
+        mut cursor: Option<Cursor>,
+    ) -> Result<Next> {
+        // The orders that asked for this listing decide what it queues.
+        self.current_control().await?;
+        loop {
+            let page = self.legacy.repositories(kind, None, cursor).await?;
+            let enrolments = stream::iter(page.items).map(|listed| self.enrol_one(purpose, listed));
+            enrolments.buffered(REPOSITORIES_AT_ONCE).boxed().try_collect::<()>().await?;
+            cursor = page.next;
+            if cursor.is_none() {
+                match Kind::ALL.into_iter().find(|next| *next > kind) {
+                    Some(next) => kind = next,
+                    None => break,
+                }
+            }
+            let task = Task::Enrol { purpose: purpose.clone(), kind, cursor: cursor.clone() };
+            self.amend(lease, |job| Some(Job { task: task.clone(), ..job })).await?;
+        }
+        self.change_control(|control, _| match *purpose {
+            Purpose::Migrate { listing } => {
+                control.listings_done = control.listings_done.max(listing)
+            }
+            Purpose::Verify { round, .. } => {
+                control.rounds_listed = control.rounds_listed.max(round)
+            }
+        })
+        .await?;
+        Ok(Next::Done)
+    }
+
+    async fn enrol_one(&self, purpose: &Purpose, listed: Listed) -> Result<()> {
+        match (purpose, listed) {
+            (Purpose::Migrate { .. }, Listed::Repository(theirs)) => {
+                self.enrol_to_migrate(theirs).await
+            }
+            (Purpose::Verify { round, selection }, Listed::Repository(Repository { name, .. })) => {
+                if selection.covers(&name) {
+                    self.submit(Task::Verify { name, round: *round }).await?;
+                }
+                Ok(())
+            }
+            (Purpose::Verify { round, selection }, Listed::Misnamed(name))
+                if selection.is_everything() =>
+            {
+                self.note_misnamed(name, *round).await
+            }
+            (_, Listed::Misnamed(name)) => {
+                tracing::warn!(name, "a legacy repository has a name that cannot be served");
+                Ok(())
+            }
+        }
+    }
+
+    /// The listing may be out of date, so it only ever makes a name's first record, which its job
+    /// checks before anything else.
+    async fn enrol_to_migrate(&self, theirs: Repository) -> Result<()> {
+        let name = &theirs.name;
+        match self.catalog.lookup(name).await? {
+            None => drop(self.replace(name, None, self.record_for(&theirs)).await?),
+            Some(ours) if ours.authority.is_switched() => {}
+            Some(ours) if ours.deleted => drop(self.reconcile(name).await?),
+            Some(_) if self.recent_control().await?.goals.of(name).is_some() => {
+                self.look_again(name).await?
+            }
+            Some(_) => {}
+        }
+        self.news.notify_one();
+        Ok(())
+    }
+}

@@ -1,0 +1,180 @@
+//! A node's worker: takes jobs from the queue, runs them under leases, and puts back what is left.
+//!
+//! Any number of nodes may run one, and any may vanish at any moment. Nothing that a job has
+//! stored is done again by whoever takes it next.
+
+mod courtesy;
+mod enrol;
+mod pace;
+mod queue;
+mod search;
+mod strands;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessera_runtime::{ErrorKind, Timestamp, random, simulation};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+pub(crate) use courtesy::Courtesy;
+pub(crate) use enrol::Purpose;
+pub(crate) use pace::Credit;
+pub(crate) use queue::{Job, Lease, Task};
+
+use crate::switch::Left;
+use crate::{Error, Migration, Result};
+use queue::LONGEST_DELAY;
+use search::Search;
+
+/// An idle worker looks for a job this often, at first and at last.
+const SHORTEST_IDLE: Duration = Duration::from_millis(5);
+const LONGEST_IDLE: Duration = Duration::from_millis(500);
+/// A failed job is put off for this long, doubled with each failure in a row.
+const FIRST_DELAY: Duration = Duration::from_millis(250);
+/// The most that a passing fault puts a job off, so that an outage does not outlast its cause.
+const LONGEST_RETRY_DELAY: Duration = Duration::from_secs(8);
+/// How many failures in a row make a passing fault worth an operator's attention.
+const FAILURES_WORTH_TELLING: u32 = 2;
+/// A repository's last strand wakes it. This is for when that worker dies first.
+const STRAND_POLL: Duration = Duration::from_secs(15);
+
+/// What is to become of a job after a turn that did not fail.
+enum Next {
+    Done,
+    After(Duration),
+}
+
+impl Migration {
+    /// Runs this node's worker until the future is dropped.
+    pub async fn work(&self) {
+        tokio::select! {
+            biased;
+            _ = self.courtesy.govern() => {}
+            _ = self.dispatch() => {}
+        }
+    }
+
+    async fn dispatch(&self) -> ! {
+        let mut search = Search::new(self.metadata.clone());
+        let mut jobs = JoinSet::new();
+        let mut accounts = BTreeMap::<tokio::task::Id, String>::new();
+        let mut idle = SHORTEST_IDLE;
+        loop {
+            let working =
+                self.recent_control().await.is_ok_and(|it| it.started.is_some() && !it.paused);
+            let running = |account: &str| accounts.values().filter(|it| *it == account).count();
+            if working
+                && jobs.len() < self.settings.jobs
+                && let Some((key, seen)) = search.next(running).await
+            {
+                let (migration, account) = (self.clone(), seen.value.task.account().to_owned());
+                let job = jobs.spawn(async move {
+                    if let Ok(Some(lease)) = migration.take(key, seen).await {
+                        migration.run(lease).await;
+                    }
+                });
+                accounts.insert(job.id(), account);
+                idle = SHORTEST_IDLE;
+                continue;
+            }
+            tokio::select! {
+                biased;
+                Some(ended) = jobs.join_next_with_id() => {
+                    accounts.remove(&ended.map_or_else(survive, |(id, ())| id));
+                    idle = SHORTEST_IDLE;
+                }
+                () = self.news.notified() => idle = SHORTEST_IDLE,
+                () = sleep(idle) => idle = (idle * 2).min(LONGEST_IDLE),
+            }
+        }
+    }
+
+    async fn run(&self, lease: Lease) {
+        let outcome = tokio::select! {
+            biased;
+            outcome = Box::pin(self.perform(&lease)) => outcome,
+            () = self.renew(&lease) => return,
+        };
+        let (failures, delay, problems) = match outcome {
+            Ok(Next::Done) => (0, None, Vec::new()),
+            Ok(Next::After(delay)) => (0, Some(delay), Vec::new()),
+            Err(Error::Paused | Error::LeaseLost) => (0, Some(Duration::ZERO), Vec::new()),
+            Err(error) => {
+                let failures = lease.job.failures.saturating_add(1);
+                let (delay, problems) = self.judge(&lease, error, failures);
+                (failures, Some(delay), problems)
+            }
+        };
+        let put_back = |job| {
+            let due = Timestamp::now() + delay?;
+            Some(Job { due, holder: None, failures, problems: problems.clone(), ..job })
+        };
+        if let Err(error) = self.amend(&lease, put_back).await {
+            tracing::debug!(%error, "a job was left as it is");
+        }
+    }
+
+    async fn perform(&self, lease: &Lease) -> Result<Next> {
+        match &lease.job.task {
+            Task::Enrol { purpose, kind, cursor } => {
+                self.enrol(lease, purpose, *kind, cursor.clone()).await
+            }
+            Task::Strand { name, repository, strand, .. } => {
+                self.copy_strand(lease, name, *repository, *strand).await
+            }
+            Task::Verify { name, round } => {
+                self.verify_repository(name, *round, lease.job.failures).await.map(|()| Next::Done)
+            }
+            Task::Repository(name) => {
+                if lease.job.turns == 1 {
+                    self.retry_strands(name).await?;
+                }
+                Ok(match self.advance(name).await? {
+                    Left::Finished => Next::Done,
+                    Left::Copying => Next::After(STRAND_POLL),
+                })
+            }
+        }
+    }
+
+    /// Returns once the job is someone else's.
+    async fn renew(&self, lease: &Lease) {
+        loop {
+            sleep(self.settings.lease / 3).await;
+            let extend = |job| Some(Job { due: Timestamp::now() + self.settings.lease, ..job });
+            if let Err(Error::LeaseLost) = self.amend(lease, extend).await {
+                return;
+            }
+        }
+    }
+
+    /// How long to put off a job that has failed, and what to tell the operator.
+    fn judge(&self, lease: &Lease, error: Error, failures: u32) -> (Duration, Vec<String>) {
+        let passing = error.is_overtaken() || error.kind() == ErrorKind::Retry;
+        if !error.is_overtaken() {
+            let repository = lease.job.task.name().map(ToString::to_string);
+            tracing::warn!(%error, repository, failures, "a migration job failed, and will be retried");
+            self.metrics.failed_jobs.inc();
+        }
+        let longest = if passing { LONGEST_RETRY_DELAY } else { LONGEST_DELAY };
+        let delay = (FIRST_DELAY * (1 << (failures - 1).min(16))).min(longest);
+        let problems = match error {
+            Error::BadFiles(named) => named,
+            _ if passing && failures < FAILURES_WORTH_TELLING => Vec::new(),
+            error => vec![error.to_string()],
+        };
+        // The random part keeps two workers who broke each other's seals from meeting again.
+        (delay.mul_f64(0.5 + random::<f64>() / 2.0), problems)
+    }
+}
+
+/// A bug in one job must not take a gateway's users down with it. A simulation wants to see it.
+fn survive(failure: tokio::task::JoinError) -> tokio::task::Id {
+    let id = failure.id();
+    if simulation::is_active() && failure.is_panic() {
+        std::panic::resume_unwind(failure.into_panic());
+    }
+    tracing::error!(%failure, "a migration job panicked");
+    id
+}

@@ -1,0 +1,173 @@
+//! Jobs and their leases.
+//!
+//! A job lies in its repository's partition, so it is queued in the same transaction as the change
+//! that calls for it, and it is deleted when done: the queue holds only what is left.
+//!
+//! A lease only spares work. No promise rests on it, and two workers on one job are never wrong.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Kind, RepositoryName};
+use tessera_legacy::Cursor;
+use tessera_metadata::{Key, Record, Transaction, Versioned};
+use tessera_runtime::{Timestamp, random};
+use tessera_store::RepositoryId;
+
+use super::Purpose;
+use crate::control::HOME;
+use crate::import::StrandId;
+use crate::{Error, MAX_ATTEMPTS, Migration, Result};
+
+/// No job is put off for longer. One that seems to be was dated by a wrong clock.
+pub(super) const LONGEST_DELAY: Duration = Duration::from_secs(600);
+
+/// Something for a worker to do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Task {
+    /// List the legacy hub from this place on, and queue its repositories.
+    Enrol { purpose: Purpose, kind: Kind, cursor: Option<Cursor> },
+    /// Take a repository to its goal.
+    Repository(RepositoryName),
+    /// Copy one strand of a repository's files.
+    Strand { name: RepositoryName, repository: RepositoryId, strand: StrandId, bytes_left: u64 },
+    /// Compare a repository with the legacy hub's.
+    Verify { name: RepositoryName, round: u64 },
+}
+
+impl Task {
+    pub(crate) fn first_page(purpose: Purpose) -> Self {
+        Self::Enrol { purpose, kind: Kind::ALL[0], cursor: None }
+    }
+
+    pub(crate) fn name(&self) -> Option<&RepositoryName> {
+        match self {
+            Self::Enrol { .. } => None,
+            Self::Repository(name) | Self::Strand { name, .. } | Self::Verify { name, .. } => {
+                Some(name)
+            }
+        }
+    }
+
+    /// Among whom work is shared fairly.
+    pub(super) fn account(&self) -> &str {
+        self.name().map_or("", RepositoryName::owner)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Job {
+    pub(crate) task: Task,
+    /// Nobody takes it before this. While it has a holder, this is when their lease ends.
+    pub(crate) due: Timestamp,
+    pub(crate) holder: Option<u64>,
+    /// How often it has been taken since it was queued.
+    pub(crate) turns: u32,
+    /// How many turns in a row have failed.
+    pub(crate) failures: u32,
+    /// What an operator should know of the last of them.
+    pub(crate) problems: Vec<String>,
+}
+
+impl Record for Job {
+    const TABLE: &'static str = "migration-job";
+}
+
+impl Job {
+    pub(super) fn is_due(&self) -> bool {
+        let now = Timestamp::now();
+        self.due <= now || self.due > now + 2 * LONGEST_DELAY
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.holder.is_some() && !self.is_due()
+    }
+}
+
+/// One worker's hold on one job.
+pub(crate) struct Lease {
+    key: Key<Job>,
+    /// The job as it was when taken.
+    pub(crate) job: Job,
+}
+
+impl Migration {
+    /// The key of a repository's own job, and the prefix of its strands' jobs. An account's jobs
+    /// are adjacent, so that a search can leap over them.
+    pub(crate) fn jobs_of(&self, name: &RepositoryName) -> Key<Job> {
+        (Key::new(self.partition_of(name)).with(name.owner()).with([0])).with(format!(
+            "{}/{}\0",
+            name.kind().plural(),
+            name.name()
+        ))
+    }
+
+    /// Makes `transaction` queue a task afresh. Whoever holds it loses their lease, and so cannot
+    /// strike it off on the strength of what they saw before this.
+    pub(crate) fn enqueue(&self, transaction: &mut Transaction, task: Task) {
+        let key = match &task {
+            Task::Enrol { purpose: Purpose::Migrate { .. }, .. } => {
+                Key::new(HOME).with("\0migrate")
+            }
+            Task::Enrol { purpose: Purpose::Verify { .. }, .. } => Key::new(HOME).with("\0verify"),
+            Task::Verify { name, .. } => self.jobs_of(name).with("verify"),
+            Task::Repository(name) => self.jobs_of(name),
+            Task::Strand { name, strand, .. } => self.jobs_of(name).with(strand),
+        };
+        let due = Timestamp(0);
+        let job = Job { task, due, holder: None, turns: 0, failures: 0, problems: Vec::new() };
+        transaction.put(&key, &job);
+    }
+
+    /// Has a worker look at a repository now, and retry whatever blocks it.
+    pub async fn look_again(&self, name: &RepositoryName) -> Result<()> {
+        self.submit(Task::Repository(name.clone())).await
+    }
+
+    /// Queues a task afresh, in a transaction of its own.
+    pub(super) async fn submit(&self, task: Task) -> Result<()> {
+        let mut transaction =
+            Transaction::new(task.name().map_or(HOME, |name| self.partition_of(name)));
+        self.enqueue(&mut transaction, task);
+        let _unconditional = self.metadata.commit(transaction).await?;
+        self.news.notify_one();
+        Ok(())
+    }
+
+    /// `None` if the job has changed since it was seen.
+    pub(super) async fn take(&self, key: Key<Job>, seen: Versioned<Job>) -> Result<Option<Lease>> {
+        let job = Job {
+            due: Timestamp::now() + self.settings.lease,
+            holder: Some(random()),
+            turns: seen.value.turns.saturating_add(1),
+            ..seen.value
+        };
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, Some(seen.version));
+        transaction.put(&key, &job);
+        Ok(self.metadata.commit(transaction).await?.is_committed().then_some(Lease { key, job }))
+    }
+
+    /// Replaces a held job with what `change` makes of it, or with nothing.
+    pub(crate) async fn amend(
+        &self,
+        lease: &Lease,
+        change: impl Fn(Job) -> Option<Job>,
+    ) -> Result<()> {
+        for _ in 0..MAX_ATTEMPTS {
+            let seen = self.metadata.get(&lease.key).await?;
+            let seen = seen.filter(|seen| seen.value.holder == lease.job.holder);
+            let Versioned { value, version } = seen.ok_or(Error::LeaseLost)?;
+            let mut transaction = Transaction::new(lease.key.partition());
+            transaction.require(&lease.key, Some(version));
+            match change(value) {
+                Some(job) => transaction.put(&lease.key, &job),
+                None => transaction.delete(&lease.key),
+            }
+            if self.metadata.commit(transaction).await?.is_committed() {
+                return Ok(());
+            }
+        }
+        Err(Error::Contended)
+    }
+}

@@ -1,0 +1,92 @@
+//! The job of copying one strand.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tessera_catalog::RepositoryName;
+use tessera_metadata::Transaction;
+use tessera_store::RepositoryId;
+use tokio::time::Instant;
+
+use super::{Job, Lease, Next, Task};
+use crate::import::{Strand, StrandId};
+use crate::{Error, Migration, Result};
+
+/// After this long a strand goes back into the queue, between two files, so that others get a turn.
+const QUANTUM: Duration = Duration::from_secs(10);
+
+impl Migration {
+    pub(super) async fn copy_strand(
+        &self,
+        lease: &Lease,
+        name: &RepositoryName,
+        repository: RepositoryId,
+        id: StrandId,
+    ) -> Result<Next> {
+        let key = Strand::key(repository, id);
+        let strand = self.metadata.get(&key).await?;
+        let is_alive = self.catalog.find(repository).await?.is_some();
+        if let Some(strand) = strand.filter(|_| is_alive) {
+            match self.copy_for_a_while(lease, name, repository, strand.value).await {
+                Ok(Next::Done) => {}
+                Err(error) if error.is_overtaken() => {
+                    // If the legacy repository has gone, this retires ours, and so ends the strand.
+                    self.reconcile(name).await?;
+                    return Err(error);
+                }
+                unfinished => return unfinished,
+            }
+        }
+        let mut transaction = Transaction::new(key.partition());
+        transaction.delete(&key);
+        let _unconditional = self.metadata.commit(transaction).await?;
+        if is_alive && !self.has_strands(repository).await? {
+            self.look_again(name).await?;
+        }
+        Ok(Next::Done)
+    }
+
+    async fn copy_for_a_while(
+        &self,
+        lease: &Lease,
+        name: &RepositoryName,
+        repository: RepositoryId,
+        strand: Strand,
+    ) -> Result<Next> {
+        let began = Instant::now();
+        let lacking = Strand { files: self.lacking(repository, strand.files).await? };
+        let (mut left, mut bad) = (lacking.bytes(), Vec::new());
+        for file in &lacking.files {
+            // A turn that has met a bad file goes on, or it would meet only that one every time.
+            if began.elapsed() > QUANTUM && bad.is_empty() {
+                return Ok(Next::After(Duration::ZERO));
+            }
+            match self.copy_large(name, repository, file).await {
+                Err(Error::BadFiles(named)) => bad.extend(named),
+                copied => left -= copied.map(|()| file.object.size)?,
+            }
+            self.amend(lease, |mut job| {
+                if let Task::Strand { bytes_left, .. } = &mut job.task {
+                    *bytes_left = left;
+                }
+                Some(job)
+            })
+            .await?;
+        }
+        if bad.is_empty() { Ok(Next::Done) } else { Err(Error::BadFiles(bad)) }
+    }
+
+    /// Brings forward those of a repository's strands that were put off for having failed.
+    pub(super) async fn retry_strands(&self, name: &RepositoryName) -> Result<()> {
+        let mut jobs = self.metadata.scan_all::<Job>(self.jobs_of(name));
+        while let Some((key, seen)) = jobs.try_next().await? {
+            if seen.value.failures > 0 && !seen.value.is_running() {
+                let mut transaction = Transaction::new(key.partition());
+                transaction.require(&key, Some(seen.version));
+                self.enqueue(&mut transaction, seen.value.task);
+                let _someone_else_has_it = self.metadata.commit(transaction).await?;
+            }
+        }
+        Ok(())
+    }
+}
