@@ -6,6 +6,7 @@
 mod bucket;
 mod directory;
 mod error;
+mod failover;
 mod handle;
 mod health;
 mod memory;

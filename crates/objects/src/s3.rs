@@ -7,14 +7,16 @@ use std::error::Error as _;
 use std::fmt;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
 use object_store::{
     BackoffConfig, Certificate, ClientOptions, GetOptions, GetRange, ObjectStore, ObjectStoreExt,
     RetryConfig,
@@ -23,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use crate::bucket::check_name;
+use crate::failover::Failover;
 use crate::{Bucket, Error, Result};
 
 /// Ceph takes several seconds to route around a frozen node, and a second request would wait for
@@ -33,6 +36,11 @@ const CALL_DEADLINE: Duration = Duration::from_secs(90);
 /// For how long a request that fails outright is repeated: enough for a gateway to restart.
 const RETRY_PERIOD: Duration = Duration::from_secs(15);
 
+/// How long a request goes unanswered before it is sent to the standby endpoint too. A pack is
+/// costly to send twice, so it gets longer.
+const PATIENCE: Duration = Duration::from_millis(1500);
+const PUT_PATIENCE: Duration = Duration::from_secs(6);
+
 /// Where an S3 bucket is, and how hard to press it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -41,6 +49,8 @@ pub struct S3Config {
     pub bucket: String,
     /// The service's URL, unless it is Amazon's.
     pub endpoint: Option<String>,
+    /// Another way to the same bucket, for when `endpoint` is dead or frozen.
+    pub standby_endpoint: Option<String>,
     /// The region to sign requests for.
     pub region: Option<String>,
     /// Without it, credentials come from the `AWS_` variables or the machine's role.
@@ -60,6 +70,7 @@ impl Default for S3Config {
         Self {
             bucket: String::new(),
             endpoint: None,
+            standby_endpoint: None,
             region: None,
             access_key_id: None,
             secret_access_key: None,
@@ -82,7 +93,7 @@ impl fmt::Debug for S3Config {
 
 /// A [`Bucket`] behind an S3 endpoint.
 pub struct S3Bucket {
-    client: AmazonS3,
+    endpoints: Arc<Failover<AmazonS3>>,
     reads: Semaphore,
     writes: Semaphore,
 }
@@ -112,88 +123,106 @@ impl S3Bucket {
             (None, None) => AmazonS3Builder::from_env(),
             _ => return Err(misconfigured("give both an access key and its secret, or neither")),
         };
-        if let Some(endpoint) = config.endpoint {
-            builder = builder.with_endpoint(endpoint);
-        }
         if let Some(region) = config.region {
             builder = builder.with_region(region);
         }
-        let client = builder
+        let builder = builder
             .with_bucket_name(config.bucket)
             .with_client_options(options)
             .with_retry(RetryConfig { backoff, max_retries: 100, retry_timeout: RETRY_PERIOD })
             // Packs carry their own checksums. Signing them would hash every byte on both sides.
             .with_unsigned_payload(true)
-            .with_disable_bulk_delete(true)
-            .build()
-            .map_err(misconfigured)?;
+            .with_disable_bulk_delete(true);
+        let client = |endpoint: Option<String>| {
+            let builder =
+                endpoint.into_iter().fold(builder.clone(), AmazonS3Builder::with_endpoint);
+            builder.build().map_err(misconfigured)
+        };
+        let standby = config.standby_endpoint.map(|endpoint| client(Some(endpoint))).transpose()?;
+        let endpoints = Arc::new(Failover::new(client(config.endpoint)?, standby));
         let (reads, writes) = (Semaphore::new(config.max_reads), Semaphore::new(config.max_writes));
-        Ok(Self { client, reads, writes })
+        Ok(Self { endpoints, reads, writes })
     }
 
-    async fn read(&self, name: &str, range: Range<u64>) -> object_store::Result<Bytes> {
-        let wanted = match range.end {
-            // Servers hold offsets in signed numbers.
-            end if end <= i64::MAX as u64 => Some(GetRange::Bounded(range.clone())),
-            _ => (range.start > 0).then_some(GetRange::Offset(range.start)),
+    /// Makes a request when one of `slots` is free, all within the deadline.
+    async fn call<'a, T, F: Future<Output = object_store::Result<T>>>(
+        &'a self,
+        slots: &Semaphore,
+        patience: Duration,
+        name: &str,
+        request: impl Fn(&'a AmazonS3, Path) -> F,
+    ) -> Result<T> {
+        check_name(name)?;
+        let in_turn = async {
+            let _slot = slots.acquire().await.expect("it is never closed");
+            let attempt =
+                |client| request(client, name.into()).map_err(|error| failure(name, &error));
+            self.endpoints.call(patience, attempt).await
         };
-        match self.client.get_opts(&name.into(), GetOptions::new().with_range(wanted)).await {
-            Ok(response) => response.bytes().await,
-            // S3 calls it an error to start at or beyond the end.
-            Err(error) if describe(&error).contains("InvalidRange") => Ok(Bytes::new()),
-            Err(error) => Err(error),
-        }
+        let late = |_| {
+            Err(Error::Unavailable { cause: format!("{name}: no answer in {CALL_DEADLINE:?}") })
+        };
+        tokio::time::timeout(CALL_DEADLINE, in_turn).await.unwrap_or_else(late)
     }
 }
 
 #[async_trait]
 impl Bucket for S3Bucket {
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let (path, payload) = (name.into(), bytes.into());
-        limited(&self.writes, name, self.client.put(&path, payload)).await.map(drop)
+        let bytes = &bytes;
+        self.call(&self.writes, PUT_PATIENCE, name, |client, path| async move {
+            client.put(&path, bytes.clone().into()).await.map(drop)
+        })
+        .await
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        limited(&self.reads, name, self.read(name, range)).await
+        self.call(&self.reads, PATIENCE, name, |client, path| read(client, path, range.clone()))
+            .await
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
-        match limited(&self.writes, name, self.client.delete(&name.into())).await {
+        let deleted = self.call(&self.writes, PATIENCE, name, |client, path| async move {
+            client.delete(&path).await
+        });
+        match deleted.await {
             Err(Error::NotFound { .. }) => Ok(()),
             other => other,
         }
     }
 
     fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
-        let start = Some((self.client.clone(), prefix.to_owned(), None));
+        let start = Some((self.endpoints.clone(), prefix.to_owned(), None));
         let pages = stream::try_unfold(start, |cursor| async move {
-            let Some((client, prefix, page_token)) = cursor else { return Ok(None) };
+            let Some((endpoints, prefix, page_token)) = cursor else { return Ok(None) };
             let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-            let page = client.list_paginated(Some(&prefix), options).await;
-            let page = page.map_err(|error| failure(&prefix, &error))?;
+            let page = endpoints.call(PATIENCE, |client| {
+                client
+                    .list_paginated(Some(&prefix), options.clone())
+                    .map_err(|error| failure(&prefix, &error))
+            });
+            let page = page.await?;
             let objects = page.result.objects.into_iter();
             let objects = objects.map(|object| Ok((object.location.into(), object.size)));
-            let cursor = page.page_token.map(|token| (client, prefix, Some(token)));
+            let cursor = page.page_token.map(|token| (endpoints, prefix, Some(token)));
             Ok(Some((stream::iter(objects), cursor)))
         });
         pages.try_flatten().boxed()
     }
 }
 
-/// Runs a call when one of `slots` is free, all within the deadline.
-async fn limited<T>(
-    slots: &Semaphore,
-    name: &str,
-    call: impl Future<Output = object_store::Result<T>>,
-) -> Result<T> {
-    check_name(name)?;
-    let in_turn = async {
-        let _slot = slots.acquire().await.expect("it is never closed");
-        call.await.map_err(|error| failure(name, &error))
+async fn read(client: &AmazonS3, path: Path, range: Range<u64>) -> object_store::Result<Bytes> {
+    let wanted = match range.end {
+        // Servers hold offsets in signed numbers.
+        end if end <= i64::MAX as u64 => Some(GetRange::Bounded(range)),
+        _ => (range.start > 0).then_some(GetRange::Offset(range.start)),
     };
-    let late =
-        |_| Err(Error::Unavailable { cause: format!("{name}: no answer in {CALL_DEADLINE:?}") });
-    tokio::time::timeout(CALL_DEADLINE, in_turn).await.unwrap_or_else(late)
+    match client.get_opts(&path, GetOptions::new().with_range(wanted)).await {
+        Ok(response) => response.bytes().await,
+        // S3 calls it an error to start at or beyond the end.
+        Err(error) if describe(&error).contains("InvalidRange") => Ok(Bytes::new()),
+        Err(error) => Err(error),
+    }
 }
 
 /// `object_store` keeps S3's error codes only in its messages.

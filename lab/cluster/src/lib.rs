@@ -1,8 +1,10 @@
 //! Real processes for tests and benchmarks: nodes, the legacy hub and whole clusters.
 //!
-//! Everything listens on loopback, and dies with the process that started it.
+//! Everything listens on loopback, and dies with the process that started it, unless it is part
+//! of a [`Cluster`] that was asked to do otherwise.
 
 mod binaries;
+mod cluster;
 mod gates;
 mod legacy_hub;
 mod node;
@@ -11,6 +13,7 @@ mod ports;
 mod process;
 
 pub use binaries::{binary, choose_tessera};
+pub use cluster::{Cluster, Description, Lifetime, Machines, Options, Plan, ProcessEntry, Shape};
 pub use gates::{Gate, Gates};
 pub use legacy_hub::{LEGACY_TOKEN, LegacyHub};
 pub use node::{ADMIN_TOKEN, Node, NodeOptions};

@@ -13,21 +13,37 @@ use parking_lot::Mutex;
 
 const PORTS: Range<u16> = 20_000..32_000;
 
+/// Whole clusters take their ports from here, a block each.
+const BLOCKS: Range<u16> = 4_000..20_000;
+pub(crate) const BLOCK_PORTS: u16 = 800;
+
 static RESERVATIONS: Mutex<Vec<File>> = Mutex::new(Vec::new());
 
 /// A loopback address that is ours until this process ends.
 pub fn free_address() -> Result<SocketAddr> {
+    Ok((Ipv4Addr::LOCALHOST, reserve(PORTS, 1)?).into())
+}
+
+/// The first of [`BLOCK_PORTS`] ports. Once this process has ended they stay ours for as long as
+/// any of them is in use.
+pub(crate) fn free_block() -> Result<u16> {
+    reserve(BLOCKS, BLOCK_PORTS)
+}
+
+fn reserve(ports: Range<u16>, count: u16) -> Result<u16> {
     let user = rustix::process::getuid().as_raw();
     let locks = std::env::temp_dir().join(format!("tessera-ports-{user}"));
     fs::create_dir_all(&locks)?;
-    let first = rand::random_range(PORTS);
-    for port in (first..PORTS.end).chain(PORTS.start..first) {
-        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-        let lock = File::create(locks.join(port.to_string()))?;
-        if lock.try_lock().is_ok() && TcpListener::bind(address).is_ok() {
+    let mut candidates: Vec<u16> = ports.clone().step_by(count.into()).collect();
+    let start = rand::random_range(..candidates.len());
+    candidates.rotate_left(start);
+    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+    for first in candidates {
+        let lock = File::create(locks.join(first.to_string()))?;
+        if lock.try_lock().is_ok() && (first..first + count).all(is_free) {
             RESERVATIONS.lock().push(lock);
-            return Ok(address);
+            return Ok(first);
         }
     }
-    bail!("every port in {PORTS:?} is taken")
+    bail!("every port in {ports:?} is taken")
 }

@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::Lifetime;
+
 /// Generous, because it only decides when a hung test gives up.
 const PATIENCE: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -100,14 +102,17 @@ impl Launch {
 
     /// Starts the daemon without waiting, for those that become ready only together.
     pub fn spawn(self) -> Result<Process> {
-        Ok(Process { child: self.child()?, launch: self })
+        Ok(Process { child: self.child(Lifetime::Ours)?, launch: self })
     }
 
-    fn child(&self) -> Result<Child> {
+    pub(crate) fn child(&self, lifetime: Lifetime) -> Result<Child> {
         let log = File::options().create(true).append(true).open(&self.log)?;
         // `setpriv` becomes the program, so the process id is the daemon's own.
         let mut command = Command::new("/usr/bin/setpriv");
-        command.args(["--pdeathsig", "KILL"]);
+        match lifetime {
+            Lifetime::Ours => command.args(["--pdeathsig", "KILL"]),
+            Lifetime::ItsOwn => command.args(["--pdeathsig", "clear", "setsid"]),
+        };
         // Fault tests put each daemon behind a program of their own, which becomes it in turn.
         if let Some(wrapper) = std::env::var_os("TESSERA_LAB_WRAPPER") {
             command.arg(wrapper).arg(&self.name);
@@ -216,7 +221,7 @@ impl Process {
     /// Crashes it if it is running, starts it again and waits until it is ready.
     pub async fn restart(&mut self) -> Result<()> {
         self.kill();
-        self.child = self.launch.child()?;
+        self.child = self.launch.child(Lifetime::Ours)?;
         self.wait_until_ready().await
     }
 

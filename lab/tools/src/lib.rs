@@ -33,5 +33,5 @@ pub fn etcd() -> anyhow::Result<Debian> {
 
 /// The object store of a cluster, with its S3 gateway.
 pub fn ceph() -> anyhow::Result<Debian> {
-    debian("ceph", &["ceph-mon", "ceph-osd", "radosgw"])
+    debian("ceph", &["ceph-mon", "ceph-osd", "radosgw", "curl"])
 }

@@ -3,6 +3,7 @@
 mod audit;
 mod completions;
 mod config;
+mod etcd;
 mod log;
 mod ls;
 mod org;
@@ -29,6 +30,7 @@ pub(crate) enum Command {
     Token(token::Args),
     Org(org::Args),
     Audit(audit::Args),
+    Etcd(etcd::Args),
     Completions(completions::Args),
 }
 
@@ -45,6 +47,7 @@ impl Command {
             Self::Token(args) => token::run(args, output).await,
             Self::Org(args) => org::run(args, output).await,
             Self::Audit(args) => audit::run(args, output).await,
+            Self::Etcd(args) => etcd::run(args, output).await,
             Self::Completions(args) => completions::run(args),
         }
     }

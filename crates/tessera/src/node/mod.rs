@@ -17,15 +17,15 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::engines::Engines;
 use self::listener::Listener;
-use self::process::StopSignals;
+pub(crate) use self::process::{StopSignals, raise_file_limit, start_logging};
 use self::services::Assembly;
 use self::tls::Tls;
 use crate::output::Output;
 use crate::settings::{ADMIN_TOKEN_FILE, Settings, secret};
 
 pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
-    process::start_logging(&settings.logging)?;
-    process::raise_file_limit();
+    start_logging(&settings.logging)?;
+    raise_file_limit();
     let (network, data) = (&settings.network, &settings.data);
     std::fs::create_dir_all(data)
         .with_context(|| format!("cannot create {}; choose another with --data", data.display()))?;

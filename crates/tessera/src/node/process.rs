@@ -11,7 +11,7 @@ use tracing_subscriber::EnvFilter;
 use crate::exit::failure;
 use crate::settings::{LogFormat, Logging};
 
-pub(super) fn start_logging(logging: &Logging) -> Result<()> {
+pub(crate) fn start_logging(logging: &Logging) -> Result<()> {
     let filter = EnvFilter::try_new(&logging.log).map_err(|error| {
         failure(ErrorKind::Invalid, format!("the log filter is wrong: {error}"))
     })?;
@@ -28,7 +28,7 @@ pub(super) fn start_logging(logging: &Logging) -> Result<()> {
 }
 
 /// The usual soft limit of 1,024 is far below the number of streams that a gateway holds.
-pub(super) fn raise_file_limit() {
+pub(crate) fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
@@ -40,14 +40,14 @@ pub(super) fn host_name() -> String {
 }
 
 /// SIGTERM and SIGINT, which mean the same.
-pub(super) struct StopSignals(Signal, Signal);
+pub(crate) struct StopSignals(Signal, Signal);
 
 impl StopSignals {
-    pub(super) fn new() -> Result<Self> {
+    pub(crate) fn new() -> Result<Self> {
         Ok(Self(signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?))
     }
 
-    pub(super) async fn next(&mut self) {
+    pub(crate) async fn next(&mut self) {
         tokio::select! {
             _ = self.0.recv() => {}
             _ = self.1.recv() => {}

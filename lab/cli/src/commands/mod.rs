@@ -1,5 +1,6 @@
 //! The subcommands. Each has a file here, unless a library of the laboratory offers it whole.
 
+mod cluster;
 mod generate;
 mod legacy_hub;
 mod legacy_seed;
@@ -16,6 +17,8 @@ pub(crate) enum Command {
     Demo(lab_bench::demo::Args),
     /// Runs a benchmark of one thing.
     Measure(lab_bench::measure::Args),
+    /// Starts and stops etcd, Ceph and nodes, on this machine or on many.
+    Cluster(Box<cluster::Args>),
     /// Writes a chain of realistic checkpoints.
     Generate(generate::Args),
     /// Runs a stand-in for the legacy hub.
@@ -34,6 +37,7 @@ impl Command {
             Self::Bench(args) => lab_bench::main_job::run(args).await,
             Self::Demo(args) => lab_bench::demo::run(args).await,
             Self::Measure(args) => lab_bench::measure::run(args).await,
+            Self::Cluster(args) => cluster::run(*args).await,
             Self::Generate(args) => generate::run(args),
             Self::LegacyHub(args) => legacy_hub::run(args).await,
             Self::LegacySeed(args) => legacy_seed::run(args),

@@ -1,0 +1,118 @@
+//! `tessera etcd`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde_json::json;
+use tessera_metadata::EtcdTls;
+use tessera_metadata::guard::{Disk, Guard, GuardError, Peer};
+
+use crate::exit::failure;
+use crate::node::{StopSignals, raise_file_limit, start_logging};
+use crate::output::Output;
+use crate::settings::Logging;
+
+const EXAMPLES: &str = "\
+Examples:
+  tessera etcd create --data /var/lib/tessera-etcd
+  tessera etcd run --data /var/lib/tessera-etcd --group g0 --name a \\
+      --member a=http://10.0.0.1:2379,http://10.0.0.1:2380 \\
+      --member b=http://10.0.0.2:2379,http://10.0.0.2:2380 \\
+      --member c=http://10.0.0.3:2379,http://10.0.0.3:2380";
+
+/// Run an etcd member so that an old or empty disk cannot lose what was acknowledged
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Let the next `run` found a new group. Do this once for each of its three members
+    #[command(after_help = EXAMPLES)]
+    Create(Data),
+    /// Wait until it is safe to start the member, and run it. Never start etcd any other way
+    ///
+    /// A member whose disk is empty, damaged or out of date is replaced. After all three have
+    /// stopped, the group waits for all three guards.
+    #[command(after_help = EXAMPLES)]
+    Run(Box<Run>),
+    /// Let a waiting member start without the others, on your word that its disk has lost nothing
+    ///
+    /// This is for a group in which one member is gone for good while another is stopped. If the
+    /// disk was in fact rolled back, acknowledged writes may be lost.
+    #[command(after_help = "Examples:\n  tessera etcd vouch --data /var/lib/tessera-etcd")]
+    Vouch(Data),
+}
+
+#[derive(clap::Args)]
+struct Data {
+    /// The member's folder
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct Run {
+    #[command(flatten)]
+    data: Data,
+    /// The group's name, which no other group shares
+    #[arg(long)]
+    group: String,
+    /// This member's name
+    #[arg(long)]
+    name: String,
+    /// Each of the three members, this one included
+    #[arg(long = "member", value_name = "NAME=CLIENT_URL,PEER_URL", required = true)]
+    members: Vec<Peer>,
+    /// The etcd program
+    #[arg(long, value_name = "FILE", default_value = "etcd")]
+    etcd: PathBuf,
+    /// The authority whose certificates clients and peers must show
+    #[arg(long, value_name = "FILE", requires_all = ["tls_certificate", "tls_key"])]
+    tls_ca: Option<PathBuf>,
+    /// This member's certificate, good for both serving and connecting
+    #[arg(long, value_name = "FILE", requires = "tls_ca")]
+    tls_certificate: Option<PathBuf>,
+    /// The certificate's private key
+    #[arg(long, value_name = "FILE", requires = "tls_ca")]
+    tls_key: Option<PathBuf>,
+    /// A file to get etcd's process id, once the member votes and answers
+    #[arg(long, value_name = "FILE")]
+    pid_file: Option<PathBuf>,
+    /// More flags for etcd
+    #[arg(last = true)]
+    flags: Vec<String>,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    let failed = |error: GuardError| failure(error.kind(), error);
+    match args.verb {
+        Verb::Create(Data { data }) => {
+            Disk(data.clone()).mark_new().map_err(failed)?;
+            output.result(&json!({ "new": data }), "The next `tessera etcd run` founds the group.");
+        }
+        Verb::Vouch(Data { data }) => {
+            Disk(data.clone()).vouch().map_err(failed)?;
+            output.result(
+                &json!({ "vouched_for": data }),
+                "The member will start on this disk, once.",
+            );
+        }
+        Verb::Run(run) => {
+            let Run { data, group, name, members, etcd, pid_file, flags, logging, .. } = *run;
+            start_logging(&logging)?;
+            raise_file_limit();
+            let (certificate, key) = (run.tls_certificate, run.tls_key);
+            let tls = run.tls_ca.map(|ca| EtcdTls { ca, certificate, key });
+            let guard =
+                Guard { group, members, name, disk: Disk(data.data), etcd, flags, tls, pid_file };
+            guard.run(StopSignals::new()?.next()).await.map_err(failed)?;
+        }
+    }
+    Ok(())
+}

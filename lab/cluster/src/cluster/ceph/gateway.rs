@@ -1,0 +1,126 @@
+//! Ceph's S3 gateways. They hold nothing. The first of a cell makes its pools, user and bucket.
+
+use anyhow::Result;
+use serde_json::json;
+use tessera_objects::S3Config;
+
+use super::Cell;
+use crate::Launch;
+use crate::cluster::start::Circumstances;
+use crate::cluster::{Daemon, Role};
+
+const BUCKET: &str = "packs";
+const ACCESS_KEY: &str = "laboratory";
+const SECRET_KEY: &str = "laboratory-secret-0123456789";
+
+const SMALL_POOLS: [&str; 6] = [
+    ".rgw.root",
+    "default.rgw.log",
+    "default.rgw.control",
+    "default.rgw.meta",
+    "default.rgw.buckets.index",
+    "default.rgw.buckets.non-ec",
+];
+
+impl Cell<'_> {
+    /// Node `number` uses the gateway beside it, and the next node's when that one fails.
+    pub(in crate::cluster) fn client_configuration(self, number: usize) -> S3Config {
+        let gateways = self.gateways();
+        let urls = gateways.iter().map(|gateway| self.cluster.plan.url(gateway, gateway.address));
+        let mut urls = urls.cycle().skip(number).take(gateways.len().min(2));
+        S3Config {
+            bucket: BUCKET.into(),
+            endpoint: urls.next(),
+            standby_endpoint: urls.next(),
+            access_key_id: Some(ACCESS_KEY.into()),
+            secret_access_key: Some(SECRET_KEY.into()),
+            ca: self.cluster.tls().map(|tls| tls.ca),
+            ..S3Config::default()
+        }
+    }
+
+    pub(in crate::cluster) async fn prepare_gateway(
+        self,
+        daemon: &Daemon,
+        circumstances: Circumstances,
+    ) -> Result<Option<Launch>> {
+        if !circumstances.alone {
+            match self.recall("furnished").await {
+                Ok(furnished) if furnished == true => {}
+                Ok(_)
+                    if self.is_first(daemon)
+                        && self.osds_up().await >= self.osd_count() * 9 / 10 =>
+                {
+                    if let Err(error) = self.furnish().await {
+                        eprintln!("{}: {error:#}", daemon.name);
+                        return Ok(None);
+                    }
+                }
+                _ => {
+                    // Hundreds of machines may be asking.
+                    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                    return Ok(None);
+                }
+            }
+        }
+        let frontend = match self.cluster.tls().and_then(|tls| tls.certificate.zip(tls.key)) {
+            Some((certificate, key)) => format!(
+                "ssl_endpoint={} ssl_certificate={} ssl_private_key={}",
+                daemon.address,
+                certificate.display(),
+                key.display()
+            ),
+            None => format!("endpoint={}", daemon.address),
+        };
+        let launch = self
+            .launch(daemon, "radosgw")?
+            .args(["--name", &format!("client.{}", daemon.name), "--rgw-frontends"])
+            .arg(format!("beast {frontend} tcp_nodelay=1"))
+            .arg("--rgw-data")
+            .arg(self.cluster.data(&daemon.name));
+        Ok(Some(launch))
+    }
+
+    pub(in crate::cluster) async fn gateway_serves(self, daemon: &Daemon) -> bool {
+        self.ask_for_bucket(daemon, "--head").await
+            || (self.is_first(daemon) && self.ask_for_bucket(daemon, "-XPUT").await)
+    }
+
+    async fn furnish(self) -> Result<()> {
+        // About thirty placement groups for each storage daemon, counting copies.
+        let groups = (8 * self.osd_count()).next_power_of_two();
+        let small =
+            SMALL_POOLS.map(|pool| (pool, if pool.ends_with("index") { groups / 4 } else { 2 }));
+        let create = async |(pool, groups): (&str, usize)| {
+            self.ceph(&["osd", "pool", "create", pool, &groups.to_string(), &groups.to_string()])
+                .await
+        };
+        let pools = small.into_iter().chain([("default.rgw.buckets.data", groups)]);
+        futures::future::try_join_all(pools.map(create)).await?;
+        let user = ["user", "create", "--uid", ACCESS_KEY, "--display-name", ACCESS_KEY];
+        let keys = ["--access-key", ACCESS_KEY, "--secret-key", SECRET_KEY];
+        if let Err(error) = self.tool("radosgw-admin", &[&user[..], &keys].concat()).await {
+            self.tool("radosgw-admin", &["user", "info", "--uid", ACCESS_KEY])
+                .await
+                .or(Err(error))?;
+        }
+        self.note("furnished", &json!(true)).await
+    }
+
+    async fn ask_for_bucket(self, daemon: &Daemon, method: &str) -> bool {
+        let url = format!("{}/{BUCKET}", self.cluster.plan.url(daemon, daemon.address));
+        let user = format!("{ACCESS_KEY}:{SECRET_KEY}");
+        let manner = ["--fail", "--insecure", "--noproxy", "*", "--max-time", "20", method];
+        let signed =
+            ["--aws-sigv4", "aws:amz:us-east-1:s3", "-Hx-amz-content-sha256:UNSIGNED-PAYLOAD"];
+        self.tool("curl", &[&manner[..], &signed, &["--user", &user, &url]].concat()).await.is_ok()
+    }
+
+    fn gateways(&self) -> Vec<&Daemon> {
+        self.cluster.plan.with_role(Role::S3Gateway { cell: self.number })
+    }
+
+    fn is_first(self, gateway: &Daemon) -> bool {
+        self.gateways()[0].name == gateway.name
+    }
+}

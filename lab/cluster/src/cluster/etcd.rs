@@ -1,0 +1,85 @@
+//! etcd members, each under the guard that production uses.
+
+use std::fs;
+
+use anyhow::Result;
+use tessera_metadata::EtcdConfig;
+use tessera_metadata::guard::Disk;
+
+use super::tracked::Tracked;
+use super::{Cluster, Daemon, Role};
+use crate::{Launch, binary};
+
+impl Cluster {
+    /// What a client of this cluster's etcd groups needs.
+    pub fn etcd_config(&self) -> EtcdConfig {
+        let urls =
+            |members: Vec<&Daemon>| members.iter().map(|m| self.plan.url(m, m.address)).collect();
+        EtcdConfig { groups: self.plan.etcd_groups().map(urls).collect(), tls: self.tls() }
+    }
+
+    /// Says that the etcd groups have never run. Saying it of a group that has, on a machine with
+    /// an empty disk, is the very mistake that the guard exists to prevent.
+    pub fn found_etcd_groups(&self) -> Result<()> {
+        let members = self.daemons_here().filter(|daemon| matches!(daemon.role, Role::Etcd { .. }));
+        for disk in members.map(|member| Disk(self.data(&member.name))) {
+            if !disk.holds_a_member() {
+                disk.mark_new()?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn prepare_etcd(&self, daemon: &Daemon, group: usize) -> Result<Launch> {
+        let name = &daemon.name;
+        let member = |member: &Daemon| {
+            let [client, peer] =
+                [member.address, member.second_address()].map(|at| self.plan.url(member, at));
+            format!("--member={}={client},{peer}", member.name)
+        };
+        let mut launch = self
+            .launch_tessera(daemon)?
+            .args([
+                "etcd",
+                "run",
+                "--name",
+                name,
+                "--group",
+                &format!("{:08x}-{group}", self.plan.id),
+            ])
+            .args(self.plan.with_role(daemon.role).into_iter().map(member))
+            .arg("--data")
+            .arg(self.data(name))
+            .arg("--etcd")
+            .arg(lab_tools::etcd()?.program("etcd"))
+            .arg("--pid-file")
+            .arg(self.run_file(&format!("{name}.serving")));
+        if let Some(tls) = self.tls() {
+            launch = launch.arg("--tls-ca").arg(tls.ca);
+            launch = launch
+                .arg("--tls-certificate")
+                .args(tls.certificate)
+                .arg("--tls-key")
+                .args(tls.key);
+        }
+        Ok(launch)
+    }
+
+    /// The etcd under `guard`, once it votes and answers.
+    pub(super) fn guarded_etcd(&self, name: &str, guard: &Tracked) -> Option<Tracked> {
+        let pid = fs::read_to_string(self.run_file(&format!("{name}.serving"))).ok()?;
+        Tracked::of(pid.trim().parse().ok()?)
+            .filter(|etcd| etcd.is_alive() && etcd.is_child_of(guard))
+    }
+
+    /// Variables that are set now win over those that the plan has kept.
+    pub(super) fn launch_tessera(&self, daemon: &Daemon) -> Result<Launch> {
+        let kept = self
+            .plan
+            .options
+            .environment
+            .iter()
+            .filter(|(name, _)| std::env::var_os(name).is_none());
+        Ok(Launch::new(&daemon.name, binary("tessera")?, self.log_file(&daemon.name)).envs(kept))
+    }
+}

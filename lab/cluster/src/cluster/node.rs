@@ -1,0 +1,67 @@
+//! Tessera's own nodes.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Serialize;
+use tessera_metadata::EtcdConfig;
+use tessera_objects::S3Config;
+
+use super::{Cluster, Daemon, Role};
+use crate::{LEGACY_TOKEN, Launch};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize)]
+struct Configuration {
+    partitions: u16,
+    etcd: EtcdConfig,
+    cells: Vec<S3Config>,
+}
+
+impl Cluster {
+    /// A configuration file with which `tessera serve` joins this cluster, knowing of `cells`.
+    pub fn node_configuration(&self, cells: Vec<S3Config>) -> Result<String> {
+        let (partitions, etcd) = (self.plan.options.partitions, self.etcd_config());
+        Ok(toml::to_string(&Configuration { partitions, etcd, cells })?)
+    }
+
+    pub(super) fn prepare_node(&self, daemon: &Daemon) -> Result<Launch> {
+        let Role::Node { number, gateway, worker } = daemon.role else {
+            unreachable!("not a node")
+        };
+        let file = self.run_file(&format!("{}.toml", daemon.name));
+        let cells = (0..self.plan.cells).map(|cell| self.cell(cell).client_configuration(number));
+        std::fs::write(&file, self.node_configuration(cells.collect())?)?;
+
+        let roles = [gateway.then_some("gateway"), worker.then_some("worker")];
+        let roles = roles.into_iter().flatten().collect::<Vec<_>>().join(",");
+        let mut launch = self
+            .launch_tessera(daemon)?
+            .args(["serve", "--name", &daemon.name, "--roles", &roles])
+            .args(["--listen", &daemon.address.to_string()])
+            .args(["--admin-listen", &daemon.second_address().to_string()])
+            .arg("--config")
+            .arg(file)
+            .arg("--data")
+            .arg(self.data(&daemon.name))
+            .env("TESSERA_ADMIN_TOKEN", self.admin_token());
+        if let Some(legacy) = &self.plan.options.legacy {
+            let token = self.plan.options.environment.get("TESSERA_LEGACY_TOKEN");
+            let token = token.map_or(LEGACY_TOKEN, String::as_str);
+            launch = launch.args(["--legacy", legacy]).env("TESSERA_LEGACY_TOKEN", token);
+        }
+        Ok(launch)
+    }
+
+    pub(super) async fn node_serves(&self, daemon: &Daemon) -> bool {
+        let probe = async {
+            let http = reqwest::Client::builder().no_proxy().timeout(PROBE_TIMEOUT).build()?;
+            http.get(format!("http://{}/health/ready", daemon.address))
+                .send()
+                .await?
+                .error_for_status()
+        };
+        probe.await.is_ok()
+    }
+}

@@ -1,0 +1,284 @@
+//! Which daemon runs where, and on which ports.
+//!
+//! A plan is a function of the lists of machines alone. So each of a thousand machines can work
+//! out the same plan by itself, and one machine is just the case where every list names loopback.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::ports::{BLOCK_PORTS, free_block};
+
+/// On machines of their own, a node listens on 8080 and 8081, and all else follows.
+const FIRST_PORT: u16 = 8080;
+
+/// Ceph's storage daemons pick their own ports, from the rest of the block.
+const DEALT_PORTS: u16 = 200;
+
+/// How many of each daemon to run on one machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// Tessera nodes, each a gateway and a worker.
+    pub nodes: usize,
+    /// Groups of three etcd members.
+    pub etcd_groups: usize,
+    /// Independent Ceph clusters.
+    pub cells: usize,
+    /// Monitors in each cell.
+    pub monitors: usize,
+    /// Storage daemons in each cell.
+    pub osds: usize,
+}
+
+impl Default for Shape {
+    /// The least that can lose any one disk and heal, with more than one etcd group to route to.
+    fn default() -> Self {
+        Self { nodes: 3, etcd_groups: 2, cells: 1, monitors: 3, osds: 4 }
+    }
+}
+
+/// The machines that run each kind of daemon, by name or address. One may be in several lists.
+#[derive(Clone, Debug, Default)]
+pub struct Machines {
+    /// Nodes that are both gateways and workers.
+    pub nodes: Vec<String>,
+    /// Nodes that are only gateways.
+    pub gateways: Vec<String>,
+    /// Nodes that are only workers.
+    pub workers: Vec<String>,
+    /// etcd members. Each three in a row are a group.
+    pub etcd: Vec<String>,
+    /// Ceph monitors, dealt to the cells in turn.
+    pub monitors: Vec<String>,
+    /// Ceph storage daemons, dealt to the cells in turn.
+    pub osds: Vec<String>,
+    /// Independent Ceph clusters.
+    pub cells: usize,
+}
+
+/// What is not a matter of layout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Options {
+    /// The legacy hub that the nodes stand in front of.
+    pub legacy: Option<String>,
+    /// Partitions of the metadata store.
+    pub partitions: u16,
+    /// The size of each storage daemon's sparse file.
+    pub osd_gib: u64,
+    /// How long Ceph waits for a silent storage daemon.
+    pub osd_grace_seconds: u64,
+    /// Whether nodes reach both engines over TLS. For one machine only.
+    pub tls: bool,
+    /// Variables for the nodes and guards, kept so that a restart has them too.
+    pub environment: BTreeMap<String, String>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let environment = BTreeMap::new();
+        Self {
+            legacy: None,
+            partitions: 64,
+            osd_gib: 16,
+            osd_grace_seconds: 5,
+            tls: false,
+            environment,
+        }
+    }
+}
+
+/// A whole cluster, on paper.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    /// What is not a matter of layout.
+    pub options: Options,
+    /// Keeps the daemons of two clusters from taking each other for peers.
+    pub(super) id: u32,
+    pub(super) daemons: Vec<Daemon>,
+    pub(super) cells: usize,
+    pub(super) osd_ports: Range<u16>,
+    /// The machine whose daemons are ours to start.
+    pub(super) this_machine: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Daemon {
+    pub(super) name: String,
+    pub(super) role: Role,
+    pub(super) machine: String,
+    pub(super) address: SocketAddr,
+}
+
+/// A node and an etcd member also use the next port, for operators and for peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Role {
+    Node { number: usize, gateway: bool, worker: bool },
+    Etcd { group: usize },
+    Monitor { cell: usize },
+    Osd { cell: usize },
+    S3Gateway { cell: usize },
+}
+
+impl Role {
+    pub(super) fn name(self) -> &'static str {
+        match self {
+            Self::Node { .. } => "node",
+            Self::Etcd { .. } => "etcd",
+            Self::Monitor { .. } => "mon",
+            Self::Osd { .. } => "osd",
+            Self::S3Gateway { .. } => "rgw",
+        }
+    }
+}
+
+impl Daemon {
+    pub(super) fn second_address(&self) -> SocketAddr {
+        SocketAddr::new(self.address.ip(), self.address.port() + 1)
+    }
+}
+
+impl Plan {
+    /// Everything on loopback, on ports that nothing else is using.
+    pub fn on_this_machine(shape: Shape, options: Options) -> Result<Self> {
+        const LOOPBACK: &str = "127.0.0.1";
+        let here = |count| vec![LOOPBACK.to_owned(); count];
+        let machines = Machines {
+            nodes: here(shape.nodes),
+            etcd: here(3 * shape.etcd_groups),
+            monitors: here(shape.cells * shape.monitors),
+            osds: here(shape.cells * shape.osds),
+            cells: shape.cells,
+            ..Machines::default()
+        };
+        Ok(Self { id: rand::random(), ..Self::deal(&machines, LOOPBACK, free_block()?, options)? })
+    }
+
+    /// A cluster over `machines`, of which this is `this_machine`.
+    pub fn across(machines: &Machines, this_machine: &str, options: Options) -> Result<Self> {
+        ensure!(!options.tls, "TLS needs one authority, so it is offered on one machine only");
+        Self::deal(machines, this_machine, FIRST_PORT, options)
+    }
+
+    fn deal(
+        machines: &Machines,
+        this_machine: &str,
+        first_port: u16,
+        options: Options,
+    ) -> Result<Self> {
+        let Machines { nodes, gateways, workers, etcd, monitors, osds, cells } = machines;
+        ensure!(etcd.len().is_multiple_of(3), "etcd members come in threes");
+        ensure!(monitors.len() >= *cells, "each cell needs a monitor");
+        ensure!(osds.len() >= 3 * cells, "each cell needs three storage daemons");
+
+        let mut wanted = Vec::new();
+        for (machines, gateway, worker) in
+            [(nodes, true, true), (gateways, true, false), (workers, false, true)]
+        {
+            for machine in machines {
+                wanted.push((Role::Node { number: wanted.len(), gateway, worker }, machine));
+            }
+        }
+        // An S3 gateway stands beside each node, so that it fails together with its main client.
+        let mut beside: Vec<_> = wanted.iter().map(|(_, machine)| *machine).collect();
+        beside.extend(osds.first().filter(|_| beside.is_empty()));
+        wanted.extend(
+            etcd.iter().enumerate().map(|(n, machine)| (Role::Etcd { group: n / 3 }, machine)),
+        );
+        for cell in 0..*cells {
+            let dealt = |list| <[String]>::iter(list).skip(cell).step_by(*cells);
+            wanted.extend(dealt(monitors).map(|machine| (Role::Monitor { cell }, machine)));
+            wanted.extend(dealt(osds).map(|machine| (Role::Osd { cell }, machine)));
+            wanted.extend(beside.iter().map(|&machine| (Role::S3Gateway { cell }, machine)));
+        }
+
+        let (mut next_addresses, mut counts) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
+        let mut daemons = Vec::new();
+        for (role, machine) in wanted {
+            let address = match next_addresses.get(machine) {
+                Some(&address) => address,
+                None => resolve(machine, first_port)?,
+            };
+            ensure!(address.port() < first_port + DEALT_PORTS, "too many daemons on {machine}");
+            let ports = if matches!(role, Role::Osd { .. }) { 0 } else { 2 };
+            next_addresses.insert(machine, SocketAddr::new(address.ip(), address.port() + ports));
+            let count = counts.entry(role.name()).or_default();
+            daemons.push(Daemon {
+                name: format!("{}-{count}", role.name()),
+                role,
+                machine: machine.clone(),
+                address,
+            });
+            *count += 1;
+        }
+        let osd_ports = first_port + DEALT_PORTS..first_port + BLOCK_PORTS;
+        Ok(Self {
+            options,
+            id: 0,
+            daemons,
+            cells: *cells,
+            osd_ports,
+            this_machine: this_machine.into(),
+        })
+    }
+
+    pub(super) fn with_role(&self, role: Role) -> Vec<&Daemon> {
+        self.daemons.iter().filter(|daemon| daemon.role == role).collect()
+    }
+
+    pub(super) fn etcd_groups(&self) -> impl Iterator<Item = Vec<&Daemon>> {
+        (0..)
+            .map(|group| self.with_role(Role::Etcd { group }))
+            .take_while(|members| !members.is_empty())
+    }
+
+    pub(super) fn is_here(&self, daemon: &Daemon) -> bool {
+        daemon.machine == self.this_machine
+    }
+
+    pub(super) fn url(&self, daemon: &Daemon, address: SocketAddr) -> String {
+        let secure = self.options.tls && !matches!(daemon.role, Role::Node { .. });
+        format!("{}://{address}", if secure { "https" } else { "http" })
+    }
+}
+
+/// A machine's own name often has a loopback address too, which is of no use to its peers.
+fn resolve(machine: &str, port: u16) -> Result<SocketAddr> {
+    let addresses =
+        (machine, port).to_socket_addrs().with_context(|| format!("cannot find {machine}"))?;
+    let best =
+        addresses.filter(SocketAddr::is_ipv4).min_by_key(|address| address.ip().is_loopback());
+    best.with_context(|| format!("{machine} has no IPv4 address"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thousand_machines_get_distinct_low_ports_and_whole_cells() {
+        let range = |range: Range<u16>| {
+            range.map(|n| format!("10.0.{}.{}", n / 250, n % 250 + 1)).collect()
+        };
+        let machines = Machines {
+            nodes: range(0..300),
+            etcd: range(300..396),
+            monitors: range(300..318),
+            osds: range(400..1000),
+            cells: 6,
+            ..Machines::default()
+        };
+        let plan = Plan::across(&machines, "10.0.0.1", Options::default()).unwrap();
+
+        let addresses = plan.daemons.iter().map(|daemon| daemon.address);
+        assert_eq!(addresses.collect::<std::collections::BTreeSet<_>>().len(), plan.daemons.len());
+        assert!(plan.osd_ports.end <= 16384);
+        assert_eq!(plan.etcd_groups().count(), 32);
+        for cell in 0..6 {
+            let roles = [Role::Monitor { cell }, Role::Osd { cell }, Role::S3Gateway { cell }];
+            assert_eq!(roles.map(|role| plan.with_role(role).len()), [3, 100, 300]);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Brings daemons up, whatever state they and their disks are in.
+
+use std::fs::File;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future;
+use tokio::time::{sleep, timeout};
+
+use super::tracked::Tracked;
+use super::{Cluster, Daemon, Role};
+use crate::Launch;
+
+/// Generous, because it only decides when to give up on a hang.
+const PATIENCE: Duration = Duration::from_secs(240);
+
+/// How long to see whether someone is also starting the daemons that one depends on.
+const COMPANY_PATIENCE: Duration = Duration::from_secs(2);
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_LAUNCHES: usize = 5;
+const LOG_LINES_SHOWN: usize = 20;
+
+/// What is known as a daemon is about to be launched.
+#[derive(Clone, Copy)]
+pub(super) struct Circumstances {
+    /// It has been launched twice already, and ended by itself.
+    pub(super) keeps_failing: bool,
+    /// What it depends on is down, so there is nobody to ask anything.
+    pub(super) alone: bool,
+}
+
+impl Cluster {
+    /// Starts whatever is not running on this machine, and waits until all of it serves.
+    pub async fn up(&self) -> Result<()> {
+        let start = async |daemon| self.within_patience(daemon, false).await;
+        let is_node = |daemon: &&Daemon| matches!(daemon.role, Role::Node { .. });
+        let (nodes, engines): (Vec<_>, Vec<_>) = self.daemons_here().partition(is_node);
+        future::try_join_all(engines.into_iter().map(start)).await?;
+        future::try_join_all(nodes.into_iter().map(start)).await.map(drop)
+    }
+
+    /// Starts one daemon unless it is running, and waits until it serves. If it cannot serve
+    /// because others are down, it is left waiting for them; so daemons may be started one at a
+    /// time, in any order.
+    pub async fn start(&self, name: &str) -> Result<()> {
+        let Some(daemon) = self.daemons_here().find(|daemon| daemon.name == name) else {
+            let names: Vec<_> = self.daemons_here().map(|daemon| daemon.name.as_str()).collect();
+            bail!("there is no {name} here; choose from {}", names.join(", "));
+        };
+        self.within_patience(daemon, true).await
+    }
+
+    async fn within_patience(&self, daemon: &Daemon, may_leave_waiting: bool) -> Result<()> {
+        let outcome = timeout(PATIENCE, self.bring_up(daemon, may_leave_waiting)).await;
+        outcome.context("it did not become ready").flatten().with_context(|| {
+            let log = self.log(&daemon.name);
+            let mut tail: Vec<_> = log.lines().rev().take(LOG_LINES_SHOWN).collect();
+            tail.reverse();
+            format!("cannot start {}, whose log ends:\n{}", daemon.name, tail.join("\n"))
+        })
+    }
+
+    async fn bring_up(&self, daemon: &Daemon, may_leave_waiting: bool) -> Result<()> {
+        let turn = File::create(self.run_file(&format!("{}.lock", daemon.name)))?;
+        while turn.try_lock().is_err() {
+            sleep(POLL_INTERVAL).await;
+        }
+        let (began, mut launches) = (Instant::now(), 0);
+        loop {
+            let alone = may_leave_waiting && !self.has_company(daemon);
+            if alone && began.elapsed() < COMPANY_PATIENCE && !Self::is_peer(daemon) {
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            if self.family(&daemon.name).is_empty() {
+                ensure!(launches < MAX_LAUNCHES, "it ended {launches} times");
+                let circumstances = Circumstances { keeps_failing: launches >= 2, alone };
+                if let Some(launch) = self.prepare(daemon, circumstances).await? {
+                    self.launch(daemon, &launch)?;
+                    launches += 1;
+                }
+            } else if (alone && began.elapsed() >= COMPANY_PATIENCE) || self.serves(daemon).await {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// `None` if it is too early to launch it.
+    async fn prepare(
+        &self,
+        daemon: &Daemon,
+        circumstances: Circumstances,
+    ) -> Result<Option<Launch>> {
+        std::fs::create_dir_all(self.data(&daemon.name))?;
+        match daemon.role {
+            Role::Node { .. } => self.prepare_node(daemon).map(Some),
+            Role::Etcd { group } => self.prepare_etcd(daemon, group).map(Some),
+            Role::Monitor { cell } => {
+                self.cell(cell).prepare_monitor(daemon, circumstances).await.map(Some)
+            }
+            Role::Osd { cell } => self.cell(cell).prepare_osd(daemon, circumstances).await,
+            Role::S3Gateway { cell } => {
+                self.cell(cell).prepare_gateway(daemon, circumstances).await
+            }
+        }
+    }
+
+    async fn serves(&self, daemon: &Daemon) -> bool {
+        match daemon.role {
+            Role::Node { .. } => self.node_serves(daemon).await,
+            Role::Etcd { .. } => self.family(&daemon.name).len() == 2,
+            Role::Monitor { cell } => self.cell(cell).monitor_serves(daemon).await,
+            Role::Osd { cell } => self.cell(cell).osd_serves(daemon).await,
+            Role::S3Gateway { cell } => self.cell(cell).gateway_serves(daemon).await,
+        }
+    }
+
+    fn launch(&self, daemon: &Daemon, launch: &Launch) -> Result<()> {
+        let mut child = launch.child(self.lifetime)?;
+        let tracked = Tracked::of(child.id()).context("/proc does not list our child")?;
+        std::thread::spawn(move || child.wait());
+        tracked.save(&self.run_file(&format!("{}.pid", daemon.name)))
+    }
+
+    /// Peers wait for one another, so one of them has to go first.
+    fn is_peer(daemon: &Daemon) -> bool {
+        matches!(daemon.role, Role::Etcd { .. } | Role::Monitor { .. })
+    }
+
+    /// Whether enough others are running for `daemon` to serve. Those elsewhere are assumed to be.
+    fn has_company(&self, daemon: &Daemon) -> bool {
+        let is_down = |other: &&&Daemon| {
+            let is_awake =
+                self.family(&other.name).last().is_some_and(|process| !process.is_paused());
+            other.name != daemon.name && self.plan.is_here(other) && !is_awake
+        };
+        let down = |daemons: Vec<&Daemon>| daemons.iter().filter(is_down).count();
+        let has_quorum = |cell| {
+            let monitors = self.plan.with_role(Role::Monitor { cell });
+            monitors.len() > 2 * down(monitors)
+        };
+        match daemon.role {
+            // A guard waits to hear from both of the others.
+            Role::Etcd { .. } => down(self.plan.with_role(daemon.role)) == 0,
+            Role::Node { .. } => self.plan.etcd_groups().all(|members| {
+                // With one member down, any other that has yet to pass its guard is kept out too.
+                let waiting = |member: &&&Daemon| {
+                    self.plan.is_here(member) && self.family(&member.name).len() == 1
+                };
+                let (waiting, down) = (members.iter().filter(waiting).count(), down(members));
+                down == 0 || down + waiting == 1
+            }),
+            Role::Monitor { cell } | Role::Osd { cell } => has_quorum(cell),
+            Role::S3Gateway { cell } => {
+                has_quorum(cell) && down(self.plan.with_role(Role::Osd { cell })) < 2
+            }
+        }
+    }
+}
