@@ -69,4 +69,5 @@ convert! {
     tessera_store::Error,
     tessera_accounts::AccountsError,
     tessera_catalog::CatalogError,
+    tessera_collector::Error,
 }

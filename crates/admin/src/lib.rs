@@ -22,6 +22,7 @@ use std::sync::Arc;
 use prometheus_client::registry::Registry;
 use tessera_accounts::Accounts;
 use tessera_catalog::Catalog;
+use tessera_collector::{Collector, Options};
 use tessera_store::Store;
 
 pub use audit::AuditEntry;
@@ -38,6 +39,10 @@ pub struct Services {
     pub accounts: Accounts,
     /// Repositories.
     pub catalog: Catalog,
+    /// Collection, check and scrub.
+    pub collector: Collector,
+    /// What a collection may do, unless its request says otherwise.
+    pub collection: Options,
 }
 
 /// The state of every route. It dereferences to the node's [`Services`].

@@ -28,6 +28,7 @@ mod settings;
 mod steps;
 mod strays;
 mod tidy;
+mod worker;
 
 use std::sync::Arc;
 
@@ -39,6 +40,7 @@ pub use error::{Error, Result};
 pub use report::{MarkCost, Report};
 pub use schedule::LastRun;
 pub use settings::{DeletionCap, Options, Settings};
+pub use worker::{Job, Pace, Rhythm};
 
 /// A handle to collection and checking. It holds nothing but metrics.
 #[derive(Clone)]

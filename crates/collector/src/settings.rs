@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 const HOUR: Duration = Duration::from_secs(3600);
 
 /// What one collection may do.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Options {
     /// How long chunks stay condemned before they are swept. Stock Xet clients name their own
     /// packs for 21 days without asking, so the default is longer than that.
@@ -33,6 +33,7 @@ impl Default for Options {
 
 /// The most that one run deletes, so that a mistake is noticed while most of the store is left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum DeletionCap {
     /// A twentieth of the store or 256 GiB, whichever is more.
     Proportional,

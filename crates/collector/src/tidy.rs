@@ -82,7 +82,7 @@ impl Run<'_> {
     pub(crate) async fn drop_old_grants(&self, partition: Partition) -> Result<()> {
         let grants = self.metadata().scan_all(Key::<Grant>::new(partition)).err_into();
         let drop_if_old = |(key, grant): (_, Versioned<Grant>)| async move {
-            if grant.value.renewed.age() >= Grant::LIFETIME + self.options.grace {
+            if grant.value.renewed.age() >= Grant::LIFETIME {
                 self.delete_unchanged(&[(key, grant.version)]).await?;
             }
             Ok(())

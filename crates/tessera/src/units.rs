@@ -22,7 +22,6 @@ pub(crate) fn parse_bytes(text: &str) -> Result<u64, String> {
 }
 
 /// Reads `50MB/s`, as bytes a second.
-#[cfg_attr(not(test), expect(dead_code, reason = "the first command with a rate removes this"))]
 pub(crate) fn parse_rate(text: &str) -> Result<u64, String> {
     parse_bytes(text.strip_suffix("/s").unwrap_or(text))
         .map_err(|_| "write a rate with its unit, such as 50MB/s".to_owned())

@@ -2,6 +2,7 @@
 
 pub mod accounts;
 pub mod audit;
+pub mod collection;
 pub mod status;
 pub mod tokens;
 
@@ -21,6 +22,7 @@ impl Admin {
         let api = Router::new()
             .merge(accounts::routes())
             .merge(audit::routes())
+            .merge(collection::routes())
             .merge(estate::routes())
             .merge(status::routes())
             .merge(tokens::routes())

@@ -74,8 +74,10 @@ pub struct DamagedFile {
     pub repository: String,
     /// Its content.
     pub sha256: Sha256,
-    /// A ref whose history has the file, and a path that it has there, if any commit has it.
-    pub place: Option<(String, String)>,
+    /// A branch or tag whose history has the file, unless it was never committed.
+    pub reference: Option<String>,
+    /// A path that it has there.
+    pub path: Option<String>,
     /// What is wrong.
     pub problem: String,
 }

@@ -103,11 +103,12 @@ impl Check<'_> {
         let name =
             catalog.name_of(id).await?.map_or_else(|| id.to_string(), |name| name.to_string());
         let files: Vec<_> = findings.iter().map(|finding| finding.sha256).collect();
-        let mut paths = catalog.paths_of(id, &files).await?;
+        let paths = catalog.paths_of(id, &files).await?;
         let named = findings.iter().map(|Finding { sha256, problem, .. }| DamagedFile {
             repository: name.clone(),
             sha256: *sha256,
-            place: paths.remove(sha256).map(|(found, path)| (found.short().to_owned(), path)),
+            reference: paths.get(sha256).map(|(found, _)| found.short().to_owned()),
+            path: paths.get(sha256).map(|(_, path)| path.clone()),
             problem: problem.clone(),
         });
         Ok(named.collect())

@@ -1,14 +1,18 @@
 //! One file for each command: its `Args`, with examples, and its `run`.
 
 mod audit;
+mod check;
 mod completions;
 mod config;
 mod etcd;
+mod gc;
 mod log;
 mod ls;
 mod org;
+mod pace;
 mod pull;
 mod push;
+mod scrub;
 mod serve;
 mod status;
 mod token;
@@ -27,6 +31,9 @@ pub(crate) enum Command {
     Serve(serve::Args),
     Config(config::Args),
     Status(status::Args),
+    Gc(gc::Args),
+    Check(check::Args),
+    Scrub(scrub::Args),
     Token(token::Args),
     Org(org::Args),
     Audit(audit::Args),
@@ -44,6 +51,9 @@ impl Command {
             Self::Serve(args) => serve::run(args, output).await,
             Self::Config(args) => config::run(args, output, matches),
             Self::Status(args) => status::run(args, output).await,
+            Self::Gc(args) => gc::run(args, output).await,
+            Self::Check(args) => check::run(args, output).await,
+            Self::Scrub(args) => scrub::run(args, output).await,
             Self::Token(args) => token::run(args, output).await,
             Self::Org(args) => org::run(args, output).await,
             Self::Audit(args) => audit::run(args, output).await,

@@ -5,6 +5,7 @@ use axum::Router;
 use prometheus_client::registry::Registry;
 use tessera_accounts::{Accounts, Signer};
 use tessera_admin::{Admin, ApiError, Node, Role, Services};
+use tessera_collector::Collector;
 use tessera_gateway::GatewayConfig;
 use tessera_hub::{Hub, HubConfig};
 use tessera_store::Store;
@@ -36,13 +37,21 @@ impl Assembly {
             HubConfig { url_lifetime: settings.network.url_lifetime },
         );
         let catalog = hub.catalog().clone();
+        let collector = Collector::new(store.clone(), catalog.clone(), Default::default());
+        let collection = settings.collection.options();
 
         let mut registry = Registry::with_prefix("tessera");
         metadata.register_metrics(&mut registry);
         objects.register_metrics(&mut registry);
         store.register_metrics(&mut registry);
+        collector.register_metrics(&mut registry);
 
-        let workers = JoinSet::new();
+        let mut workers = JoinSet::new();
+        if settings.roles.contains(&Role::Worker) {
+            let rhythm = settings.collection.collecting();
+            workers.spawn(collector.clone().keep_collecting(rhythm, collection.clone()));
+            workers.spawn(collector.clone().keep_scrubbing(settings.collection.scrubbing()));
+        }
         let gateway = if settings.roles.contains(&Role::Gateway) {
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
@@ -51,7 +60,7 @@ impl Assembly {
             Router::new()
         };
 
-        let services = Services { store, accounts, catalog };
+        let services = Services { store, accounts, catalog, collector, collection };
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
         Ok(Self { gateway, admin, workers })
     }

@@ -1,6 +1,7 @@
 //! A node's settings. Each is declared once, and is at once a flag, a variable and a key of the
 //! configuration file, in that order of precedence.
 
+pub(crate) mod collection;
 pub(crate) mod file;
 
 use std::os::unix::fs::PermissionsExt;
@@ -47,6 +48,8 @@ pub(crate) struct Settings {
     pub(crate) network: Network,
     #[command(flatten)]
     pub(crate) limits: Limits,
+    #[command(flatten)]
+    pub(crate) collection: collection::Collection,
     #[command(flatten)]
     pub(crate) logging: Logging,
 }

@@ -1,0 +1,131 @@
+//! The background work of a node: scheduled collections, help with others' marks, and the scrub.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Partition, Record, Transaction};
+use tessera_runtime::{Throttle, random};
+use tokio::time::sleep;
+
+use crate::{Collector, Options, Result};
+
+/// How soon a worker notices a new pace, or a mark that it can help with.
+const POLL: Duration = Duration::from_secs(5);
+
+/// The longest wait before a worker looks again whether a job is due.
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
+
+/// Background work that an operator can pause and throttle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Job {
+    /// Scheduled collections.
+    Collection,
+    /// The scrub.
+    Scrub,
+}
+
+/// An operator's word on how fast a job goes. Every worker obeys it, restarts included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    /// Whether it stands still.
+    pub paused: bool,
+    /// A limit for each worker, in place of the one in its settings.
+    pub bytes_per_second: Option<u64>,
+}
+
+impl Record for Pace {
+    const TABLE: &'static str = "pace";
+}
+
+impl Job {
+    fn key(self) -> Key<Pace> {
+        Key::new(Partition(0)).with([self as u8])
+    }
+}
+
+/// How often and how fast a worker does a job.
+#[derive(Clone, Copy, Debug)]
+pub struct Rhythm {
+    /// The time from one round to the next. With zero, this worker begins none.
+    pub interval: Duration,
+    /// How fast it reads and writes objects.
+    pub bytes_per_second: u64,
+}
+
+impl Collector {
+    /// Collects when that is due, and helps with others' marks, until it is dropped.
+    pub async fn keep_collecting(self, rhythm: Rhythm, options: Options) {
+        let throttle = &Throttle::new(Some(rhythm.bytes_per_second));
+        let collect = || async {
+            let report = self.collect_if_due(rhythm.interval, &options, throttle).await?;
+            Ok(report.inspect(|report| tracing::info!(?report, "a collection has ended")).is_some())
+        };
+        tokio::join!(
+            self.obey(Job::Collection, rhythm, throttle),
+            self.repeat(Job::Collection, rhythm.interval, collect),
+            self.repeat(Job::Collection, 4 * POLL, || self.help(throttle)),
+        );
+    }
+
+    /// Scrubs whatever is due, until it is dropped.
+    pub async fn keep_scrubbing(self, rhythm: Rhythm) {
+        let throttle = &Throttle::new(Some(rhythm.bytes_per_second));
+        tokio::join!(
+            self.obey(Job::Scrub, rhythm, throttle),
+            self.repeat(Job::Scrub, rhythm.interval, || self
+                .scrub_if_due(rhythm.interval, throttle)),
+        );
+    }
+
+    /// The operator's last word on a job.
+    pub async fn pace(&self, job: Job) -> Result<Pace> {
+        let pace = self.store.metadata().get(&job.key()).await?;
+        Ok(pace.map(|pace| pace.value).unwrap_or_default())
+    }
+
+    /// Changes a job's pace on every worker within seconds, in the middle of a round too.
+    pub async fn set_pace(&self, job: Job, change: impl Fn(&mut Pace)) -> Result<Pace> {
+        loop {
+            let seen = self.store.metadata().get(&job.key()).await?;
+            let mut transaction = Transaction::new(job.key().partition());
+            transaction.require(&job.key(), seen.as_ref().map(|seen| seen.version));
+            let mut pace = seen.map(|seen| seen.value).unwrap_or_default();
+            change(&mut pace);
+            transaction.put(&job.key(), &pace);
+            if self.store.metadata().commit(transaction).await?.is_committed() {
+                return Ok(pace);
+            }
+        }
+    }
+
+    async fn obey(&self, job: Job, rhythm: Rhythm, throttle: &Throttle) {
+        loop {
+            if let Ok(pace) = self.pace(job).await {
+                let rate = pace.bytes_per_second.unwrap_or(rhythm.bytes_per_second);
+                throttle.set(Some(if pace.paused { 0 } else { rate }));
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Tries `round` a few times in each `interval`, and again at once if it found work to do.
+    async fn repeat<F>(&self, job: Job, interval: Duration, round: impl Fn() -> F)
+    where
+        F: Future<Output = Result<bool>>,
+    {
+        if interval.is_zero() {
+            return;
+        }
+        loop {
+            let attempt = async { Ok(!self.pace(job).await?.paused && round().await?) };
+            let has_worked = attempt.await.unwrap_or_else(|error: crate::Error| {
+                tracing::warn!(?job, %error, "background work has failed, and will be tried again");
+                false
+            });
+            if !has_worked {
+                sleep((interval / 4).min(LONGEST_WAIT).mul_f64(0.5 + random::<f64>())).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! `tessera check`.
+
+use anyhow::Result;
+use tessera_admin::routes::collection::NewCheck;
+use tessera_collector::{CheckReport, Damage, DamagedFile};
+use tessera_runtime::ErrorKind;
+
+use crate::exit::failure;
+use crate::operator::Operator;
+use crate::output::{Output, table};
+use crate::units::parse_rate;
+
+const EXAMPLES: &str = "\
+Examples:
+  tessera check
+  tessera check --read-data --rate 1GB/s
+  tessera check --json | jq -r '.damage.files[] | [.repository, .path] | @tsv'";
+
+/// Find every file that is not whole. It exits with 0 only if there is none
+///
+/// Each pack's object must be there, with its full length and its own table. Damage is recorded,
+/// so that nothing new relies on it, and uploading a damaged file again heals it.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Args {
+    /// Also read every chunk, and compare it with its hash
+    #[arg(long)]
+    read_data: bool,
+    /// Read no faster than this [default: no limit]
+    #[arg(long, value_parser = parse_rate)]
+    rate: Option<u64>,
+    #[command(flatten)]
+    operator: Operator,
+}
+
+pub(crate) async fn run(Args { read_data, rate, operator }: Args, output: Output) -> Result<()> {
+    let new = NewCheck { read_data, bytes_per_second: rate };
+    let report: CheckReport = operator.post("/api/check", &new).await?;
+    let CheckReport { files, packs, damaged_packs, damage } = &report;
+    let mut text = format!("Checked       {files} files in {packs} packs\n");
+    if *damaged_packs > 0 {
+        text += &format!("DAMAGED       {damaged_packs} packs\n");
+    }
+    output.result(&report, text + &describe(damage));
+    match damage.count {
+        0 => Ok(()),
+        count => {
+            let fix = "upload them again, which also heals others that share their chunks";
+            Err(failure(ErrorKind::Corrupt, format!("{count} files are not whole; {fix}")))
+        }
+    }
+}
+
+pub(super) fn describe(Damage { count, files }: &Damage) -> String {
+    if *count == 0 {
+        return "Damaged files none".to_owned();
+    }
+    let row = |file: &DamagedFile| {
+        let or_none = |part: &Option<String>| part.clone().unwrap_or_else(|| "-".to_owned());
+        let (sha256, problem) = (file.sha256.to_string(), file.problem.clone());
+        [file.repository.clone(), or_none(&file.reference), or_none(&file.path), sha256, problem]
+    };
+    let list = table(["REPOSITORY", "REF", "PATH", "SHA-256", "PROBLEM"], files.iter().map(row));
+    match count - files.len() as u64 {
+        0 => format!("Damaged files {count}\n\n{list}"),
+        more => format!("Damaged files {count}\n\n{list}and {more} more"),
+    }
+}

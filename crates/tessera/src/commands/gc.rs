@@ -1,0 +1,127 @@
+//! `tessera gc`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tessera_admin::routes::collection::{CollectionStatus, NewCollection, RebuiltHints};
+use tessera_collector::{DeletionCap, LastRun, Report};
+
+use super::pace;
+use crate::operator::Operator;
+use crate::output::Output;
+use crate::settings::collection::parse_cap;
+use crate::units::{self, bytes, parse_duration, parse_rate};
+
+const EXAMPLES: &str = "\
+Examples:
+  tessera gc run --dry-run
+  tessera gc run --grace 0s
+  tessera gc run --max-delete 2TB --rate 500MB/s
+  tessera gc pause";
+
+/// Reclaim the space of purged files, deleted repositories and abandoned uploads
+///
+/// Workers collect by themselves, daily unless they are told otherwise. Uploads and reads go on
+/// meanwhile, and it is safe to run two collections at once or to interrupt one.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    operator: Operator,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Run one whole collection now: sweep what has had its grace, and condemn new garbage
+    #[command(after_help = EXAMPLES)]
+    Run(Run),
+    /// Show what the last collection did
+    #[command(after_help = "Examples:\n  tessera gc status --json | jq .last_run.error")]
+    Status,
+    /// Write all hints for deduplication anew, from the files that are stored
+    #[command(after_help = "Examples:\n  tessera gc rebuild-hints")]
+    RebuildHints,
+    #[command(flatten)]
+    Pace(pace::Verb),
+}
+
+#[derive(clap::Args)]
+struct Run {
+    /// How long garbage stays condemned. With 0s it is swept in this run [default: the node's]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    grace: Option<Duration>,
+    /// End uploads that have been idle for this long [default: the node's]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    upload_timeout: Option<Duration>,
+    /// Delete no more than this, or `unlimited` [default: the node's]
+    #[arg(long, value_name = "SIZE", value_parser = parse_cap)]
+    max_delete: Option<DeletionCap>,
+    /// Read and write objects no faster than this [default: no limit]
+    #[arg(long, value_parser = parse_rate)]
+    rate: Option<u64>,
+    /// Change nothing, and say what would happen
+    #[arg(long)]
+    dry_run: bool,
+}
+
+pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result<()> {
+    match verb {
+        Verb::Run(run) => {
+            let new = NewCollection {
+                grace_seconds: run.grace.map(|span| span.as_secs_f64()),
+                upload_timeout_seconds: run.upload_timeout.map(|span| span.as_secs_f64()),
+                cap: run.max_delete,
+                bytes_per_second: run.rate,
+                dry_run: run.dry_run,
+            };
+            let report: Report = operator.post("/api/collection", &new).await?;
+            output.result(&report, describe(&report));
+        }
+        Verb::Status => {
+            let status: CollectionStatus = operator.get("/api/collection").await?;
+            let last = status.last_run.as_ref().map_or("Last run      never".into(), describe_last);
+            output.result(&status, format!("{}\n{last}", pace::describe(status.pace)));
+        }
+        Verb::RebuildHints => {
+            let rebuilt: RebuiltHints = operator.post("/api/hints/rebuild", &()).await?;
+            output.result(&rebuilt, format!("Rebuilt the hints of {} files.", rebuilt.files));
+        }
+        Verb::Pace(verb) => pace::run(verb, "collection", &operator, output).await?,
+    }
+    Ok(())
+}
+
+fn describe_last(LastRun { ended_at, report, error }: &LastRun) -> String {
+    let ending = error.as_ref().map_or(String::new(), |error| format!(", and FAILED: {error}"));
+    let age = units::duration(ended_at.age());
+    format!("Last run      ended {age} ago{ending}\n{}", describe(report))
+}
+
+fn describe(report: &Report) -> String {
+    let Report { swept_packs, compacted_packs, strays, condemned_packs, .. } = report;
+    let Report { cleared_repositories, ended_uploads, dropped_hints, .. } = report;
+    let mut lines = vec![
+        format!(
+            "Marked        {} roots and pins in {:.1} s",
+            report.mark.references, report.mark.seconds
+        ),
+        format!("Condemned     about {} in {condemned_packs} packs", bytes(report.condemned_bytes)),
+        format!("Deleted       {swept_packs} packs and {strays} stray objects"),
+        format!("Compacted     {compacted_packs} packs, into {}", bytes(report.rewritten_bytes)),
+        format!(
+            "Cleared       {cleared_repositories} repositories, {ended_uploads} uploads and \
+             {dropped_hints} hints"
+        ),
+        format!("Freed         {}", bytes(report.freed_bytes)),
+    ];
+    if report.held_back_bytes > 0 {
+        let held_back = bytes(report.held_back_bytes);
+        lines.push(format!("HELD BACK     {held_back}; if that is expected, raise --max-delete"));
+    }
+    if report.dry_run {
+        lines.push("This was a dry run, so none of it has happened.".to_owned());
+    }
+    lines.join("\n")
+}
