@@ -16,6 +16,9 @@ const WINDOW_BYTES: usize = 64;
 /// A chunk ends where the top 16 bits of the hash are zero.
 const CUT_BELOW: u64 = 1 << 48;
 
+const LANES: usize = 4;
+const LANE_BYTES: usize = 1024;
+
 /// Cuts a stream into chunks. One that lies within a single input shares that input's memory.
 #[derive(Debug, Default)]
 pub struct Chunker {
@@ -75,9 +78,38 @@ fn roll(hash: u64, byte: u8) -> u64 {
 
 /// Rolls `hash` over `bytes` up to the first boundary, and says how many bytes that took.
 fn scan(hash: &mut u64, bytes: &[u8]) -> Option<usize> {
-    let mut hasher = gearhash::Hasher::default();
-    hasher.set_hash(*hash);
-    let found = hasher.next_match(bytes, !(CUT_BELOW - 1));
-    *hash = hasher.get_hash();
-    found
+    let mut skipped = 0;
+    for block in bytes.as_chunks().0.as_chunks().0 {
+        let Some(after) = roll_unless_cut(*hash, block) else { break };
+        (*hash, skipped) = (after, skipped + LANES * LANE_BYTES);
+    }
+    let is_cut = |&byte: &u8| {
+        *hash = roll(*hash, byte);
+        *hash < CUT_BELOW
+    };
+    bytes[skipped..].iter().position(is_cut).map(|position| skipped + position + 1)
+}
+
+/// The hash after a block, unless the block has a boundary.
+///
+/// Each step needs the one before, which leaves a processor mostly idle. But the hash can be
+/// rebuilt anywhere from the last window, so several stretches are rolled side by side.
+fn roll_unless_cut(hash: u64, block: &[[u8; LANE_BYTES]; LANES]) -> Option<u64> {
+    let mut hashes = [hash; LANES];
+    for position in LANE_BYTES - WINDOW_BYTES..LANE_BYTES {
+        for (hash, lane_before) in hashes[1..].iter_mut().zip(block) {
+            *hash = roll(*hash, lane_before[position]);
+        }
+    }
+    for word in 0..LANE_BYTES / 4 {
+        for (hash, lane) in hashes.iter_mut().zip(block) {
+            for byte in lane.as_chunks::<4>().0[word] {
+                *hash = roll(*hash, byte);
+                if *hash < CUT_BELOW {
+                    return None;
+                }
+            }
+        }
+    }
+    Some(hashes[LANES - 1])
 }

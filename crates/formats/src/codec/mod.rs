@@ -4,6 +4,7 @@
 
 mod planes;
 mod sample;
+mod tree;
 mod zstd;
 
 use bytes::Bytes;

@@ -12,10 +12,10 @@ use std::cell::RefCell;
 use bytes::{Buf, BufMut};
 use tessera_chunking::MAX_CHUNK_BYTES;
 
-use super::{is_worthwhile, zstd};
+use super::{is_worthwhile, tree};
 
 const RAW: u8 = 0;
-const HUFFMAN: u8 = 1;
+const TREE: u8 = 2;
 
 /// How wide the numbers are, and which of their bytes look predictable.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -49,8 +49,8 @@ fn encode_plane(plane: &[u8], coded: bool, stored: &mut Vec<u8>) {
     stored.put_bytes(0, 5);
     let body = stored.len();
     if coded {
-        zstd::huffman(plane, stored);
-        stored[header] = HUFFMAN;
+        tree::encode(plane, stored);
+        stored[header] = TREE;
     }
     if !coded || !is_worthwhile(stored.len() - body, plane.len()) {
         stored.truncate(body);
@@ -76,7 +76,7 @@ pub(super) fn decode(mut stored: &[u8], plain: &mut [u8]) -> Option<()> {
             let body = stored.split_off(..length)?;
             *plane = match coding {
                 RAW if length == count => body,
-                HUFFMAN => zstd::decompress(body, room).map(|()| room)?,
+                TREE => tree::decode(body, room).map(|()| room)?,
                 _ => return None,
             };
         }
@@ -108,13 +108,14 @@ fn join(planes: &[&[u8]], numbers: &mut [u8]) {
             for (number, (a, b)) in
                 numbers.as_chunks_mut().0.iter_mut().zip(first.iter().zip(second))
             {
-                *number = [*a, *b];
+                *number = (u16::from(*a) | u16::from(*b) << 8).to_le_bytes();
             }
         }
         [first, second, third, fourth] => {
             let bytes = first.iter().zip(second).zip(third.iter().zip(fourth));
             for (number, ((a, b), (c, d))) in numbers.as_chunks_mut().0.iter_mut().zip(bytes) {
-                *number = [*a, *b, *c, *d];
+                let [a, b, c, d] = [a, b, c, d].map(|byte| u32::from(*byte));
+                *number = (a | b << 8 | c << 16 | d << 24).to_le_bytes();
             }
         }
         _ => unreachable!("a number has one, two or four bytes"),
