@@ -9,7 +9,7 @@ use tessera_metadata::{Key, Record, Transaction};
 use crate::{Accounts, AccountsError, MAX_ATTEMPTS, Result};
 
 /// Under these names, a model's URL could be read as something else.
-const RESERVED: [&str; 5] = [".", "..", "api", "datasets", "models"];
+const RESERVED: [&str; 6] = ["-", ".", "..", "api", "datasets", "models"];
 
 /// What is known under a name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::StatusCode;
 use tessera_hub::Hub;
-use tokio::sync::Semaphore;
+use tessera_runtime::Pool;
 
 use crate::error::ApiError;
 
@@ -36,16 +36,16 @@ struct Gateway {
     hub: Hub,
     config: GatewayConfig,
     /// Admits the commits that are large enough for their memory to matter.
-    large_commits: Semaphore,
-    shard_memory_kib: Semaphore,
+    large_commits: Pool,
+    shard_memory_kib: Pool,
 }
 
 type Shared = Arc<Gateway>;
 
 /// Every route that clients use.
 pub fn router(hub: Hub, config: GatewayConfig) -> Router {
-    let large_commits = Semaphore::new(api::LARGE_COMMITS_AT_ONCE);
-    let shard_memory_kib = Semaphore::new(chunk_api::SHARD_MEMORY_KIB);
+    let large_commits = Pool::new(api::LARGE_COMMITS_AT_ONCE);
+    let shard_memory_kib = Pool::new(chunk_api::SHARD_MEMORY_KIB);
     Router::new()
         .merge(api::routes())
         .merge(lfs::routes())

@@ -23,7 +23,7 @@ pub(crate) fn web_paths(rest: &str) -> [String; 2] {
     ["", "/datasets"].map(|prefix| format!("{prefix}/{{owner}}/{{name}}{rest}"))
 }
 
-/// The token in `Authorization`: a bearer's, or the password of `Basic`.
+/// The token in `Authorization`: a bearer's, or the password of `Basic`, or its user alone.
 pub(crate) fn shown_token(headers: &HeaderMap) -> Option<String> {
     let (scheme, credentials) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     if scheme.eq_ignore_ascii_case("bearer") {
@@ -33,7 +33,8 @@ pub(crate) fn shown_token(headers: &HeaderMap) -> Option<String> {
         .decode(credentials.trim())
         .ok()
         .filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
-    Some(str::from_utf8(&pair).ok()?.split_once(':')?.1.to_owned())
+    let (user, password) = str::from_utf8(&pair).ok()?.split_once(':')?;
+    Some(if password.is_empty() { user } else { password }.to_owned())
 }
 
 /// Who is asking, who may be nobody.

@@ -34,3 +34,34 @@ where
         pause = LONGEST_PAUSE.min(pause * 2);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::future::ready;
+
+    use tessera_catalog::CatalogError;
+    use tessera_metadata::Error::{Overloaded, Unsettled};
+
+    use super::*;
+
+    /// How often a call is made that fails `failures` times, and whether it ends well.
+    async fn tries(failures: usize, error: fn() -> CatalogError) -> (usize, bool) {
+        let made = Cell::new(0);
+        let attempt =
+            || ready(if made.replace(made.get() + 1) < failures { Err(error()) } else { Ok(()) });
+        let succeeded = hold(attempt).await.is_ok();
+        (made.get(), succeeded)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outage_is_waited_out_but_not_for_ever() {
+        assert_eq!(tries(100, || Overloaded.into()).await, (101, true));
+        assert!(!tries(usize::MAX, || Overloaded.into()).await.1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_that_may_have_happened_is_not_repeated() {
+        assert_eq!(tries(1, || CatalogError::OutcomeUnknown(Unsettled)).await, (1, false));
+    }
+}

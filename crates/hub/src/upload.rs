@@ -131,8 +131,8 @@ impl Hub {
                 if let Err(refusal) = object.matching(Some(&root)) {
                     return Ok(Err(refusal));
                 }
-                // Sending a damaged file again heals it.
-                if self.store.is_whole(&root).await? {
+                // Sending a damaged file again heals it, and an inline one makes it an object.
+                if !root.inline && self.store.is_whole(&root).await? {
                     return Ok(Ok(None));
                 }
             }

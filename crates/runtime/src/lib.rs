@@ -5,6 +5,7 @@
 
 mod clock;
 mod error;
+mod pool;
 mod throttle;
 
 pub mod fault;
@@ -12,6 +13,7 @@ pub mod simulation;
 
 pub use clock::Timestamp;
 pub use error::ErrorKind;
+pub use pool::{Pool, Share};
 pub use throttle::Throttle;
 
 use rand::Rng;

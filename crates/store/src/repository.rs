@@ -50,7 +50,8 @@ impl RepositoryId {
         Key::new(self.partition()).with(self.0)
     }
 
-    pub(crate) fn account(&self) -> &[u8] {
+    /// What the repositories of one account have in common.
+    pub fn account(&self) -> &[u8] {
         &self.0[2..8]
     }
 }

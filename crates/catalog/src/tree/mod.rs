@@ -105,6 +105,8 @@ impl Tree<'_> {
         from: &str,
         limit: usize,
     ) -> Result<Vec<(String, File)>> {
+        // A large commit makes many lookups, and all of them may find their nodes in memory.
+        tokio::task::coop::consume_budget().await;
         let from = from.max(prefix);
         let mut found = Vec::new();
         let mut to_visit: Vec<NodeId> = self.id.0.into_iter().collect();
@@ -157,6 +159,9 @@ impl Tree<'_> {
                 break;
             }
             for (path, file) in files {
+                if entries.len() >= limit {
+                    break;
+                }
                 let mut folders = path.match_indices('/').map(|(at, _)| at).peekable();
                 while folders.next_if(|at| *at < prefix.len()).is_some() {}
                 let nested = folders.peek().is_some();

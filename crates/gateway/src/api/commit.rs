@@ -8,7 +8,7 @@ use base64::engine::general_purpose::STANDARD;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::CommitId;
-use tessera_hub::{Announced, Caller, hold};
+use tessera_hub::{Access, Announced, Caller, hold};
 
 use super::lines::{Line, Lines};
 use crate::body::{Incoming, JsonBody};
@@ -17,7 +17,7 @@ use crate::request::{Asking, BaseUrl, Query, Target};
 use crate::{Gateway, Shared};
 
 /// Each may hold some 50 MB: a line, its decoded file, and the files waiting to be stored.
-pub(crate) const LARGE_COMMITS_AT_ONCE: usize = 16;
+pub(crate) const LARGE_COMMITS_AT_ONCE: u32 = 16;
 const LARGE_COMMIT_BYTES: u64 = 1 << 20;
 
 /// Model cards are only files here, so every one is valid.
@@ -95,8 +95,8 @@ async fn take_commit(
     let hub = &gateway.hub;
     let _admitted = if large {
         // Only someone who may write gets to take a place, or to make us read a long line.
-        hub.open(caller, &target.name, tessera_hub::Access::Write).await?;
-        gateway.large_commits.acquire().await.ok()
+        hub.open(caller, &target.name, Access::Write).await?;
+        Some(gateway.large_commits.take(caller.name().as_bytes(), 1).await)
     } else {
         None
     };

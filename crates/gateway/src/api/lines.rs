@@ -126,3 +126,95 @@ fn parse(line: &[u8]) -> Result<Line> {
 fn needed<T>(field: Option<T>, name: &str) -> Result<T> {
     field.ok_or_else(|| ApiError::invalid(format!("a line of the commit lacks `{name}`")))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use axum::body::Body;
+    use proptest::collection::vec;
+    use proptest::prelude::{Strategy, any, prop_assert, prop_assert_eq, prop_oneof, proptest};
+    use proptest::sample::Index;
+    use serde_json::json;
+
+    use super::*;
+
+    /// Reads `text`, as it would arrive in pieces of `piece_bytes` and then end or break off.
+    fn read(text: &[u8], piece_bytes: usize, breaks_off: bool) -> Result<Vec<Line>> {
+        let pieces = text.chunks(piece_bytes).map(|piece| Ok(piece.to_vec()));
+        let pieces: Vec<_> =
+            pieces.chain(breaks_off.then(|| Err(io::Error::other("reset")))).collect();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        runtime.block_on(async {
+            let mut body = Incoming::new(Body::from_stream(futures::stream::iter(pieces)));
+            let (mut lines, mut read) = (Lines::new(&mut body), Vec::new());
+            while let Some(line) = lines.next().await? {
+                read.push(line);
+            }
+            Ok(read)
+        })
+    }
+
+    fn operation() -> impl Strategy<Value = Operation> {
+        prop_oneof![
+            (any::<String>(), any::<Vec<u8>>())
+                .prop_map(|(path, bytes)| Operation::Inline(path, bytes.into())),
+            any::<(String, [u8; 32], Option<u64>)>().prop_map(|(path, hash, size)| Operation::Lfs(
+                path,
+                Sha256(hash),
+                size
+            )),
+            any::<String>().prop_map(Operation::DeleteFile),
+            any::<String>().prop_map(Operation::DeleteFolder),
+        ]
+    }
+
+    fn spell(operations: &[Operation], separator: &str) -> Vec<u8> {
+        let lines = operations.iter().map(|operation| {
+            let (key, value) = match operation {
+                Operation::Inline(path, bytes) => {
+                    ("file", json!({ "path": path, "encoding": "base64", "content": STANDARD.encode(bytes) }))
+                }
+                Operation::Lfs(path, oid, size) => ("lfsFile", json!({ "path": path, "oid": oid, "size": size })),
+                Operation::DeleteFile(path) => ("deletedFile", json!({ "path": path })),
+                Operation::DeleteFolder(path) => ("deletedFolder", json!({ "path": path })),
+            };
+            json!({ "key": key, "value": value }).to_string()
+        });
+        lines.collect::<Vec<_>>().join(separator).into_bytes()
+    }
+
+    proptest! {
+        #[test]
+        fn lines_read_the_same_however_they_arrive(
+            operations in vec(operation(), 0..6),
+            separator in "\r?\n{1,3}",
+            piece_bytes in 1..300usize,
+        ) {
+            let text = spell(&operations, &separator);
+            prop_assert!(read(&text, piece_bytes, true).is_err());
+            let expected: Vec<_> = operations.into_iter().map(Line::Operation).collect();
+            prop_assert_eq!(read(&text, piece_bytes, false).unwrap(), expected);
+        }
+
+        #[test]
+        fn mangled_lines_are_read_or_refused_as_the_clients_fault(
+            operations in vec(operation(), 1..4),
+            flips in vec(any::<(Index, u8)>(), 1..4),
+        ) {
+            let mut text = spell(&operations, "\n");
+            flips.into_iter().for_each(|(place, byte)| *place.get_mut(&mut text) = byte);
+            prop_assert!(read(&text, 64, false).err().is_none_or(|error| error.status == 400));
+        }
+    }
+
+    #[test]
+    fn the_largest_inline_file_fits_a_line_and_an_endless_line_does_not() {
+        let largest = [Operation::Inline("a".repeat(1024), vec![0; MAX_INLINE_BYTES].into())];
+        assert!(read(&spell(&largest, ""), 1 << 16, false).is_ok());
+        assert_eq!(
+            read(&vec![b' '; 2 * MAX_INLINE_BYTES], 1 << 16, false).unwrap_err().status,
+            413
+        );
+    }
+}

@@ -12,7 +12,7 @@ use crate::Shared;
 use crate::error::{ApiError, Result};
 use crate::request::{Asking, BaseUrl, Target, shown_token};
 
-/// It starts with a character that no account's name can.
+/// No account can be called `-`.
 pub(super) const PREFIX: &str = "/-/cas";
 
 pub(super) async fn to_read(

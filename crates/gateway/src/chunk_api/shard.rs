@@ -24,7 +24,7 @@ use crate::error::{ApiError, Result};
 /// Clients split shards near 64 MiB, but never one file's terms.
 const MAX_SHARD_BYTES: usize = 256 << 20;
 /// For all the shards that are being read at once.
-pub(crate) const SHARD_MEMORY_KIB: usize = 1 << 20;
+pub(crate) const SHARD_MEMORY_KIB: u32 = 1 << 20;
 /// Far inside the five minutes of silence after which a client sends its shard again.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -70,9 +70,10 @@ async fn begin(gateway: Shared, pass: Result<Shown>, body: Body) -> Result<JoinH
     let mut body = Incoming::new(body);
     let read = async {
         let Shown(pass) = pass?;
-        gateway.hub.admit_upload(&pass).await?;
+        let repository = gateway.hub.admit_upload(&pass).await?.repository;
         // The body, and the same again once it is parsed.
-        let _memory = gateway.shard_memory_kib.acquire_many((declared_bytes >> 9) as u32).await;
+        let _memory =
+            gateway.shard_memory_kib.take(repository.account(), (declared_bytes >> 9) as u32).await;
         Ok::<_, ApiError>((pass, files(&mut body).await?))
     };
     let read = read.await;

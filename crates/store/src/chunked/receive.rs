@@ -29,7 +29,11 @@ impl Store {
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
         // The encoded chunks, and then the object that they are copied into.
-        let _memory = self.0.memory.reserve(2 * wire_bytes.min(MAX_PACK_BYTES as u64)).await;
+        let _memory = self
+            .0
+            .memory
+            .reserve(upload.repository, 2 * wire_bytes.min(MAX_PACK_BYTES as u64))
+            .await;
         let (mut batches, mut builder) = (pin!(batches), PackBuilder::new());
         while let Some(batch) = batches.next().await {
             let batch = batch.map_err(|error| Error::Body(error.into().into()))?;

@@ -5,7 +5,10 @@
 
 use std::sync::Arc;
 
+use tessera_runtime::{Pool, Share};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::RepositoryId;
 
 /// A window, the queues around it, and the smallest pack.
 const PER_FILE_BYTES: u64 = 36 << 20;
@@ -14,26 +17,24 @@ const PER_FILE_BYTES: u64 = 36 << 20;
 pub(crate) type Reservation = OwnedSemaphorePermit;
 
 pub(crate) struct Memory {
-    working_kib: Arc<Semaphore>,
-    all_working_kib: u64,
+    working_kib: Pool,
     spare_kib: Arc<Semaphore>,
 }
 
 impl Memory {
     pub(crate) fn new(bytes: u64) -> Self {
         let (working, spare) = (kib(bytes / 3 * 2), kib(bytes / 3));
-        let pool = |kib| Arc::new(Semaphore::new(kib as usize));
-        Self { working_kib: pool(working), all_working_kib: working, spare_kib: pool(spare) }
+        let spare_kib = Arc::new(Semaphore::new(spare as usize));
+        Self { working_kib: Pool::new(working as u32), spare_kib }
     }
 
-    pub(super) async fn reserve_for_file(&self, size: u64) -> Reservation {
-        self.reserve(PER_FILE_BYTES.min(size.saturating_mul(3))).await
+    pub(super) async fn reserve_for_file(&self, repository: RepositoryId, size: u64) -> Share {
+        self.reserve(repository, PER_FILE_BYTES.min(size.saturating_mul(3))).await
     }
 
-    /// Waits its turn. A request for more than there is gets all of it.
-    pub(crate) async fn reserve(&self, bytes: u64) -> Reservation {
-        let wanted = kib(bytes).min(self.all_working_kib) as u32;
-        self.working_kib.clone().acquire_many_owned(wanted).await.expect("it is never closed")
+    /// Waits its turn. No one account gets all that there is, however much it asks for.
+    pub(crate) async fn reserve(&self, repository: RepositoryId, bytes: u64) -> Share {
+        self.working_kib.take(repository.account(), kib(bytes) as u32).await
     }
 
     pub(super) fn take_spare(&self, bytes: u64) -> Option<Reservation> {

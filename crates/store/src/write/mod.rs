@@ -80,7 +80,7 @@ impl Store {
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
-        let _memory = self.0.memory.reserve_for_file(claim.size).await;
+        let _memory = self.0.memory.reserve_for_file(repository, claim.size).await;
         let pins = Pins::new(repository);
         let body = body.map_err(|error| Error::Body(error.into().into()));
         let written = if claim.size <= EMBEDDED_BYTES {
