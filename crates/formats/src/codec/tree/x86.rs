@@ -1,15 +1,16 @@
 //! The tree coder's kernels for x86-64. `kernel.rs` says what each function does.
 
 use std::arch::x86_64::{
-    __m128i, __m512i, _mm_cmpeq_epi8, _mm_cvtsi64_si128, _mm_cvtsi128_si64, _mm_max_epu8,
-    _mm_movemask_epi8, _mm_set_epi64x, _mm_set1_epi8, _mm_shuffle_epi8, _mm512_cmpge_epu8_mask,
-    _mm512_mask_blend_epi8, _mm512_mask_expand_epi8, _mm512_maskz_compress_epi8,
-    _mm512_maskz_expand_epi8, _mm512_movepi8_mask, _mm512_permutex2var_epi8, _mm512_set1_epi8,
+    __m128i, __m512i, _mm_add_epi8, _mm_cmpeq_epi8, _mm_cvtsi64_si128, _mm_max_epu8,
+    _mm_movemask_epi8, _mm_or_si128, _mm_set1_epi8, _mm_shuffle_epi8, _mm_xor_si128,
+    _mm512_cmpge_epu8_mask, _mm512_mask_blend_epi8, _mm512_mask_expand_epi8,
+    _mm512_maskz_compress_epi8, _mm512_maskz_expand_epi8, _mm512_movepi8_mask,
+    _mm512_permutex2var_epi8, _mm512_set1_epi8,
 };
 
 use bytemuck::cast;
 
-use super::kernel::{self, Block, for_each_word};
+use super::kernel::{self, Block, SLACK, for_each_word};
 
 /// Proof of AVX-512 with byte compression and expansion: Ice Lake, Zen 4 and later.
 #[derive(Clone, Copy, Debug)]
@@ -76,38 +77,45 @@ impl Avx512 {
     ) {
         for_each_word(bitmap, blocks, |word, block| {
             let lefts =
-                _mm512_maskz_expand_epi8(!word, cast(take::<64>(&mut left, word.count_zeros())));
-            let rights = cast(take::<64>(&mut right, word.count_ones()));
+                _mm512_maskz_expand_epi8(!word, cast(*take::<64>(&mut left, word.count_zeros())));
+            let rights = cast(*take::<64>(&mut right, word.count_ones()));
             *block = cast(_mm512_mask_expand_epi8(lefts, word, rights));
         });
     }
 }
 
-/// Proof of a byte shuffle, with which tables do the same for eight bytes at a time.
+/// Proof of a byte shuffle, with which tables do the same for up to sixteen bytes at a time.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ssse3(());
 
-/// For each byte of a bitmap, where each output comes from: 0 to 7 is left, and 8 to 15 right.
-static MERGES: [[u8; 8]; 256] = {
-    let (mut shuffles, mut step) = ([[0; 8]; 256], 0);
+/// For each byte of a bitmap, a shuffle that moves the lefts to the low half and the rights to the
+/// high half.
+static SPLITS: [[u8; 16]; 256] = {
+    let (mut shuffles, mut step) = ([[0; 16]; 256], 0);
     while step < 256 * 8 {
         let (bits, bit) = (step / 8, step % 8);
-        let rights = (bits & ((1usize << bit) - 1)).count_ones() as u8;
-        shuffles[bits][bit] = if bits >> bit & 1 == 1 { 8 + rights } else { bit as u8 - rights };
+        let rights = (bits & ((1usize << bit) - 1)).count_ones() as usize;
+        shuffles[bits][if bits >> bit & 1 == 1 { 8 + rights } else { bit - rights }] = bit as u8;
         step += 1;
     }
     shuffles
 };
 
-/// The inverse of each of [`MERGES`].
-static SPLITS: [[u8; 16]; 256] = {
-    let (mut shuffles, mut step) = ([[0; 16]; 256], 0);
+/// For two bytes of a bitmap, the sum of an entry from each table is a shuffle that picks from the
+/// right, and its complement one that picks from the left: a negative index picks nothing.
+static MERGES: [[[u8; 16]; 256]; 2] = {
+    let ([mut first, mut second], mut step) = ([[[0; 16]; 256]; 2], 0);
     while step < 256 * 8 {
         let (bits, bit) = (step / 8, step % 8);
-        shuffles[bits][MERGES[bits][bit] as usize] = bit as u8;
+        let rights = (bits & ((1usize << bit) - 1)).count_ones() as u8;
+        let lefts = bit as u8 - rights;
+        (first[bits][bit], second[bits][8 + bit]) =
+            if bits >> bit & 1 == 1 { (rights, rights) } else { (!lefts, !(lefts + 8)) };
+        // The second half's rights start so much later, and its lefts so much earlier.
+        first[bits][8 + bit] = bits.count_ones() as u8;
         step += 1;
     }
-    shuffles
+    [first, second]
 };
 
 impl Ssse3 {
@@ -130,16 +138,19 @@ impl Ssse3 {
         mut right: &mut [u8],
         words: &mut [[u8; 8]],
     ) {
-        for (ranks, bits) in
-            blocks.as_flattened().as_chunks().0.iter().zip(words.as_flattened_mut())
-        {
-            let ranks = _mm_cvtsi64_si128(i64::from_le_bytes(*ranks));
-            let raised = _mm_max_epu8(ranks, _mm_set1_epi8(pivot as i8));
-            *bits = _mm_movemask_epi8(_mm_cmpeq_epi8(raised, ranks)) as u8;
-            let shuffled = _mm_shuffle_epi8(ranks, cast(SPLITS[usize::from(*bits)]));
-            let [lefts, rights] = cast::<__m128i, [[u8; 8]; 2]>(shuffled);
-            put(&mut left, lefts, bits.count_zeros());
-            put(&mut right, rights, bits.count_ones());
+        for (block, word) in blocks.iter().zip(words) {
+            let (mut lefts, mut rights) = (&mut left[..SLACK], &mut right[..SLACK]);
+            for (ranks, bits) in block.as_chunks().0.iter().zip(&mut *word) {
+                let ranks = _mm_cvtsi64_si128(i64::from_le_bytes(*ranks));
+                let raised = _mm_max_epu8(ranks, _mm_set1_epi8(pivot as i8));
+                *bits = _mm_movemask_epi8(_mm_cmpeq_epi8(raised, ranks)) as u8;
+                let shuffled = _mm_shuffle_epi8(ranks, cast(SPLITS[usize::from(*bits)]));
+                let [low, high] = cast::<__m128i, [[u8; 8]; 2]>(shuffled);
+                put(&mut lefts, low, bits.count_zeros());
+                put(&mut rights, high, bits.count_ones());
+            }
+            let went_right = SLACK - rights.len();
+            (left, right) = (&mut left[SLACK - went_right..], &mut right[went_right..]);
         }
     }
 
@@ -156,20 +167,31 @@ impl Ssse3 {
         mut right: &[u8],
         blocks: &mut [Block],
     ) {
-        for (&bits, output) in bitmap.iter().zip(blocks.as_flattened_mut().as_chunks_mut().0) {
-            let lefts = i64::from_le_bytes(take(&mut left, bits.count_zeros()));
-            let rights = i64::from_le_bytes(take(&mut right, bits.count_ones()));
-            let shuffle = _mm_cvtsi64_si128(i64::from_le_bytes(MERGES[usize::from(bits)]));
-            let merged = _mm_shuffle_epi8(_mm_set_epi64x(rights, lefts), shuffle);
-            *output = _mm_cvtsi128_si64(merged).to_le_bytes();
-        }
+        for_each_word(bitmap, blocks, |word, block| {
+            // Within one block the compiler can prove every index.
+            let mut lefts = &take::<SLACK>(&mut left, word.count_zeros())[..];
+            let mut rights = &take::<SLACK>(&mut right, word.count_ones())[..];
+            for (quarter, output) in block.as_chunks_mut::<16>().0.iter_mut().enumerate() {
+                let bits = (word >> (16 * quarter)) as u16;
+                let [first, second] = bits.to_le_bytes().map(usize::from);
+                let shuffle = _mm_add_epi8(cast(MERGES[0][first]), cast(MERGES[1][second]));
+                let complement = _mm_xor_si128(shuffle, _mm_set1_epi8(-1));
+                *output = cast(_mm_or_si128(
+                    _mm_shuffle_epi8(
+                        cast(*take::<16>(&mut lefts, 16 - bits.count_ones())),
+                        complement,
+                    ),
+                    _mm_shuffle_epi8(cast(*take::<16>(&mut rights, bits.count_ones())), shuffle),
+                ));
+            }
+        });
     }
 }
 
 /// Reads a whole vector, and moves on by the `used` bytes of it that count.
 #[inline(always)]
-fn take<const N: usize>(input: &mut &[u8], used: u32) -> [u8; N] {
-    let vector = *input.first_chunk().expect("every region has slack");
+fn take<'a, const N: usize>(input: &mut &'a [u8], used: u32) -> &'a [u8; N] {
+    let vector = input.first_chunk().expect("every region has slack");
     *input = &input[used as usize..];
     vector
 }
