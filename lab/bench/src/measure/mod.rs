@@ -1,5 +1,6 @@
 //! Benchmarks of one thing each, one to a file. Each prints its figures beside their targets.
 
+mod client;
 mod dedup;
 mod large_file;
 mod long_manifest;
@@ -23,6 +24,8 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Benchmark {
+    /// `tessera push` and `pull` against hf_xet.
+    Client(client::Args),
     /// What chains of checkpoints take, against exact deduplication.
     Dedup(dedup::Args),
     /// The speed and the node's peak memory for one large file, up and down.
@@ -35,6 +38,7 @@ enum Benchmark {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     args.tessera.as_deref().map(lab_cluster::choose_tessera).transpose()?;
     let table = match args.benchmark {
+        Benchmark::Client(args) => client::run(args).await?,
         Benchmark::Dedup(args) => dedup::run(args).await?,
         Benchmark::LargeFile(args) => large_file::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
