@@ -70,4 +70,5 @@ convert! {
     tessera_accounts::AccountsError,
     tessera_catalog::CatalogError,
     tessera_collector::Error,
+    tessera_migration::Error,
 }

@@ -43,6 +43,8 @@ pub struct Services {
     pub collector: Collector,
     /// What a collection may do, unless its request says otherwise.
     pub collection: Options,
+    /// The migration, if the node was given a legacy hub.
+    pub migration: Option<tessera_migration::Migration>,
 }
 
 /// The state of every route. It dereferences to the node's [`Services`].

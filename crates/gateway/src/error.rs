@@ -66,6 +66,10 @@ impl ApiError {
 impl From<HubError> for ApiError {
     fn from(error: HubError) -> Self {
         let mut reply = Self::of_kind(error.kind(), &error);
+        if let Some((status, code)) = tessera_hub::legacy_refusal(&error) {
+            (reply.status, reply.code) =
+                (StatusCode::from_u16(status).unwrap_or(reply.status), code);
+        }
         match error {
             HubError::HiddenFromAnonymous(_) => {
                 (reply.status, reply.code) = (StatusCode::UNAUTHORIZED, Some("RepoNotFound"));

@@ -6,6 +6,7 @@ use tessera_accounts::{Access, Caller, TokenId};
 use tessera_catalog::{CatalogError, Repository, RepositoryName, Snapshot};
 use tessera_store::RepositoryId;
 
+use crate::forwarded::{Side, There};
 use crate::{Hub, HubError, Result, hold};
 
 impl Hub {
@@ -13,18 +14,25 @@ impl Hub {
     /// user's home directory does not keep them from public files.
     pub async fn authenticate(&self, secret: Option<&str>) -> Result<Caller> {
         let Some(secret) = secret else { return Ok(Caller::anonymous()) };
-        let caller = hold(|| self.accounts.authenticate(secret)).await?;
+        let caller = match self.migration() {
+            Some(migration) => hold(|| migration.authenticate(secret)).await?,
+            None => hold(|| self.accounts.authenticate(secret)).await?,
+        };
         Ok(caller.unwrap_or_else(Caller::anonymous))
     }
 
-    /// The repository of that name, if the caller has this access to it.
+    /// The repository of that name, if the caller has this access to it. Either side may have
+    /// authority over it.
     pub async fn open(
         &self,
         caller: &Caller,
         name: &RepositoryName,
         access: Access,
     ) -> Result<Repository> {
-        let found = hold(|| self.catalog.lookup(name)).await?;
+        let mut found = hold(|| self.catalog.lookup(name)).await?;
+        if let Some(forwarding) = self.forwarding_for(found.as_ref())? {
+            found = hold(|| forwarding.migration.confirm(name)).await?;
+        }
         admit(caller, name, found, access)
     }
 
@@ -49,20 +57,65 @@ impl Hub {
         }
     }
 
-    /// Opens a repository at a revision, with one read.
-    pub(crate) async fn open_at(
-        &self,
+    /// Opens a repository at a revision, with one read, or has the legacy hub answer `question`.
+    pub(crate) async fn open_at<'a, T, F: Future<Output = Result<T>>>(
+        &'a self,
         caller: &Caller,
-        name: &RepositoryName,
-        revision: &str,
+        (name, revision): (&RepositoryName, &str),
         access: Access,
-    ) -> Result<(Repository, Snapshot)> {
-        let located = hold(|| self.catalog.locate(name, revision)).await?;
+        question: impl Fn(There<'a>) -> F,
+    ) -> Result<Side<T, (Repository, Snapshot)>> {
+        let mut located = hold(|| self.catalog.locate(name, revision)).await?;
+        let seen = located.as_ref().map(|located| &located.repository);
+        if let Some(forwarding) = self.forwarding_for(seen)? {
+            let seen = (name, seen.cloned());
+            if let Some(answer) =
+                Box::pin(self.ask(forwarding, caller, seen, access, question)).await?
+            {
+                return Ok(Side::There(answer));
+            }
+            // If it is not switched, it stood for nothing a moment ago.
+            located = hold(|| self.catalog.locate(name, revision)).await?;
+            located = located.filter(|located| located.repository.authority.is_switched());
+        }
         let (found, snapshot) =
             located.map(|located| (located.repository, located.snapshot)).unzip();
         let repository = admit(caller, name, found, access)?;
         let missing = || CatalogError::RevisionNotFound(revision.chars().take(255).collect());
-        Ok((repository, snapshot.flatten().ok_or_else(missing)?))
+        Ok(Side::Here((repository, snapshot.flatten().ok_or_else(missing)?)))
+    }
+
+    /// Opens a repository for reading, or has the legacy hub answer `question`.
+    pub(crate) async fn open_or_ask<'a, T, F: Future<Output = Result<T>>>(
+        &'a self,
+        caller: &Caller,
+        name: &RepositoryName,
+        question: impl Fn(There<'a>) -> F,
+    ) -> Result<Side<T, Repository>> {
+        let mut found = Some(self.open(caller, name, Access::Read).await?);
+        if let Some(forwarding) = self.forwarding_for(found.as_ref())? {
+            if let Some(answer) =
+                self.ask(forwarding, caller, (name, found), Access::Read, question).await?
+            {
+                return Ok(Side::There(answer));
+            }
+            found = hold(|| self.catalog.lookup(name)).await?;
+        }
+        let found = found.filter(|found| found.authority.is_switched());
+        admit(caller, name, found, Access::Read).map(Side::Here)
+    }
+
+    /// Opens a repository for something that the legacy hub has no way to do.
+    pub(crate) async fn open_switched(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        access: Access,
+    ) -> Result<Repository> {
+        let repository = Some(self.open(caller, name, access).await?);
+        repository
+            .filter(|it| it.authority.is_switched())
+            .ok_or_else(|| HubError::NotYetSwitched(name.clone()))
     }
 }
 
@@ -73,12 +126,8 @@ pub(crate) fn admit(
     found: Option<Repository>,
     access: Access,
 ) -> Result<Repository> {
-    let Some(repository) = found.filter(|found| is_visible(caller, found)) else {
-        return Err(match caller.is_anonymous() {
-            true => HubError::HiddenFromAnonymous(name.clone()),
-            false => CatalogError::RepositoryNotFound(name.clone()).into(),
-        });
-    };
+    let repository =
+        found.filter(|found| is_visible(caller, found)).ok_or_else(|| hidden(caller, name))?;
     if access == Access::Write {
         admit_writer(caller, name)?;
     }
@@ -98,4 +147,12 @@ pub(crate) fn admit_writer(caller: &Caller, name: &RepositoryName) -> Result<()>
 
 pub(crate) fn is_visible(caller: &Caller, repository: &Repository) -> bool {
     !repository.deleted && caller.may_read(&repository.name.to_string(), repository.private)
+}
+
+/// What someone is told of a repository that does not exist, or that they may not see.
+pub(crate) fn hidden(caller: &Caller, name: &RepositoryName) -> HubError {
+    match caller.is_anonymous() {
+        true => HubError::HiddenFromAnonymous(name.clone()),
+        false => CatalogError::RepositoryNotFound(name.clone()).into(),
+    }
 }

@@ -3,6 +3,7 @@
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{BlobId, CatalogError, CommitId, Entry, File, RepositoryName, Snapshot};
 
+use crate::forwarded::{Side, There};
 use crate::repositories::summarise;
 use crate::{FileInfo, Hub, HubError, Info, Item, Page, Result, TreeEntry};
 
@@ -15,7 +16,12 @@ impl Hub {
         revision: &str,
         with_files: bool,
     ) -> Result<Info> {
-        let (repository, snapshot) = self.open_at(caller, name, revision, Access::Read).await?;
+        let question = |there| There::info(there, revision, with_files);
+        let (repository, snapshot) =
+            match self.open_at(caller, (name, revision), Access::Read, question).await? {
+                Side::There(answer) => return Ok(answer),
+                Side::Here(opened) => opened,
+            };
         let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
         let mut files = if with_files { tree.files("", "", usize::MAX).await? } else { Vec::new() };
         if snapshot.may_hide_files() {
@@ -45,7 +51,12 @@ impl Hub {
             Some(Some((commit, after))) if commit.parse::<CommitId>().is_ok() => (commit, after),
             Some(_) => return Err(CatalogError::InvalidCursor.into()),
         };
-        let (_, snapshot) = self.open_at(caller, name, revision, Access::Read).await?;
+        let question = |there| There::tree(there, (revision, folder), recursive, after, limit);
+        let (_, snapshot) =
+            match self.open_at(caller, (name, revision), Access::Read, question).await? {
+                Side::There(answer) => return Ok(answer),
+                Side::Here(opened) => opened,
+            };
         let commit = snapshot.head.commit;
         let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
         let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
@@ -68,7 +79,12 @@ impl Hub {
         revision: &str,
         paths: &[String],
     ) -> Result<Vec<TreeEntry>> {
-        let (_, snapshot) = self.open_at(caller, name, revision, Access::Read).await?;
+        let question = |there| There::paths_info(there, revision, paths);
+        let (_, snapshot) =
+            match self.open_at(caller, (name, revision), Access::Read, question).await? {
+                Side::There(answer) => return Ok(answer),
+                Side::Here(opened) => opened,
+            };
         let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
         let mut entries = Vec::new();
         for path in paths.iter().map(|path| path.trim_end_matches('/')) {

@@ -106,20 +106,17 @@ impl Hub {
             self.reopen(pass.token, repository, Access::Read),
             self.store.sha256_of(repository, hash)
         );
-        open?;
+        let open = open?;
         let sha256 = alias?.unwrap_or(Sha256::from(*hash));
-        let root = self
-            .served_root(repository, sha256)
-            .await?
-            .ok_or(HubError::ObjectNotFound(Sha256::from(*hash)))?;
-        Ok(ContentTicket {
-            repository,
-            sha256,
-            size: root.size,
-            file_name: String::new(),
-            commit: None,
-            blob: None,
-        })
+        let size = match self.served_root(repository, sha256).await? {
+            Some(root) => Some(root.size),
+            None => {
+                let files = [sha256];
+                hold(|| self.rootless_sizes(&open, &files)).await?[0]
+            }
+        };
+        let size = size.ok_or(HubError::ObjectNotFound(Sha256::from(*hash)))?;
+        Ok(ContentTicket::by_hash(repository, sha256, size))
     }
 
     /// The hashes and lengths of a file's chunks in `bytes` from `offset`, and where the first starts.
@@ -184,7 +181,9 @@ impl Hub {
                 Err(HubError::StaleChunks(error))
             }
             Err(error) => Err(error.into()),
-            Ok(_) => {
+            Ok(rooted) => {
+                let rooted: Vec<_> = rooted.into_iter().map(|(sha256, _)| sha256).collect();
+                self.mirror(pass.repository, &rooted).await?;
                 self.store.end_upload(&upload, files).await.ok();
                 Ok(())
             }

@@ -54,6 +54,7 @@ pub enum Operation {
 
 /// A commit that is still arriving.
 pub struct Draft {
+    pub(crate) caller: Caller,
     pub(crate) repository: Repository,
     pub(crate) proposal: Proposal,
     /// The changes whose size the client left out. It is 0 until it has been looked up.
@@ -94,6 +95,7 @@ impl Hub {
             changes: Vec::new(),
         };
         Ok(Draft {
+            caller: caller.clone(),
             repository,
             proposal,
             copies: Vec::new(),
@@ -134,7 +136,10 @@ impl Hub {
 
     /// Makes the commit. Success is the acknowledgement.
     pub async fn finish_commit(&self, draft: Draft) -> Result<CommitId> {
-        self.commit_here(draft).await
+        match self.forwarding_for(Some(&draft.repository))? {
+            Some(forwarding) => self.commit_there(forwarding, draft).await,
+            None => self.commit_here(draft).await,
+        }
     }
 
     pub(crate) async fn commit_here(&self, mut draft: Draft) -> Result<CommitId> {

@@ -51,10 +51,12 @@ impl Hub {
         ticket: &ContentTicket,
         range: Range<u64>,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let root = self.served_root(ticket.repository, ticket.sha256).await?;
-        let root = root
-            .filter(|root| root.size == ticket.size)
-            .ok_or(HubError::ObjectNotFound(ticket.sha256))?;
+        let Some(root) = self.served_root(ticket.repository, ticket.sha256).await? else {
+            return Box::pin(self.read_rootless(ticket, range)).await;
+        };
+        if root.size != ticket.size {
+            return Err(HubError::ObjectNotFound(ticket.sha256));
+        }
         Ok(self.store.read(&root, range).err_into().boxed())
     }
 

@@ -23,9 +23,11 @@ impl Hub {
         to: &RepositoryName,
         files: &[Sha256],
     ) -> Result<Vec<Sha256>> {
-        let from = self.open(caller, from, Access::Read).await?;
+        let from = self.open_switched(caller, from, Access::Read).await?;
         let to = self.open(caller, to, Access::Write).await?;
-        self.copy_roots(&from, &to, files).await
+        let missing = self.copy_roots(&from, &to, files).await?;
+        self.mirror(to.id, files).await?;
+        Ok(missing)
     }
 
     /// Makes `to` a copy of `from`, with its refs, history and objects. Unless `private` says
@@ -37,7 +39,7 @@ impl Hub {
         to: &RepositoryName,
         private: Option<bool>,
     ) -> Result<()> {
-        let from = self.open(caller, from, Access::Read).await?;
+        let from = self.open_switched(caller, from, Access::Read).await?;
         // Refs are read first: whatever they reach is then among what is copied after.
         let refs = hold(|| self.catalog.refs(from.id)).await?;
         let to = self.create_repository(caller, to, private.unwrap_or(from.private)).await?;

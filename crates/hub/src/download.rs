@@ -10,6 +10,7 @@ use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
+use crate::forwarded::{Side, There};
 use crate::{FileInfo, Hub, HubError, Result};
 
 const PURPOSE: &str = "content";
@@ -29,9 +30,16 @@ pub struct ContentTicket {
     pub commit: Option<CommitId>,
     /// Git's id for it, if it is inline.
     pub blob: Option<BlobId>,
+    /// The path of an inline file on the legacy hub, which does not give `sha256`. That is then zero.
+    pub unhashed_path: Option<String>,
 }
 
 impl ContentTicket {
+    pub(crate) fn by_hash(repository: RepositoryId, sha256: Sha256, size: u64) -> Self {
+        let (file_name, commit, blob, unhashed_path) = Default::default();
+        Self { repository, sha256, size, file_name, commit, blob, unhashed_path }
+    }
+
     /// The same as [`FileInfo::etag`].
     pub fn etag(&self) -> String {
         self.blob.map_or_else(|| self.sha256.to_string(), |blob| blob.to_string())
@@ -58,7 +66,12 @@ impl Hub {
         revision: &str,
         path: &str,
     ) -> Result<Resolved> {
-        let (_, snapshot) = self.open_at(caller, name, revision, Access::Read).await?;
+        let question = |there| There::resolve(there, revision, path);
+        let (_, snapshot) =
+            match self.open_at(caller, (name, revision), Access::Read, question).await? {
+                Side::There(answer) => return Ok(answer),
+                Side::Here(opened) => opened,
+            };
         let commit = snapshot.head.commit;
         let Some((file, info)) = self.files_at(&snapshot, &[path]).await?.pop().flatten() else {
             return Err(HubError::EntryNotFound {
@@ -73,6 +86,7 @@ impl Hub {
             file_name: path.rsplit('/').next().unwrap_or(path).to_owned(),
             commit: Some(commit),
             blob: (!file.lfs).then_some(file.blob),
+            unhashed_path: None,
         });
         Ok(Resolved { commit, file: info, ticket })
     }
@@ -84,19 +98,14 @@ impl Hub {
         name: &RepositoryName,
         files: &[Sha256],
     ) -> Result<Vec<Option<(u64, String)>>> {
-        let repository = self.open(caller, name, Access::Read).await?.id;
-        let roots = self.store.roots(repository, files).await?;
+        let repository = self.open(caller, name, Access::Read).await?;
+        let roots = self.store.roots(repository.id, files).await?;
+        let rootless = files.iter().zip(&roots).filter(|(_, root)| root.is_none());
+        let rootless: Vec<_> = rootless.map(|(sha256, _)| *sha256).collect();
+        let mut sizes = self.rootless_sizes(&repository, &rootless).await?.into_iter();
         let offers = files.iter().zip(roots).map(|(&sha256, root)| {
-            let size = root?.size;
-            let ticket = ContentTicket {
-                repository,
-                sha256,
-                size,
-                file_name: String::new(),
-                commit: None,
-                blob: None,
-            };
-            Some((size, self.sign_content(&ticket)))
+            let size = root.map(|root| root.size).or_else(|| sizes.next()?)?;
+            Some((size, self.sign_content(&ContentTicket::by_hash(repository.id, sha256, size))))
         });
         Ok(offers.collect())
     }

@@ -40,6 +40,18 @@ pub enum HubError {
     InvalidParent,
     #[error("{what} is limited to {limit}: {advice}")]
     TooLarge { what: &'static str, limit: &'static str, advice: &'static str },
+    #[error("this cannot be done until {} has been migrated: ask an operator to take it next", .0.owner_and_name())]
+    NotYetSwitched(RepositoryName),
+    #[error(
+        "this repository is still on the legacy hub, and this node was started without --legacy"
+    )]
+    NoLegacyHub,
+    #[error("the legacy hub's copy of {0} is damaged: upload the file again")]
+    DamagedOnLegacy(String),
+    #[error(transparent)]
+    Legacy(#[from] tessera_legacy::Error),
+    #[error(transparent)]
+    Migration(tessera_migration::Error),
     #[error(transparent)]
     Accounts(#[from] AccountsError),
     #[error(transparent)]
@@ -62,6 +74,11 @@ impl HubError {
             }
             Self::PassOnlyReads => ErrorKind::Denied,
             Self::StaleChunks(_) => ErrorKind::Invalid,
+            Self::NotYetSwitched(_) => ErrorKind::Conflict,
+            Self::NoLegacyHub => ErrorKind::Internal,
+            Self::DamagedOnLegacy(_) => ErrorKind::Corrupt,
+            Self::Legacy(error) => error.kind(),
+            Self::Migration(error) => error.kind(),
             Self::Accounts(error) => error.kind(),
             Self::Catalog(error) => error.kind(),
             Self::Store(error) => error.kind(),

@@ -16,6 +16,7 @@ mod content;
 mod copy;
 mod download;
 mod error;
+mod forwarded;
 mod hold;
 mod objects;
 mod refs;
@@ -34,6 +35,7 @@ pub use chunks::{IssuedPass, Pass};
 pub use commit::{CommitHeader, Draft, MAX_INLINE_BYTES, Operation};
 pub use download::{ContentTicket, Resolved};
 pub use error::{HubError, Result};
+pub use forwarded::legacy_refusal;
 pub use hold::hold;
 pub use repositories::Filter;
 pub use tessera_accounts::{Access, Caller, TokenId};
@@ -62,6 +64,8 @@ pub struct Hub {
     signer: Signer,
     config: HubConfig,
     served: Arc<content::Served>,
+    /// Present if there is a legacy hub.
+    forwarding: Option<forwarded::Forwarding>,
 }
 
 impl Hub {
@@ -74,6 +78,7 @@ impl Hub {
             signer,
             config,
             served: Arc::default(),
+            forwarding: None,
         }
     }
 

@@ -4,6 +4,7 @@ use tessera_accounts::{Access, Caller};
 use tessera_catalog::{CatalogError, RepositoryName};
 use tessera_chunking::Sha256;
 
+use crate::forwarded::{Side, There};
 use crate::{Hub, LfsFile, Page, Result};
 
 impl Hub {
@@ -15,11 +16,15 @@ impl Hub {
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<Page<LfsFile>> {
-        let repository = self.open(caller, name, Access::Read).await?;
         let after = cursor
             .map(str::parse::<Sha256>)
             .transpose()
             .map_err(|_| CatalogError::InvalidCursor)?;
+        let question = |there| There::lfs_files(there, after, limit);
+        let repository = match self.open_or_ask(caller, name, question).await? {
+            Side::There(answer) => return Ok(answer),
+            Side::Here(repository) => repository,
+        };
         let mut roots = self.store.list_roots(repository.id, after.as_ref(), limit).await?;
         let next = roots.last().filter(|_| roots.len() == limit).map(|(last, _)| last.to_string());
         roots.retain(|(_, root)| !root.inline);

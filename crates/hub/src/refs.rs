@@ -2,7 +2,9 @@
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{CatalogError, Commit, CommitId, RefName, RepositoryName};
+use tessera_legacy::Write;
 
+use crate::forwarded::{Side, There};
 use crate::{Hub, LogEntry, Page, Result, hold};
 
 impl Hub {
@@ -12,7 +14,10 @@ impl Hub {
         caller: &Caller,
         name: &RepositoryName,
     ) -> Result<Vec<(RefName, CommitId)>> {
-        let repository = self.open(caller, name, Access::Read).await?;
+        let repository = match self.open_or_ask(caller, name, There::refs).await? {
+            Side::There(answer) => return Ok(answer),
+            Side::Here(repository) => repository,
+        };
         let refs = self.catalog.refs(repository.id).await?;
         Ok(refs.into_iter().map(|(name, head)| (name, head.commit)).collect())
     }
@@ -25,8 +30,25 @@ impl Hub {
         new: &RefName,
         revision: &str,
     ) -> Result<()> {
-        let (repository, snapshot) = self.open_at(caller, name, revision, Access::Write).await?;
-        hold(|| self.catalog.create_ref(&repository, new, snapshot.head)).await
+        // At most twice: a write is sent back only because its repository has switched.
+        loop {
+            let question = |there| There::commit_of(there, revision);
+            let commit =
+                match hold(|| self.open_at(caller, (name, revision), Access::Write, question))
+                    .await?
+                {
+                    Side::There(commit) => commit,
+                    Side::Here((repository, snapshot)) => {
+                        return hold(|| self.catalog.create_ref(&repository, new, snapshot.head))
+                            .await;
+                    }
+                };
+            new.check()?;
+            let write = Write::CreateRef { name: new.clone(), revision: commit.to_string() };
+            if self.write_there(caller, name, write).await?.is_none() {
+                return Ok(());
+            }
+        }
     }
 
     /// Deletes a branch or tag.
@@ -36,7 +58,8 @@ impl Hub {
         name: &RepositoryName,
         old: &RefName,
     ) -> Result<()> {
-        let repository = self.open(caller, name, Access::Write).await?;
+        let write = Write::DeleteRef(old.clone());
+        let Some(repository) = self.write_there(caller, name, write).await? else { return Ok(()) };
         hold(|| self.catalog.delete_ref(&repository, old)).await
     }
 
@@ -53,8 +76,13 @@ impl Hub {
         if cursor.is_some_and(|cursor| cursor.parse::<CommitId>().is_err()) {
             return Err(CatalogError::InvalidCursor.into());
         }
+        let revision = cursor.unwrap_or(revision);
+        let question = |there| There::history(there, revision, limit);
         let (_, snapshot) =
-            self.open_at(caller, name, cursor.unwrap_or(revision), Access::Read).await?;
+            match self.open_at(caller, (name, revision), Access::Read, question).await? {
+                Side::There(answer) => return Ok(answer),
+                Side::Here(opened) => opened,
+            };
         let commits =
             self.catalog.history(snapshot.repository, snapshot.head.commit, limit).await?;
         let next = commits.last().and_then(|(_, oldest)| oldest.parent).map(|id| id.to_string());

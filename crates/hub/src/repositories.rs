@@ -2,6 +2,7 @@
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{CatalogError, Head, Kind, Repository, RepositoryName};
+use tessera_legacy::Write;
 
 use crate::access::{admit_writer, is_visible};
 use crate::{Hub, Page, Result, Summary, hold};
@@ -36,15 +37,20 @@ impl Hub {
         private: bool,
     ) -> Result<Repository> {
         admit_writer(caller, name)?;
+        if let Some(repository) = self.create_there(caller, name, private).await? {
+            return Ok(repository);
+        }
         let id = self.catalog.new_id(name);
         hold(|| self.catalog.create(name, id, private, caller.name())).await
     }
 
     /// Deletes a repository and all its files.
     pub async fn delete_repository(&self, caller: &Caller, name: &RepositoryName) -> Result<()> {
-        let repository = self.open(caller, name, Access::Write).await?;
-        hold(|| self.catalog.delete(&repository)).await?;
-        self.served.forget(repository.id);
+        let id = self.open(caller, name, Access::Write).await?.id;
+        if let Some(repository) = self.write_there(caller, name, Write::Delete).await? {
+            hold(|| self.catalog.delete(&repository)).await?;
+        }
+        self.served.forget(id);
         Ok(())
     }
 
@@ -55,7 +61,7 @@ impl Hub {
         name: &RepositoryName,
         private: bool,
     ) -> Result<()> {
-        let repository = self.open(caller, name, Access::Write).await?;
+        let repository = self.open_switched(caller, name, Access::Write).await?;
         hold(|| self.catalog.set_private(&repository, private)).await
     }
 
@@ -67,23 +73,37 @@ impl Hub {
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<Page<Summary>> {
+        match self.list_both(caller, filter, cursor, limit).await? {
+            Some(page) => Ok(page),
+            None => self.list_here(caller, filter, |_| true, cursor, limit).await,
+        }
+    }
+
+    /// The same, from the catalog alone, and only those that are `wanted`.
+    pub(crate) async fn list_here(
+        &self,
+        caller: &Caller,
+        filter: &Filter,
+        wanted: fn(&Repository) -> bool,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<Page<Summary>> {
         let after = cursor.map(|cursor| RepositoryName::within(filter.kind, cursor)).transpose();
         let mut after = after.map_err(|_| CatalogError::InvalidCursor)?;
         // A cursor is the last name that was shown, never the last that was read, which may be
         // private. So this goes on until the page is full, however many it must pass over.
         let mut shown = Vec::new();
         while shown.len() <= limit {
-            let wanted = if after.is_some() { RECORDS_AT_ONCE } else { limit + 1 };
+            let asked = if after.is_some() { RECORDS_AT_ONCE } else { limit + 1 };
             let read = self
                 .catalog
-                .list(filter.kind, filter.owner.as_deref(), after.as_ref(), wanted)
+                .list(filter.kind, filter.owner.as_deref(), after.as_ref(), asked)
                 .await?;
-            let exhausted = read.len() < wanted;
+            let exhausted = read.len() < asked;
             after = read.last().map(|last| last.name.clone());
-            shown.extend(
-                read.into_iter()
-                    .filter(|found| is_visible(caller, found) && filter.finds(&found.name)),
-            );
+            shown.extend(read.into_iter().filter(|found| {
+                wanted(found) && is_visible(caller, found) && filter.finds(&found.name)
+            }));
             if exhausted {
                 break;
             }

@@ -1,7 +1,8 @@
 //! Whole-file uploads: announcing files, offering URLs, and receiving the bytes.
 //!
 //! Invariant (saved): "already exists" is an acknowledgement, so it is given only for a root of
-//! this same repository whose packs are whole. A hash alone earns nothing.
+//! this same repository whose packs are whole. A hash alone earns nothing. Until the switch, the
+//! legacy hub must have the file too.
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -12,6 +13,7 @@ use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
 use tessera_store::{Claim, Origin, RepositoryId, Root, WriteOptions};
 
+use crate::forwarded::{Side, There};
 use crate::{FileInfo, Hub, HubError, Result};
 
 const PURPOSE: &str = "upload";
@@ -100,19 +102,26 @@ impl Hub {
         revision: &str,
         files: &[Announced],
     ) -> Result<Vec<Placement>> {
-        let (repository, snapshot) = self.open_at(caller, name, revision, Access::Write).await?;
         let paths: Vec<&str> = files.iter().map(|file| file.path.as_str()).collect();
         paths.iter().try_for_each(|path| check_path(path))?;
+        let question = |there| There::files_at(there, revision, &paths);
+        let (repository, current) =
+            match self.open_at(caller, (name, revision), Access::Write, question).await? {
+                Side::There(answer) => answer,
+                Side::Here((repository, snapshot)) => {
+                    let found = self.files_at(&snapshot, &paths).await?.into_iter();
+                    (repository.id, found.map(|found| Some(found?.1)).collect())
+                }
+            };
         let (mut placements, mut expected) = (Vec::new(), Vec::new());
-        for (file, current) in files.iter().zip(self.files_at(&snapshot, &paths).await?) {
-            let placement =
-                Placement { lfs: file.suits_lfs(), current: current.map(|(_, info)| info) };
+        for (file, current) in files.iter().zip(current) {
+            let placement = Placement { lfs: file.suits_lfs(), current };
             expected.extend(
                 placement.lfs.then(|| (file.size, placement.current.and_then(|info| info.lfs))),
             );
             placements.push(placement);
         }
-        self.store.expect(repository.id, &expected).await;
+        self.store.expect(repository, &expected).await;
         Ok(placements)
     }
 
@@ -123,16 +132,22 @@ impl Hub {
         name: &RepositoryName,
         objects: &[Object],
     ) -> Result<Vec<Result<Option<String>>>> {
-        let repository = self.open(caller, name, Access::Write).await?.id;
+        let opened = self.open(caller, name, Access::Write).await?;
+        let repository = opened.id;
         let hashes: Vec<_> = objects.iter().map(|object| object.sha256).collect();
         let roots = self.store.roots(repository, &hashes).await?;
-        let offers = objects.iter().copied().zip(roots).map(|(object, root)| async move {
+        let mirrored = match roots.iter().any(Option::is_some) {
+            true => self.are_mirrored(&opened, objects).await?,
+            false => vec![false; objects.len()],
+        };
+        let known = objects.iter().copied().zip(roots).zip(mirrored);
+        let offers = known.map(|((object, root), is_mirrored)| async move {
             if let Some(root) = root {
                 if let Err(refusal) = object.matching(Some(&root)) {
                     return Ok(Err(refusal));
                 }
                 // Sending a damaged file again heals it, and an inline one makes it an object.
-                if !root.inline && self.store.is_whole(&root).await? {
+                if is_mirrored && !root.inline && self.store.is_whole(&root).await? {
                     return Ok(Ok(None));
                 }
             }
@@ -165,6 +180,9 @@ impl Hub {
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
         let repository = self.reopen(ticket.token, ticket.repository, Access::Write).await?;
+        if let Some(forwarding) = self.forwarding_for(Some(&repository))? {
+            return self.receive_in_both(forwarding, &repository, ticket.object, body).await;
+        }
         let claim = Claim { size: ticket.object.size, sha256: Some(ticket.object.sha256) };
         let options = WriteOptions { like: Vec::new(), origin: Origin::User, inline: false };
         self.store.write(repository.id, claim, options, body).await?;
@@ -175,6 +193,7 @@ impl Hub {
     pub async fn verify(&self, ticket: &UploadTicket) -> Result<()> {
         let repository = self.reopen(ticket.token, ticket.repository, Access::Write).await?;
         let root = self.store.root(repository.id, &ticket.object.sha256).await?;
-        ticket.object.matching(root.as_ref()).map(drop)
+        ticket.object.matching(root.as_ref())?;
+        self.mirror(repository.id, &[ticket.object.sha256]).await.map(drop)
     }
 }

@@ -3,6 +3,7 @@
 pub mod accounts;
 pub mod audit;
 pub mod collection;
+pub mod migration;
 pub mod status;
 pub mod tokens;
 
@@ -24,6 +25,7 @@ impl Admin {
             .merge(audit::routes())
             .merge(collection::routes())
             .merge(estate::routes())
+            .merge(migration::routes())
             .merge(status::routes())
             .merge(tokens::routes())
             .route_layer(middleware::from_fn_with_state(self.clone(), guard::operators_only));

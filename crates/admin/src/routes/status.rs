@@ -36,9 +36,15 @@ async fn status(
     State(admin): State<Admin>,
     Query(query): Query<StatusQuery>,
 ) -> Result<Json<Status>> {
-    let (estate, nodes, problems) =
-        tokio::join!(admin.estate(query.recount), admin.nodes(), admin.problems());
-    Ok(Json(Status { census: estate?.census.clone(), nodes: nodes?, problems }))
+    let (estate, by_stage, nodes, problems) = tokio::join!(
+        admin.estate(query.recount),
+        admin.repositories_by_stage(),
+        admin.nodes(),
+        admin.problems()
+    );
+    let mut census = estate?.census.clone();
+    census.repositories = by_stage?.unwrap_or(census.repositories);
+    Ok(Json(Status { census, nodes: nodes?, problems }))
 }
 
 async fn traffic(State(admin): State<Admin>) -> Json<Vec<Point>> {

@@ -119,7 +119,7 @@ impl Migration {
         Ok(objects)
     }
 
-    /// Those of these files that have neither a root nor a tombstone.
+    /// Those of these large files that have no tombstone, and no root as a large file.
     pub(crate) async fn lacking(
         &self,
         repository: RepositoryId,
@@ -133,7 +133,7 @@ impl Migration {
             let found = batch.iter().zip(roots).zip(purged);
             lacking.extend(
                 found
-                    .filter(|((_, root), purged)| root.is_none() && !purged)
+                    .filter(|((_, root), purged)| root.as_ref().is_none_or(|root| root.inline) && !purged)
                     .map(|((file, _), _)| file.clone()),
             );
         }

@@ -8,6 +8,7 @@ mod etcd;
 mod gc;
 mod log;
 mod ls;
+mod migrate;
 mod org;
 mod pace;
 mod pull;
@@ -31,6 +32,7 @@ pub(crate) enum Command {
     Serve(serve::Args),
     Config(config::Args),
     Status(status::Args),
+    Migrate(migrate::Args),
     Gc(gc::Args),
     Check(check::Args),
     Scrub(scrub::Args),
@@ -51,6 +53,7 @@ impl Command {
             Self::Serve(args) => serve::run(args, output).await,
             Self::Config(args) => config::run(args, output, matches),
             Self::Status(args) => status::run(args, output).await,
+            Self::Migrate(args) => migrate::run(args, output).await,
             Self::Gc(args) => gc::run(args, output).await,
             Self::Check(args) => check::run(args, output).await,
             Self::Scrub(args) => scrub::run(args, output).await,

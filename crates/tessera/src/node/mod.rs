@@ -1,6 +1,7 @@
 //! A node's life: bind, open the engines, serve, drain.
 
 mod engines;
+mod legacy;
 mod listener;
 mod process;
 mod services;

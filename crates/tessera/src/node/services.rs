@@ -12,6 +12,7 @@ use tessera_store::Store;
 use tokio::task::JoinSet;
 
 use super::Engines;
+use super::legacy::Legacy;
 use crate::settings::{Limits, Settings, secret};
 
 pub(super) struct Assembly {
@@ -28,15 +29,20 @@ impl Assembly {
             secret("TESSERA_METRICS_TOKEN", settings.network.metrics_token_file.as_deref())?;
         let (metadata, objects) = Engines::configured(settings)?.open().await?;
         let store = Store::new(metadata.clone(), objects.clone(), store_config(&settings.limits));
-        let accounts = Accounts::new(metadata.clone(), [admin_token]);
+        let legacy = Legacy::configured(&settings.migration)?;
+        let operators = legacy.iter().map(|legacy| &*legacy.token).chain([admin_token]);
+        let accounts = Accounts::new(metadata.clone(), operators);
         let signer = Signer::open(&metadata).await.map_err(ApiError::from)?;
-        let hub = Hub::new(
+        let mut hub = Hub::new(
             store.clone(),
             accounts.clone(),
             signer,
             HubConfig { url_lifetime: settings.network.url_lifetime },
         );
-        let catalog = hub.catalog().clone();
+        if let Some(legacy) = legacy {
+            hub = hub.with_legacy(legacy.hub, legacy.settings);
+        }
+        let (catalog, migration) = (hub.catalog().clone(), hub.migration().cloned());
         let collector = Collector::new(store.clone(), catalog.clone(), Default::default());
         let collection = settings.collection.options();
 
@@ -52,6 +58,12 @@ impl Assembly {
             workers.spawn(collector.clone().keep_collecting(rhythm, collection.clone()));
             workers.spawn(collector.clone().keep_scrubbing(settings.collection.scrubbing()));
         }
+        if let Some(migration) = migration.clone() {
+            migration.register_metrics(&mut registry);
+            if settings.roles.contains(&Role::Worker) {
+                workers.spawn(async move { migration.work().await });
+            }
+        }
         let gateway = if settings.roles.contains(&Role::Gateway) {
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
@@ -60,7 +72,7 @@ impl Assembly {
             Router::new()
         };
 
-        let services = Services { store, accounts, catalog, collector, collection };
+        let services = Services { store, accounts, catalog, collector, collection, migration };
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
         Ok(Self { gateway, admin, workers })
     }

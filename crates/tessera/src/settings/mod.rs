@@ -51,6 +51,8 @@ pub(crate) struct Settings {
     #[command(flatten)]
     pub(crate) collection: collection::Collection,
     #[command(flatten)]
+    pub(crate) migration: Migration,
+    #[command(flatten)]
     pub(crate) logging: Logging,
 }
 
@@ -114,6 +116,37 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_PATIENCE", value_name = "TIME", default_value = "2m")]
     #[arg(value_parser = parse_duration)]
     pub(crate) patience: Duration,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Migration")]
+pub(crate) struct Migration {
+    /// The legacy hub to stand in front of, and to migrate from. Every node needs it
+    #[arg(long, env = "TESSERA_LEGACY", value_name = "URL")]
+    pub(crate) legacy: Option<reqwest::Url>,
+    /// A file with the legacy hub's operator token, used unless TESSERA_LEGACY_TOKEN is set
+    #[arg(long, env = "TESSERA_LEGACY_TOKEN_FILE", value_name = "FILE")]
+    pub(crate) legacy_token_file: Option<PathBuf>,
+    /// How long the legacy hub may be silent before a read is sent again
+    #[arg(long, env = "TESSERA_LEGACY_TIMEOUT", value_name = "TIME", default_value = "30s")]
+    #[arg(value_parser = parse_duration)]
+    pub(crate) legacy_timeout: Duration,
+    /// How long the legacy hub's word on a user's token is relied on before it is asked again
+    #[arg(long, env = "TESSERA_LEGACY_TOKEN_LIFETIME", value_name = "TIME", default_value = "30s")]
+    #[arg(value_parser = parse_duration)]
+    pub(crate) legacy_token_lifetime: Duration,
+    /// How many repositories or files a worker migrates at once
+    #[arg(long, env = "TESSERA_MIGRATION_JOBS", value_name = "COUNT", default_value = "16")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    pub(crate) migration_jobs: u16,
+    /// How long after a worker was last heard from its jobs go to others
+    #[arg(long, env = "TESSERA_MIGRATION_LEASE", value_name = "TIME", default_value = "10s")]
+    #[arg(value_parser = parse_duration)]
+    pub(crate) migration_lease: Duration,
+    /// How long a request waits for a switch before calling it off. It doubles each time, thrice
+    #[arg(long, env = "TESSERA_SEAL_PATIENCE", value_name = "TIME", default_value = "1s")]
+    #[arg(value_parser = parse_duration)]
+    pub(crate) seal_patience: Duration,
 }
 
 #[derive(Clone, Debug, clap::Args)]

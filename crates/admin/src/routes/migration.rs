@@ -1,0 +1,199 @@
+//! Planning, steering, watching and verifying the migration.
+
+use std::collections::BTreeSet;
+
+use axum::extract::{Path, Query, State};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_migration::{
+    Goal, Migration, Plan, Remaining, RepositoryStatus, Selection, Status, Verification,
+};
+use tessera_runtime::ErrorKind;
+
+use crate::{Admin, ApiError, Repositories, Result};
+
+/// Some repositories. Naming none means all of them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Selected {
+    /// Every repository of these users and organisations.
+    pub accounts: Vec<String>,
+    /// These, each written `models/OWNER/NAME` or `datasets/OWNER/NAME`.
+    pub repositories: Vec<String>,
+}
+
+/// The same in a URL, with commas between names.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SelectedQuery {
+    /// Users and organisations.
+    pub accounts: String,
+    /// Repositories.
+    pub repositories: String,
+}
+
+/// What to estimate.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PlanRequest {
+    /// Which repositories.
+    #[serde(flatten)]
+    pub selected: Selected,
+    /// The limit to assume, if not the one in force.
+    pub bytes_per_second: Option<u64>,
+}
+
+/// What to migrate, and how far.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Start {
+    /// Which repositories.
+    #[serde(flatten)]
+    pub selected: Selected,
+    /// Whether to switch them, or only to copy.
+    pub goal: Goal,
+}
+
+/// A limit for all workers together.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rate {
+    /// `None` is no limit.
+    pub bytes_per_second: Option<u64>,
+}
+
+/// Which part of the status is wanted.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StatusQuery {
+    /// Show this account, and not those with the most left to do.
+    pub account: Option<String>,
+}
+
+/// Tokens of the legacy hub that should go on working.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ImportedTokens {
+    /// Each of them.
+    pub tokens: Vec<ImportedToken>,
+}
+
+/// One of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ImportedToken {
+    /// The hash of its text.
+    pub sha256: Sha256,
+    /// For whom it acts.
+    pub user: String,
+    /// The organisations that they belong to.
+    #[serde(default)]
+    pub organisations: BTreeSet<String>,
+}
+
+impl Selected {
+    fn parse(self) -> Result<Selection> {
+        let repositories = self.repositories.iter().map(|name| name.parse());
+        Ok(Selection {
+            accounts: self.accounts,
+            repositories: repositories.collect::<Result<_, _>>()?,
+        })
+    }
+}
+
+impl Admin {
+    fn migrating(&self) -> Result<&Migration> {
+        let fix = "this node has no legacy hub; start every node with --legacy URL";
+        self.migration.as_ref().ok_or_else(|| ApiError::new(ErrorKind::Invalid, fix))
+    }
+
+    /// The migration knows better than the catalog which repositories there are, and which are begun.
+    pub(super) async fn repositories_by_stage(&self) -> Result<Option<Repositories>> {
+        let Some(migration) = &self.migration else { return Ok(None) };
+        let tally = migration.status(None).await?.repositories;
+        Ok(Some(Repositories {
+            legacy: tally.legacy,
+            converting: tally.converting,
+            switched: tally.switched,
+        }))
+    }
+}
+
+pub(super) fn routes() -> Router<Admin> {
+    Router::new()
+        .route("/api/migration", get(status))
+        .route("/api/migration/repositories/{*name}", get(repository))
+        .route("/api/migration/remaining", get(remaining))
+        .route("/api/migration/plan", post(plan))
+        .route("/api/migration/start", post(start))
+        .route("/api/migration/pause", post(|admin| set_paused(admin, true)))
+        .route("/api/migration/resume", post(|admin| set_paused(admin, false)))
+        .route("/api/migration/rate", post(set_rate))
+        .route("/api/migration/verifications", post(begin_verification))
+        .route("/api/migration/verifications/{round}", get(verification))
+        .route("/api/migration/tokens", post(import_tokens))
+}
+
+async fn status(
+    State(admin): State<Admin>,
+    Query(query): Query<StatusQuery>,
+) -> Result<Json<Status>> {
+    Ok(Json(admin.migrating()?.status(query.account.as_deref()).await?))
+}
+
+async fn repository(
+    State(admin): State<Admin>,
+    Path(name): Path<String>,
+) -> Result<Json<RepositoryStatus>> {
+    Ok(Json(admin.migrating()?.repository_status(&name.parse()?).await?))
+}
+
+async fn remaining(
+    State(admin): State<Admin>,
+    Query(query): Query<SelectedQuery>,
+) -> Result<Json<Remaining>> {
+    let names = |list: &str| list.split_terminator(',').map(str::to_owned).collect();
+    let selected =
+        Selected { accounts: names(&query.accounts), repositories: names(&query.repositories) };
+    Ok(Json(admin.migrating()?.remaining(&selected.parse()?).await?))
+}
+
+async fn plan(State(admin): State<Admin>, Json(request): Json<PlanRequest>) -> Result<Json<Plan>> {
+    Ok(Json(admin.migrating()?.plan(&request.selected.parse()?, request.bytes_per_second).await?))
+}
+
+async fn start(State(admin): State<Admin>, Json(start): Json<Start>) -> Result<Json<()>> {
+    Ok(Json(admin.migrating()?.start(&start.selected.parse()?, start.goal).await?))
+}
+
+async fn set_paused(State(admin): State<Admin>, paused: bool) -> Result<Json<()>> {
+    Ok(Json(admin.migrating()?.set_paused(paused).await?))
+}
+
+async fn set_rate(State(admin): State<Admin>, Json(rate): Json<Rate>) -> Result<Json<()>> {
+    Ok(Json(admin.migrating()?.set_rate(rate.bytes_per_second).await?))
+}
+
+async fn begin_verification(
+    State(admin): State<Admin>,
+    Json(selected): Json<Selected>,
+) -> Result<Json<u64>> {
+    Ok(Json(admin.migrating()?.begin_verification(&selected.parse()?).await?))
+}
+
+async fn verification(
+    State(admin): State<Admin>,
+    Path(round): Path<u64>,
+) -> Result<Json<Option<Verification>>> {
+    Ok(Json(admin.migrating()?.verification(round).await?))
+}
+
+async fn import_tokens(
+    State(admin): State<Admin>,
+    Json(imported): Json<ImportedTokens>,
+) -> Result<Json<()>> {
+    for ImportedToken { sha256, user, organisations } in imported.tokens {
+        admin.accounts.adopt(sha256, &user, organisations).await?;
+    }
+    Ok(Json(()))
+}

@@ -1,0 +1,153 @@
+//! The same operations, for a repository that the legacy hub has authority over.
+//!
+//! `tessera_migration` decides when the legacy hub's answer counts. This module only translates:
+//! it puts the question, hides what was purged, and gives the answer the shape of a local one, so
+//! that no client can tell which side spoke.
+//!
+//! A read goes out in the operator's name only if the caller may read the repository even when it
+//! is private, and otherwise anonymously. So the legacy hub checks visibility in the same step as it
+//! answers, and a repository that was made again behind our back, now private, stays hidden.
+
+mod bytes;
+mod listing;
+mod reads;
+mod uploads;
+mod writes;
+
+use std::sync::Arc;
+
+use quick_cache::sync::Cache;
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{CatalogError, Repository, RepositoryName};
+use tessera_legacy::{self as legacy, Absent, Credential, LegacyHub};
+use tessera_migration::{Migration, Settings};
+use tessera_store::FileId;
+
+use crate::access::hidden;
+use crate::{Hub, HubError, Result, hold};
+
+const CACHED_SIZES: usize = 100_000;
+
+/// What a hub needs in order to forward.
+#[derive(Clone)]
+pub(crate) struct Forwarding {
+    pub(crate) migration: Migration,
+    /// The sizes of large files that had no root, since a Xet client comes back with only a hash.
+    sizes: Arc<Cache<FileId, u64>>,
+}
+
+/// Which side has the answer.
+pub(crate) enum Side<T, H> {
+    /// The legacy hub has given it.
+    There(T),
+    /// The catalog has it, and this is where to look.
+    Here(H),
+}
+
+/// One caller's view of one repository on the legacy hub.
+pub(crate) struct There<'a> {
+    hub: &'a Hub,
+    forwarding: &'a Forwarding,
+    repository: Repository,
+    credential: Credential,
+}
+
+impl There<'_> {
+    fn legacy(&self) -> &dyn LegacyHub {
+        &**self.forwarding.migration.legacy()
+    }
+}
+
+impl Hub {
+    /// Puts this hub in front of a legacy hub.
+    #[must_use]
+    pub fn with_legacy(self, legacy: Arc<dyn LegacyHub>, settings: Settings) -> Self {
+        let (store, catalog, accounts) =
+            (self.store.clone(), self.catalog.clone(), self.accounts.clone());
+        let migration = Migration::new(store, catalog, accounts, legacy, settings);
+        let sizes = Arc::new(Cache::new(CACHED_SIZES));
+        Self { forwarding: Some(Forwarding { migration, sizes }), ..self }
+    }
+
+    /// The migration, if there is a legacy hub.
+    pub fn migration(&self) -> Option<&Migration> {
+        self.forwarding.as_ref().map(|forwarding| &forwarding.migration)
+    }
+
+    /// The means to forward, unless this record says that there is no need.
+    pub(crate) fn forwarding_for(
+        &self,
+        record: Option<&Repository>,
+    ) -> Result<Option<&Forwarding>> {
+        match (&self.forwarding, record) {
+            (Some(forwarding), _) => {
+                forwarding.migration.note_user();
+                Ok(forwarding.migration.must_ask(record).then_some(forwarding))
+            }
+            // What has been imported of it may be out of date, so it must not be served.
+            (None, Some(record)) if !record.deleted && !record.authority.is_switched() => {
+                Err(HubError::NoLegacyHub)
+            }
+            (None, _) => Ok(None),
+        }
+    }
+
+    /// Puts a question to the legacy hub. `None` means that the catalog has the answer after all.
+    pub(crate) async fn ask<'a, T, F: Future<Output = Result<T>>>(
+        &'a self,
+        forwarding: &'a Forwarding,
+        caller: &Caller,
+        (name, seen): (&RepositoryName, Option<Repository>),
+        access: Access,
+        question: impl Fn(There<'a>) -> F,
+    ) -> Result<Option<T>> {
+        if access == Access::Write {
+            self.open(caller, name, access).await?;
+        }
+        let is_insider = caller.may_read(&name.to_string(), true);
+        let credential = if is_insider { Credential::Operator } else { Credential::Anonymous };
+        let ask = |repository| {
+            question(There { hub: self, forwarding, repository, credential: credential.clone() })
+        };
+        let answer = hold(|| forwarding.migration.read(name, seen.clone(), ask)).await?;
+        answer.transpose().map_err(|error| conceal(caller, name, error))
+    }
+}
+
+/// To someone who may not read it, a repository looks exactly as if it did not exist.
+fn conceal(caller: &Caller, name: &RepositoryName, error: HubError) -> HubError {
+    match &error {
+        HubError::Legacy(refusal) if refusal.absent() == Some(Absent::Repository) => {
+            hidden(caller, name)
+        }
+        _ => error,
+    }
+}
+
+impl From<tessera_migration::Error> for HubError {
+    fn from(error: tessera_migration::Error) -> Self {
+        match error {
+            tessera_migration::Error::Legacy(error) => Self::Legacy(error),
+            tessera_migration::Error::Catalog(error) => Self::Catalog(error),
+            tessera_migration::Error::Accounts(error) => Self::Accounts(error),
+            tessera_migration::Error::Store(error) => Self::Store(error),
+            error => Self::Migration(error),
+        }
+    }
+}
+
+/// The status and the name of the exception with which to pass on the legacy hub's refusal.
+pub fn legacy_refusal(error: &HubError) -> Option<(u16, Option<&'static str>)> {
+    let HubError::Legacy(legacy::Error::Refused(refusal)) = error else { return None };
+    let code = refusal.absent.and_then(|absent| match absent {
+        Absent::Repository => Some("RepoNotFound"),
+        Absent::Revision => Some("RevisionNotFound"),
+        Absent::Entry => Some("EntryNotFound"),
+        Absent::Object => None,
+    });
+    Some((refusal.status, code))
+}
+
+fn not_uploaded(path: &str) -> HubError {
+    CatalogError::NotUploaded(path.to_owned()).into()
+}

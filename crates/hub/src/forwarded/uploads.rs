@@ -1,0 +1,158 @@
+//! Uploads to a repository that has not switched. They go to both stores.
+//!
+//! Invariant (kept): an upload is acknowledged only once it has a root, so it adds nothing to the
+//! migration's backlog and no switch can miss it.
+//!
+//! Invariant (saved): unless the repository has switched, it is also acknowledged only once the
+//! legacy hub has it whole. So the legacy hub stays complete, and the operator can back out.
+
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::channel::mpsc;
+use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
+use tessera_catalog::Repository;
+use tessera_chunking::Sha256;
+use tessera_legacy as legacy;
+use tessera_runtime::fault;
+use tessera_store::{Claim, RepositoryId, Root, WriteOptions};
+
+use super::Forwarding;
+use crate::{Hub, HubError, Object, Result, hold};
+
+/// How far the store may run ahead of the legacy hub, in pieces of a body.
+const QUEUED_PIECES: usize = 16;
+const COPIES_AT_ONCE: usize = 8;
+
+impl Hub {
+    /// Streams a body to the store and to the legacy hub at once, since git-lfs allows only 30 s
+    /// after its last byte. The legacy hub gets the last piece only once there is a root.
+    pub(crate) async fn receive_in_both<E>(
+        &self,
+        forwarding: &Forwarding,
+        repository: &Repository,
+        Object { sha256, size }: Object,
+        body: impl Stream<Item = Result<Bytes, E>> + Send,
+    ) -> Result<()>
+    where
+        E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
+    {
+        let (sender, receiver) = mpsc::channel(QUEUED_PIECES);
+        let object = legacy::Object { sha256, size };
+        let there = forwarding.migration.legacy().upload(
+            &repository.name,
+            object,
+            receiver.map(Ok).boxed(),
+        );
+        let here = async {
+            let mut tee = Tee { sender, held: None };
+            let body = pin!(body);
+            let body = stream::unfold((body, &mut tee), |(mut body, tee)| async move {
+                let piece = body.next().await?;
+                if let Ok(piece) = &piece {
+                    tee.pass(Some(piece.clone())).await;
+                }
+                Some((piece, (body, tee)))
+            });
+            let claim = Claim { size, sha256: Some(sha256) };
+            self.store.write(repository.id, claim, WriteOptions::default(), body).await?;
+            fault::gate("upload-between-stores").await;
+            tee.pass(None).await;
+            Ok::<_, HubError>(())
+        };
+        let ((), there) = futures::try_join!(here, async { Ok(there.await) })?;
+        match there {
+            Ok(()) => self.still_there(repository.id).await.map(drop),
+            Err(error) => {
+                tracing::debug!(%error, "an upload is sent to the legacy hub again, from the store");
+                self.mirror(repository.id, &[sha256]).await.map(drop)
+            }
+        }
+    }
+
+    /// Sees to it that the legacy hub has those of these files that have roots, unless the
+    /// repository has switched. Returns whether any had to be sent.
+    pub(crate) async fn mirror(&self, repository: RepositoryId, files: &[Sha256]) -> Result<bool> {
+        if self.forwarding.is_none() {
+            return Ok(false);
+        }
+        let sent = hold(|| async {
+            let repository = self.still_there(repository).await?;
+            let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
+                return Ok(false);
+            };
+            let roots = files.iter().copied().zip(self.store.roots(repository.id, files).await?);
+            let rooted = roots.filter_map(|(sha256, root)| Some((sha256, root?)));
+            let rooted: Vec<_> = rooted
+                .map(|(sha256, root)| (legacy::Object { sha256, size: root.size }, root))
+                .collect();
+            let objects: Vec<_> = rooted.iter().map(|(object, _)| *object).collect();
+            let held = forwarding.migration.legacy().has(&repository.name, &objects).await?;
+            let lacking: Vec<_> = rooted
+                .into_iter()
+                .zip(held)
+                .filter_map(|(file, held)| (!held).then_some(file))
+                .collect();
+            let any = !lacking.is_empty();
+            let copies = stream::iter(lacking)
+                .map(|(object, root)| self.send_whole(forwarding, &repository, object, root));
+            copies.buffered(COPIES_AT_ONCE).boxed().try_collect::<()>().await?;
+            Ok::<_, HubError>(any)
+        })
+        .await?;
+        self.still_there(repository).await?;
+        Ok(sent)
+    }
+
+    async fn send_whole(
+        &self,
+        forwarding: &Forwarding,
+        repository: &Repository,
+        object: legacy::Object,
+        root: Root,
+    ) -> Result<()> {
+        fault::gate("upload-between-stores").await;
+        let body = self
+            .store
+            .read(&root, 0..root.size)
+            .map_err(|error| legacy::Error::NotSent { reason: error.to_string() });
+        Ok(forwarding.migration.legacy().upload(&repository.name, object, body.boxed()).await?)
+    }
+
+    /// For each object, whether the legacy hub has it too, or need not.
+    pub(crate) async fn are_mirrored(
+        &self,
+        repository: &Repository,
+        objects: &[Object],
+    ) -> Result<Vec<bool>> {
+        let Some(forwarding) = self.forwarding_for(Some(repository))? else {
+            return Ok(vec![true; objects.len()]);
+        };
+        let objects: Vec<_> = objects
+            .iter()
+            .map(|&Object { sha256, size }| legacy::Object { sha256, size })
+            .collect();
+        Ok(forwarding.migration.legacy().has(&repository.name, &objects).await?)
+    }
+
+    /// The legacy hub files an upload by name. If the name has passed to another incarnation, that
+    /// one's objects may have been listed before this one arrived.
+    async fn still_there(&self, repository: RepositoryId) -> Result<Repository> {
+        hold(|| self.catalog.find(repository)).await?.ok_or(HubError::RightsEnded)
+    }
+}
+
+/// Passes pieces on, one behind.
+struct Tee {
+    sender: mpsc::Sender<Bytes>,
+    held: Option<Bytes>,
+}
+
+impl Tee {
+    async fn pass(&mut self, next: Option<Bytes>) {
+        if let Some(piece) = std::mem::replace(&mut self.held, next) {
+            // The legacy hub may have the file already, or have failed. The store goes on either way.
+            self.sender.send(piece).await.ok();
+        }
+    }
+}

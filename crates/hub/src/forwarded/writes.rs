@@ -1,0 +1,180 @@
+//! Forwarded writes. One that finds its repository switched is made locally after all.
+
+use bytes::{Bytes, BytesMut};
+use futures::TryStreamExt;
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{CatalogError, Change, CommitId, File, Repository, RepositoryName};
+use tessera_legacy::{self as legacy, Credential, NewCommit, Write};
+use tessera_migration::Forwarded;
+use tessera_runtime::ErrorKind;
+
+use super::{Forwarding, conceal, not_uploaded};
+use crate::{Draft, Hub, HubError, Result, hold};
+
+/// The legacy hub takes a commit as one request, so it has to be in memory as a whole.
+const MAX_INLINE_BYTES: u64 = 256 << 20;
+
+impl Forwarding {
+    /// The caller must have been admitted already. One who has a legacy token stays the author.
+    async fn write(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        write: &Write,
+    ) -> Result<Forwarded> {
+        let is_adopted = caller.token().is_some_and(|token| token.adoption.is_some());
+        let credential = match caller.secret().filter(|_| is_adopted) {
+            Some(secret) => Credential::User(secret.to_owned()),
+            None => Credential::Operator,
+        };
+        let outcome = self.migration.write(&credential, name, write).await;
+        outcome.map_err(|error| conceal(caller, name, error.into()))
+    }
+}
+
+impl Hub {
+    /// Returns the repository if it was made on the legacy hub.
+    pub(crate) async fn create_there(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        private: bool,
+    ) -> Result<Option<Repository>> {
+        let Some(forwarding) = &self.forwarding else { return Ok(None) };
+        if !hold(|| forwarding.migration.prepare_to_create(name)).await? {
+            return Ok(None);
+        }
+        match forwarding.write(caller, name, &Write::Create { private }).await {
+            Ok(Forwarded::Done(_)) => hold(|| self.catalog.lookup(name)).await,
+            Ok(_) => Ok(None),
+            Err(error) if error.kind() == ErrorKind::Conflict => {
+                Err(CatalogError::RepositoryExists(name.clone()).into())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Makes a write other than a commit on the legacy hub, or else returns the repository to make it in.
+    pub(crate) async fn write_there(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        write: Write,
+    ) -> Result<Option<Repository>> {
+        let repository = self.open(caller, name, Access::Write).await?;
+        let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
+            return Ok(Some(repository));
+        };
+        match forwarding.write(caller, name, &write).await? {
+            Forwarded::Done(_) => Ok(None),
+            Forwarded::Ours | Forwarded::Missed(_) => {
+                self.open(caller, name, Access::Write).await.map(Some)
+            }
+        }
+    }
+
+    pub(crate) async fn commit_there(
+        &self,
+        forwarding: &Forwarding,
+        mut draft: Draft,
+    ) -> Result<CommitId> {
+        let (caller, name, id) =
+            (draft.caller.clone(), draft.repository.name.clone(), draft.repository.id);
+        let write = Write::Commit(self.spell_commit(&mut draft).await?);
+        let mut outcome = forwarding.write(&caller, &name, &write).await;
+        if matches!(&outcome, Err(HubError::Legacy(refusal)) if refusal.status() == Some(400)) {
+            // A gateway may have died between the two stores, unknown to a client that had seen the root.
+            let large: Vec<_> =
+                puts(&draft).filter(|(_, file)| file.lfs).map(|(_, file)| file.sha256).collect();
+            if self.mirror(id, &large).await? {
+                outcome = forwarding.write(&caller, &name, &write).await;
+            }
+        }
+        let missed = match outcome? {
+            Forwarded::Done(commit) => return Ok(commit.expect("a commit that landed has an id")),
+            Forwarded::Missed(commit) => Some(commit),
+            Forwarded::Ours => None,
+        };
+        draft.repository = self.open(&caller, &name, Access::Write).await?;
+        let id = draft.repository.id;
+        let commit = self.commit_here(draft).await?;
+        if let Some(missed) = missed
+            && let Err(error) = forwarding.migration.note_applied_anew(id, missed).await
+        {
+            tracing::warn!(%error, %missed, "verification will keep a needless branch for this commit");
+        }
+        Ok(commit)
+    }
+
+    /// The legacy hub knows nothing of purges, so they are enforced here.
+    async fn spell_commit(&self, draft: &mut Draft) -> Result<NewCommit> {
+        let id = draft.repository.id;
+        if puts(draft).filter(|(_, file)| !file.lfs).map(|(_, file)| file.size).sum::<u64>()
+            > MAX_INLINE_BYTES
+        {
+            let (what, limit) = (
+                "a commit to a repository that is still being migrated",
+                "256 MiB of inline files",
+            );
+            return Err(HubError::TooLarge { what, limit, advice: "split it" });
+        }
+        let hashes: Vec<_> = puts(draft).map(|(_, file)| file.sha256).collect();
+        let purged = hold(|| self.store.purged(id, &hashes)).await?;
+        if let Some(((path, _), _)) =
+            puts(draft).zip(&purged).find(|((_, file), purged)| file.lfs && **purged)
+        {
+            return Err(not_uploaded(path));
+        }
+        if purged.contains(&true) {
+            // To commit a purged file inline is to upload it again, which lifts its tombstone.
+            self.store_inline(draft).await?;
+        }
+
+        let mut changes = Vec::new();
+        for (index, change) in draft.proposal.changes.iter().enumerate() {
+            let path = change.path().to_owned();
+            changes.push(match change {
+                Change::Put(_, File { lfs: true, sha256, size, .. }) => {
+                    let size = draft.copies.binary_search(&index).is_err().then_some(*size);
+                    legacy::Change::Large { path, sha256: *sha256, size }
+                }
+                Change::Put(_, file) => {
+                    let content = hold(|| self.inline_content(draft, &path, file)).await?;
+                    legacy::Change::Inline { path, content }
+                }
+                Change::DeleteFile(_) => legacy::Change::DeleteFile { path },
+                Change::DeleteFolder(_) => {
+                    legacy::Change::DeleteFolder { path: format!("{path}/") }
+                }
+            });
+        }
+        let proposal = &draft.proposal;
+        Ok(NewCommit {
+            branch: proposal.branch.clone(),
+            title: proposal.title.clone(),
+            message: proposal.message.clone(),
+            parent: proposal.parent.clone(),
+            changes,
+        })
+    }
+
+    async fn inline_content(&self, draft: &Draft, path: &str, file: &File) -> Result<Bytes> {
+        if let Some(content) = draft.unstored.get(&file.sha256) {
+            return Ok(content.clone());
+        }
+        let root = self
+            .store
+            .root(draft.repository.id, &file.sha256)
+            .await?
+            .ok_or_else(|| not_uploaded(path))?;
+        let content: BytesMut = self.store.read(&root, 0..root.size).try_collect().await?;
+        Ok(content.freeze())
+    }
+}
+
+fn puts(draft: &Draft) -> impl Iterator<Item = (&str, &File)> {
+    draft.proposal.changes.iter().filter_map(|change| match change {
+        Change::Put(path, file) => Some((&**path, file)),
+        Change::DeleteFile(_) | Change::DeleteFolder(_) => None,
+    })
+}

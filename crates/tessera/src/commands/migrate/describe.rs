@@ -1,0 +1,169 @@
+//! The migration's reports, in words.
+
+use std::time::Duration;
+
+use tessera_migration::{
+    AccountStatus, Blocked, Phase, Plan, RepositoryStatus, Stage, Status, Verification,
+};
+
+use crate::output::table;
+use crate::units::{self, bytes};
+
+const LISTED_ACCOUNTS: usize = 10;
+const LISTED_OWNERS: usize = 20;
+
+pub(super) fn limit(bytes_per_second: Option<u64>) -> String {
+    bytes_per_second.map_or("none".to_owned(), |rate| format!("{}/s", bytes(rate)))
+}
+
+pub(super) fn plan(plan: &Plan) -> String {
+    let about = if plan.sampled_repositories < plan.repositories { "about " } else { "" };
+    let saved = plan.bytes.saturating_sub(plan.stored_bytes);
+    let percent = 100.0 * saved as f64 / plan.bytes.max(1) as f64;
+    [
+        format!("Repositories  {}", plan.repositories),
+        format!("Large files   {about}{}, holding {}", plan.files, bytes(plan.bytes)),
+        format!(
+            "Stored here   about {}, saving {} ({percent:.0}%)",
+            bytes(plan.stored_bytes),
+            bytes(saved)
+        ),
+        format!(
+            "Duration      about {} at {}/s",
+            seconds(plan.seconds),
+            bytes(plan.bytes_per_second)
+        ),
+        format!(
+            "Sample        {} from {} repositories",
+            bytes(plan.sampled_bytes),
+            plan.sampled_repositories
+        ),
+    ]
+    .join("\n")
+}
+
+pub(super) fn progress(status: &Status) -> String {
+    let tally = &status.repositories;
+    let (all, copied) = (tally.switched + tally.unswitched(), bytes(tally.copied_bytes()));
+    let pace = match (status.phase, status.seconds_left) {
+        (Phase::Paused, _) => ", paused".to_owned(),
+        (_, Some(left)) => {
+            format!(" at {}/s, about {} left", bytes(status.bytes_per_second), seconds(left))
+        }
+        (_, None) => String::new(),
+    };
+    format!("{} of {all} repositories switched, {copied} copied{pace}", tally.switched)
+}
+
+pub(super) fn blocked(blocked: &[Blocked]) -> impl Iterator<Item = String> {
+    blocked.iter().flat_map(|Blocked { repository, problems }| {
+        problems.iter().map(move |problem| format!("BLOCKED       {repository}: {problem}"))
+    })
+}
+
+pub(super) fn status(status: &Status) -> String {
+    let tally = &status.repositories;
+    let phase = match status.phase {
+        Phase::NotStarted => "not started: the legacy hub has authority over everything",
+        Phase::Running => "running",
+        Phase::Paused => "paused; go on with `tessera migrate resume`",
+        Phase::Idle => "all that was asked for is done; take the rest with `tessera migrate start`",
+        Phase::Switched => "every repository is switched; run `tessera migrate verify`",
+        Phase::Verified => "verified: the legacy hub can be turned off",
+    };
+    let mut lines = vec![
+        format!("Migration     {phase}"),
+        format!(
+            "Repositories  {} switched, {} converting ({} copied and waiting, {} blocked), {} legacy{}",
+            tally.switched,
+            tally.converting,
+            tally.converted,
+            tally.blocked,
+            tally.legacy,
+            if status.complete { "" } else { " so far" }
+        ),
+        format!(
+            "Copied        {} of {} found",
+            bytes(tally.copied_bytes()),
+            bytes(tally.found_bytes)
+        ),
+        format!(
+            "Rate          {}/s, limit {}",
+            bytes(status.bytes_per_second),
+            limit(status.limit_bytes_per_second)
+        ),
+    ];
+    lines.extend(status.seconds_left.map(|left| format!("Time left     about {}", seconds(left))));
+    lines.extend(blocked(&status.blocked));
+    let row = |AccountStatus { account, tally }: &AccountStatus| {
+        let [switched, converting, legacy, blocked] =
+            [tally.switched, tally.converting, tally.legacy, tally.blocked]
+                .map(|count| count.to_string());
+        [
+            account.clone(),
+            switched,
+            converting,
+            legacy,
+            blocked,
+            bytes(tally.copied_bytes()),
+            bytes(tally.left_bytes),
+        ]
+    };
+    if !status.accounts.is_empty() {
+        let headings = ["ACCOUNT", "SWITCHED", "CONVERTING", "LEGACY", "BLOCKED", "COPIED", "LEFT"];
+        lines.extend([
+            String::new(),
+            table(headings, status.accounts.iter().take(LISTED_ACCOUNTS).map(row)),
+        ]);
+    }
+    lines.join("\n")
+}
+
+pub(super) fn repository(status: &RepositoryStatus) -> String {
+    let authority = if status.stage == Stage::Switched { "Tessera" } else { "the legacy hub" };
+    let mut lines = vec![
+        format!("Repository    {}", status.repository),
+        format!("Authority     {authority}"),
+        format!("Stage         {}", format!("{:?}", status.stage).to_lowercase()),
+    ];
+    lines.extend(status.found_bytes.map(|found| {
+        format!(
+            "Copied        {} of {}",
+            bytes(found.saturating_sub(status.left_bytes)),
+            bytes(found)
+        )
+    }));
+    lines.extend(status.waiting_for.iter().map(|what| format!("Waiting for   {what}")));
+    lines.join("\n")
+}
+
+pub(super) fn verification(report: &Verification) -> String {
+    let mut lines = vec![
+        format!("Compared      {} repositories, {} commits", report.repositories, report.commits),
+        format!("Read back     {} files, {}", report.files, bytes(report.bytes)),
+    ];
+    for (label, findings) in [("LATE", &report.notes), ("PROBLEM", &report.problems)] {
+        lines.extend(
+            findings.iter().map(|it| format!("{label:14}{}: {}", it.repository, it.message)),
+        );
+    }
+    let owners = &report.owners_without_tokens;
+    if !owners.is_empty() {
+        let more = owners.len().checked_sub(LISTED_OWNERS).filter(|more| *more > 0);
+        let more = more.map_or(String::new(), |more| format!(" and {more} more"));
+        let names = owners[..owners.len().min(LISTED_OWNERS)].join(", ");
+        lines.push(format!(
+            "No token yet  {names}{more}; see `tessera migrate import-tokens --help`"
+        ));
+    }
+    if report.legacy_can_be_turned_off {
+        lines.push("The legacy hub can be turned off.".to_owned());
+    } else if report.passed {
+        lines.push("These repositories no longer need the legacy hub.".to_owned());
+    }
+    lines.join("\n")
+}
+
+fn seconds(count: u64) -> String {
+    units::duration(Duration::from_secs(count))
+}

@@ -1,0 +1,204 @@
+//! `tessera migrate`.
+
+mod describe;
+mod follow;
+mod tokens;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use reqwest::Method;
+use serde_json::json;
+use tessera_admin::routes::migration::{PlanRequest, Rate, Selected, Start, StatusQuery};
+use tessera_migration::{Goal, Plan, RepositoryStatus, Status};
+
+use crate::operator::Operator;
+use crate::output::Output;
+use crate::units::{parse_duration, parse_rate};
+
+const EXAMPLES: &str = "\
+Examples:
+  tessera migrate plan --rate 7GB/s
+  tessera migrate start --rate 7GB/s
+  tessera migrate wait && tessera migrate verify";
+
+const START_EXAMPLES: &str = "\
+Examples:
+  tessera migrate start --rate 50MB/s
+  tessera migrate start --account lab --no-switch
+  tessera migrate start --repository models/lab/llama";
+
+const STATUS_EXAMPLES: &str = "\
+Examples:
+  tessera migrate status
+  tessera migrate status models/lab/llama
+  tessera migrate status --json | jq .blocked";
+
+/// Take repositories over from the legacy hub, while everyone keeps working
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    operator: Operator,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Estimate the size, the saving and the duration from a sample. It changes nothing
+    #[command(after_help = "Examples:\n  tessera migrate plan --account lab --rate 1GB/s")]
+    Plan {
+        #[command(flatten)]
+        which: Which,
+        /// The limit to assume [default: the one in force]
+        #[arg(long, value_parser = parse_rate)]
+        rate: Option<u64>,
+    },
+    /// Begin, or add to what has been begun, or retry what is blocked
+    ///
+    /// The first start is your word that all writes now pass through gateways. From then on, new
+    /// repositories are made here and not on the legacy hub.
+    #[command(after_help = START_EXAMPLES)]
+    Start {
+        #[command(flatten)]
+        which: Which,
+        /// A limit for all workers together, or `unlimited` [default: as it is]
+        #[arg(long, value_parser = parse_limit)]
+        rate: Option<Limit>,
+        /// Copy, but leave authority with the legacy hub until started again without this
+        #[arg(long)]
+        no_switch: bool,
+    },
+    /// Stop copying and switching. Clients are served as before
+    #[command(after_help = "Examples:\n  tessera migrate pause")]
+    Pause,
+    /// Go on after a pause
+    #[command(after_help = "Examples:\n  tessera migrate resume")]
+    Resume,
+    /// Change the limit, for copies in progress too
+    #[command(
+        after_help = "Examples:\n  tessera migrate rate 2GB/s\n  tessera migrate rate unlimited"
+    )]
+    Rate {
+        /// A limit for all workers together, or `unlimited`
+        #[arg(value_parser = parse_limit)]
+        rate: Limit,
+    },
+    /// Show progress, or who has authority over one repository and what blocks its switch
+    #[command(after_help = STATUS_EXAMPLES)]
+    Status {
+        /// models/OWNER/NAME or datasets/OWNER/NAME
+        repository: Option<String>,
+        /// Show this account's share
+        #[arg(long, conflicts_with = "repository")]
+        account: Option<String>,
+    },
+    /// Wait until every repository that was started is switched, or with --no-switch copied
+    #[command(after_help = "Examples:\n  tessera migrate wait --account lab --timeout 2h")]
+    Wait {
+        #[command(flatten)]
+        which: Which,
+        /// Give up after this long [default: never]
+        #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+        timeout: Option<Duration>,
+    },
+    /// Read everything back, compare it with the legacy hub, and say if that can be turned off
+    ///
+    /// Whatever reached the legacy hub late is imported and reported. All workers share the work.
+    #[command(
+        after_help = "Examples:\n  tessera migrate verify\n  tessera migrate verify --account lab"
+    )]
+    Verify {
+        #[command(flatten)]
+        which: Which,
+    },
+    /// Keep old tokens working that no gateway has seen yet
+    ///
+    /// Each line is `TOKEN USER [ORG,ORG]`. In place of a token it may have `sha256:` and the
+    /// token's hash. Only hashes are sent and stored.
+    #[command(after_help = "Examples:\n  tessera migrate import-tokens tokens.txt")]
+    ImportTokens {
+        /// The file, or `-` for standard input
+        file: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct Which {
+    /// Only this user's or organisation's repositories. May be repeated
+    #[arg(long, value_name = "OWNER")]
+    account: Vec<String>,
+    /// Only this repository: models/OWNER/NAME or datasets/OWNER/NAME. May be repeated
+    #[arg(long, value_name = "NAME")]
+    repository: Vec<String>,
+}
+
+impl From<Which> for Selected {
+    fn from(which: Which) -> Self {
+        Self { accounts: which.account, repositories: which.repository }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Limit(Option<u64>);
+
+fn parse_limit(text: &str) -> Result<Limit, String> {
+    Ok(Limit(if text == "unlimited" { None } else { Some(parse_rate(text)?) }))
+}
+
+pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result<()> {
+    match verb {
+        Verb::Plan { which, rate } => {
+            output.note("Sampling the legacy hub...");
+            let request = PlanRequest { selected: which.into(), bytes_per_second: rate };
+            let plan: Plan = operator.post("/api/migration/plan", &request).await?;
+            output.result(&plan, describe::plan(&plan));
+        }
+        Verb::Start { which, rate, no_switch } => {
+            // The limit goes first, so that not one byte is copied without it.
+            if let Some(Limit(bytes_per_second)) = rate {
+                operator.post::<()>("/api/migration/rate", &Rate { bytes_per_second }).await?;
+            }
+            let start = Start {
+                selected: which.into(),
+                goal: if no_switch { Goal::Convert } else { Goal::Switch },
+            };
+            operator.post::<()>("/api/migration/start", &start).await?;
+            output.result(&start, "Started.");
+            output.note("Follow it with `tessera migrate status` or `tessera migrate wait`.");
+        }
+        Verb::Pause => {
+            operator.post::<()>("/api/migration/pause", &()).await?;
+            output.result(&json!({ "paused": true }), "Paused.");
+        }
+        Verb::Resume => {
+            operator.post::<()>("/api/migration/resume", &()).await?;
+            output.result(&json!({ "paused": false }), "Resumed.");
+        }
+        Verb::Rate { rate: Limit(bytes_per_second) } => {
+            let rate = Rate { bytes_per_second };
+            operator.post::<()>("/api/migration/rate", &rate).await?;
+            output
+                .result(&rate, format!("The limit is now: {}.", describe::limit(bytes_per_second)));
+        }
+        Verb::Status { repository: Some(name), .. } => {
+            let status: RepositoryStatus =
+                operator.get(&format!("/api/migration/repositories/{name}")).await?;
+            output.result(&status, describe::repository(&status));
+        }
+        Verb::Status { repository: None, account } => {
+            let request =
+                operator.request(Method::GET, "/api/migration")?.query(&StatusQuery { account });
+            let status: Status = operator.json(request).await?;
+            output.result(&status, describe::status(&status));
+        }
+        Verb::Wait { which, timeout } => {
+            follow::wait(&operator, which.into(), timeout, output).await?
+        }
+        Verb::Verify { which } => follow::verify(&operator, which.into(), output).await?,
+        Verb::ImportTokens { file } => tokens::import(&operator, &file, output).await?,
+    }
+    Ok(())
+}

@@ -1,0 +1,56 @@
+//! `tessera migrate import-tokens`.
+
+use std::path::Path;
+
+use anyhow::Result;
+use serde_json::json;
+use tessera_admin::routes::migration::{ImportedToken, ImportedTokens};
+use tessera_chunking::Sha256;
+use tessera_runtime::ErrorKind;
+
+use crate::exit::failure;
+use crate::operator::Operator;
+use crate::output::Output;
+
+const TOKENS_PER_REQUEST: usize = 1000;
+
+pub(super) async fn import(operator: &Operator, file: &Path, output: Output) -> Result<()> {
+    let wrong =
+        |problem: String| failure(ErrorKind::Invalid, format!("{}: {problem}", file.display()));
+    let text = match file.to_str() {
+        Some("-") => std::io::read_to_string(std::io::stdin()),
+        _ => std::fs::read_to_string(file),
+    };
+    let mut tokens = Vec::new();
+    for (number, line) in (1..).zip(text.map_err(|error| wrong(error.to_string()))?.lines()) {
+        if !line.trim().is_empty() && !line.starts_with('#') {
+            // The line itself is a secret, and is not quoted.
+            tokens
+                .push(parse(line).ok_or_else(|| {
+                    wrong(format!("line {number} is not `TOKEN USER [ORG,ORG]`"))
+                })?);
+        }
+    }
+    for batch in tokens.chunks(TOKENS_PER_REQUEST) {
+        operator
+            .post::<()>("/api/migration/tokens", &ImportedTokens { tokens: batch.to_vec() })
+            .await?;
+    }
+    output
+        .result(&json!({ "imported": tokens.len() }), format!("Imported {} tokens.", tokens.len()));
+    Ok(())
+}
+
+fn parse(line: &str) -> Option<ImportedToken> {
+    let (token, user, organisations) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [token, user] => (token, user, ""),
+        [token, user, organisations] => (token, user, organisations),
+        _ => return None,
+    };
+    let sha256 = match token.strip_prefix("sha256:") {
+        Some(digits) => digits.parse().ok()?,
+        None => Sha256::of(token.as_bytes()),
+    };
+    let organisations = organisations.split_terminator(',').map(str::to_owned).collect();
+    Some(ImportedToken { sha256, user: user.to_owned(), organisations })
+}

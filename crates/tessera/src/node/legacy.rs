@@ -1,0 +1,37 @@
+//! The legacy hub that a node stands in front of, if it has one.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tessera_legacy::{Deadlines, HttpHub, LegacyHub};
+use tessera_runtime::ErrorKind;
+
+use crate::exit::failure;
+use crate::settings::{Migration, secret};
+
+pub(super) struct Legacy {
+    pub(super) hub: Arc<dyn LegacyHub>,
+    /// Its operator's token, which goes on working through gateways like any other.
+    pub(super) token: String,
+    pub(super) settings: tessera_migration::Settings,
+}
+
+impl Legacy {
+    pub(super) fn configured(settings: &Migration) -> Result<Option<Self>> {
+        let Some(url) = &settings.legacy else { return Ok(None) };
+        let token = secret("TESSERA_LEGACY_TOKEN", settings.legacy_token_file.as_deref())?;
+        let fix = "--legacy needs that hub's operator token; set TESSERA_LEGACY_TOKEN";
+        let token = token.ok_or_else(|| failure(ErrorKind::Invalid, fix))?;
+        let deadlines = Deadlines { silence: settings.legacy_timeout, ..Deadlines::default() };
+        let hub = HttpHub::new(url.as_str(), &token, deadlines);
+        let hub = Arc::new(hub.map_err(|error| failure(ErrorKind::Invalid, error))?);
+        let settings = tessera_migration::Settings {
+            jobs: settings.migration_jobs.into(),
+            lease: settings.migration_lease,
+            seal_patience: settings.seal_patience,
+            token_lifetime: settings.legacy_token_lifetime,
+            ..tessera_migration::Settings::default()
+        };
+        Ok(Some(Self { hub, token, settings }))
+    }
+}
