@@ -133,7 +133,9 @@ impl Migration {
             let found = batch.iter().zip(roots).zip(purged);
             lacking.extend(
                 found
-                    .filter(|((_, root), purged)| root.as_ref().is_none_or(|root| root.inline) && !purged)
+                    .filter(|((_, root), purged)| {
+                        root.as_ref().is_none_or(|root| root.inline) && !purged
+                    })
                     .map(|((file, _), _)| file.clone()),
             );
         }
