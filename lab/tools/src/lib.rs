@@ -35,3 +35,8 @@ pub fn etcd() -> anyhow::Result<Debian> {
 pub fn ceph() -> anyhow::Result<Debian> {
     debian("ceph", &["ceph-mon", "ceph-osd", "radosgw", "curl"])
 }
+
+/// What partitions, power losses and clock jumps are made with.
+pub fn saboteurs() -> anyhow::Result<Debian> {
+    debian("saboteurs", &["nftables", "libfaketime", "e2fsprogs", "iproute2"])
+}

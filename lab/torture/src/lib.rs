@@ -4,7 +4,7 @@
 //! clients send and get back. `docs/promises.md` lists the promises, and how each is checked.
 //!
 //! - [`workload`] drives both protocols and records a [`history`].
-//! - [`faults`] strikes the processes of a [`stage`] meanwhile.
+//! - [`faults`] strikes the processes of a store and a legacy hub meanwhile.
 //! - [`check`] judges the history, and [`report`] counts it.
 //! - [`run`] does all that on one machine. The workload and the check also work alone, for runs on
 //!   many machines whose faults come from outside.
@@ -16,6 +16,6 @@ pub mod history;
 pub mod operator;
 pub mod report;
 pub mod run;
-pub mod stage;
+mod stage;
 mod wire;
 pub mod workload;

@@ -47,8 +47,9 @@ impl Operators {
     }
 
     pub(crate) async fn collect(&self) -> Result<()> {
-        let report = self.any()?.json(&["gc", "run", "--grace", "0s"]).await?;
-        let swept = count(&report, "/packs_deleted")? + count(&report, "/packs_compacted")?;
+        let report =
+            self.any()?.json(&["gc", "run", "--grace", "0s", "--max-delete", "unlimited"]).await?;
+        let swept = count(&report, "/swept_packs")? + count(&report, "/compacted_packs")?;
         self.collections.fetch_add(1, Ordering::Relaxed);
         self.sweeps.fetch_add(swept, Ordering::Relaxed);
         Ok(())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use rustix::process::Signal;
+use lab_cluster::ADMIN_TOKEN;
 use tokio::time::Instant;
 
 use crate::faults::{Kind, Nemesis, disk};
@@ -50,7 +50,11 @@ pub fn supervise(options: &Options) -> Result<bool> {
     let folder = std::path::absolute(options.dir.clone().unwrap_or_else(temporary))?;
     std::fs::create_dir(&folder).with_context(|| format!("making {}", folder.display()))?;
     // Nothing can be fetched from inside the sandbox.
-    let tools = sandbox::tools()?;
+    let tools = lab_tools::saboteurs()?;
+    if !options.embedded {
+        lab_tools::etcd()?;
+        lab_tools::ceph()?;
+    }
     let mut arguments: Vec<String> = std::env::args().skip(1).collect();
     arguments.extend([format!("--seed={seed}"), format!("--dir={}", folder.display())]);
     let passed = sandbox::enter(&arguments, &folder, &tools)?;
@@ -66,10 +70,8 @@ pub fn supervise(options: &Options) -> Result<bool> {
 pub async fn torture(options: &Options) -> Result<Report> {
     let folder = options.dir.as_deref().context("the supervisor names a folder")?;
     eprintln!("seed {}: starting the store and the legacy hub", options.shape.seed);
-    let stage = Stage::start(folder, options.embedded, options.nodes).await?;
-    let report = perform(&stage, options, &folder.join("history.jsonl")).await;
-    stage.shut_down().await?;
-    report
+    let stage = Stage::lay_out(folder, options.embedded, options.nodes)?;
+    perform(&stage, options, &folder.join("history.jsonl")).await
 }
 
 async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Result<Report> {
@@ -77,8 +79,9 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
     let kinds = faults.clone().unwrap_or_else(|| Kind::value_variants().to_vec());
     let has_faults = !kinds.is_empty();
     let recorder = Arc::new(Recorder::append(history_path, 0)?);
-    let operators = Arc::new(Operators::new(&stage.admin_urls, &stage.admin_token));
+    let operators = Arc::new(Operators::new(&stage.admin_urls, ADMIN_TOKEN));
     let nemesis = Nemesis::prepare(stage, &recorder, kinds).await?;
+    stage.open().await?;
     let load = Load::connect(stage.access.clone(), recorder.clone()).await?;
     let teams = load.prepare(shape, &stage.legacy_url).await?;
 
@@ -123,21 +126,18 @@ async fn wind_up(
     operators.collect().await?;
 
     eprintln!("reading everything back, with the legacy hub off and cold caches");
-    let (legacy, nodes) = (stage.with_role(Role::Legacy), stage.with_role(Role::Node));
-    for member in legacy.iter().chain(&nodes) {
-        stage.stop(member, Signal::KILL).await?;
-    }
+    let nodes = stage.with_role(Role::Node);
+    stage.kill(&stage.with_role(Role::Legacy)).await?;
+    stage.kill(&nodes).await?;
     for node in &nodes {
-        let cache = if stage.embedded { node.data.join("cache") } else { node.data.clone() };
+        let cache = if stage.is_embedded() { node.data.join("cache") } else { node.data.clone() };
         if cache.exists() {
             disk::empty(&cache).await?;
         }
     }
-    for node in &nodes {
-        stage.revive(node).await?;
-    }
+    stage.revive(&nodes).await?;
     load.audit(history).await;
     operators.check_all_data().await?;
-    ensure!(nodes.iter().all(|node| stage.is_running(node)), "a node ended by itself");
+    ensure!(nodes.iter().all(|node| stage.pid(node).is_some()), "a node ended by itself");
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! Checks answers that are wrong whatever the order of operations: wrong bytes, leaks, refusals
 //! that nothing justifies, and errors while nothing is broken.
 
-use super::{Promise, Repository, Violation, overlaps};
+use super::{Promise, Repository, UPLOAD_TIMEOUT, Violation, overlaps};
 use crate::faults::Kind;
 use crate::history::{Answer, Call, Fault, Operation};
 
@@ -38,6 +38,7 @@ fn judge(
     };
     let missing = matches!(answer, Answer::NoRepository | Answer::NoRevision | Answer::NoEntry);
     let refused = missing || matches!(answer, Answer::Refused { .. });
+    let outstayed = span.end - span.start + CLOCK_SLACK_US >= UPLOAD_TIMEOUT.as_micros() as u64;
     let calm = operation.audit || !faults.first().is_some_and(began);
 
     match (call, answer) {
@@ -54,6 +55,7 @@ fn judge(
         (Call::Fetch { .. }, _) if missing || refused && !expired() => {
             Some((Promise::Saved, "a download was refused, although nobody deleted the file"))
         }
+        (Call::Upload { .. }, _) if refused && outstayed => None,
         (Call::Upload { .. }, _) if refused && *answer != Answer::NoRepository && !expired() => {
             Some((Promise::Reachable, "an honest upload was refused"))
         }

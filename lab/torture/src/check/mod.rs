@@ -13,10 +13,14 @@ mod tests;
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::Serialize;
 
 use crate::history::{Call, History, Id, Operation};
+
+/// The store's `--upload-timeout` in a run. An upload that lasts this long may be ended.
+pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The promises that a history can break, by their names in `docs/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

@@ -27,12 +27,12 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    /// Moves what is in `folder`, which nobody may be using, onto a new disk mounted there.
-    pub(super) async fn adopt(folder: &Path, image: PathBuf, tools: &Debian) -> Result<Self> {
+    /// Makes a new disk, and mounts it at `folder`.
+    pub(super) async fn create(folder: &Path, image: PathBuf, tools: &Debian) -> Result<Self> {
         File::create(&image)?.set_len(IMAGE_BYTES)?;
         let mut mkfs = tools.command("mkfs.ext4");
-        mkfs.args(["-q", "-m0", "-N500000", "-Jsize=32", "-Elazy_journal_init=1", "-d"]);
-        mkfs.arg(folder).arg(&image).env("MKE2FS_CONFIG", tools.root().join("etc/mke2fs.conf"));
+        mkfs.args(["-q", "-m0", "-N500000", "-Jsize=32", "-Elazy_journal_init=1"]);
+        mkfs.arg(&image).env("MKE2FS_CONFIG", tools.root().join("etc/mke2fs.conf"));
         run(mkfs).await?;
         let disk = Self { image, folder: folder.to_owned() };
         disk.mount().await?;

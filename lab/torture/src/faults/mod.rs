@@ -5,11 +5,12 @@ mod network;
 mod plan;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -40,13 +41,14 @@ pub(crate) struct Nemesis<'a> {
 }
 
 impl<'a> Nemesis<'a> {
-    /// Gets ready for these kinds of fault, or for those of them that the machine allows.
+    /// Gets ready for these kinds of fault, or for those of them that the machine allows. Nothing on the
+    /// stage may have started yet.
     pub(crate) async fn prepare(
         stage: &'a Stage,
         recorder: &'a Recorder,
         mut kinds: Vec<Kind>,
     ) -> Result<Self> {
-        let tools = sandbox::tools()?;
+        let tools = lab_tools::saboteurs()?;
         let has_loop_devices = std::path::Path::new("/dev/loop-control").exists();
         kinds.retain(|kind| {
             let needs_root = kind.needs_own_network() || kind.needs_own_disks();
@@ -60,6 +62,12 @@ impl<'a> Nemesis<'a> {
             }
             possible
         });
+        let struck_by = |kind: Kind| {
+            stage
+                .members
+                .iter()
+                .filter(move |member| kind.applies(member.role, stage.is_embedded()))
+        };
         let mut nemesis = Self {
             stage,
             recorder,
@@ -69,18 +77,15 @@ impl<'a> Nemesis<'a> {
             turn: RwLock::new(()),
         };
         if nemesis.kinds.iter().any(|kind| kind.needs_own_disks()) {
-            for member in &stage.members {
-                if Kind::PowerLoss.applies(member.role, stage.embedded)
-                    && !nemesis.disks.contains_key(&member.data)
-                {
-                    let users = nemesis.users_of_disk(member);
-                    try_join_all(users.iter().map(|user| stage.stop(user, Signal::KILL))).await?;
-                    let disk =
-                        Disk::adopt(&member.data, stage.control_file(member, "image"), &tools);
-                    nemesis.disks.insert(member.data.clone(), disk.await?);
-                    nemesis.revive(&users).await?;
+            for member in struck_by(Kind::PowerLoss) {
+                if let Entry::Vacant(entry) = nemesis.disks.entry(member.data.clone()) {
+                    let image = stage.control_file(member, "image");
+                    entry.insert(Disk::create(&member.data, image, &tools).await?);
                 }
             }
+        }
+        if nemesis.kinds.contains(&Kind::ClockJump) {
+            struck_by(Kind::ClockJump).try_for_each(|member| nemesis.set_clock(member, "+0"))?;
         }
         if nemesis.kinds.iter().any(|kind| kind.needs_own_network()) {
             nemesis.network = Some(Network::start(stage, &tools).await?);
@@ -99,7 +104,8 @@ impl<'a> Nemesis<'a> {
     async fn lane(&self, roles: &[Role], mut random: StdRng, end: Instant) -> Result<()> {
         let mut deck = Vec::new();
         for &role in roles.iter().filter(|&&role| !self.stage.with_role(role).is_empty()) {
-            let kinds = self.kinds.iter().filter(|kind| kind.applies(role, self.stage.embedded));
+            let kinds =
+                self.kinds.iter().filter(|kind| kind.applies(role, self.stage.is_embedded()));
             deck.extend(kinds.map(|&kind| (kind, role)));
         }
         deck.shuffle(&mut random);
@@ -135,9 +141,11 @@ impl<'a> Nemesis<'a> {
 
     /// An engine may give up under another's fault, for its supervisor to restart. A node may not.
     pub(crate) async fn expect_running(&self, member: &Member) -> Result<()> {
-        let crashed = member.role == Role::Node && !self.stage.is_running(member);
-        ensure!(!crashed, "{} ended by itself: see its log", member.name);
-        self.stage.revive(member).await
+        if self.stage.pid(member).is_none() {
+            ensure!(member.role != Role::Node, "{} ended by itself: see its log", member.name);
+            self.stage.revive(&[member]).await?;
+        }
+        Ok(())
     }
 
     async fn strike(&self, kind: Kind, member: &Member, random: &mut StdRng) -> Result<()> {
@@ -145,10 +153,9 @@ impl<'a> Nemesis<'a> {
         let brief = Duration::from_secs_f64(random.random_range(0.0..3.0));
         let long = Duration::from_secs_f64(random.random_range(2.0..15.0));
         match kind {
-            Kind::Kill | Kind::Restart => {
-                stage
-                    .stop(member, if kind == Kind::Kill { Signal::KILL } else { Signal::TERM })
-                    .await?;
+            Kind::Restart => stage.drain(member).await?,
+            Kind::Kill => {
+                stage.kill(&[member]).await?;
                 sleep(brief).await;
             }
             Kind::Pause => {
@@ -171,16 +178,16 @@ impl<'a> Nemesis<'a> {
                 stage.signal(member, Signal::CONT);
                 copied?;
                 sleep(long / 2).await;
-                stage.stop(member, Signal::KILL).await?;
+                stage.kill(&[member]).await?;
                 disk::copy(&snapshot, &member.data).await?;
                 disk::empty(&snapshot).await?;
             }
             Kind::EmptyDisk => {
-                stage.stop(member, Signal::KILL).await?;
+                stage.kill(&[member]).await?;
                 disk::empty(&member.data).await?;
             }
             Kind::FullDisk => self.fill_disk(member, long / 2).await?,
-            Kind::FlippedBits if stage.embedded => {
+            Kind::FlippedBits if stage.is_embedded() => {
                 // These are the only copies, so the bits flip back. Meanwhile they must neither
                 // be served nor spread.
                 let flips = disk::rot(&member.data.join("objects"), random);
@@ -201,7 +208,7 @@ impl<'a> Nemesis<'a> {
             Kind::Blackout => self.lose_power(&Vec::from_iter(&stage.members), brief).await?,
         }
         if matches!(kind, Kind::Kill | Kind::Restart | Kind::OldDisk | Kind::EmptyDisk) {
-            stage.revive(member).await?;
+            stage.revive(&[member]).await?;
         }
         self.expect_running(member).await
     }
@@ -247,21 +254,16 @@ impl<'a> Nemesis<'a> {
             .iter()
             .filter(|(data, _)| members.iter().any(|member| member.data == **data));
         // The processes stop first, for none would live to see the errors of a dead disk.
-        try_join_all(members.iter().map(|member| self.stage.stop(member, Signal::KILL))).await?;
+        self.stage.kill(members).await?;
         for (_, disk) in hit {
             disk.cut_power()?;
             disk.restore_power().await?;
         }
         sleep(outage).await;
-        self.revive(members).await
+        self.stage.revive(members).await
     }
 
     fn users_of_disk(&self, member: &Member) -> Vec<&'a Member> {
         self.stage.members.iter().filter(|other| other.data == member.data).collect()
-    }
-
-    /// Starts them all at once, as machines boot.
-    async fn revive(&self, members: &[&Member]) -> Result<()> {
-        try_join_all(members.iter().map(|member| self.stage.revive(member))).await.map(drop)
     }
 }

@@ -11,6 +11,8 @@ use lab_tools::Debian;
 
 use crate::stage::{Member, Stage, sandbox};
 
+const FIRST_GROUP: u32 = 50_000;
+
 pub(super) struct Network {
     tools: Debian,
     folder: PathBuf,
@@ -19,11 +21,14 @@ pub(super) struct Network {
 }
 
 impl Network {
+    /// Gives each member its group. None may have started yet.
     pub(super) async fn start(stage: &Stage, tools: &Debian) -> Result<Self> {
         let mut rules =
             String::from("table ip marks { chain sent { type filter hook output priority 0\n");
         for (member, number) in stage.members.iter().zip(1u32..) {
-            let from = format!("meta skgid {} ct direction", stage.group(member)?);
+            let group = FIRST_GROUP + number;
+            std::fs::write(stage.control_file(member, "group"), group.to_string())?;
+            let from = format!("meta skgid {group} ct direction");
             writeln!(rules, "{from} original ct mark set ct mark and 0xff00 or {number}")?;
             writeln!(rules, "{from} reply ct mark set ct mark and 0x00ff or {}", number << 8)?;
         }

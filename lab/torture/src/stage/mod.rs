@@ -1,31 +1,41 @@
 //! The processes under test: a legacy hub, and a store that is embedded or a whole cluster.
 
-pub mod sandbox;
+pub(crate) mod sandbox;
 
 use std::collections::HashMap;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use lab_cluster::{ADMIN_TOKEN, LEGACY_TOKEN, Launch, Process, Ready, binary, free_address};
+use anyhow::{Context, Result, bail};
+use futures::future::try_join_all;
+use lab_cluster::{
+    ADMIN_TOKEN, Cluster, LEGACY_TOKEN, Launch, Lifetime, Options, Plan, Process, ProcessEntry,
+    Ready, Shape, binary, free_address,
+};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
-use serde::Deserialize;
-use tokio::time::{Instant, sleep};
+use tokio::time::{sleep, timeout};
 
+use crate::check::UPLOAD_TIMEOUT;
 use crate::workload::Access;
 
-const LEGACY_HUB: &str = "legacy-hub";
 const OWNER_TOKEN: &str = "torture-owner-token";
 const OUTSIDER_TOKEN: &str = "torture-outsider-token";
-const EXIT_PATIENCE: Duration = Duration::from_secs(90);
+const DRAIN_PATIENCE: Duration = Duration::from_secs(90);
 
-/// Every node's settings. Caches are small, so that they hide no lost pack, and leases are
-/// shorter than the pauses.
-const SETTINGS: [(&str, &str); 1] = [("TESSERA_CACHE_MEMORY", "16MiB")];
+/// Every node's settings. Caches are small, so that they hide no lost pack, and every lease is
+/// shorter than the longer pauses.
+fn settings() -> [(String, String); 5] {
+    let upload_timeout = humantime::format_duration(UPLOAD_TIMEOUT).to_string();
+    [
+        ("TESSERA_CACHE_MEMORY", "16MiB"),
+        ("TESSERA_UPLOAD_TIMEOUT", &upload_timeout),
+        ("TESSERA_DRAIN_TIMEOUT", "30s"),
+        ("TESSERA_ADMIN_TOKEN", ADMIN_TOKEN),
+        ("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN),
+    ]
+    .map(|(name, value)| (name.to_owned(), value.to_owned()))
+}
 
 /// What a process is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,41 +49,24 @@ pub(crate) enum Role {
 }
 
 /// One process, over all its restarts.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(crate) struct Member {
     pub name: String,
     pub role: Role,
     pub data: PathBuf,
+    /// How to start it, unless it is the cluster's.
+    launch: Option<Launch>,
 }
 
-/// All the processes of a run.
+/// All the processes of a run. Dropping it kills them.
 pub(crate) struct Stage {
     pub folder: PathBuf,
-    pub embedded: bool,
     pub members: Vec<Member>,
     pub legacy_url: String,
     pub access: Access,
     pub admin_urls: Vec<String>,
-    pub admin_token: String,
-    /// Those that are started from here. The others are `tessera-lab cluster`'s.
-    launches: HashMap<String, Launch>,
+    cluster: Option<Cluster>,
     processes: Mutex<HashMap<String, Process>>,
-}
-
-/// What `tessera-lab cluster up --json` prints.
-#[derive(Deserialize)]
-struct ClusterUp {
-    gateways: Vec<String>,
-    admin_urls: Vec<String>,
-    admin_token: String,
-    processes: Vec<ClusterProcess>,
-}
-
-#[derive(Deserialize)]
-struct ClusterProcess {
-    name: String,
-    role: String,
-    data: PathBuf,
 }
 
 impl Role {
@@ -101,12 +94,12 @@ impl Role {
 }
 
 impl Stage {
-    /// Starts everything. An embedded store has its `nodes` share one data directory.
-    pub(crate) async fn start(folder: &Path, embedded: bool, nodes: usize) -> Result<Self> {
+    /// Decides every name, folder and address, and starts nothing.
+    pub(crate) fn lay_out(folder: &Path, embedded: bool, nodes: usize) -> Result<Self> {
+        std::fs::create_dir_all(folder.join("logs"))?;
         let legacy_address = free_address()?;
         let mut stage = Self {
             folder: folder.to_owned(),
-            embedded,
             members: Vec::new(),
             legacy_url: format!("http://{legacy_address}"),
             access: Access {
@@ -115,153 +108,144 @@ impl Stage {
                 outsider_token: OUTSIDER_TOKEN.into(),
             },
             admin_urls: Vec::new(),
-            admin_token: ADMIN_TOKEN.into(),
-            launches: HashMap::new(),
+            cluster: None,
             processes: Mutex::default(),
         };
-        let legacy = Launch::new(LEGACY_HUB, binary("tessera-lab")?, folder.join("legacy-hub.log"))
+        let legacy = stage
+            .launch("legacy-hub", "tessera-lab")?
             .args(["legacy-hub", "--listen", &legacy_address.to_string(), "--page-size", "50"])
             .args(["--operator-token", LEGACY_TOKEN, "--user", &format!("owner:{OWNER_TOKEN}")])
             .args(["--user", &format!("outsider:{OUTSIDER_TOKEN}")])
             .ready_when(Ready::Listening(legacy_address));
-        stage.add(Role::Legacy, legacy, folder.join("legacy-hub")).await?;
+        stage.add(Role::Legacy, legacy, "legacy-hub")?;
         if embedded {
-            stage.add_embedded_nodes(nodes).await?;
+            (0..nodes).try_for_each(|number| stage.add_embedded_node(&format!("node-{number}")))?;
         } else {
-            stage.add_cluster(nodes).await?;
+            stage.add_cluster(nodes)?;
         }
         Ok(stage)
     }
 
-    async fn add(&mut self, role: Role, launch: Launch, data: PathBuf) -> Result<()> {
-        let member = Member { name: launch.name.clone(), role, data };
-        self.launches.insert(member.name.clone(), launch.arg("--data").arg(&member.data));
-        self.revive(&member).await?;
-        self.members.push(member);
+    fn launch(&self, name: &str, program: &str) -> Result<Launch> {
+        Ok(Launch::new(name, binary(program)?, self.folder.join(format!("logs/{name}.log"))))
+    }
+
+    fn add(&mut self, role: Role, launch: Launch, data: &str) -> Result<()> {
+        let (name, data) = (launch.name.clone(), self.folder.join(data));
+        std::fs::create_dir_all(&data)?;
+        let launch = Some(launch.arg("--data").arg(&data));
+        self.members.push(Member { name, role, data, launch });
         Ok(())
     }
 
-    async fn add_embedded_nodes(&mut self, nodes: usize) -> Result<()> {
-        for name in (0..nodes).map(|number| format!("node-{number}")) {
-            let (address, admin_address) =
-                (free_address()?.to_string(), free_address()?.to_string());
-            let launch =
-                Launch::new(&name, binary("tessera")?, self.folder.join(format!("{name}.log")))
-                    .args(["serve", "--listen", &address, "--admin-listen", &admin_address])
-                    .args(["--legacy", &self.legacy_url])
-                    .envs([
-                        ("TESSERA_ADMIN_TOKEN", ADMIN_TOKEN),
-                        ("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN),
-                    ])
-                    .envs(SETTINGS)
-                    .ready_when(Ready::Answering(format!("http://{address}/health/ready")));
-            self.add(Role::Node, launch, self.folder.join("store")).await?;
-            self.access.gateways.push(format!("http://{address}"));
-            self.admin_urls.push(format!("http://{admin_address}"));
+    fn add_embedded_node(&mut self, name: &str) -> Result<()> {
+        let (address, admin_address) = (free_address()?.to_string(), free_address()?.to_string());
+        let launch = self
+            .launch(name, "tessera")?
+            .args(["serve", "--listen", &address, "--admin-listen", &admin_address])
+            .args(["--legacy", &self.legacy_url])
+            .envs(settings())
+            .ready_when(Ready::Answering(format!("http://{address}/health/ready")));
+        self.access.gateways.push(format!("http://{address}"));
+        self.admin_urls.push(format!("http://{admin_address}"));
+        self.add(Role::Node, launch, "store")
+    }
+
+    fn add_cluster(&mut self, nodes: usize) -> Result<()> {
+        let (legacy, environment) = (Some(self.legacy_url.clone()), settings().into());
+        let options = Options { legacy, environment, ..Options::default() };
+        let plan = Plan::on_this_machine(Shape { nodes, ..Shape::default() }, options)?;
+        let cluster = Cluster::lay_out(&self.folder, plan, Lifetime::Ours)?;
+        let description = cluster.describe();
+        (self.access.gateways, self.admin_urls) = (description.gateways, description.admin_urls);
+        for ProcessEntry { name, role, data, .. } in description.processes {
+            self.members.push(Member { name, role: Role::in_cluster(&role)?, data, launch: None });
+        }
+        self.cluster = Some(cluster);
+        Ok(())
+    }
+
+    /// Starts everything for the first time.
+    pub(crate) async fn open(&self) -> Result<()> {
+        for member in self.members.iter().filter(|member| member.launch.is_some()) {
+            self.start(member).await?;
+        }
+        if let Some(cluster) = &self.cluster {
+            cluster.found_etcd_groups()?;
+            cluster.up().await?;
         }
         Ok(())
     }
 
-    async fn add_cluster(&mut self, nodes: usize) -> Result<()> {
-        let nodes = nodes.to_string();
-        let up = ["up", "--json", "--legacy", &self.legacy_url, "--nodes", &nodes];
-        let up: ClusterUp = serde_json::from_str(&sandbox::run(self.cluster(&up)?).await?)?;
-        (self.access.gateways, self.admin_urls) = (up.gateways, up.admin_urls);
-        self.admin_token = up.admin_token;
-        for ClusterProcess { name, role, data } in up.processes {
-            self.members.push(Member { name, role: Role::in_cluster(&role)?, data });
-        }
-        Ok(())
-    }
-
-    fn cluster(&self, arguments: &[&str]) -> Result<Command> {
-        let mut command = Command::new(binary("tessera-lab")?);
-        command.arg("cluster").args(arguments).arg("--dir").arg(self.folder.join("cluster"));
-        command.env("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN).envs(SETTINGS);
-        Ok(command)
+    pub(crate) fn is_embedded(&self) -> bool {
+        self.cluster.is_none()
     }
 
     pub(crate) fn with_role(&self, role: Role) -> Vec<&Member> {
         self.members.iter().filter(|member| member.role == role).collect()
     }
 
-    /// A file through which the wrapper of `sandbox` and the faults talk about a member.
+    /// A file through which a fault controls a member.
     pub(crate) fn control_file(&self, member: &Member, extension: &str) -> PathBuf {
         self.folder.join(format!("control/{}.{extension}", member.name))
     }
 
-    fn pid(&self, member: &Member) -> Option<Pid> {
-        let pid = fs::read_to_string(self.control_file(member, "pid")).ok()?;
-        Pid::from_raw(pid.trim().parse().ok()?).filter(is_alive)
+    fn cluster_of(&self, member: &Member) -> Option<&Cluster> {
+        self.cluster.as_ref().filter(|_| member.launch.is_none())
     }
 
-    pub(crate) fn is_running(&self, member: &Member) -> bool {
-        self.pid(member).is_some()
+    /// The member's process id, if it is running.
+    pub(crate) fn pid(&self, member: &Member) -> Option<u32> {
+        if let Some(cluster) = self.cluster_of(member) {
+            let mut processes = cluster.describe().processes.into_iter();
+            return processes.find(|process| process.name == member.name)?.pid;
+        }
+        let mut processes = self.processes.lock();
+        let process = processes.get_mut(&member.name)?;
+        process.is_running().then(|| process.pid())
     }
 
-    /// The group that owns the member's sockets.
-    pub(crate) fn group(&self, member: &Member) -> Result<u32> {
-        let pid = self.pid(member).with_context(|| format!("{} is not running", member.name))?;
-        Ok(fs::metadata(format!("/proc/{}", pid.as_raw_nonzero()))?.gid())
-    }
-
-    /// Signals a member and its children, since etcd runs under its guard. Says whom.
-    pub(crate) fn signal(&self, member: &Member, signal: Signal) -> Vec<Pid> {
-        let Some(pid) = self.pid(member) else { return Vec::new() };
-        let family = [vec![pid], children(pid)].concat();
+    pub(crate) fn signal(&self, member: &Member, signal: Signal) {
+        let pid = self.pid(member).and_then(|pid| Pid::from_raw(pid as i32));
         // This fails only if the process has just ended.
-        family.iter().for_each(|&pid| _ = kill_process(pid, signal));
-        family
+        _ = pid.map(|pid| kill_process(pid, signal));
     }
 
-    /// Sends a signal, and waits for the member to end.
-    pub(crate) async fn stop(&self, member: &Member, signal: Signal) -> Result<()> {
-        let family = self.signal(member, signal);
-        let deadline = Instant::now() + EXIT_PATIENCE;
-        while family.iter().any(is_alive) {
-            ensure!(Instant::now() < deadline, "{} outlived {signal:?}", member.name);
-            sleep(Duration::from_millis(10)).await;
-        }
-        // Its id may soon be a stranger's.
-        _ = fs::remove_file(self.control_file(member, "pid"));
-        Ok(())
-    }
-
-    /// Starts a member unless it is running, whatever state its disk is in.
-    pub(crate) async fn revive(&self, member: &Member) -> Result<()> {
-        if self.is_running(member) {
-            return Ok(());
-        }
-        match self.launches.get(&member.name) {
-            Some(launch) => {
-                let process = launch.clone().start().await?;
-                self.processes.lock().insert(member.name.clone(), process);
+    /// Sends SIGTERM, and waits for the member to end.
+    pub(crate) async fn drain(&self, member: &Member) -> Result<()> {
+        self.signal(member, Signal::TERM);
+        let ended = async {
+            while self.pid(member).is_some() {
+                sleep(Duration::from_millis(20)).await;
             }
-            None => _ = sandbox::run(self.cluster(&["start", &member.name])?).await?,
+        };
+        timeout(DRAIN_PATIENCE, ended).await.context("it outlived SIGTERM")
+    }
+
+    /// Crashes these members, all at once. They are gone when this returns.
+    pub(crate) async fn kill(&self, members: &[&Member]) -> Result<()> {
+        members.iter().for_each(|member| self.signal(member, Signal::KILL));
+        for member in members {
+            match self.cluster_of(member) {
+                Some(cluster) => cluster.kill(&member.name).await?,
+                None => drop(self.processes.lock().remove(&member.name)),
+            }
         }
         Ok(())
     }
 
-    pub(crate) async fn shut_down(&self) -> Result<()> {
-        self.processes.lock().clear();
-        if !self.embedded {
-            sandbox::run(self.cluster(&["down"])?).await?;
+    /// Starts these members, all at once as machines boot, whatever state their disks are in.
+    pub(crate) async fn revive(&self, members: &[&Member]) -> Result<()> {
+        try_join_all(members.iter().map(|member| self.start(member))).await.map(drop)
+    }
+
+    async fn start(&self, member: &Member) -> Result<()> {
+        if let Some(cluster) = self.cluster_of(member) {
+            cluster.start(&member.name).await?;
+        } else if let (Some(launch), None) = (&member.launch, self.pid(member)) {
+            let process = launch.clone().start().await?;
+            self.processes.lock().insert(member.name.clone(), process);
         }
         Ok(())
     }
-}
-
-/// A process has let go of its files and ports only when its last thread has ended.
-fn is_alive(pid: &Pid) -> bool {
-    let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
-    status.is_ok_and(|status| !status.contains("(zombie)") || !status.contains("Threads:\t1\n"))
-}
-
-fn children(parent: Pid) -> Vec<Pid> {
-    let line = format!("PPid:\t{}\n", parent.as_raw_nonzero());
-    let child = |entry: fs::DirEntry| {
-        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        fs::read_to_string(entry.path().join("status")).ok()?.contains(&line).then_some(pid)
-    };
-    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(child).collect()
 }

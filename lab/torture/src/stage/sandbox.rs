@@ -11,11 +11,6 @@ use lab_tools::Debian;
 
 const INSIDE: &str = "TESSERA_TORTURE_SANDBOX";
 
-/// The packages that partitions and clock jumps need.
-pub fn tools() -> Result<Debian> {
-    lab_tools::debian("torture", &["nftables", "libfaketime", "e2fsprogs", "iproute2"])
-}
-
 /// Whether this process is in the sandbox, and so may filter packets and mount disks.
 pub(crate) fn inside() -> bool {
     std::env::var_os(INSIDE).is_some()
@@ -38,35 +33,28 @@ pub(crate) fn enter(arguments: &[String], folder: &Path, tools: &Debian) -> Resu
     let probe = sandboxed().arg("true").stderr(Stdio::null()).status();
     let wrapper = folder.join("wrapper");
     let allowed = probe.is_ok_and(|status| status.success());
-    write_wrapper(&wrapper, folder, tools, allowed)?;
+    write_wrapper(&wrapper, folder, tools)?;
     let mut command = if allowed { sandboxed() } else { Command::new("env") };
     command.env("TESSERA_LAB_WRAPPER", wrapper).envs(allowed.then_some((INSIDE, "1")));
     Ok(command.arg(std::env::current_exe()?).args(arguments).status()?.success())
 }
 
-/// Writes the program that every daemon starts behind. It notes the daemon's process id, gives it
-/// a clock that a file controls, and a group by which the packet filter knows it.
-fn write_wrapper(path: &Path, folder: &Path, tools: &Debian, sandboxed: bool) -> Result<()> {
+/// Writes the program that every daemon starts behind. If there are control files in the daemon's
+/// name, it gets a clock that follows one, and the group that another names.
+fn write_wrapper(path: &Path, folder: &Path, tools: &Debian) -> Result<()> {
     let control = folder.join("control");
     fs::create_dir_all(&control)?;
-    let control = control.display();
-    let architecture = std::env::consts::ARCH;
-    let faketime = tools.root().join(format!("usr/lib/{architecture}-linux-gnu/faketime"));
-    let faketime = faketime.display();
-    let own_group = r#"setpriv --pdeathsig keep --clear-groups --regid "$group""#;
-    let own_group = if sandboxed { own_group } else { "" };
+    let faketime = format!("usr/lib/{}-linux-gnu/faketime", std::env::consts::ARCH);
+    let faketime = tools.root().join(faketime).join("libfaketimeMT.so.1");
+    let (control, faketime) = (control.display(), faketime.display());
     let script = format!(
         r#"#!/bin/sh
-name=$1; shift
-group=$(printf %s "$name" | cksum | cut -c 1-8)
-echo $$ > '{control}'/"$name.pid"
-case $name in node*|legacy*)
-    clock='{control}'/"$name.clock"
-    [ -e "$clock" ] || echo +0 > "$clock"
-    set -- env LD_PRELOAD='{faketime}/libfaketimeMT.so.1' FAKETIME_TIMESTAMP_FILE="$clock" \
-        FAKETIME_CACHE_DURATION=1 FAKETIME_DONT_FAKE_MONOTONIC=1 "$@"
-esac
-exec {own_group} "$@"
+control='{control}'/$1; shift
+[ -e "$control.clock" ] && set -- env LD_PRELOAD='{faketime}' FAKETIME_DONT_FAKE_MONOTONIC=1 \
+    FAKETIME_TIMESTAMP_FILE="$control.clock" FAKETIME_CACHE_DURATION=1 "$@"
+[ -e "$control.group" ] && set -- setpriv --pdeathsig keep --clear-groups \
+    --regid "$(cat "$control.group")" "$@"
+exec "$@"
 "#
     );
     fs::write(path, script)?;
