@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, statvfs};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The roles that surround the system. Their processor time is reported, but not held against it.
@@ -27,7 +27,10 @@ impl Processes {
             let role = match words.take(2).collect::<Vec<_>>()[..] {
                 ["tessera", "serve"] => TESSERA,
                 ["tessera-lab", "legacy-hub"] => LEGACY_HUB,
-                [name @ ("etcd" | "ceph-mon" | "ceph-mgr" | "ceph-osd" | "radosgw"), ..] => name,
+                ["tessera", "etcd"] | ["etcd", ..] => "etcd",
+                ["ceph-mon", ..] => "mon",
+                ["ceph-osd", ..] => "osd",
+                ["radosgw", ..] => "rgw",
                 _ => return None,
             };
             Some((role.to_owned(), pid))
@@ -78,6 +81,12 @@ pub(crate) fn evict(path: &Path) {
         // A file that cannot be opened is a socket, or has just been deleted.
         Err(_) => drop(File::open(path).map(|file| fadvise(file, 0, None, Advice::DontNeed))),
     }
+}
+
+/// The room left for temporary folders.
+pub(crate) fn free_disk_bytes() -> Result<u64> {
+    let disk = statvfs(std::env::temp_dir())?;
+    Ok(disk.f_bavail * disk.f_frsize)
 }
 
 /// An open loop holds a connection for every pull that is running, however many fall behind.

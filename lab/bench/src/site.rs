@@ -3,10 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use lab_cluster::{LegacyHub, Node, Operator};
+use lab_cluster::{Cluster, LegacyHub, Node, Operator, Options, ProcessEntry, Shape};
 
 use crate::main_job::estate::{Estate, USERS_FILE};
 use crate::processes::{LEGACY_HUB, Processes, TESSERA, evict};
+
+const CACHE_SETTING: &str = "TESSERA_CACHE_MEMORY";
+const NODE: &str = "node";
 
 /// Which Tessera to start. Nodes also inherit any `TESSERA_*` setting from the environment.
 #[derive(Debug, clap::Args)]
@@ -24,7 +27,12 @@ pub(crate) struct Site {
     /// One for each node.
     pub(crate) operators: Vec<Operator>,
     pub(crate) legacy: LegacyHub,
-    node: Node,
+    store: Store,
+}
+
+enum Store {
+    Embedded(Box<Node>),
+    Cluster(Box<Cluster>),
 }
 
 impl Site {
@@ -37,28 +45,67 @@ impl Site {
         legacy.process.launch.arguments.extend(users);
         legacy.process.restart().await?;
 
-        let cache = estate.cache_bytes().to_string();
-        let node =
-            Node::options().legacy(&legacy.url).env("TESSERA_CACHE_MEMORY", &cache).start().await?;
+        if !options.cluster {
+            let node = Node::options().legacy(&legacy.url);
+            let node = node.env(CACHE_SETTING, &estate.cache_bytes().to_string()).start().await?;
+            let (gateways, operators) = (vec![node.url.clone()], vec![node.operator.clone()]);
+            return Ok(Self { gateways, operators, legacy, store: Store::Embedded(node.into()) });
+        }
+
+        let shape = Shape::default();
+        let cache_bytes = estate.cache_bytes() / shape.nodes as u64;
+        let options = Options {
+            legacy: Some(legacy.url.clone()),
+            environment: [(CACHE_SETTING.into(), cache_bytes.to_string())].into(),
+            ..Options::default()
+        };
+        let cluster = Cluster::temporary(shape, options).await?;
+        let described = cluster.describe();
+        let operator = |admin_url| Operator { admin_url, token: described.admin_token.clone() };
         Ok(Self {
-            gateways: vec![node.url.clone()],
-            operators: vec![node.operator.clone()],
+            operators: described.admin_urls.iter().cloned().map(operator).collect(),
+            gateways: described.gateways,
             legacy,
-            node,
+            store: Store::Cluster(cluster.into()),
         })
     }
 
-    /// Empties the nodes' caches, and the kernel's of the stored files.
+    /// Empties the nodes' caches, and the kernel's of their files. Ceph's own are left as they are.
     pub(crate) async fn make_cold(&mut self) -> Result<()> {
-        self.node.process.terminate().await?;
-        evict(&self.node.data());
-        self.node.process.restart().await
+        match &mut self.store {
+            Store::Embedded(node) => {
+                node.process.terminate().await?;
+                evict(&node.data());
+                node.process.restart().await
+            }
+            Store::Cluster(cluster) => {
+                for node in cluster.describe().processes.iter().filter(|entry| entry.role == NODE) {
+                    cluster.kill(&node.name).await?;
+                    cluster.empty_disk(&node.name)?;
+                }
+                cluster.up().await
+            }
+        }
     }
 
     pub(crate) fn daemons(&self) -> Processes {
-        Processes(vec![
-            (LEGACY_HUB.into(), self.legacy.process.pid()),
-            (TESSERA.into(), self.node.process.pid()),
-        ])
+        let mut daemons = vec![(LEGACY_HUB.into(), self.legacy.process.pid())];
+        match &self.store {
+            Store::Embedded(node) => daemons.push((TESSERA.into(), node.process.pid())),
+            Store::Cluster(cluster) => {
+                for ProcessEntry { role, pid, .. } in cluster.describe().processes {
+                    let role = if role == NODE { TESSERA.into() } else { role };
+                    daemons.extend(pid.map(|pid| (role, pid)));
+                }
+            }
+        }
+        Processes(daemons)
+    }
+}
+
+impl SiteOptions {
+    /// How many times each stored byte is written to disk.
+    pub(crate) fn copies(&self) -> f64 {
+        if self.cluster { 3.0 } else { 1.0 }
     }
 }

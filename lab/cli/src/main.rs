@@ -4,6 +4,11 @@ mod commands;
 
 use clap::Parser;
 
+/// The system's allocator returns large buffers to the kernel, and the page faults that follow
+/// would be much of what generating load costs.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     commands::Command::parse().run().await

@@ -10,6 +10,7 @@ use reqwest::Method;
 use tessera_chunking::{Chunker, Hash, TreeHasher, verification_hash};
 use tessera_xet::xorb::{self, Scheme};
 use tessera_xet::{DedupAnswer, ListedChunk, ListedFile, ListedPack, Shard, Term};
+use tokio::task::JoinSet;
 
 use crate::client::{perform, send};
 use crate::content::compute;
@@ -19,6 +20,7 @@ use crate::{Content, Error, Pointer, Repository, Result, XetSession};
 const BLOCK_BYTES: u64 = 8_000_000;
 const QUERY_ONE_CHUNK_IN: u64 = 1024;
 const LEAST_CHUNKS_BETWEEN_QUERIES: usize = 256;
+const PACKS_IN_FLIGHT: usize = 4;
 const PLAIN_KEY: [u8; 32] = [0; 32];
 
 /// An open upload. Nothing in it is acknowledged before [`XetUpload::finish`].
@@ -35,6 +37,7 @@ pub struct XetUpload {
     /// The packs that places name. The hash of the open one is filled in when it is sent.
     packs: Vec<Hash>,
     open: Option<OpenPack>,
+    sending: JoinSet<Result<()>>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -62,6 +65,7 @@ impl Repository {
             known: HashMap::new(),
             packs: Vec::new(),
             open: None,
+            sending: JoinSet::new(),
         })
     }
 }
@@ -115,6 +119,7 @@ impl XetUpload {
             }
         }
         self.send_open_pack().await?;
+        self.wait_until_sending(0).await?;
 
         let runs = placed.chunk_by(|(_, a), (_, b)| (a.pack, a.chunk + 1) == (b.pack, b.chunk));
         let terms = runs.map(|run| Term {
@@ -179,11 +184,22 @@ impl XetUpload {
             return Ok(());
         };
         let hash = tree(&listed).pack_hash();
-        let body = compute(move || xorb::encode(chunks, Scheme::GroupedLz4)).await;
-        self.session.send_pack(&hash, body).await?;
+        self.wait_until_sending(PACKS_IN_FLIGHT - 1).await?;
+        let session = self.session.clone();
+        self.sending.spawn(async move {
+            let body = compute(move || xorb::encode(chunks, Scheme::GroupedLz4)).await;
+            session.send_pack(&hash, body).await
+        });
         self.packs[index] = hash;
         self.shard.packs.push(ListedPack { hash, chunks: listed });
         self.sent_bytes += plain_bytes as u64;
+        Ok(())
+    }
+
+    async fn wait_until_sending(&mut self, most_packs: usize) -> Result<()> {
+        while self.sending.len() > most_packs {
+            self.sending.join_next().await.expect("a pack is being sent").expect("no panic")?;
+        }
         Ok(())
     }
 }

@@ -15,11 +15,14 @@ use super::operate::{operate, prepare, watch};
 use super::record::Record;
 use super::report::Report;
 use super::workload::{Shape, Workload};
+use crate::processes::free_disk_bytes;
 use crate::site::{Site, SiteOptions};
 
 const LEAST_GBPS: f64 = 0.5;
 /// The search ends when the lowest load that failed is within this factor of the highest that passed.
 const RESOLUTION: f64 = 1.1;
+/// What a run stores for each byte that it reads, with room to spare.
+const DISK_PER_BYTE_READ: f64 = 0.3;
 const TIME_TO_PLAN: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
@@ -51,6 +54,8 @@ struct Search {
     /// The highest load that was served on time, or 0.
     on_time_gbps: f64,
     gbps_per_busy_core: f64,
+    /// If so, a higher load might have passed too.
+    stopped_for_disk: bool,
     runs: Vec<Report>,
 }
 
@@ -80,7 +85,15 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let mut next = Some(args.gbps.unwrap_or(args.from));
     while let Some(gbps) = next {
         let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        let record = run_once(Workload { seed, gbps, shape: args.shape }, &args.site).await?;
+        let workload = Workload { seed, gbps, shape: args.shape };
+        let disk_bytes = workload.read_bytes() * DISK_PER_BYTE_READ * args.site.copies();
+        if disk_bytes > free_disk_bytes()? as f64 {
+            let advice = "set TMPDIR to a larger disk, or lower --seconds";
+            eprintln!("Stopping, because {gbps:.1} Gb/s could fill the disk: {advice}");
+            search.stopped_for_disk = true;
+            break;
+        }
+        let record = run_once(workload, &args.site).await?;
         if let Some(path) = &args.record {
             std::fs::write(path, serde_json::to_vec(&record)?)?;
         }
