@@ -51,6 +51,9 @@ pub fn router(hub: Hub, config: GatewayConfig) -> Router {
         .merge(lfs::routes())
         .merge(bridge::routes())
         .merge(chunk_api::routes())
+        .method_not_allowed_fallback(async || {
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
+        })
         .fallback(async || ApiError::new(StatusCode::NOT_FOUND, "this hub serves no such route"))
         .with_state(Arc::new(Gateway { hub, config, large_commits, shard_memory_kib }))
 }

@@ -8,6 +8,7 @@ use axum::http::header::{AUTHORIZATION, HOST};
 use axum::http::request::Parts;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use serde::de::DeserializeOwned;
 use tessera_hub::{Caller, Kind, RepositoryName};
 
 use crate::Shared;
@@ -146,5 +147,17 @@ impl FromRequestParts<Shared> for Query {
 
     async fn from_request_parts(parts: &mut Parts, _: &Shared) -> Result<Self, Infallible> {
         Ok(Self::parse(parts.uri.query().unwrap_or_default().as_bytes()))
+    }
+}
+
+/// A route's other parameters: axum's extractor, refusing in our form.
+pub(crate) struct Path<T>(pub(crate) T);
+
+impl<T: DeserializeOwned + Send> FromRequestParts<Shared> for Path<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
+        let found = axum::extract::Path::from_request_parts(parts, gateway).await;
+        found.map(|found| Self(found.0)).map_err(ApiError::invalid)
     }
 }

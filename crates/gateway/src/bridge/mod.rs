@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use axum::Router;
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::header::{
     ACCEPT_RANGES, CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_RANGE, CONTENT_TYPE, ETAG, IF_RANGE,
     X_CONTENT_TYPE_OPTIONS,
@@ -27,6 +27,7 @@ pub(crate) use self::body::{Source, respond};
 pub(crate) use self::range::{Wanted, content_range, unsatisfiable};
 use crate::Shared;
 use crate::error::Result;
+use crate::request::Path;
 
 pub(crate) fn routes() -> Router<Shared> {
     Router::new().route("/content/{ticket}", get(content))

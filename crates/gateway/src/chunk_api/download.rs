@@ -1,7 +1,7 @@
 //! Reading by chunks: what to fetch, the fetches themselves, and a file's real list of chunks.
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::header::CONTENT_RANGE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -15,7 +15,7 @@ use super::pass::Shown;
 use crate::Shared;
 use crate::bridge::{Wanted, content_range, respond, unsatisfiable};
 use crate::error::{ApiError, Result};
-use crate::request::{BaseUrl, Query};
+use crate::request::{BaseUrl, Path, Query};
 
 /// How much of a file one chunk list covers. No chunk but a file's last is under 8 KiB, so even
 /// the longest list has about 65,536 entries.

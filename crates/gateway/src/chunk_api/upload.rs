@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::{Stream, stream};
@@ -20,6 +20,7 @@ use super::pass::Shown;
 use crate::Shared;
 use crate::body::Incoming;
 use crate::error::{ApiError, Result};
+use crate::request::Path;
 
 /// A client's upload waits for each answer, and can do without one.
 const QUERY_PATIENCE: Duration = Duration::from_secs(30);

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::header::ETAG;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
@@ -14,6 +14,7 @@ use tracing::Instrument;
 use crate::Shared;
 use crate::body::{Incoming, JsonBody};
 use crate::error::{ApiError, Result};
+use crate::request::Path;
 
 /// The work has a task of its own. git-lfs hangs up 30 s after its last byte and then asks whether
 /// the object exists, so a file that has arrived must be finished even if nobody is listening.

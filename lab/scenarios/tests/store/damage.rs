@@ -1,0 +1,106 @@
+//! A flipped bit on disk gives an error, never wrong bytes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use lab_driver::{Edit, Protocol};
+use lab_scenarios::files::{MIB, ensure_same, mixture, noise};
+
+use crate::{Scene, ensure_both_read};
+
+fn files_under(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        files.extend(if path.is_dir() { files_under(&path)? } else { vec![path] });
+    }
+    Ok(files)
+}
+
+/// The largest object, which is the pack of the only large file.
+fn pack(scene: &Scene) -> Result<(PathBuf, Vec<u8>)> {
+    let objects = files_under(&scene.node.data().join("objects"))?;
+    let path = objects
+        .into_iter()
+        .max_by_key(|path| path.metadata().map_or(0, |file| file.len()))
+        .unwrap();
+    Ok((path.clone(), fs::read(path)?))
+}
+
+#[tokio::test]
+async fn no_flipped_bit_in_a_pack_reaches_a_reader() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let bytes = mixture(1, 3 * MIB);
+    scene.engine.push(Protocol::WholeFile, "main", "weights", bytes.clone()).await?;
+    let (path, sound) = pack(&scene)?;
+    // The table is at one end, and every codec lies between.
+    let (ends, last) = ([0, 9, 60, 500], sound.len() - 1);
+    let places = ends
+        .into_iter()
+        .chain(ends.map(|back| last - back))
+        .chain((1..12).map(|part| last * part / 12));
+    for place in places {
+        let mut flipped = sound.clone();
+        flipped[place] ^= 1 << (place % 8);
+        scene.node.process.kill();
+        fs::write(&path, flipped)?;
+        scene.node.process.restart().await?;
+        for protocol in Protocol::BOTH {
+            let outcome = scene.engine.pull(protocol, "main", "weights").await;
+            assert!(outcome.is_err(), "{protocol:?} did not notice byte {place} of {last}");
+            let middle = 700_000..1_400_000;
+            if let Ok(part) = scene.engine.pull_range(protocol, "main", "weights", middle).await {
+                ensure_same(&part, &bytes[700_000..1_400_000])?;
+            }
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_found_damaged_is_asked_for_again_and_healed() -> Result<()> {
+    for protocol in Protocol::BOTH {
+        let mut scene = Scene::start().await?;
+        let bytes = noise(1, 3 * MIB);
+        scene.engine.push(protocol, "main", "weights", bytes.clone()).await?;
+        let (path, mut stored) = pack(&scene)?;
+        stored[MIB] ^= 1;
+        fs::write(path, stored)?;
+        scene.node.process.restart().await?;
+        assert!(scene.engine.pull(protocol, "main", "weights").await.is_err());
+
+        assert!(
+            scene.engine.push(protocol, "main", "weights", bytes.clone()).await?.sent_bytes > 0
+        );
+        scene.node.process.restart().await?;
+        ensure_both_read(&scene.engine, "weights", &bytes).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_metadata_is_not_believed() -> Result<()> {
+    const TEXT: &[u8] = b"a small file lives in its root";
+    // A bit of a file's content, and then a bit of its path in the tree.
+    for victim in [TEXT, b"notes.txt"] {
+        let mut scene = Scene::start().await?;
+        scene.engine.commit("main", &[Edit::Inline("notes.txt", TEXT)]).await?;
+        scene.node.process.terminate().await?;
+        let mut flips = 0;
+        for path in files_under(&scene.node.data())? {
+            let mut stored = fs::read(&path)?;
+            while let Some(place) = stored.windows(victim.len()).position(|window| window == victim)
+            {
+                stored[place] ^= 1;
+                flips += 1;
+                fs::write(&path, &stored)?;
+            }
+        }
+        assert!(flips > 0);
+        scene.node.process.restart().await?;
+        let error = scene.engine.pull(Protocol::WholeFile, "main", "notes.txt").await.unwrap_err();
+        assert_eq!(error.status(), Some(500), "{error}");
+    }
+    Ok(())
+}

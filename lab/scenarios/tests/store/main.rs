@@ -1,0 +1,77 @@
+//! One node against bad input, attackers, damage and crashes, through both protocols.
+
+mod api;
+mod attacks;
+mod bad_input;
+mod crashes;
+mod damage;
+mod full_disk;
+
+use std::fmt::Debug;
+
+use anyhow::Result;
+use lab_cluster::Node;
+use lab_driver::{Client, Content, Pointer, Protocol, Repository};
+use lab_scenarios::files::{ensure_same, noise};
+use reqwest::RequestBuilder;
+use serde_json::Value;
+
+/// A node on which `ada` has the private repository `ada/engine`.
+struct Scene {
+    node: Node,
+    ada: Client,
+    engine: Repository,
+}
+
+impl Scene {
+    async fn start() -> Result<Self> {
+        Self::on(Node::start().await?).await
+    }
+
+    async fn on(node: Node) -> Result<Self> {
+        let ada = Client::new(&node.url).token(&node.operator.create_token("ada").await?);
+        let engine = ada.model("ada/engine");
+        engine.create(true).await?;
+        Ok(Self { node, ada, engine })
+    }
+
+    /// Whoever holds a token made by `tessera token create ARGUMENTS`.
+    async fn client(&self, arguments: &[&str]) -> Result<Client> {
+        let token = self.node.operator.run(&[&["token", "create"], arguments].concat()).await?;
+        Ok(self.ada.token(token.trim()))
+    }
+
+    /// All that a client can see of `ada/engine`, and how much the operator is told is stored.
+    async fn state(&self) -> Result<[Value; 4]> {
+        let (tree, objects) = (self.engine.tree("main").await?, self.engine.large_files().await?);
+        let stored = self.node.operator.status().await?["logical_bytes"].take();
+        Ok([self.engine.refs().await?, tree.into(), objects.into(), stored])
+    }
+
+    /// Sends a request as it is, and gives the reply's status.
+    async fn status(request: RequestBuilder) -> Result<u16> {
+        Ok(request.send().await?.status().as_u16())
+    }
+}
+
+/// Incompressible bytes, and the truth about them.
+async fn file(seed: u64, length: usize) -> (Vec<u8>, Content, Pointer) {
+    let bytes = noise(seed, length);
+    let content = Content::from(bytes.clone());
+    let pointer = content.pointer().await;
+    (bytes, content, pointer)
+}
+
+async fn ensure_both_read(repository: &Repository, path: &str, expected: &[u8]) -> Result<()> {
+    for protocol in Protocol::BOTH {
+        ensure_same(&repository.pull(protocol, "main", path).await?, expected)?;
+    }
+    Ok(())
+}
+
+#[track_caller]
+fn assert_refused<T: Debug>(outcome: lab_driver::Result<T>, status: u16, complaint: &str) {
+    let error = outcome.expect_err("it should have been refused");
+    assert_eq!(error.status(), Some(status), "{error}");
+    assert!(error.to_string().contains(complaint), "{error}");
+}
