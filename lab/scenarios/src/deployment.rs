@@ -1,9 +1,10 @@
 //! The shapes in which Tessera runs, behind one face, so that a scenario can run on each.
 
+use std::any::Any;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Result, ensure};
-use lab_cluster::{LegacyHub, Node, Operator};
+use lab_cluster::{Cluster, LegacyHub, Node, Operator, Options, Shape};
 
 use crate::User;
 
@@ -20,7 +21,8 @@ pub struct Deployment {
     /// The hub that it stands in front of, until that is turned off.
     pub legacy: Option<LegacyHub>,
     users_made: AtomicUsize,
-    _node: Node,
+    /// A node or a cluster, which dies with this.
+    _processes: Box<dyn Any + Send + Sync>,
 }
 
 impl Deployment {
@@ -35,9 +37,29 @@ impl Deployment {
         Ok(Self::on_node(Node::options().legacy(&legacy.url).start().await?, Some(legacy)))
     }
 
+    /// Three nodes on etcd and Ceph, in front of a legacy hub that has authority over everything.
+    pub async fn cluster_before_migration() -> Result<Self> {
+        let legacy = start_legacy_hub().await?;
+        let options = Options { legacy: Some(legacy.url.clone()), ..Options::default() };
+        let cluster = Cluster::temporary(Shape::default(), options).await?;
+        Ok(Self {
+            gateways: cluster.describe().gateways,
+            operator: cluster.operator(),
+            legacy: Some(legacy),
+            users_made: AtomicUsize::new(0),
+            _processes: Box::new(cluster),
+        })
+    }
+
     fn on_node(node: Node, legacy: Option<LegacyHub>) -> Self {
         let (gateways, operator) = (vec![node.url.clone()], node.operator.clone());
-        Self { gateways, operator, legacy, users_made: AtomicUsize::new(0), _node: node }
+        Self {
+            gateways,
+            operator,
+            legacy,
+            users_made: AtomicUsize::new(0),
+            _processes: Box::new(node),
+        }
     }
 
     /// The URL of a gateway. Successive indexes go round them all.

@@ -84,42 +84,48 @@ impl Assembly {
         !self.present[index].load(Relaxed)
     }
 
-    /// Puts `bytes` wherever the file wants them, and returns their hash.
-    pub(super) fn offer(&self, bytes: &[u8]) -> Result<Hash> {
-        let hash = Hash::of_chunk(bytes);
-        self.spread(&hash, bytes, None)?;
-        Ok(hash)
+    /// Puts each of `chunks` wherever the file wants it, and returns their hashes.
+    pub(super) fn offer(&self, chunks: &[impl AsRef<[u8]>]) -> Result<Vec<Hash>> {
+        let (mut hashes, mut writes) = (Vec::new(), Vec::new());
+        for bytes in chunks.iter().map(AsRef::as_ref) {
+            let hash = Hash::of_chunk(bytes);
+            writes.extend(self.claim(&hash).map(|index| (self.layout.offsets[index], bytes)));
+            hashes.push(hash);
+        }
+        self.partial.write(&writes).map(|()| hashes)
     }
 
-    /// Takes the bytes that were fetched for chunk `index`, and says whether they are right.
-    pub(super) fn accept(&self, index: usize, bytes: &[u8]) -> Result<bool> {
-        Ok(self.offer(bytes)? == self.layout.hashes[index])
+    /// Takes the bytes that were fetched for a run of chunks, and says whether they are all right.
+    pub(super) fn accept(&self, run: Range<usize>, bytes: &[u8]) -> Result<bool> {
+        let within = |index: usize| self.layout.length(run.start..index);
+        let chunks: Vec<_> =
+            run.clone().map(|index| &bytes[within(index)..within(index + 1)]).collect();
+        Ok(self.offer(&chunks)? == self.layout.hashes[run])
     }
 
     /// Keeps those of these chunks that an earlier pull left in their places.
     pub(super) fn recover(&self, chunks: Range<usize>) -> Result<()> {
         let mut buffer = Vec::with_capacity(MAX_CHUNK_BYTES);
-        for index in chunks {
-            if self.lacks(index) && self.layout.is_in_place(&self.partial.file, index, &mut buffer)
+        for found in chunks {
+            if self.lacks(found) && self.layout.is_in_place(&self.partial.file, found, &mut buffer)
             {
-                self.spread(&self.layout.hashes[index], &buffer, Some(index))?;
+                let others = self.claim(&self.layout.hashes[found]).filter(|&index| index != found);
+                let writes: Vec<_> =
+                    others.map(|index| (self.layout.offsets[index], &buffer[..])).collect();
+                self.partial.write(&writes)?;
             }
         }
         Ok(())
     }
 
-    /// All of a chunk's places are filled by whoever claims the first. If a write fails, so does
-    /// the pull, so the marks can be set beforehand.
-    fn spread(&self, hash: &Hash, bytes: &[u8], found_at: Option<usize>) -> Result<()> {
+    /// The places of a chunk, for the first caller only, who must fill them all. If a write fails
+    /// so does the pull, which is why they can be marked present beforehand.
+    fn claim(&self, hash: &Hash) -> impl Iterator<Item = usize> + use<'_> {
         let first = self.first.get(hash).filter(|&&first| !self.present[first].swap(true, Relaxed));
-        for index in std::iter::successors(first.copied(), |&index| self.next[index]) {
+        std::iter::successors(first.copied(), |&index| self.next[index]).inspect(|&index| {
             self.present[index].store(true, Relaxed);
-            if found_at != Some(index) {
-                self.partial.write(self.layout.offsets[index], bytes)?;
-            }
-            self.progress.process(bytes.len() as u64);
-        }
-        Ok(())
+            self.progress.process(self.layout.length(index..index + 1) as u64);
+        })
     }
 
     /// The runs of chunks still to fetch, each distinct chunk once, each run about `most_bytes` at most.
@@ -167,10 +173,10 @@ mod tests {
         let target = folder.path().join("file");
         let assembly = assembly(&target, &[b"aa", b"b", b"aa", b"ccc"]);
         assert_eq!(assembly.missing(100), [0..2, 3..4]);
-        assert!(!assembly.accept(1, b"x").unwrap());
-        assert!(assembly.accept(0, b"aa").unwrap());
+        assert!(!assembly.accept(1..2, b"x").unwrap());
+        assert!(assembly.accept(0..1, b"aa").unwrap());
         assert_eq!(assembly.missing(100), [1..2, 3..4]);
-        assert!(assembly.accept(1, b"b").unwrap() && assembly.accept(3, b"ccc").unwrap());
+        assert!(assembly.accept(1..2, b"b").unwrap() && assembly.accept(3..4, b"ccc").unwrap());
         assembly.finish().unwrap();
         assert_eq!(std::fs::read(target).unwrap(), b"aabaaccc");
     }
@@ -179,11 +185,11 @@ mod tests {
     fn a_partial_file_of_another_version_gives_only_what_is_right() {
         let folder = tempfile::tempdir().unwrap();
         let target = folder.path().join("file");
-        Partial::open(&target).unwrap().write(0, b"aaXcccYY and a tail").unwrap();
+        Partial::open(&target).unwrap().write(&[(0, b"aaXcccYY and a tail")]).unwrap();
         let assembly = assembly(&target, &[b"aa", b"b", b"ccc", b"aa"]);
         assembly.recover(0..4).unwrap();
         assert_eq!(assembly.missing(100), vec![1..2; 1]);
-        assembly.offer(b"b").unwrap();
+        assembly.offer(&[b"b"]).unwrap();
         assembly.finish().unwrap();
         assert_eq!(std::fs::read(target).unwrap(), b"aabcccaa");
     }

@@ -25,14 +25,14 @@ use crate::{Error, Result};
 
 const RANGE_BYTES: usize = 16 << 20;
 /// Chunks are verified and written this many at a time, which is all that an interruption loses.
-const BATCH_CHUNKS: usize = 16;
+const BATCH_CHUNKS: usize = 32;
 /// A local file is searched in segments, side by side.
 const SEGMENT_BYTES: u64 = 32 << 20;
 const SEGMENT_CHUNKS: usize = 512;
 /// A chunker that starts anywhere finds the true boundaries within a few chunks. Each segment
 /// reads this far into the next, to cover the chunks which that one miscuts.
 const OVERLAP_BYTES: u64 = 1 << 20;
-const BLOCK_BYTES: usize = 1 << 20;
+const BLOCK_BYTES: usize = 2 << 20;
 const MOST_DISK_THREADS: usize = 8;
 
 /// The file's chunks, once they have been seen to have its hash.
@@ -127,9 +127,10 @@ async fn take_from(path: &Path, assembly: &Arc<Assembly>) -> Result<()> {
                 break;
             }
             chunker.push(block.split().freeze(), &mut chunks);
-            chunks.drain(..).try_for_each(|chunk| assembly.offer(&chunk).map(drop))?;
+            assembly.offer(&chunks)?;
+            chunks.clear();
         }
-        chunker.finish().map_or(Ok(()), |last| assembly.offer(&last).map(drop))
+        assembly.offer(chunker.finish().as_slice()).map(drop)
     })
     .await
 }
@@ -163,22 +164,11 @@ async fn fetch(source: &Source<'_>, assembly: &Arc<Assembly>, run: Range<usize>)
             let batch = start..run.end.min(start + BATCH_CHUNKS);
             let pieces = reader.take(layout.length(batch.clone())).await?;
             let assembly = assembly.clone();
-            if !compute(move || accept(&assembly, batch, &pieces.concat())).await? {
+            if !compute(move || assembly.accept(batch, &pieces.concat())).await? {
                 return Err(Error::Mismatch(format!("a chunk of {}", source.entry.path)));
             }
         }
         Ok(())
     };
     source.client.transport.retry("fetching a range", attempt).await
-}
-
-fn accept(assembly: &Assembly, batch: Range<usize>, mut bytes: &[u8]) -> Result<bool> {
-    for index in batch {
-        let chunk;
-        (chunk, bytes) = bytes.split_at(assembly.layout.length(index..index + 1));
-        if !assembly.accept(index, chunk)? {
-            return Ok(false);
-        }
-    }
-    Ok(true)
 }

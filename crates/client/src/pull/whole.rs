@@ -59,11 +59,13 @@ async fn complete(source: &Source<'_>, partial: &Arc<Partial>) -> Result<Digest>
     while let Some(pieces) = ranges.try_next().await? {
         let (partial, start) = (partial.clone(), offset);
         (digest, offset) = compute(move || {
-            for piece in pieces {
-                digest.update(&piece);
-                partial.write(offset, &piece)?;
+            let mut writes = Vec::new();
+            for piece in &pieces {
+                digest.update(piece);
+                writes.push((offset, &piece[..]));
                 offset += piece.len() as u64;
             }
+            partial.write(&writes)?;
             Ok::<_, Error>((digest, offset))
         })
         .await?;

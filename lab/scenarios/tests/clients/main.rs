@@ -5,7 +5,7 @@ mod errors;
 mod matrix;
 mod operations;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use lab_scenarios::Deployment;
 
 /// Makes a test of each scenario on each deployment that is cheap to start, and one function that
@@ -14,6 +14,11 @@ macro_rules! scenarios {
     ($($area:ident::$scenario:ident),* $(,)?) => {
         scenarios!(@on embedded: $($area::$scenario),*);
         scenarios!(@on before_migration: $($area::$scenario),*);
+
+        async fn every_scenario(on: &Deployment) -> Result<()> {
+            $(Box::pin($area::$scenario(on)).await.context(stringify!($scenario))?;)*
+            Ok(())
+        }
     };
     (@on $deployment:ident: $($area:ident::$scenario:ident),*) => {
         mod $deployment {
@@ -41,4 +46,11 @@ scenarios![
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_client_reads_after_a_migration_what_any_wrote_before_it() -> Result<()> {
     matrix::across_a_migration(&mut Deployment::before_migration().await?).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_whole_migration_and_then_every_scenario_work_on_the_cluster() -> Result<()> {
+    let mut cluster = Deployment::cluster_before_migration().await?;
+    matrix::across_a_migration(&mut cluster).await?;
+    every_scenario(&cluster).await
 }
