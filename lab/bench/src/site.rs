@@ -47,7 +47,8 @@ impl Site {
 
         if !options.cluster {
             let node = Node::options().legacy(&legacy.url);
-            let node = node.env(CACHE_SETTING, &estate.cache_bytes().to_string()).start().await?;
+            let node =
+                node.env(CACHE_SETTING, &format!("{}B", estate.cache_bytes())).start().await?;
             let (gateways, operators) = (vec![node.url.clone()], vec![node.operator.clone()]);
             return Ok(Self { gateways, operators, legacy, store: Store::Embedded(node.into()) });
         }
@@ -56,7 +57,7 @@ impl Site {
         let cache_bytes = estate.cache_bytes() / shape.nodes as u64;
         let options = Options {
             legacy: Some(legacy.url.clone()),
-            environment: [(CACHE_SETTING.into(), cache_bytes.to_string())].into(),
+            environment: [(CACHE_SETTING.into(), format!("{cache_bytes}B"))].into(),
             ..Options::default()
         };
         let cluster = Cluster::temporary(shape, options).await?;
