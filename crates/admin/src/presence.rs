@@ -64,7 +64,7 @@ pub struct Node {
 }
 
 impl Record for Node {
-    const TABLE: &'static str = "node";
+    const TABLE: &'static str = "presence";
 }
 
 impl Node {

@@ -21,6 +21,7 @@ mod marks;
 mod metrics;
 mod protocol;
 mod references;
+mod relink;
 mod report;
 mod run;
 mod schedule;
@@ -37,6 +38,7 @@ use tessera_store::Store;
 
 pub use check::{CheckReport, Damage, DamagedFile, Depth};
 pub use error::{Error, Result};
+pub use relink::relink;
 pub use report::{MarkCost, Report};
 pub use schedule::LastRun;
 pub use settings::{DeletionCap, Options, Settings};

@@ -28,6 +28,8 @@ pub enum Error {
     DamagedRecord { key: String },
     #[error("the metadata store is damaged ({cause}); restore it from a backup")]
     DamagedStore { cause: String },
+    #[error("the backup file cannot be used: {cause}")]
+    UnusableBackup { cause: String },
     #[error("the metadata record {key} has format {found}, not {known}; upgrade this node")]
     UnknownFormat { key: String, found: u8, known: u8 },
     #[error("the metadata store has {stored} partitions, not {configured}; correct the setting")]
@@ -48,7 +50,9 @@ impl Error {
             Self::Unavailable { .. } | Self::Overloaded | Self::Unsettled => ErrorKind::Retry,
             Self::Full => ErrorKind::Full,
             Self::TooLarge { .. } => ErrorKind::Invalid,
-            Self::DamagedRecord { .. } | Self::DamagedStore { .. } => ErrorKind::Corrupt,
+            Self::DamagedRecord { .. }
+            | Self::DamagedStore { .. }
+            | Self::UnusableBackup { .. } => ErrorKind::Corrupt,
             Self::UnknownFormat { .. }
             | Self::PartitionCount { .. }
             | Self::ForeignPartition { .. }

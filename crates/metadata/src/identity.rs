@@ -48,8 +48,8 @@ pub(crate) enum Phase {
     Creating,
     /// In use.
     Open,
-    /// A restore has begun and not ended. Nothing may use the store.
-    Restoring,
+    /// The restore of a backup of this date has not ended. No node may use the store.
+    Restoring(Timestamp),
     /// In use, but restored from a backup of this date, so nothing may be collected.
     Held(Timestamp),
 }
@@ -80,7 +80,7 @@ impl Metadata {
                     }
                     match phase {
                         Phase::Creating => metadata.finish_creation(origin).await?,
-                        Phase::Restoring => {
+                        Phase::Restoring(_) => {
                             let cause = "a restore into it has not finished".into();
                             return Err(Error::Misconfigured { cause });
                         }

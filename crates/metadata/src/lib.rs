@@ -35,6 +35,7 @@ mod record;
 mod sqlite;
 mod transaction;
 
+pub mod backup;
 pub mod conformance;
 pub mod engine;
 pub mod guard;

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -16,6 +17,9 @@ use crate::health::Health;
 use crate::metrics::Metrics;
 use crate::owner::CLAIMS;
 use crate::{Bucket, Error, MemoryBucket, Owner, Result};
+
+/// Longer than it takes for a cell to count as stalled, so that a second try goes elsewhere.
+const OUTRUN_AFTER: Duration = Duration::from_secs(4);
 
 /// A bucket's place in the list of buckets. It never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,6 +97,22 @@ impl Objects {
             self.writable.iter().copied().filter(|&cell| !self.is_stalled(cell)).collect();
         let choice = if flowing.is_empty() { &*self.writable } else { &flowing };
         choice[tessera_runtime::random::<u32>() as usize % choice.len()]
+    }
+
+    /// Whether `cell` is stalled while another could take its writes.
+    pub fn is_outrun(&self, cell: Cell) -> bool {
+        self.is_stalled(cell) && self.writable.iter().any(|&other| !self.is_stalled(other))
+    }
+
+    /// Returns once a write to `cell` that begins now had better start again elsewhere.
+    pub async fn until_outrun(&self, cell: Cell) {
+        if *self.writable == [cell] {
+            return future::pending().await;
+        }
+        tokio::time::sleep(OUTRUN_AFTER).await;
+        while !self.is_outrun(cell) {
+            tokio::time::sleep(OUTRUN_AFTER / 4).await;
+        }
     }
 
     /// Whether this node's writes to a cell are hanging, or have lately failed.

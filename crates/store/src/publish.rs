@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Pack};
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
-use tessera_objects::ObjectKey;
+use tessera_objects::{Cell, ObjectKey};
 use tessera_runtime::{Timestamp, fault, random};
 
 use crate::{PackRecord, Result, Store};
@@ -67,12 +67,26 @@ pub enum Published {
 }
 
 impl Store {
-    /// Announces a new object for `pack`, and then writes it.
+    /// Announces a new object for `pack`, and then writes it. If its cell stalls or fails, that
+    /// object is left to become a stray, and another is tried in another cell.
     pub async fn stage(&self, pack: &Pack) -> Result<Staged> {
+        let cell = self.objects().choose_cell();
+        tokio::select! {
+            biased;
+            staged = self.stage_in(cell, pack) => match staged {
+                Err(_) if self.objects().is_outrun(cell) => {}
+                staged => return staged,
+            },
+            () = self.objects().until_outrun(cell) => {}
+        }
+        self.stage_in(self.objects().choose_cell(), pack).await
+    }
+
+    async fn stage_in(&self, cell: Cell, pack: &Pack) -> Result<Staged> {
         let text = pack.hash.to_string();
         let nonce: u128 = if fault::planted("BUG_KEY_IS_HASH") { 0 } else { random() };
         let name = format!("{}/{text}-{nonce:032x}", &text[..2]);
-        let object = ObjectKey { cell: self.objects().choose_cell(), name };
+        let object = ObjectKey { cell, name };
 
         let key = Intent::key(self.metadata(), &pack.hash, &object);
         let mut transaction = Transaction::new(key.partition());

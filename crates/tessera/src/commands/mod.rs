@@ -1,6 +1,7 @@
 //! One file for each command: its `Args`, with examples, and its `run`.
 
 mod audit;
+mod backup;
 mod check;
 mod completions;
 mod config;
@@ -39,6 +40,7 @@ pub(crate) enum Command {
     Token(token::Args),
     Org(org::Args),
     Audit(audit::Args),
+    Backup(backup::Args),
     Etcd(etcd::Args),
     Completions(completions::Args),
 }
@@ -60,6 +62,7 @@ impl Command {
             Self::Token(args) => token::run(args, output).await,
             Self::Org(args) => org::run(args, output).await,
             Self::Audit(args) => audit::run(args, output).await,
+            Self::Backup(args) => backup::run(args, output).await,
             Self::Etcd(args) => etcd::run(args, output).await,
             Self::Completions(args) => completions::run(args),
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tessera_admin::ApiError;
 use tessera_metadata::engine::Engine;
-use tessera_metadata::{EtcdConfig, EtcdEngine, Metadata, SqliteEngine};
+use tessera_metadata::{EtcdConfig, EtcdEngine, Identity, Metadata, SqliteEngine};
 use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner, S3Bucket, S3Config};
 use tessera_runtime::ErrorKind;
 
@@ -54,6 +54,23 @@ impl Engines {
         })
     }
 
+    /// The object store, on behalf of the metadata store `identity`.
+    pub(crate) fn objects(&self, identity: Identity) -> Result<Objects, ApiError> {
+        let mut buckets: Vec<Arc<dyn Bucket>> = Vec::new();
+        for cell in &self.cells {
+            buckets.push(Arc::new(S3Bucket::new(cell.clone())?));
+        }
+        if buckets.is_empty() {
+            buckets.push(Arc::new(DirectoryBucket::open(self.data.join("objects"))?));
+        }
+        let owner = Owner { store: identity.store, generation: identity.generation };
+        let mut objects = Objects::new(owner, buckets);
+        if !self.write_cells.is_empty() {
+            objects = objects.writing_to(self.write_cells.clone())?;
+        }
+        Ok(objects)
+    }
+
     /// Opens the store, waiting for as long as the metadata engine is unavailable.
     pub(crate) async fn open(&self) -> Result<(Metadata, Objects), ApiError> {
         let (metadata, identity) = loop {
@@ -68,18 +85,7 @@ impl Engines {
             tokio::time::sleep(RETRY_PAUSE).await;
         };
 
-        let mut buckets: Vec<Arc<dyn Bucket>> = Vec::new();
-        for cell in &self.cells {
-            buckets.push(Arc::new(S3Bucket::new(cell.clone())?));
-        }
-        if buckets.is_empty() {
-            buckets.push(Arc::new(DirectoryBucket::open(self.data.join("objects"))?));
-        }
-        let owner = Owner { store: identity.store, generation: identity.generation };
-        let mut objects = Objects::new(owner, buckets);
-        if !self.write_cells.is_empty() {
-            objects = objects.writing_to(self.write_cells.clone())?;
-        }
+        let objects = self.objects(identity)?;
         // A cell that is down must not keep the others from serving. It is checked on first use.
         match tokio::time::timeout(10 * RETRY_PAUSE, objects.confirm_owner()).await {
             Ok(Ok(())) => {}

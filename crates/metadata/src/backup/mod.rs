@@ -1,0 +1,187 @@
+//! Copies a running store to a file, and a file into an empty store on any engine.
+//!
+//! Invariant (saved): a backup holds every record that stood from its start to its end. Each
+//! partition is copied as of one instant, so no transaction is ever half in it.
+//!
+//! Invariant (reachable): a restored store is [held](Metadata::hold), and has a later generation
+//! than the store that it came from, so that neither can collect what only the other knows of.
+
+mod frames;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_runtime::Timestamp;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use self::frames::{Frame, FrameReader, FrameWriter};
+use crate::engine::{Change, Engine, Verdict};
+use crate::identity::{Origin, Phase, Stamp};
+use crate::{
+    Error, Identity, MAX_BYTES, MAX_OPERATIONS, Metadata, Partition, Record, Result, Version,
+};
+
+const PARTITIONS_AT_ONCE: usize = 4;
+const WRITES_AT_ONCE: usize = 32;
+const MAX_WRITE_ATTEMPTS: usize = 8;
+
+/// What a backup is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// The store.
+    pub identity: Identity,
+    /// When the backup began. Whatever was acknowledged before then is in it.
+    pub date: Timestamp,
+}
+
+/// What a whole backup holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Contents {
+    /// What it is of.
+    pub label: Label,
+    /// How many records it holds.
+    pub records: u64,
+}
+
+/// Writes a backup of the store in `engine`, which may be in use.
+///
+/// Records in other partitions refer to those of table `R`, which are always written first. So
+/// `R` is copied last, and the backup never holds a reference that is newer than its target.
+pub async fn create<R: Record>(
+    engine: Arc<dyn Engine>,
+    file: impl AsyncWrite + Unpin,
+) -> Result<Contents> {
+    let identity = match Metadata::new(engine.clone(), 1).get(&Origin::key()).await? {
+        Some(origin) => Metadata::open(engine.clone(), origin.value.identity.partitions).await?.1,
+        None => return Err(Error::Misconfigured { cause: "it is empty".into() }),
+    };
+    let label = Label { identity, date: Timestamp::now() };
+    let mut writer = FrameWriter::new(file, label).await?;
+    let mut records = 0;
+    let everything = Bytes::new()..Bytes::from_static(&[u8::MAX]);
+    let last_table = crate::Key::<R>::new(Partition(0)).range(None);
+    for (range, left_out) in
+        [(everything, &[Origin::TABLE, Stamp::TABLE, R::TABLE][..]), (last_table, &[])]
+    {
+        let scan = |partition| {
+            let entries = engine.scan(partition, range.clone(), usize::MAX);
+            async move { Result::Ok((partition, entries.await?)) }
+        };
+        let scans = (0..identity.partitions).map(Partition).map(scan);
+        let mut partitions = stream::iter(scans).buffered(PARTITIONS_AT_ONCE);
+        while let Some((partition, mut entries)) = partitions.try_next().await? {
+            entries.retain(|(key, _)| !left_out.iter().any(|table| is_in(table, key)));
+            records += entries.len() as u64;
+            for entries in batches(entries.into_iter().map(|(key, entry)| (key, entry.value))) {
+                writer.write(&Frame::Entries(partition, entries)).await?;
+            }
+        }
+    }
+    writer.finish().await?;
+    Ok(Contents { label, records })
+}
+
+/// Reads a backup to its end, and fails unless it is whole.
+pub async fn verify(file: impl AsyncRead + Unpin) -> Result<Contents> {
+    let (mut reader, label) = FrameReader::new(file).await?;
+    let mut records = 0;
+    while let Some((_, entries)) = reader.next_entries().await? {
+        records += entries.len() as u64;
+    }
+    Ok(Contents { label, records })
+}
+
+/// A store whose records are all back, but which no node will open before [`Self::finish`].
+#[must_use]
+pub struct Restoring {
+    /// The store.
+    pub metadata: Metadata,
+    /// Its new identity.
+    pub identity: Identity,
+}
+
+/// Loads a backup into an empty engine. If it is interrupted, do the same again.
+pub async fn restore(engine: Arc<dyn Engine>, file: impl AsyncRead + Unpin) -> Result<Restoring> {
+    let (reader, label) = FrameReader::new(file).await?;
+    let metadata = Metadata::new(engine.clone(), label.identity.partitions);
+    let identity = begin(&metadata, label).await?;
+    let frames = stream::try_unfold(reader, |mut reader| async {
+        Ok(reader.next_entries().await?.map(|entries| (entries, reader)))
+    });
+    let write = |(partition, entries)| put_all(&*engine, partition, entries);
+    frames.try_for_each_concurrent(WRITES_AT_ONCE, write).await?;
+    Ok(Restoring { metadata, identity })
+}
+
+impl Restoring {
+    /// Opens the store to nodes, with collection on hold.
+    pub async fn finish(self) -> Result<()> {
+        let origin = self.metadata.get(&Origin::key()).await?.ok_or(Error::Unsettled)?;
+        match origin.value.phase {
+            Phase::Restoring(date) => self.metadata.advance(origin, Phase::Held(date)).await,
+            _ => Ok(()),
+        }
+    }
+}
+
+async fn begin(metadata: &Metadata, label: Label) -> Result<Identity> {
+    if metadata.get(&Origin::key()).await?.is_none() {
+        metadata.check_stamps(None).await?;
+        // The clock orders two restores of one backup. If it is wrong, the buckets refuse us.
+        let generation = Timestamp::now().0.max(label.identity.generation + 1);
+        let identity = Identity { generation, ..label.identity };
+        metadata
+            .put_if_absent(Origin::key(), Origin { identity, phase: Phase::Restoring(label.date) })
+            .await?;
+    }
+    match metadata.get(&Origin::key()).await?.map(|origin| origin.value) {
+        Some(Origin { identity, phase })
+            if phase == Phase::Restoring(label.date) && identity.store == label.identity.store =>
+        {
+            metadata.stamp_partitions(identity).await.map(|()| identity)
+        }
+        _ => Err(Error::Misconfigured { cause: "it is not empty; restore into a new one".into() }),
+    }
+}
+
+/// The first key must be absent, so that an attempt which lands late does not undo later writes. A
+/// conflict then means that this very batch is there already.
+async fn put_all(
+    engine: &dyn Engine,
+    partition: Partition,
+    entries: Vec<(Bytes, Bytes)>,
+) -> Result<()> {
+    let conditions = entries.iter().take(1).map(|(key, _)| (key.clone(), None)).collect();
+    let writes = entries.into_iter().map(|(key, value)| (key, Some(value))).collect();
+    let change = Change { version: Version::random(), conditions, writes };
+    for _ in 0..MAX_WRITE_ATTEMPTS {
+        if engine.commit(partition, change.clone()).await? != Verdict::Unknown {
+            return Ok(());
+        }
+    }
+    Err(Error::Unsettled)
+}
+
+fn is_in(table: &str, key: &[u8]) -> bool {
+    key.strip_prefix(table.as_bytes()).is_some_and(|rest| rest.starts_with(b"/"))
+}
+
+/// Groups entries so that each group fits in a transaction.
+fn batches(entries: impl Iterator<Item = (Bytes, Bytes)>) -> Vec<Vec<(Bytes, Bytes)>> {
+    let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+    for (key, value) in entries {
+        bytes += key.len() + value.len();
+        match batches.last_mut() {
+            Some(batch) if batch.len() < MAX_OPERATIONS && bytes <= MAX_BYTES / 2 => {
+                batch.push((key, value))
+            }
+            _ => {
+                bytes = key.len() + value.len();
+                batches.push(vec![(key, value)]);
+            }
+        }
+    }
+    batches
+}

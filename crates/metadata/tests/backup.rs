@@ -1,0 +1,130 @@
+//! What a backup holds, and what a restore refuses. The rehearsal on real nodes is a scenario.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
+use tessera_metadata::{
+    Error, Key, MemoryEngine, Metadata, Partition, Record, Result, Transaction, backup,
+};
+
+const PARTITIONS: u16 = 4;
+
+#[derive(Serialize, Deserialize)]
+struct Target;
+
+impl Record for Target {
+    const TABLE: &'static str = "target";
+}
+
+#[derive(Serialize, Deserialize)]
+struct Reference;
+
+impl Record for Reference {
+    const TABLE: &'static str = "reference";
+}
+
+async fn put<R: Record>(metadata: &Metadata, partition: u16, number: u32, record: R) {
+    let mut transaction = Transaction::new(Partition(partition));
+    transaction.put(&Key::new(Partition(partition)).with(number.to_be_bytes()), &record);
+    assert!(metadata.commit(transaction).await.unwrap().is_committed());
+}
+
+async fn count<R: Record + Send + 'static>(metadata: &Metadata, partition: u16) -> usize {
+    metadata
+        .scan_all(Key::<R>::new(Partition(partition)))
+        .try_collect::<Vec<_>>()
+        .await
+        .unwrap()
+        .len()
+}
+
+/// Before each scan, someone writes a target into the first partition and refers to it in the last.
+#[derive(Default)]
+struct Busy(Arc<MemoryEngine>, AtomicU32);
+
+#[async_trait]
+impl Engine for Busy {
+    async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
+        self.0.get_many(partition, keys).await
+    }
+
+    async fn scan(
+        &self,
+        partition: Partition,
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Entry)>> {
+        let (writer, number) =
+            (Metadata::new(self.0.clone(), PARTITIONS), self.1.fetch_add(1, Relaxed));
+        put(&writer, 0, number, Target).await;
+        put(&writer, PARTITIONS - 1, number, Reference).await;
+        self.0.scan(partition, range, limit).await
+    }
+
+    async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
+        self.0.commit(partition, change).await
+    }
+}
+
+async fn backup_of(records: u32) -> Vec<u8> {
+    let (engine, mut file) = (Arc::new(Busy::default()), Vec::new());
+    let (metadata, _) = Metadata::open(engine.clone(), PARTITIONS).await.unwrap();
+    for number in 0..records {
+        put(&metadata, 1, number, Reference).await;
+    }
+    backup::create::<Target>(engine, &mut file).await.unwrap();
+    file
+}
+
+#[tokio::test]
+async fn a_backup_under_writes_has_the_target_of_every_reference() {
+    let (file, engine) = (backup_of(1200).await, Arc::new(MemoryEngine::default()));
+    backup::restore(engine.clone(), &file[..]).await.unwrap().finish().await.unwrap();
+
+    let (restored, identity) = Metadata::open(engine, PARTITIONS).await.unwrap();
+    assert_eq!(count::<Reference>(&restored, 1).await, 1200);
+    let references = count::<Reference>(&restored, PARTITIONS - 1).await;
+    assert!(references > 0 && count::<Target>(&restored, 0).await >= references);
+
+    let label = backup::verify(&file[..]).await.unwrap().label;
+    assert!(identity.store == label.identity.store && identity.generation > 0);
+    assert_eq!(restored.hold().await.unwrap(), Some(label.date));
+    restored.release_hold().await.unwrap();
+    assert_eq!(restored.hold().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn an_interrupted_restore_keeps_nodes_out_until_it_is_done_again() {
+    let (file, engine) = (backup_of(1200).await, Arc::new(MemoryEngine::default()));
+    assert!(backup::restore(engine.clone(), &file[..file.len() / 2]).await.is_err());
+    assert!(Metadata::open(engine.clone(), PARTITIONS).await.is_err());
+    assert!(backup::restore(engine.clone(), &backup_of(1).await[..]).await.is_err());
+
+    backup::restore(engine.clone(), &file[..]).await.unwrap().finish().await.unwrap();
+    let (restored, _) = Metadata::open(engine.clone(), PARTITIONS).await.unwrap();
+    assert_eq!(count::<Reference>(&restored, 1).await, 1200);
+    assert!(backup::restore(engine, &file[..]).await.is_err(), "it overwrote a store in use");
+}
+
+#[tokio::test]
+async fn a_backup_that_is_cut_short_or_changed_is_refused() {
+    let file = backup_of(3).await;
+    for place in 0..file.len() {
+        let mut changed = file.clone();
+        changed[place] ^= 1 << (place % 8);
+        for damaged in [&changed[..], &file[..place]] {
+            assert!(matches!(backup::verify(damaged).await, Err(Error::UnusableBackup { .. })));
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_empty_engine_is_not_mistaken_for_a_store_to_back_up() {
+    assert!(backup::create::<Target>(Arc::new(MemoryEngine::default()), Vec::new()).await.is_err());
+}

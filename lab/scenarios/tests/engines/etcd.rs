@@ -1,0 +1,90 @@
+//! The etcd engine, as a client of real groups.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures::future;
+use lab_cluster::{Cluster, Options, Shape};
+use tessera_metadata::{Error, EtcdConfig, EtcdEngine, EtcdTls, conformance};
+
+use crate::{MEMBERS, Notebook, ONE_ETCD_GROUP};
+
+#[tokio::test]
+async fn three_groups_conform_and_know_their_places() -> Result<()> {
+    let cluster =
+        Cluster::temporary(Shape { etcd_groups: 3, ..ONE_ETCD_GROUP }, Options::default()).await?;
+    let connect = || EtcdEngine::connect(cluster.etcd_config());
+    let (one, other) = tokio::try_join!(connect(), connect())?;
+    conformance::run(Arc::new(one), Arc::new(other)).await;
+
+    let groups = cluster.etcd_config().groups;
+    for order in [&[1, 0, 2][..], &[0, 1]] {
+        let groups = order.iter().map(|&group| groups[group].clone()).collect();
+        let refused = EtcdEngine::connect(EtcdConfig { groups, tls: None }).await;
+        assert!(matches!(refused, Err(Error::Misconfigured { .. })));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn tls_is_demanded_of_both_sides() -> Result<()> {
+    let secure = || Cluster::temporary(ONE_ETCD_GROUP, Options { tls: true, ..Options::default() });
+    let (cluster, stranger) = tokio::try_join!(secure(), secure())?;
+    let notebook = Notebook::open(&cluster).await?;
+    notebook.write("secret").await?;
+    cluster.kill("etcd-0").await?;
+    cluster.empty_disk("etcd-0")?;
+    cluster.start("etcd-0").await?;
+    assert!(notebook.has("secret").await?);
+
+    let (ours, theirs) = (cluster.etcd_config().tls.unwrap(), stranger.etcd_config().tls.unwrap());
+    let wrong = [
+        EtcdTls { ca: theirs.ca.clone(), ..ours.clone() },
+        EtcdTls { ca: ours.ca.clone(), ..theirs },
+        EtcdTls { certificate: None, key: None, ..ours },
+    ];
+    let connect = |tls| EtcdEngine::connect(EtcdConfig { tls: Some(tls), ..cluster.etcd_config() });
+    assert!(future::join_all(wrong.map(connect)).await.iter().all(Result::is_err));
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_call_fails_while_any_one_member_is_frozen_or_dead() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    let work = async |round: String| {
+        let note = async |number| {
+            let name = format!("{round} {number}");
+            notebook.write(&name).await?;
+            anyhow::ensure!(notebook.has(&name).await?, "{name} is missing");
+            Ok(())
+        };
+        future::try_join_all((0..50).map(note)).await
+    };
+    for member in MEMBERS {
+        cluster.pause(member)?;
+        work(format!("{member} frozen")).await?;
+        cluster.resume(member)?;
+        work(format!("{member} awake")).await?;
+        cluster.kill(member).await?;
+        work(format!("{member} dead")).await?;
+        cluster.start(member).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_group_made_anew_under_a_running_client_gives_errors_and_not_absences() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    notebook.write("precious").await?;
+
+    cluster.down().await?;
+    MEMBERS.iter().try_for_each(|member| cluster.empty_disk(member))?;
+    cluster.found_etcd_groups()?;
+    cluster.up().await?;
+    assert!(!Notebook::open(&cluster).await?.has("precious").await?);
+    assert!(notebook.has("precious").await.is_err());
+    assert!(notebook.write("another").await.is_err());
+    Ok(())
+}

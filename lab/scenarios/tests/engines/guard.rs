@@ -1,0 +1,147 @@
+//! The guard, against the ways in which a bare etcd group loses what it has acknowledged.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Result;
+use lab_cluster::{Cluster, Options, binary};
+use lab_scenarios::eventually;
+use tempfile::TempDir;
+use tokio::time::timeout;
+
+use crate::{MEMBERS, Notebook, ONE_ETCD_GROUP, copy_disk};
+
+const A: &str = MEMBERS[0];
+const B: &str = MEMBERS[1];
+const C: &str = MEMBERS[2];
+
+/// Several elections. A group that was going to answer wrongly would have done so.
+const ELECTIONS: Duration = Duration::from_secs(6);
+
+async fn keep_copy(cluster: &Cluster, member: &str) -> Result<TempDir> {
+    let copy = TempDir::new()?;
+    cluster.kill(member).await?;
+    copy_disk(&cluster.data(member), copy.path())?;
+    cluster.start(member).await.map(|()| copy)
+}
+
+async fn swap_disk(cluster: &Cluster, member: &str, old: Option<&TempDir>) -> Result<()> {
+    cluster.kill(member).await?;
+    cluster.empty_disk(member)?;
+    old.map_or(Ok(()), |old| copy_disk(old.path(), &cluster.data(member)))
+}
+
+/// A and B acknowledge a write that C misses. Then A is frozen, B forgets, and B and C return.
+async fn outvote_the_only_witness(
+    options: Options,
+    keep_old_disk: bool,
+) -> Result<(Cluster, Notebook)> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, options).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    let old = keep_copy(&cluster, B).await?;
+    cluster.kill(C).await?;
+    notebook.write("acknowledged").await?;
+    cluster.pause(A)?;
+    swap_disk(&cluster, B, keep_old_disk.then_some(&old)).await?;
+    tokio::try_join!(cluster.start(B), cluster.start(C))?;
+    Ok((cluster, notebook))
+}
+
+async fn the_write_is_kept(keep_old_disk: bool) -> Result<()> {
+    let (cluster, notebook) = outvote_the_only_witness(Options::default(), keep_old_disk).await?;
+    let answer = timeout(ELECTIONS, notebook.has("acknowledged")).await;
+    assert!(answer.is_err(), "B and C answered without A: {answer:?}");
+
+    cluster.resume(A)?;
+    cluster.up().await?;
+    cluster.kill(A).await?;
+    assert!(notebook.has("acknowledged").await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_old_disk_cannot_outvote_the_only_witness() -> Result<()> {
+    the_write_is_kept(true).await
+}
+
+#[tokio::test]
+async fn an_empty_disk_cannot_outvote_the_only_witness() -> Result<()> {
+    the_write_is_kept(false).await
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
+async fn without_the_guard_the_same_faults_lose_the_write() -> Result<()> {
+    let environment = [("TESSERA_PLANT".into(), "BUG_SKIP_GUARD".into())].into();
+    let (_cluster, notebook) =
+        outvote_the_only_witness(Options { environment, ..Options::default() }, true).await?;
+    assert!(!notebook.has("acknowledged").await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn after_all_three_stop_an_old_disk_waits_for_the_one_that_remembers() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    // C stops first, so the old disk is not even the one furthest behind.
+    cluster.kill(C).await?;
+    notebook.write("earlier").await?;
+    let old = keep_copy_while_running(&cluster, B)?;
+    notebook.write("acknowledged").await?;
+    cluster.down().await?;
+    swap_disk(&cluster, B, Some(&old)).await?;
+
+    tokio::try_join!(cluster.start(B), cluster.start(C))?;
+    assert!(timeout(ELECTIONS, notebook.has("acknowledged")).await.is_err());
+    cluster.up().await?;
+    assert!(notebook.has("acknowledged").await?);
+    Ok(())
+}
+
+fn keep_copy_while_running(cluster: &Cluster, member: &str) -> Result<TempDir> {
+    let copy = TempDir::new()?;
+    cluster.pause(member)?;
+    copy_disk(&cluster.data(member), copy.path())?;
+    cluster.resume(member).map(|()| copy)
+}
+
+#[tokio::test]
+async fn each_disk_in_turn_can_be_old_or_damaged_in_a_running_group() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    let old = keep_copy(&cluster, A).await?;
+    notebook.write("acknowledged").await?;
+    // The second time, the disk may even belong to a member that has been replaced.
+    for _ in 0..2 {
+        swap_disk(&cluster, A, Some(&old)).await?;
+        cluster.start(A).await?;
+    }
+
+    cluster.kill(B).await?;
+    fs::write(cluster.data(B).join("etcd/member/snap/db"), [0x5a; 1 << 16])?;
+    cluster.start(B).await?;
+
+    cluster.kill(C).await?;
+    assert!(notebook.has("acknowledged").await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn with_one_member_gone_for_good_a_second_needs_an_operators_word() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    notebook.write("acknowledged").await?;
+    cluster.kill(C).await?;
+    cluster.kill(B).await?;
+    cluster.start(B).await?;
+    assert!(timeout(ELECTIONS, notebook.has("acknowledged")).await.is_err());
+
+    lab_tools::run(
+        Command::new(binary("tessera")?).args(["etcd", "vouch", "--data"]).arg(cluster.data(B)),
+    )?;
+    eventually("the group answers", async || Ok(notebook.has("acknowledged").await.is_ok()))
+        .await?;
+    assert!(notebook.has("acknowledged").await?);
+    Ok(())
+}
