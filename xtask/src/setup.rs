@@ -19,6 +19,8 @@ pub(crate) fn fetch_tools() -> Result<()> {
             lab_tools::saboteurs,
             lab_tools::etcd,
             lab_tools::ceph,
+            lab_tools::chromium,
+            lab_tools::prometheus,
         ] {
             fetches.push(scope.spawn(move || packages().map(drop)));
         }

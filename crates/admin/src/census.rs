@@ -108,7 +108,7 @@ impl Taker {
         let estate = registry.sub_registry_with_prefix("estate");
         estate.register("bytes", "The whole store's size, from one node only", bytes);
         estate.register("packs", "The whole store's packs, from one node only", packs);
-        estate.register("repositories", "Repositories by state, from one node only", repositories);
+        estate.register("repositories", "Known repositories, from one node only", repositories);
         new
     }
 }
@@ -153,6 +153,7 @@ impl Admin {
             return self.0.census.gauges.iter().for_each(Family::clear);
         };
         let census = &estate.census;
+        let Repositories { legacy, converting, switched } = census.repositories;
         for (family, label, value) in [
             (bytes, ("kind", "logical"), census.logical_bytes),
             (bytes, ("kind", "distinct"), census.distinct_bytes),
@@ -160,9 +161,8 @@ impl Admin {
             (bytes, ("kind", "condemned"), census.condemned_bytes),
             (packs, ("state", "sound"), census.packs - census.damaged_packs),
             (packs, ("state", "damaged"), census.damaged_packs),
-            (repositories, ("state", "legacy"), census.repositories.legacy),
-            (repositories, ("state", "converting"), census.repositories.converting),
-            (repositories, ("state", "switched"), census.repositories.switched),
+            (repositories, ("authority", "legacy"), legacy + converting),
+            (repositories, ("authority", "tessera"), switched),
         ] {
             family.get_or_create(&[label]).set(value as i64);
         }

@@ -8,6 +8,7 @@
 
 mod audit;
 mod census;
+mod dashboard;
 mod error;
 mod health;
 mod history;
@@ -33,6 +34,8 @@ pub use traffic::Sample;
 
 /// The parts of a node that operators act on.
 pub struct Services {
+    /// What clients ask of it.
+    pub hub: tessera_hub::Hub,
     /// Files, and through it both engines.
     pub store: Store,
     /// Users and tokens.

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tracing::Instrument;
 
 use crate::Admin;
+use crate::routes::guard::audit_deletions;
 
 /// Latencies are kept in buckets that grow by a quarter each, from 0.1 ms to over two minutes.
 const BUCKETS: usize = 64;
@@ -130,6 +131,7 @@ impl Admin {
     /// The gateway's routes as clients meet them: counted, logged, and beside the health probes.
     pub fn observe(&self, gateway: Router) -> Router {
         gateway
+            .layer(middleware::from_fn_with_state(self.clone(), audit_deletions))
             .layer(middleware::from_fn_with_state(self.0.traffic.clone(), count))
             .layer(middleware::from_fn(identify))
             .merge(crate::health::probes().with_state(self.clone()))

@@ -23,6 +23,7 @@ use tessera_hub::Hub;
 use tessera_runtime::Pool;
 
 use crate::error::ApiError;
+pub use crate::request::shown_token;
 
 /// What can be set.
 #[derive(Clone, Debug, Default)]

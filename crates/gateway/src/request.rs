@@ -25,7 +25,7 @@ pub(crate) fn web_paths(rest: &str) -> [String; 2] {
 }
 
 /// The token in `Authorization`: a bearer's, or the password of `Basic`, or its user alone.
-pub(crate) fn shown_token(headers: &HeaderMap) -> Option<String> {
+pub fn shown_token(headers: &HeaderMap) -> Option<String> {
     let (scheme, credentials) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     if scheme.eq_ignore_ascii_case("bearer") {
         return Some(credentials.trim().to_owned());

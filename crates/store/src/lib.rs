@@ -17,6 +17,7 @@ mod config;
 mod error;
 mod heal;
 mod hint;
+mod lineage;
 mod manifest;
 mod metrics;
 mod pack;

@@ -40,3 +40,13 @@ pub fn ceph() -> anyhow::Result<Debian> {
 pub fn saboteurs() -> anyhow::Result<Debian> {
     debian("saboteurs", &["nftables", "libfaketime", "e2fsprogs", "iproute2"])
 }
+
+/// Chromium with its WebDriver, and the dashboard's preferred font.
+pub fn chromium() -> anyhow::Result<Debian> {
+    debian("chromium", &["chromium", "chromium-driver", "fonts-inter"])
+}
+
+/// Prometheus, for the `promtool` that checks our metrics and alerts.
+pub fn prometheus() -> anyhow::Result<Debian> {
+    debian("prometheus", &["prometheus"])
+}

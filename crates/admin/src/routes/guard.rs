@@ -1,7 +1,7 @@
-//! Admits operators only, and records what they change.
+//! Admits operators only, and records what they change and what users delete.
 
 use axum::body::{Body, to_bytes};
-use axum::extract::{Request, State};
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
 use axum::response::Response;
@@ -11,8 +11,11 @@ use tessera_runtime::{ErrorKind, Timestamp};
 
 use crate::{Admin, ApiError, AuditEntry, Result};
 
-const MAX_BODY_BYTES: usize = 64 << 20;
-const MAX_DETAIL_BYTES: usize = 4096;
+const MAX_BODY_BYTES: usize = 16 << 20;
+const MAX_DETAIL_BYTES: usize = 64 << 10;
+
+/// How the gateway's routes for purging, deleting and changing visibility end.
+const AUDITED_ROUTES: [&str; 3] = ["/lfs-files/batch", "/api/repos/delete", "/settings"];
 
 pub(super) fn bearer(headers: &HeaderMap) -> Option<&str> {
     headers.get(header::AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ")
@@ -38,6 +41,33 @@ pub(super) async fn operators_only(
     if request.method() == Method::GET {
         return Ok(next.run(request).await);
     }
+    run_audited(&admin, &caller, request, next).await
+}
+
+/// Records those of users' requests that destroy or publish something. It refuses none: the hub does.
+pub(crate) async fn audit_deletions(
+    State(admin): State<Admin>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
+    if AUDITED_ROUTES.iter().any(|ending| route.ends_with(ending)) {
+        let token = tessera_gateway::shown_token(request.headers());
+        let caller = admin.hub.authenticate(token.as_deref()).await;
+        // Strangers can change nothing, and must not be able to fill the log.
+        if let Some(caller) = caller.ok().filter(|caller| !caller.is_anonymous()) {
+            return run_audited(&admin, &caller, request, next).await;
+        }
+    }
+    Ok(next.run(request).await)
+}
+
+async fn run_audited(
+    admin: &Admin,
+    caller: &Caller,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
     let (head, body) = request.into_parts();
     let body = to_bytes(body, MAX_BODY_BYTES).await;
     let body = body.map_err(|error| ApiError::new(ErrorKind::Invalid, error))?;

@@ -1,4 +1,4 @@
-//! The operator's API. `docs/reference/openapi.yaml` describes it.
+//! The operator's API. `docs/openapi.yaml` describes it.
 
 pub mod accounts;
 pub mod audit;
@@ -8,13 +8,14 @@ pub mod status;
 pub mod tokens;
 
 mod estate;
-mod guard;
+pub(crate) mod guard;
 mod metrics;
+mod sharing;
 
 use axum::{Router, middleware};
 use tessera_runtime::ErrorKind;
 
-use crate::{Admin, ApiError, health, traffic};
+use crate::{Admin, ApiError, dashboard, health, traffic};
 
 impl Admin {
     /// Everything that the admin address serves.
@@ -26,11 +27,13 @@ impl Admin {
             .merge(collection::routes())
             .merge(estate::routes())
             .merge(migration::routes())
+            .merge(sharing::routes())
             .merge(status::routes())
             .merge(tokens::routes())
             .route_layer(middleware::from_fn_with_state(self.clone(), guard::operators_only));
 
         api.merge(metrics::routes())
+            .merge(dashboard::routes())
             .merge(health::probes())
             .merge(health::cluster_probes())
             .fallback(async || {

@@ -29,7 +29,10 @@ pub struct Status {
 }
 
 pub(super) fn routes() -> Router<Admin> {
-    Router::new().route("/api/status", get(status)).route("/api/traffic", get(traffic))
+    Router::new()
+        .route("/api/status", get(status))
+        .route("/api/nodes", get(nodes))
+        .route("/api/traffic", get(traffic))
 }
 
 async fn status(
@@ -45,6 +48,18 @@ async fn status(
     let mut census = estate?.census.clone();
     census.repositories = by_stage?.unwrap_or(census.repositories);
     Ok(Json(Status { census, nodes: nodes?, problems }))
+}
+
+#[derive(Serialize)]
+struct Nodes {
+    nodes: Vec<Node>,
+    problems: Vec<String>,
+}
+
+/// The part of the status that needs no count.
+async fn nodes(State(admin): State<Admin>) -> Result<Json<Nodes>> {
+    let (nodes, problems) = tokio::join!(admin.nodes(), admin.problems());
+    Ok(Json(Nodes { nodes: nodes?, problems }))
 }
 
 async fn traffic(State(admin): State<Admin>) -> Json<Vec<Point>> {

@@ -67,12 +67,12 @@ impl Assembly {
         let gateway = if settings.roles.contains(&Role::Gateway) {
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
-            tessera_gateway::router(hub, GatewayConfig { public_url })
+            tessera_gateway::router(hub.clone(), GatewayConfig { public_url })
         } else {
             Router::new()
         };
 
-        let services = Services { store, accounts, catalog, collector, collection, migration };
+        let services = Services { hub, store, accounts, catalog, collector, collection, migration };
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
         Ok(Self { gateway, admin, workers })
     }
