@@ -118,7 +118,8 @@ impl Written {
                 client.resume(&self.repository, &file.path, &file.bytes[..2 * MIB + 7]).await?;
             ensure_same(&got, &file.bytes).context(file.path.clone())?;
             let received = relay.count(Direction::Received) - before;
-            ensure!(received < 2 * MIB as u64, "it started again, and received {received} bytes");
+            let rest = (file.bytes.len() - 2 * MIB) as u64;
+            ensure!(received < rest + 10_000, "it started again, and received {received} bytes");
         }
         Ok(())
     }

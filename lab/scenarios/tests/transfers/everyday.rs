@@ -29,15 +29,14 @@ async fn a_folder_goes_there_and_back(desk: Desk) -> Result<()> {
 
     assert_eq!(desk.run("pull --to in").await?.result["commit"], pushed.result["commit"]);
     files.iter().try_for_each(|(path, bytes)| desk.holds(&format!("in/{path}"), bytes))?;
-    assert_eq!(
-        column(&desk.run("ls").await?.result, "path"),
-        json!(["config.json", "empty", "weights"])
-    );
+    // The legacy hub starts every repository with a `.gitattributes`.
+    let top = column(&desk.run("ls").await?.result, "path").to_string();
+    assert_eq!(top.replace(r#"".gitattributes","#, ""), r#"["config.json","empty","weights"]"#);
     assert_eq!(column(&desk.run("ls weights/small.bin").await?.result, "size"), json!([5_000]));
 
     for again in ["push out", "pull --to in"] {
         let done = desk.run(again).await?;
-        assert_eq!(done.result["unchanged_files"], files.len(), "{again}");
+        assert_eq!(done.result["unchanged_files"], done.result["files"], "{again}");
         assert!(done.sent + done.received < MIB, "{again}");
     }
     desk.write("out/config.json", b"[]")?;
