@@ -2,6 +2,7 @@
 
 mod client;
 mod dedup;
+mod etcd_group;
 mod large_file;
 mod long_manifest;
 mod table;
@@ -28,6 +29,8 @@ enum Benchmark {
     Client(client::Args),
     /// What chains of checkpoints take, against exact deduplication.
     Dedup(dedup::Args),
+    /// One etcd group with its share of the full-size estate.
+    EtcdGroup(etcd_group::Args),
     /// The speed and the node's peak memory for one large file, up and down.
     LargeFile(large_file::Args),
     /// Range reads from a file of 1.5 million chunks, against those from a small file.
@@ -40,6 +43,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let table = match args.benchmark {
         Benchmark::Client(args) => client::run(args).await?,
         Benchmark::Dedup(args) => dedup::run(args).await?,
+        Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
         Benchmark::LargeFile(args) => large_file::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
     };

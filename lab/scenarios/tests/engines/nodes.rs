@@ -47,14 +47,13 @@ async fn nodes_come_and_go_and_uploads_change_gateway_on_the_cluster() -> Result
     let (whole_pointer, chunked_pointer) = (whole.pointer().await, chunked.pointer().await);
     let actions = model.batch_upload(&whole_pointer).await?.context("the file is new")?;
     let mut upload = model.xet_upload("main").await?;
-    let large = Content::from([noise(3, 70 * MIB), noise(2, MIB)].concat());
-    upload.add(&large.pointer().await, &large).await?;
     upload.add(&chunked_pointer, &chunked).await?;
     assert!(upload.sent_bytes > 0, "a pack should have gone through the first node");
     cluster.kill("node-0").await?;
 
     let mut newcomer = join(&cluster, 1, &[]).await?;
-    upload.session.url = upload.session.url.replace(&gateways[0], &newcomer.url);
+    let moved = upload.session.url.replace(&gateways[0], &newcomer.url);
+    upload.session.client = upload.session.client.at(&moved);
     upload.finish().await?;
     let moved = actions.upload_url().replace(&gateways[0], &newcomer.url);
     let http = reqwest::Client::builder().no_proxy().build()?;

@@ -1,0 +1,245 @@
+//! One etcd group, loaded with its share of the full-size estate's pack records and hints.
+//!
+//! With `--per-key` above one, records are bucketed: a read fetches a whole bucket, and a write
+//! swaps one. That is the other side of the trade-off in `journal/records-per-key.md`.
+
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, future, stream};
+use lab_cluster::{Cluster, Options, Shape};
+use serde::{Deserialize, Serialize};
+use tessera_chunking::{Hash, Sha256};
+use tessera_formats::ChunkSet;
+use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Record, Transaction};
+use tessera_objects::{Cell, ObjectKey};
+use tessera_runtime::Timestamp;
+use tessera_store::{FileId, Hint, PackRecord, RepositoryId};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::table::Table;
+use crate::processes::{Processes, peak_memory_bytes};
+
+/// A group's share of 4,096 partitions, when there are 32 groups.
+const PARTITIONS: u16 = 128;
+
+/// A group's share of 50,000 reads and 5,000 writes a second.
+const STEADY_CALLS_PER_SECOND: u32 = 1760;
+const ONE_WRITE_IN: u64 = 11;
+
+const CALLERS_AT_SATURATION: usize = 1024;
+const SATURATION: Duration = Duration::from_secs(10);
+const FAULT: Duration = Duration::from_secs(6);
+const GIB: f64 = (1 << 30) as f64;
+
+#[derive(Debug, clap::Args)]
+pub(super) struct Args {
+    /// Pack records and hints, half of each. The default is 200 million over 32 groups.
+    #[arg(long, default_value_t = 6_250_000)]
+    records: u64,
+    /// How many records share a key.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=100))]
+    per_key: u64,
+    /// How long the steady load lasts. etcd compacts every five minutes.
+    #[arg(long, default_value_t = 330)]
+    seconds: u64,
+}
+
+/// What lies under one key: records, each with its own key if it has to share.
+#[derive(Serialize, Deserialize)]
+enum Slot {
+    Packs(Vec<(Option<Hash>, PackRecord)>),
+    Hints(Vec<(Option<[u8; 16]>, Hint)>),
+}
+
+impl Record for Slot {
+    const TABLE: &'static str = "slot";
+}
+
+#[derive(Clone)]
+struct Estate {
+    metadata: Metadata,
+    keys: u64,
+    per_key: u64,
+}
+
+pub(super) async fn run(Args { records, per_key, seconds }: Args) -> Result<Table> {
+    let shape = Shape { nodes: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
+    let cluster = Cluster::temporary(shape, Options::default()).await?;
+    let engine = Arc::new(EtcdEngine::connect(cluster.etcd_config()).await?);
+    let estate =
+        Estate { metadata: Metadata::new(engine, PARTITIONS), keys: records / per_key, per_key };
+    let members = cluster.describe().processes;
+    let processes =
+        Processes(members.iter().filter_map(|m| Some((m.name.clone(), m.pid?))).collect());
+    let busiest = |used: std::collections::BTreeMap<_, f64>| used.into_values().fold(0.0, f64::max);
+    let mut table = Table::default();
+
+    let began = Instant::now();
+    estate.load().await?;
+    table.add("loading", "records a second", records as f64 / began.elapsed().as_secs_f64());
+
+    let (waits, used) = processes.meter(estate.steady(Duration::from_secs(seconds))).await;
+    let waits = waits?;
+    for (name, quantile) in
+        [("median wait, ms", 0.5), ("p99 wait, ms", 0.99), ("longest wait, ms", 1.0)]
+    {
+        table.add("steady load", name, waits[((waits.len() - 1) as f64 * quantile) as usize]);
+    }
+    table.add("steady load", "cores, busiest member", busiest(used) / seconds as f64);
+
+    for (case, write) in [("reads at saturation", false), ("read and swap at saturation", true)] {
+        let (calls, used) = processes.meter(estate.saturate(write)).await;
+        let calls = calls? as f64;
+        table.add(case, "calls a second", calls / SATURATION.as_secs_f64());
+        table.add(case, "calls per core-second, busiest member", calls / busiest(used));
+    }
+
+    let began = Instant::now();
+    let scanned =
+        estate.metadata.scan_all(Key::<Slot>::new(Partition(0))).try_collect::<Vec<_>>().await?;
+    let scanned = scanned.len() as u64 * per_key;
+    table.add(
+        "scanning a partition",
+        "records a second",
+        scanned as f64 / began.elapsed().as_secs_f64(),
+    );
+
+    let peaks =
+        processes.0.iter().map(|(_, pid)| peak_memory_bytes(*pid)).collect::<Result<Vec<_>>>()?;
+    table.add(
+        "size",
+        "peak resident GiB, largest member",
+        peaks.into_iter().max().unwrap_or(0) as f64 / GIB,
+    );
+    let usage = lab_tools::run(Command::new("du").args(["-s", "-B1"]).arg(&members[0].data))?;
+    let disk_bytes: f64 = usage.split_whitespace().next().context("no size")?.parse()?;
+    table.add("size", "disk GiB, one member", disk_bytes / GIB);
+
+    // One of the three is the leader, and one is the member that the client prefers.
+    let mut longest = 0.0_f64;
+    for member in &members {
+        let freeze = async {
+            sleep(Duration::from_secs(1)).await;
+            cluster.pause(&member.name)
+        };
+        let (waits, ()) = tokio::try_join!(estate.steady(FAULT), freeze)?;
+        cluster.resume(&member.name)?;
+        longest = longest.max(waits[waits.len() - 1]);
+        sleep(FAULT).await;
+    }
+    table.add("faults", "longest wait with a member frozen, ms", longest).at_most(3000.0);
+    cluster.kill(&members[0].name).await?;
+    let began = Instant::now();
+    cluster.start(&members[0].name).await?;
+    table.add("faults", "seconds to restart a member", began.elapsed().as_secs_f64());
+    Ok(table)
+}
+
+impl Estate {
+    fn key(&self, number: u64) -> Key<Slot> {
+        let (hash, partition) =
+            (Hash::of_chunk(&number.to_le_bytes()), number / 2 % u64::from(PARTITIONS));
+        let length = if number.is_multiple_of(2) { 32 } else { 16 };
+        Key::new(Partition(partition as u16)).with(&hash.as_bytes()[..length])
+    }
+
+    fn slot(&self, number: u64) -> Slot {
+        let (records, shared) = (0..self.per_key, self.per_key > 1);
+        let hash = || Hash::of_chunk(&rand::random::<[u8; 8]>());
+        if number.is_multiple_of(2) {
+            Slot::Packs(records.map(|_| (shared.then(hash), pack_record(hash()))).collect())
+        } else {
+            let file = || FileId {
+                repository: RepositoryId::from_bytes(rand::random()),
+                sha256: Sha256::from(hash()),
+            };
+            let hint = || Hint { places: vec![(file(), rand::random_range(0..1 << 35))] };
+            Slot::Hints(records.map(|_| (shared.then(rand::random), hint())).collect())
+        }
+    }
+
+    async fn load(&self) -> Result<()> {
+        const KEYS_PER_TRANSACTION: u64 = 50;
+        let stride = 2 * u64::from(PARTITIONS);
+        let rounds = (0..self.keys).step_by((stride * KEYS_PER_TRANSACTION) as usize);
+        let firsts = rounds.flat_map(|round| round..round + stride);
+        let commits = stream::iter(firsts).map(|first| {
+            let mut transaction = Transaction::new(self.key(first).partition());
+            for number in
+                (first..self.keys).step_by(stride as usize).take(KEYS_PER_TRANSACTION as usize)
+            {
+                transaction.put(&self.key(number), &self.slot(number));
+            }
+            self.metadata.commit(transaction)
+        });
+        Ok(commits.buffer_unordered(32).map_ok(drop).try_collect().await?)
+    }
+
+    /// Reads a random record, and perhaps replaces it on condition of what was read.
+    async fn call(&self, write: bool) -> Result<()> {
+        let key = self.key(rand::random_range(0..self.keys));
+        let found = self.metadata.get(&key).await?.context("a record is missing")?;
+        if write {
+            let mut transaction = Transaction::new(key.partition());
+            transaction.require(&key, Some(found.version));
+            transaction.put(&key, &found.value);
+            self.metadata.commit(transaction).await.map(drop)?;
+        }
+        Ok(())
+    }
+
+    /// An open loop. Returns each call's wait from its scheduled start, in milliseconds, sorted.
+    async fn steady(&self, span: Duration) -> Result<Vec<f64>> {
+        let (began, mut calls) = (Instant::now(), Vec::new());
+        for number in 0..span.as_secs() * u64::from(STEADY_CALLS_PER_SECOND) {
+            let (due, estate) =
+                (began + Duration::from_secs(number) / STEADY_CALLS_PER_SECOND, self.clone());
+            sleep_until(due).await;
+            calls.push(tokio::spawn(async move {
+                estate
+                    .call(number.is_multiple_of(ONE_WRITE_IN))
+                    .await
+                    .map(|()| due.elapsed().as_secs_f64() * 1e3)
+            }));
+        }
+        let mut waits =
+            future::try_join_all(calls).await?.into_iter().collect::<Result<Vec<_>>>()?;
+        ensure!(!waits.is_empty(), "the load must last at least a second");
+        waits.sort_by(f64::total_cmp);
+        Ok(waits)
+    }
+
+    async fn saturate(&self, write: bool) -> Result<u64> {
+        let (end, calls) = (Instant::now() + SATURATION, AtomicU64::new(0));
+        let caller = async |_| {
+            while Instant::now() < end {
+                self.call(write).await?;
+                calls.fetch_add(1, Relaxed);
+            }
+            anyhow::Ok(())
+        };
+        future::try_join_all((0..CALLERS_AT_SATURATION).map(caller)).await?;
+        Ok(calls.into_inner())
+    }
+}
+
+fn pack_record(pack: Hash) -> PackRecord {
+    let text = pack.to_string();
+    PackRecord {
+        object: ObjectKey {
+            cell: Cell(3),
+            name: format!("{}/{text}-{:032x}", &text[..2], rand::random::<u128>()),
+        },
+        object_bytes: 45 << 20,
+        table_bytes: 48 << 10,
+        plain_bytes: 64 << 20,
+        present: ChunkSet::all(1000),
+        condemned: ChunkSet::new(),
+        condemned_at: Timestamp::default(),
+        damaged: false,
+    }
+}
