@@ -25,11 +25,14 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(90);
 
 /// Every node's settings. Caches are small, so that they hide no lost pack, and every lease is
 /// shorter than the longer pauses.
-fn settings() -> [(String, String); 5] {
+fn settings() -> [(String, String); 8] {
     let upload_timeout = humantime::format_duration(UPLOAD_TIMEOUT).to_string();
     [
         ("TESSERA_CACHE_MEMORY", "16MiB"),
         ("TESSERA_UPLOAD_TIMEOUT", &upload_timeout),
+        ("TESSERA_MIGRATION_LEASE", "3s"),
+        ("TESSERA_LEGACY_TOKEN_LIFETIME", "5s"),
+        ("TESSERA_SCRUB_INTERVAL", "20s"),
         ("TESSERA_DRAIN_TIMEOUT", "30s"),
         ("TESSERA_ADMIN_TOKEN", ADMIN_TOKEN),
         ("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN),

@@ -36,8 +36,10 @@ pub(super) struct Client {
     pub repository: String,
     pub notes: Arc<Mutex<Notes>>,
     pub random: StdRng,
-    /// The legacy hub, if this client is to bypass the gateways.
-    pub direct: Option<String>,
+    /// The only server that it uses, if it does not choose one for each request.
+    pub home: Option<String>,
+    /// Whether that is the legacy hub.
+    pub direct: bool,
     pub audit: bool,
 }
 
@@ -60,16 +62,16 @@ impl Client {
             repository,
             notes,
             random: StdRng::seed_from_u64(seed),
-            direct: None,
+            home: None,
+            direct: false,
             audit: false,
         }
     }
 
-    /// A way in through any server.
     pub(super) fn wire(&mut self) -> Wire {
         let gateway =
             self.load.access.gateways.choose(&mut self.random).expect("there are gateways");
-        self.load.wire(self.direct.as_ref().unwrap_or(gateway), &self.repository)
+        self.load.wire(self.home.as_ref().unwrap_or(gateway), &self.repository)
     }
 
     pub(super) fn begin(&mut self) -> Begun {

@@ -74,7 +74,7 @@ const LEGACY_WRITES: &[(Habit, f64)] =
 impl Client {
     /// Does one thing, which may take several operations.
     pub(super) async fn act(&mut self, traits: &Traits, write_share: f64) {
-        let writes = if self.direct.is_some() { LEGACY_WRITES } else { WRITES };
+        let writes = if self.direct { LEGACY_WRITES } else { WRITES };
         let habits = if self.random.random_bool(write_share) { writes } else { READS };
         let habit = habits
             .choose_weighted(&mut self.random, |habit| habit.1)
@@ -242,14 +242,14 @@ impl Client {
     }
 
     fn protocol(&mut self) -> Protocol {
-        let chunks = self.direct.is_none() && self.random.random();
+        let chunks = !self.direct && self.random.random();
         if chunks { Protocol::Chunks } else { Protocol::WholeFile }
     }
 
     /// With the given chance, anything from a moment to the length of a few collections.
     fn dawdle(&mut self, chance: f64) -> Duration {
         let longest_ms = 1 << self.random.random_range(5..13);
-        let dawdles = self.direct.is_none() && self.random.random_bool(chance);
+        let dawdles = !self.direct && self.random.random_bool(chance);
         Duration::from_millis(if dawdles { self.random.random_range(0..longest_ms) } else { 0 })
     }
 }

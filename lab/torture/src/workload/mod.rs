@@ -57,7 +57,7 @@ pub struct Shape {
     #[arg(long, default_value_t = 4)]
     pub teams: usize,
     /// How many clients work on each.
-    #[arg(long, default_value_t = 8)]
+    #[arg(long, default_value_t = 9)]
     pub clients: usize,
     /// How long a team stays with a repository.
     #[arg(long, default_value = "12s", value_parser = humantime::parse_duration)]
@@ -167,8 +167,11 @@ impl Load {
         seed: u64,
     ) -> Result<()> {
         let Assignment { name, traits, notes, .. } = assignment;
-        let mut client =
-            Client { direct: Some(legacy.into()), ..Client::new(self, name, notes, seed) };
+        let mut client = Client {
+            home: Some(legacy.into()),
+            direct: true,
+            ..Client::new(self, name, notes, seed)
+        };
         let answer = client.create(traits).await;
         ensure!(answer == Answer::Done, "creating {name} on the legacy hub: {answer:?}");
         for _ in 0..LEGACY_ACTS {
@@ -195,8 +198,12 @@ impl Load {
                 };
                 let (from, until) = (start + at(stint), start + at(stint + 1));
                 let mut random = StdRng::seed_from_u64(seed);
-                for _ in 0..shape.clients {
-                    let client = Client::new(self, &name, &notes, random.random());
+                let gateways = self.access.gateways.iter().cycle().skip(team + stint as usize);
+                for (number, gateway) in gateways.take(shape.clients).enumerate() {
+                    // Those who roam soon all wait for whichever gateway is frozen. The others keep up the load.
+                    let home = (number >= shape.clients / 3).then(|| gateway.clone());
+                    let client =
+                        Client { home, ..Client::new(self, &name, &notes, random.random()) };
                     tasks.push(tokio::spawn(work(
                         client,
                         traits.clone(),
