@@ -25,7 +25,7 @@ pub(crate) struct Needs {
 pub(crate) enum Lacking {
     /// By its record, or for want of one, it is not all there: not yet, or not any more.
     NotStored(Hash),
-    /// Its record says that it is there, and it is not.
+    /// Its record says that it is there, and it is not. The record now says that too.
     Damaged(Hash),
 }
 
@@ -70,6 +70,7 @@ async fn fetch(store: &Store, pack: Hash, throttle: &Throttle) -> Result<Result<
         };
         // An object that its record still names was not replaced while we were reading it.
         if failed.as_ref() == Some(&record.object) {
+            store.report_damage(&pack, &record.object).await?;
             return Ok(Err(Lacking::Damaged(pack)));
         }
         throttle.admit(record.object_bytes.max(REQUEST_BYTES)).await;

@@ -8,6 +8,7 @@ use crate::Store;
 
 #[derive(Default)]
 pub(crate) struct Metrics {
+    pub(crate) commits: Counter,
     pub(crate) read_bytes: Counter,
     pub(crate) missed_bytes: Counter,
     pub(crate) fetched_bytes: Counter,
@@ -30,6 +31,7 @@ impl Store {
         let metrics = &self.0.metrics;
         let registry = registry.sub_registry_with_prefix("store");
         for (name, help, counter) in [
+            ("commits", "Transactions that the store has sent", &metrics.commits),
             ("read_bytes", "File bytes handed to readers", &metrics.read_bytes),
             ("missed_bytes", "Decoded bytes of chunks that no cache held", &metrics.missed_bytes),
             (

@@ -38,6 +38,7 @@ impl Store {
 
     /// The version written, or `None` after a conflict.
     pub(crate) async fn commit(&self, transaction: Transaction) -> Result<Option<Version>> {
+        self.0.metrics.commits.inc();
         Ok(match self.metadata().commit(transaction).await? {
             Outcome::Committed(version) => Some(version),
             Outcome::Conflict => None,

@@ -118,6 +118,27 @@ impl XetUpload {
                 placed.push((listed, place));
             }
         }
+        self.list(placed, pointer).await
+    }
+
+    /// Like [`Self::add`], for a file that is cut where the caller likes, and with no queries. Tiny
+    /// chunks in no order make a long manifest of a short file.
+    pub async fn add_chunks(&mut self, chunks: &[Bytes]) -> Result<Pointer> {
+        let mut placed = Vec::with_capacity(chunks.len());
+        for plain in chunks {
+            let hash = Hash::of_chunk(plain);
+            let listed = ListedChunk { hash, plain_bytes: plain.len() as u32 };
+            let place = match self.find(&hash) {
+                Some(place) => place,
+                None => self.pack(listed, plain.clone()).await?,
+            };
+            placed.push((listed, place));
+        }
+        let pointer = Content::from(chunks.concat()).pointer().await;
+        self.list(placed, &pointer).await.map(|()| pointer)
+    }
+
+    async fn list(&mut self, placed: Vec<(ListedChunk, Place)>, pointer: &Pointer) -> Result<()> {
         self.send_open_pack().await?;
         self.wait_until_sending(0).await?;
 

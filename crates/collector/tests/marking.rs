@@ -1,0 +1,148 @@
+//! A mark that does not fit in memory, or is shared among workers, keeps what a plain one keeps.
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+use tessera_catalog::Catalog;
+use tessera_collector::{Collector, Depth, Error, Options, Report, Settings};
+use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
+use tessera_metadata::{MemoryEngine, Metadata, Partition, Result as Answer};
+use tessera_objects::{Cell, Objects};
+use tessera_runtime::Throttle;
+use tessera_store::{Claim, Config, RepositoryId, Store, WriteOptions};
+use tokio::task::yield_now;
+
+const PARTITIONS: u16 = 8;
+const FILES_PER_PARTITION: u64 = 6;
+
+/// An engine that gives up its turn before each call, so that a test can act between any two.
+#[derive(Default)]
+struct Yielding(MemoryEngine);
+
+#[async_trait]
+impl Engine for Yielding {
+    async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Answer<Vec<Option<Entry>>> {
+        yield_now().await;
+        self.0.get_many(partition, keys).await
+    }
+
+    async fn scan(
+        &self,
+        partition: Partition,
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> Answer<Vec<(Bytes, Entry)>> {
+        yield_now().await;
+        self.0.scan(partition, range, limit).await
+    }
+
+    async fn commit(&self, partition: Partition, change: Change) -> Answer<Verdict> {
+        yield_now().await;
+        self.0.commit(partition, change).await
+    }
+}
+
+/// A store in which each file has a pack of its own, and every other file has been purged.
+async fn half_purged() -> Result<Store> {
+    let metadata = Metadata::new(Arc::new(Yielding::default()), PARTITIONS);
+    let store = Store::new(metadata, Objects::in_memory(), Config::default());
+    for partition in 0..PARTITIONS {
+        let repository = RepositoryId::new(Partition(partition), "ada");
+        for number in 0..FILES_PER_PARTITION {
+            let mut bytes = vec![0; 4_096];
+            SmallRng::seed_from_u64(u64::from(partition) << 8 | number).fill_bytes(&mut bytes);
+            let claim = Claim { size: bytes.len() as u64, sha256: None };
+            let body = stream::iter([Ok::<_, Infallible>(Bytes::from(bytes))]);
+            let (sha256, _) = store.write(repository, claim, WriteOptions::default(), body).await?;
+            if number % 2 == 0 {
+                store.purge(repository, &[sha256]).await?;
+            }
+        }
+    }
+    Ok(store)
+}
+
+fn collector(store: &Store, settings: Settings) -> Collector {
+    Collector::new(store.clone(), Catalog::new(store.clone()), settings)
+}
+
+fn no_grace() -> Options {
+    Options { grace: Duration::ZERO, ..Options::default() }
+}
+
+async fn spills(store: &Store) -> Result<Vec<tessera_objects::ObjectKey>> {
+    Ok(store.objects().list(Cell(0), "marks/").map_ok(|(object, _)| object).try_collect().await?)
+}
+
+async fn assert_swept_exactly_the_garbage(store: &Store, report: &Report) -> Result<()> {
+    let half = u64::from(PARTITIONS) * FILES_PER_PARTITION / 2;
+    let check =
+        collector(store, Settings::default()).check(Depth::Data, &Throttle::default()).await?;
+    assert_eq!((report.swept_packs, check.packs, check.damage.count), (half, half, 0));
+    assert_eq!(spills(store).await?, []);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_mark_that_outgrows_its_memory_spills() -> Result<()> {
+    let store = half_purged().await?;
+    let small = collector(&store, Settings { marked_packs: 5, ..Settings::default() });
+    let report = small.collect(&no_grace(), &Throttle::default()).await?;
+    assert_eq!(report.mark.spills, 4);
+    assert_swept_exactly_the_garbage(&store, &report).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_spill_stops_the_run() -> Result<()> {
+    let store = half_purged().await?;
+    let small = collector(&store, Settings { marked_packs: 5, ..Settings::default() });
+    let (options, throttle) = (no_grace(), Throttle::default());
+    let mut run = Box::pin(small.collect(&options, &throttle));
+    while spills(&store).await?.is_empty() {
+        assert!(futures::poll!(&mut run).is_pending(), "the run ended before it was seen to spill");
+        yield_now().await;
+    }
+    for spill in spills(&store).await? {
+        store.objects().delete(&spill).await?;
+    }
+    assert!(matches!(run.await, Err(Error::MarksLost { .. })));
+    assert_eq!(small.check(Depth::Structure, &throttle).await?.damage.count, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn other_workers_take_stretches_of_a_long_mark() -> Result<()> {
+    let store = half_purged().await?;
+    let eager =
+        collector(&store, Settings { mark_alone_for: Duration::ZERO, ..Settings::default() });
+    let (options, throttle) = (no_grace(), Throttle::default());
+    let mut run = Box::pin(eager.collect(&options, &throttle));
+    let report = loop {
+        if let std::task::Poll::Ready(report) = futures::poll!(&mut run) {
+            break report?;
+        }
+        while collector(&store, Settings::default()).help(&throttle).await? {}
+        yield_now().await;
+    };
+    assert!(report.mark.helped_stretches > 0, "{report:?}");
+    assert_eq!(report.mark.references, u64::from(PARTITIONS) * FILES_PER_PARTITION / 2);
+    assert_swept_exactly_the_garbage(&store, &report).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collection_keeps_to_its_rate() -> Result<()> {
+    let store = half_purged().await?;
+    let one_request_a_second = Throttle::new(Some(64 << 10));
+    let report =
+        collector(&store, Settings::default()).collect(&no_grace(), &one_request_a_second).await?;
+    assert!(report.seconds >= report.swept_packs as f64 - 1.0, "{report:?}");
+    assert_swept_exactly_the_garbage(&store, &report).await
+}

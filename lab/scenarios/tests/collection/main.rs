@@ -1,0 +1,133 @@
+//! Collection with no grace, check and scrub, on real processes.
+
+mod damage;
+mod load;
+mod races;
+mod reclaiming;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use lab_cluster::{Node, NodeOptions};
+use lab_driver::{Client, Edit, Pointer, Protocol, Repository};
+use lab_scenarios::files::{ensure_same, noise};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+const PATH: &str = "weights.bin";
+
+/// A node with no chunk cache, which would hide what has been deleted, and its one user.
+struct Site {
+    node: Node,
+    client: Client,
+    token: String,
+}
+
+impl Site {
+    async fn start() -> Result<Self> {
+        Self::with(Node::options()).await
+    }
+
+    async fn with(options: NodeOptions) -> Result<Self> {
+        let node = options.env("TESSERA_CACHE_MEMORY", "0").start().await?;
+        let token = node.operator.create_token("ada").await?;
+        Ok(Self { client: Client::new(&node.url).token(&token), node, token })
+    }
+
+    /// Another node of the same store, with gates and a life of its own.
+    async fn neighbour(&self) -> Result<Self> {
+        Self::with(Node::options().beside(&self.node)).await
+    }
+
+    async fn model(&self, name: &str) -> Result<Repository> {
+        let model = self.client.model(&format!("ada/{name}"));
+        model.create(false).await?;
+        Ok(model)
+    }
+
+    /// A new repository with one file, at [`PATH`].
+    async fn model_with(&self, name: &str, bytes: &[u8]) -> Result<(Repository, Pointer)> {
+        let model = self.model(name).await?;
+        let pushed = model.push(Protocol::WholeFile, "main", PATH, bytes).await?;
+        Ok((model, pushed.pointer))
+    }
+
+    async fn fork(&self, source: &Repository, name: &str) -> Result<Repository> {
+        let request = self.client.request(Method::POST, &source.api("duplicate"));
+        let id = format!("ada/{name}");
+        request.json(&json!({ "repository": id })).send().await?.error_for_status()?;
+        Ok(self.client.model(&id))
+    }
+
+    async fn collect(&self) -> Result<Value> {
+        self.collect_with(&[]).await
+    }
+
+    async fn collect_with(&self, flags: &[&str]) -> Result<Value> {
+        self.node.operator.json(&[&["gc", "run", "--grace", "0s"], flags].concat()).await
+    }
+
+    /// Collects, after ending every upload as if it had been idle for a day.
+    async fn collect_after_every_timeout(&self) -> Result<Value> {
+        self.collect_with(&["--upload-timeout", "0s"]).await
+    }
+
+    async fn check(&self) -> Result<()> {
+        self.node.operator.run(&["check", "--read-data"]).await.map(drop)
+    }
+
+    /// The objects of packs, with their sizes.
+    fn objects(&self) -> Result<Vec<(PathBuf, u64)>> {
+        let mut objects = Vec::new();
+        for folder in fs::read_dir(self.node.data().join("objects"))? {
+            let folder = folder?;
+            if folder.file_name().len() == 2 {
+                for object in fs::read_dir(folder.path())? {
+                    let object = object?;
+                    objects.push((object.path(), object.metadata()?.len()));
+                }
+            }
+        }
+        objects.sort();
+        Ok(objects)
+    }
+
+    fn bytes_on_disk(&self) -> Result<u64> {
+        Ok(self.objects()?.iter().map(|(_, bytes)| bytes).sum())
+    }
+
+    fn only_object(&self) -> Result<PathBuf> {
+        let mut objects = self.objects()?;
+        ensure!(objects.len() == 1, "expected one object, and found {objects:?}");
+        Ok(objects.remove(0).0)
+    }
+}
+
+async fn reads_back(model: &Repository, path: &str, bytes: &[u8]) -> Result<()> {
+    for protocol in Protocol::BOTH {
+        ensure_same(&model.pull(protocol, "main", path).await?, bytes)?;
+    }
+    Ok(())
+}
+
+/// Pushes a short file whose manifest is a pack of its own, and returns its bytes.
+async fn push_scattered(model: &Repository, seed: u64) -> Result<(Pointer, Vec<u8>)> {
+    let tiny: Vec<_> = (0..64).map(|number| Bytes::from(noise(seed << 8 | number, 32))).collect();
+    let order = noise(seed, 2_000).into_iter().map(usize::from);
+    let chunks: Vec<_> = order.map(|at| tiny[at % tiny.len()].clone()).collect();
+    let mut upload = model.xet_upload("main").await?;
+    let pointer = upload.add_chunks(&chunks).await?;
+    upload.finish().await?;
+    model.commit("main", &[Edit::Large(PATH, &pointer)]).await?;
+    Ok((pointer, chunks.concat()))
+}
+
+/// Flips one bit, so many hundredths of the way through a file.
+fn flip_bit(object: &Path, percent: usize) -> Result<()> {
+    let mut bytes = fs::read(object)?;
+    let place = bytes.len() * percent / 100;
+    bytes[place] ^= 1;
+    Ok(fs::write(object, bytes)?)
+}

@@ -1,0 +1,136 @@
+//! Space comes back, when it should and as far as the operator allows.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use lab_cluster::Node;
+use lab_driver::{Content, Protocol};
+use lab_scenarios::eventually;
+use lab_scenarios::files::{MIB, next_checkpoint, noise};
+use serde_json::Value;
+
+use crate::{PATH, Site, push_scattered, reads_back};
+
+#[tokio::test]
+async fn one_run_reclaims_purged_files_and_deleted_repositories() -> Result<()> {
+    let site = Site::start().await?;
+    let (kept, deleted) = (site.model("kept").await?, site.model("deleted").await?);
+    push_scattered(&deleted, 1).await?;
+    let mut bytes = noise(2, 8 * MIB);
+    for (version, protocol) in (0..4).zip(Protocol::BOTH.into_iter().cycle()) {
+        let pushed = kept.push(protocol, "main", PATH, &bytes[..]).await?;
+        bytes = next_checkpoint(&bytes, 3 + version);
+        kept.push(protocol, "main", PATH, &bytes[..]).await?;
+        kept.purge(&pushed.pointer.sha256).await?;
+    }
+    deleted.delete().await?;
+
+    let (before, report) = (site.bytes_on_disk()?, site.collect().await?);
+    let (after, status) = (site.bytes_on_disk()?, site.node.operator.status().await?);
+    assert_eq!(report["cleared_repositories"], 1);
+    assert_eq!(report["freed_bytes"], before - after);
+    assert_eq!(status["logical_bytes"], bytes.len());
+    assert_eq!(status["distinct_bytes"], bytes.len());
+    assert_eq!(status["stored_bytes"], after);
+    reads_back(&kept, PATH, &bytes).await?;
+    site.check().await?;
+
+    kept.delete().await?;
+    assert_ne!(site.collect().await?["dropped_hints"], 0);
+    assert_eq!(site.objects()?, []);
+    Ok(())
+}
+
+#[tokio::test]
+async fn garbage_outlives_the_run_that_condemns_it_unless_there_is_no_grace() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, pointer) = site.model_with("model", &noise(1, MIB)).await?;
+    model.purge(&pointer.sha256).await?;
+
+    let run = async |grace| site.node.operator.json(&["gc", "run", "--grace", grace]).await;
+    let counts = |report: Value| (report["condemned_packs"].clone(), report["swept_packs"].clone());
+    assert_eq!(counts(run("1ms").await?), (1.into(), 0.into()));
+    assert_eq!(counts(run("1d").await?), (0.into(), 0.into()));
+    assert_eq!(counts(run("1ms").await?), (0.into(), 1.into()));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_dry_run_foretells_a_real_one_and_changes_nothing() -> Result<()> {
+    let site = Site::start().await?;
+    let bytes = noise(1, 4 * MIB);
+    let (model, pointer) = site.model_with("model", &bytes).await?;
+    model.push(Protocol::WholeFile, "main", PATH, &bytes[..2 * MIB]).await?;
+    model.purge(&pointer.sha256).await?;
+    site.model_with("deleted", &noise(2, MIB)).await?.0.delete().await?;
+
+    let before = site.objects()?;
+    let foretold = site.collect_with(&["--dry-run"]).await?;
+    assert_eq!(site.objects()?, before);
+    assert_eq!(site.node.operator.status().await?["condemned_bytes"], 0);
+    let done = site.collect().await?;
+    for count in ["swept_packs", "compacted_packs", "cleared_repositories"] {
+        assert_eq!((&foretold[count], &done[count]), (&1.into(), &1.into()), "{count}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_cap_holds_garbage_back_until_it_is_lifted() -> Result<()> {
+    let site = Site::with(Node::options().env("TESSERA_GC_MAX_DELETE", "2.5MiB")).await?;
+    for seed in 0..5 {
+        site.model_with(&format!("model-{seed}"), &noise(seed, MIB)).await?.0.delete().await?;
+    }
+    let capped = site.collect().await?;
+    assert_eq!(capped["swept_packs"], 2);
+    assert_eq!(capped["held_back_bytes"], site.bytes_on_disk()?);
+    assert_eq!(site.collect_with(&["--max-delete", "unlimited"]).await?["swept_packs"], 3);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_abandoned_upload_is_kept_until_its_timeout() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, content) = (site.model("model").await?, Content::from(noise(1, MIB)));
+    model.xet_upload("main").await?.add(&content.pointer().await, &content).await?;
+
+    assert_eq!(site.collect().await?["swept_packs"], 0);
+    assert_eq!(site.collect_after_every_timeout().await?["ended_uploads"], 1);
+    assert_eq!(site.objects()?, []);
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_a_crash_leaves_is_deleted_and_what_is_not_ours_is_left() -> Result<()> {
+    let mut site = Site::start().await?;
+    let model = site.model("model").await?;
+    let gate = site.node.gates.close("after-put")?;
+    tokio::select! {
+        pushed = model.push(Protocol::WholeFile, "main", PATH, noise(1, MIB)) => panic!("{pushed:?}"),
+        reached = gate.reached() => reached?,
+    }
+    site.node.process.restart().await?;
+    let foreign = site.only_object()?.with_file_name("notes.txt");
+    fs::write(&foreign, "an operator's own")?;
+
+    assert_eq!(site.collect_after_every_timeout().await?["strays"], 1);
+    assert_eq!(site.only_object()?, foreign);
+    Ok(())
+}
+
+#[tokio::test]
+async fn workers_collect_by_themselves() -> Result<()> {
+    let options = Node::options().env("TESSERA_GC_INTERVAL", "200ms").env("TESSERA_GC_GRACE", "1s");
+    let site = Site::with(options).await?;
+    let bytes = noise(1, MIB);
+    let (kept, _) = site.model_with("kept", &bytes).await?;
+    site.model_with("deleted", &noise(2, MIB)).await?.0.delete().await?;
+
+    let packs = async || Ok(site.node.operator.status().await?["packs"] == 1);
+    eventually("the deleted repository's pack is swept", packs).await?;
+    reads_back(&kept, PATH, &bytes).await?;
+    site.node.operator.run(&["gc", "pause"]).await?;
+    let status = site.node.operator.json(&["gc", "status"]).await?;
+    ensure!(status["pace"]["paused"] == true && status["last_run"]["error"].is_null(), "{status}");
+    Ok(())
+}
