@@ -49,6 +49,7 @@ pub use report::{
     AccountStatus, Blocked, Finding, Phase, Plan, Remaining, RepositoryStatus, Stage, Status,
     Tally, Verification,
 };
+pub use switch::Left;
 
 /// How often a read-then-write is tried while others keep getting in between.
 const MAX_ATTEMPTS: usize = 32;

@@ -18,7 +18,8 @@ const FEW_COMMITS: usize = 4;
 const MAX_PASSES: usize = 16;
 
 /// Where a worker left a repository.
-pub(crate) enum Left {
+#[derive(Debug)]
+pub enum Left {
     /// At its goal, or with none: it is switched, parked, deleted or not selected.
     Finished,
     /// With strands that must be copied first.
@@ -26,7 +27,8 @@ pub(crate) enum Left {
 }
 
 impl Migration {
-    pub(crate) async fn advance(&self, name: &RepositoryName) -> Result<Left> {
+    /// Takes a repository towards its goal. It needs no lease: any number of workers may be at it.
+    pub async fn advance(&self, name: &RepositoryName) -> Result<Left> {
         if self.current_control().await?.goals.of(name).is_none() {
             return Ok(Left::Finished);
         }

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use tessera_chunking::{Chunker, Hash, MIN_CHUNK_BYTES, Sha256};
 
-use crate::dice::below;
+use crate::dice::{below, chance};
 
 /// Each block is exactly one chunk, of the least size.
 pub(crate) const BLOCK_BYTES: usize = MIN_CHUNK_BYTES;
@@ -15,6 +15,11 @@ const BLOCKS: u8 = 6;
 
 /// So many runs are too many for a manifest to lie in its root.
 const SCATTERED_CHUNKS: usize = 600;
+
+static ALL_BLOCKS: LazyLock<Vec<(Hash, Bytes)>> = LazyLock::new(|| {
+    let end = (0..).map(u64::to_le_bytes).find(|end| is_one_chunk(block(0, end)));
+    (0..BLOCKS).map(|number| named(block(number, &end.expect("some end cuts")))).collect()
+});
 
 /// A file, and the chunks in which a client that sends chunks would send it.
 #[derive(Clone)]
@@ -27,11 +32,20 @@ pub(crate) struct Content {
 impl Content {
     /// From one to four of the first `variety` blocks.
     pub(crate) fn of_blocks(variety: usize) -> Self {
-        static ALL: LazyLock<Vec<(Hash, Bytes)>> = LazyLock::new(|| {
-            let end = (0..).map(u64::to_le_bytes).find(|end| is_one_chunk(block(0, end)));
-            (0..BLOCKS).map(|number| named(block(number, &end.expect("some end cuts")))).collect()
-        });
-        Self::of((0..1 + below(4)).map(|_| ALL[below(variety)].clone()).collect())
+        Self::of((0..1 + below(4)).map(|_| ALL_BLOCKS[below(variety)].clone()).collect())
+    }
+
+    /// A file of two or three blocks, and then one or two that are each a part of it.
+    pub(crate) fn nested() -> Vec<Self> {
+        let whole = &ALL_BLOCKS[..2 + below(2)];
+        let parts = [whole, &whole[..1], &whole[1..]];
+        parts[..2 + below(2)].iter().map(|part| Self::of(part.to_vec())).collect()
+    }
+
+    /// A file that only this number gives. Most are small enough to lie in their roots.
+    pub(crate) fn unique(number: usize) -> Self {
+        let shared = ALL_BLOCKS[..usize::from(chance(0.3))].iter().cloned();
+        Self::of(shared.chain([named(format!("number {number}").into())]).collect())
     }
 
     /// Hundreds of tiny chunks in no order, whose manifest is a pack of its own.

@@ -15,7 +15,9 @@
 mod collection;
 mod content;
 mod dice;
+mod legacy;
 mod link;
+mod migration;
 mod node;
 mod promises;
 mod schedule;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::dice::chance;
@@ -41,12 +41,19 @@ pub(crate) struct Link {
     /// Once cancelled, nothing more leaves the node or reaches it.
     pub(crate) life: CancellationToken,
     pub(crate) weather: Arc<Mutex<Weather>>,
+    frozen_until: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Link {
     pub(crate) fn new(world: &Arc<World>, name: &str) -> Self {
         let (life, weather) = (CancellationToken::new(), Arc::default());
-        Self { world: world.clone(), name: name.into(), life, weather }
+        Self {
+            world: world.clone(),
+            name: name.into(),
+            life,
+            weather,
+            frozen_until: Arc::default(),
+        }
     }
 
     /// Makes a call. `effect` must not wait. Dropping the call does not recall it.
@@ -56,7 +63,7 @@ impl Link {
         describe: impl FnOnce() -> String,
         effect: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, Failure> {
-        self.stop_if_dead().await;
+        self.wait_until_able().await;
         let (climate, writes) = (&self.world.climate, matches!(kind, Kind::Write(..)));
         let fate = match self.world.is_calm() {
             true => Fate::Answered,
@@ -74,6 +81,12 @@ impl Link {
                 Ok(self.exchange(climate.stall(), back, writes, call, effect).await)
             }
             Fate::Stalled => Ok(self.exchange(there, climate.stall(), writes, call, effect).await),
+            Fate::Frozen => {
+                let thaw = Some(Instant::now() + climate.stall());
+                let earlier = *self.frozen_until.lock();
+                *self.frozen_until.lock() = earlier.max(thaw);
+                Ok(self.exchange(there, back, writes, call, effect).await)
+            }
             Fate::Refused => Err(Failure::Refused),
             Fate::RequestLost => Err(Failure::Unknown),
             Fate::AnswerLost => {
@@ -96,7 +109,7 @@ impl Link {
         if outcome.is_err() {
             sleep(there + back).await;
         }
-        self.stop_if_dead().await;
+        self.wait_until_able().await;
         outcome
     }
 
@@ -135,7 +148,11 @@ impl Link {
     }
 
     /// Tasks that a dead node had spawned are not ours to abort, but they can do nothing more.
-    async fn stop_if_dead(&self) {
+    async fn wait_until_able(&self) {
+        let thaw = *self.frozen_until.lock();
+        if let Some(thaw) = thaw.filter(|thaw| *thaw > Instant::now()) {
+            sleep_until(thaw).await;
+        }
         if self.life.is_cancelled() {
             pending().await
         }

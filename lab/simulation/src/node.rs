@@ -4,9 +4,12 @@ use std::fmt::Arguments;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tessera_accounts::{Accounts, Caller, Signer};
 use tessera_catalog::Catalog;
 use tessera_collector::{Collector, Settings};
+use tessera_hub::{Hub, HubConfig};
 use tessera_metadata::Metadata;
+use tessera_migration::Migration;
 use tessera_objects::{Objects, Owner};
 use tessera_store::{Config, Store};
 
@@ -14,13 +17,18 @@ use crate::content::BLOCK_BYTES;
 use crate::dice::{chance, one_of};
 use crate::link::Link;
 use crate::weather::Weather;
-use crate::world::World;
+use crate::world::{World, at_once};
+
+const TOKEN: &str = "operator";
 
 #[derive(Clone)]
 pub(crate) struct Node {
     pub(crate) link: Link,
     pub(crate) store: Store,
     pub(crate) catalog: Catalog,
+    pub(crate) hub: Hub,
+    /// Someone who may do anything.
+    pub(crate) caller: Caller,
 }
 
 impl Node {
@@ -33,7 +41,19 @@ impl Node {
         let pack_bytes = (one_of(&[1, 2, 4, 4]) * BLOCK_BYTES) as u64;
         let store =
             Store::new(metadata, objects, Config { cache_bytes, pack_bytes, ..Config::default() });
-        Self { link, catalog: Catalog::new(store.clone()), store }
+        let accounts = Accounts::new(store.metadata().clone(), [TOKEN]);
+        let caller = at_once(accounts.authenticate(TOKEN)).expect("it is the operator's");
+        let signer = at_once(Signer::open(&world.truth));
+        let mut hub =
+            Hub::new(store.clone(), accounts, signer, HubConfig { url_lifetime: Duration::MAX });
+        if let Some(settings) = world.migration.get() {
+            hub = hub.with_legacy(Arc::new(link.clone()), settings.clone());
+        }
+        Self { link, store, catalog: hub.catalog().clone(), hub, caller }
+    }
+
+    pub(crate) fn migration(&self) -> &Migration {
+        self.hub.migration().expect("the story has a legacy hub")
     }
 
     pub(crate) fn world(&self) -> &Arc<World> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tessera_runtime::simulation;
 
 use crate::world::World;
-use crate::{Promise, Violation, collection};
+use crate::{Promise, Violation, collection, migration};
 
 /// In virtual time. A story that is still going by then is waiting for something that never comes.
 const LONGEST_STORY: Duration = Duration::from_secs(60 * 24 * 3600);
@@ -26,6 +26,14 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_ROOTS_BEFORE_PINS", Story::Collection),
     ("BUG_SWEEP_ALL_UNMARKED", Story::Collection),
     ("BUG_SWEEP_ON_FLAG", Story::Collection),
+    ("BUG_ACK_UNCHECKED", Story::Migration),
+    ("BUG_ACK_WHILE_SEALED", Story::Migration),
+    ("BUG_CACHED_AUTHORITY", Story::Migration),
+    ("BUG_LIST_BEFORE_SEAL", Story::Migration),
+    ("BUG_READ_UNCHECKED", Story::Migration),
+    ("BUG_REFS_UNFENCED", Story::Migration),
+    ("BUG_STORED_MEANS_IMPORTED", Story::Migration),
+    ("BUG_SWITCH_ON_STATE", Story::Migration),
 ];
 
 /// What the nodes of a schedule are doing.
@@ -33,22 +41,26 @@ pub const BUGS: &[(&str, Story)] = &[
 pub enum Story {
     /// Uploads of both kinds, copies, purges and reads, against collectors with no grace.
     Collection,
+    /// Forwarded reads and writes, against workers who import, seal and switch.
+    Migration,
 }
 
 impl Story {
     /// Every story.
-    pub const ALL: &[Self] = &[Self::Collection];
+    pub const ALL: &[Self] = &[Self::Collection, Self::Migration];
 
     /// Its name on the command line.
     pub fn name(self) -> &'static str {
         match self {
             Self::Collection => "collection",
+            Self::Migration => "migration",
         }
     }
 
     async fn tell(self, world: &Arc<World>) {
         match self {
             Self::Collection => collection::tell(world).await,
+            Self::Migration => migration::tell(world).await,
         }
     }
 }
@@ -76,14 +88,14 @@ pub struct Outcome {
 }
 
 impl Schedule {
-    /// Runs it on this thread.
+    /// Runs it on this thread, which must not be one of Tokio's.
     pub fn run(self) -> Outcome {
         self.simulate(false)
     }
 
-    /// Runs it, and keeps its trace.
+    /// Runs it on a thread of its own, and keeps its trace.
     pub fn replay(self) -> Outcome {
-        self.simulate(true)
+        std::thread::spawn(move || self.simulate(true)).join().expect("panics are caught")
     }
 
     fn simulate(self, keep_lines: bool) -> Outcome {

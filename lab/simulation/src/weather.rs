@@ -21,6 +21,8 @@ pub(crate) enum Fate {
     Answered,
     /// The same, but its caller sleeps for a long time first, or before it hears the answer.
     Stalled,
+    /// The same, and every other call of its node is held up as well.
+    Frozen,
     /// It fails, and never takes effect.
     Refused,
     /// It never takes effect, and the caller cannot tell.
@@ -38,6 +40,7 @@ impl Fate {
         match self {
             Self::Answered => "calls answered",
             Self::Stalled => "calls stalled",
+            Self::Frozen => "nodes frozen",
             Self::Refused => "calls refused",
             Self::RequestLost => "requests lost",
             Self::AnswerLost => "answers lost",
@@ -58,7 +61,7 @@ impl Climate {
     pub(crate) fn draw() -> Self {
         let others =
             [Fate::Refused, Fate::RequestLost, Fate::AnswerLost, Fate::Late, Fate::Crashed];
-        let mut faults = vec![Fate::Stalled; 4];
+        let mut faults = vec![Fate::Stalled, Fate::Stalled, Fate::Stalled, Fate::Frozen];
         faults.extend(others.into_iter().filter(|_| chance(0.3)));
         Self { faults, pace: Duration::from_millis(one_of(&[100, 300, 300, 1_000, 10_000])) }
     }

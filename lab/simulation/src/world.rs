@@ -1,15 +1,17 @@
 //! The stores as they really are, and the verdict on the schedule.
 
-use std::fmt::Display;
-use std::sync::Arc;
+use std::fmt::{Debug, Display};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tessera_metadata::{MemoryEngine, Metadata};
 use tessera_objects::MemoryBucket;
 use tokio_util::sync::CancellationToken;
 
 use crate::dice::one_of;
+use crate::legacy::Estate;
 use crate::promises::reachable::Reachable;
 use crate::trace::Trace;
 use crate::weather::Climate;
@@ -19,6 +21,9 @@ use crate::{Promise, Violation};
 pub(crate) struct World {
     pub(crate) engine: Arc<MemoryEngine>,
     pub(crate) bucket: Arc<MemoryBucket>,
+    pub(crate) legacy: Mutex<Estate>,
+    /// What nodes migrate with, if the story has a legacy hub.
+    pub(crate) migration: OnceLock<tessera_migration::Settings>,
     /// The metadata as only a checker can see it: at once, and with no faults.
     pub(crate) truth: Metadata,
     pub(crate) climate: Climate,
@@ -37,6 +42,8 @@ impl World {
             truth: Metadata::new(engine.clone(), one_of(&[1, 1, 2, 3])),
             engine,
             bucket: Arc::default(),
+            legacy: Mutex::default(),
+            migration: OnceLock::new(),
             climate: Climate::draw(),
             trace: Trace::new(keep_lines),
             broken: CancellationToken::new(),
@@ -44,6 +51,11 @@ impl World {
             is_calm: AtomicBool::new(true),
             reachable: Reachable::default(),
         })
+    }
+
+    /// Makes every node that starts from now on forward to the legacy hub.
+    pub(crate) fn put_in_front_of_legacy_hub(&self, settings: tessera_migration::Settings) {
+        self.migration.set(settings).expect("a story does this once");
     }
 
     /// Runs the part of a story in which faults strike.
@@ -77,4 +89,9 @@ impl World {
     pub(crate) fn violation(&self) -> Option<Violation> {
         self.violation.lock().clone()
     }
+}
+
+/// The result of a call that passes through no link, and so can neither wait nor fail.
+pub(crate) fn at_once<T, E: Debug>(call: impl Future<Output = Result<T, E>>) -> T {
+    call.now_or_never().expect("it passes through no link").expect("it passes through no link")
 }

@@ -12,7 +12,6 @@ use crate::Promise;
 use crate::content::Content;
 use crate::dice::{below, chance, one_of};
 use crate::node::Node;
-use crate::promises::exact::some_range;
 use crate::promises::saved::is_unavailable;
 use crate::world::World;
 
@@ -20,12 +19,13 @@ impl Plot {
     pub(super) async fn client(&self, world: &Arc<World>, number: usize) {
         let mut node = Node::start(world, &format!("gateway-{number}"));
         for _ in 0..3 + below(6) {
+            let (repository, file) = self.any_file();
             let request = async |node: &Node| match below(100) {
-                0..40 => self.upload(node).await,
-                40..52 => self.copy(node).await,
-                52..86 => self.purge(node).await,
-                86..87 => self.delete_repository(node).await,
-                _ => self.read(node).await,
+                0..40 => self.upload(node, repository, file).await,
+                40..52 => self.copy(node, repository, file).await,
+                52..86 => self.purge(node, repository, file).await,
+                86..87 => self.delete_repository(node, repository).await,
+                _ => self.read(node, repository, file).await,
             };
             node.attempt(request).await;
         }
@@ -35,8 +35,7 @@ impl Plot {
         (one_of(&self.repositories), &self.files[below(self.files.len())])
     }
 
-    pub(super) async fn upload(&self, node: &Node) {
-        let (repository, file) = self.any_file();
+    pub(super) async fn upload(&self, node: &Node, repository: RepositoryId, file: &Content) {
         let before = self.saved.upload_begins(repository, file);
         let (what, outcome) = if file.chunks.len() > 4 || chance(0.4) {
             node.note(format_args!("uploads {file} as chunks"));
@@ -76,8 +75,8 @@ impl Plot {
         node.store.write(repository, claim, options, body).await.map(drop)
     }
 
-    async fn copy(&self, node: &Node) {
-        let ((from, file), to) = (self.any_file(), one_of(&self.repositories));
+    async fn copy(&self, node: &Node, from: RepositoryId, file: &Content) {
+        let to = one_of(&self.repositories);
         node.note(format_args!("copies {file}"));
         let before = self.saved.upload_begins(to, file);
         if node.store.copy(from, to, &file.sha256).await.is_ok() {
@@ -86,8 +85,7 @@ impl Plot {
         }
     }
 
-    async fn purge(&self, node: &Node) {
-        let (repository, file) = self.any_file();
+    async fn purge(&self, node: &Node, repository: RepositoryId, file: &Content) {
         node.note(format_args!("purges {file}"));
         self.saved.removal_begins(repository, file);
         if node.store.purge(repository, &[file.sha256]).await.is_ok() {
@@ -96,8 +94,7 @@ impl Plot {
         }
     }
 
-    async fn delete_repository(&self, node: &Node) {
-        let repository = one_of(&self.repositories);
+    async fn delete_repository(&self, node: &Node, repository: RepositoryId) {
         node.note(format_args!("deletes repository {repository}"));
         self.files.iter().for_each(|file| self.saved.removal_begins(repository, file));
         let mut transaction = Transaction::new(repository.partition());
@@ -107,10 +104,9 @@ impl Plot {
         }
     }
 
-    async fn read(&self, node: &Node) {
-        let (repository, file) = self.any_file();
+    async fn read(&self, node: &Node, repository: RepositoryId, file: &Content) {
         node.note(format_args!("reads {file}"));
-        self.saved.read(node, repository, file, some_range(file)).await;
+        self.saved.read(node, repository, file).await;
     }
 }
 

@@ -10,8 +10,8 @@ mod client;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::{join, join_all};
-use futures::{FutureExt, TryStreamExt};
 use tessera_collector::{Depth, Error, Options};
 use tessera_metadata::Partition;
 use tessera_objects::Bucket;
@@ -25,10 +25,10 @@ use crate::dice::{below, chance, one_of};
 use crate::node::Node;
 use crate::promises::reachable::all;
 use crate::promises::saved::Saved;
-use crate::world::World;
+use crate::world::{World, at_once};
 
 /// Long enough for every late effect to land, and for leftovers to be known as such.
-const SETTLING: Duration = Duration::from_secs(8 * 24 * 3600);
+pub(crate) const SETTLING: Duration = Duration::from_secs(8 * 24 * 3600);
 
 const NEVER: Duration = Duration::MAX;
 
@@ -44,8 +44,8 @@ struct Plot {
 pub(crate) async fn tell(world: &Arc<World>) {
     let plot = &Plot::draw(world);
     let mut node = Node::start(world, "first");
-    for _ in 0..below(3) {
-        node.attempt(async |node| plot.upload(node).await).await;
+    for file in &plot.files[..below(plot.files.len() + 1)] {
+        node.attempt(async |node| plot.upload(node, plot.repositories[0], file).await).await;
     }
     let clients = (0..1 + below(3)).map(|number| plot.client(world, number));
     let workers = (0..1 + below(3)).map(|number| plot.worker(world, number));
@@ -64,9 +64,14 @@ impl Plot {
         let variety = 2 + below(4);
         let file =
             |_| if chance(0.05) { Content::scattered() } else { Content::of_blocks(variety) };
+        let mut files: Vec<_> = (0..1 + below(3)).map(file).collect();
+        if chance(0.4) {
+            // A pack that outlives its first file in part is what gets compacted.
+            files = Content::nested();
+        }
         Self {
             repositories: (0..1 + below(2)).map(repository).collect(),
-            files: (0..1 + below(3)).map(file).collect(),
+            files,
             upload_timeout: one_of(&[NEVER, NEVER, Duration::from_millis(50), Duration::ZERO]),
             saved: Saved::default(),
         }
@@ -88,7 +93,7 @@ impl Plot {
     async fn read_back(&self, node: &Node) {
         for &repository in &self.repositories {
             for file in &self.files {
-                self.saved.read(node, repository, file, 0..file.bytes.len()).await;
+                self.saved.read(node, repository, file).await;
             }
         }
         check(node).await;
@@ -102,8 +107,7 @@ impl Plot {
         collect(node, Duration::ZERO, Duration::ZERO).await;
 
         let world = node.world();
-        let objects = world.bucket.list("").try_collect::<Vec<_>>().now_or_never();
-        let mut objects = objects.expect("it never waits").expect("it never fails");
+        let mut objects: Vec<_> = at_once(world.bucket.list("").try_collect());
         // The bucket's claim is empty, and stays.
         objects.retain(|(_, bytes)| *bytes > 0);
         let records =

@@ -2,37 +2,53 @@
 
 use std::ops::Range;
 
-use futures::TryStreamExt;
-use tessera_store::{Result, Root};
+use bytes::Bytes;
+use futures::{TryStream, TryStreamExt};
 
 use crate::Promise;
 use crate::content::Content;
 use crate::dice::{below, chance};
 use crate::node::Node;
+use crate::world::World;
 
-/// All of a file, or any part of it.
-pub(crate) fn some_range(content: &Content) -> Range<usize> {
+/// All of a file once faults have stopped, and until then any part of it.
+pub(crate) fn some_range(world: &World, content: &Content) -> Range<u64> {
     let (length, start) = (content.bytes.len(), below(content.bytes.len()));
-    if chance(0.5) { 0..length } else { start..start + 1 + below(length - start) }
+    let end = start + 1 + below(length - start);
+    if world.is_calm() || chance(0.5) { 0..length as u64 } else { start as u64..end as u64 }
 }
 
-/// Reads a range. The read may fail, but whatever it has delivered by then must be right.
-pub(crate) async fn read(
-    node: &Node,
-    root: &Root,
+/// A read may fail, but whatever it has delivered by then must be right.
+pub(crate) async fn compare<S: TryStream<Ok = Bytes> + Unpin>(
+    world: &World,
+    mut pieces: S,
     content: &Content,
-    range: Range<usize>,
-) -> Result<()> {
-    let mut pieces = node.store.read(root, range.start as u64..range.end as u64);
-    let mut expected = &content.bytes[range.clone()];
+    range: Range<u64>,
+) -> Result<(), S::Error> {
+    let mut expected = &content.bytes[range.start as usize..range.end as usize];
     while let Some(piece) = pieces.try_next().await? {
         match expected.strip_prefix(&piece[..]) {
             Some(rest) => expected = rest,
-            None => node.world().violate(Promise::Exact, format!("{range:?} of {content} differs")),
+            None => world.violate(Promise::Exact, format!("{range:?} of {content} differs")),
         }
     }
     if !expected.is_empty() {
-        node.world().violate(Promise::Exact, format!("{range:?} of {content} ends early"));
+        world.violate(Promise::Exact, format!("{range:?} of {content} ends early"));
     }
     Ok(())
+}
+
+/// Reads some range through the bridge, with a signed ticket.
+pub(crate) async fn download(
+    node: &Node,
+    ticket: &str,
+    content: &Content,
+) -> tessera_hub::Result<()> {
+    let (world, ticket) = (node.world(), node.hub.content_ticket(ticket)?);
+    if ticket.size != content.size() {
+        world.violate(Promise::Exact, format!("{content} is said to have {} bytes", ticket.size));
+        return Ok(());
+    }
+    let range = some_range(world, content);
+    compare(world, node.hub.read(&ticket, range.clone()).await?, content, range).await
 }

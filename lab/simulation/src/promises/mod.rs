@@ -1,6 +1,8 @@
 //! One checker for each promise.
 
 pub(crate) mod exact;
+pub(crate) mod fresh;
+pub(crate) mod kept;
 pub(crate) mod reachable;
 pub(crate) mod saved;
 

@@ -14,7 +14,7 @@ use tessera_metadata::{Key, Record, Versioned};
 use tessera_objects::Bucket;
 use tessera_store::{Manifest, PackRecord, Retired, Root};
 
-use crate::world::World;
+use crate::world::{World, at_once};
 
 type Needed = BTreeMap<Hash, ChunkSet>;
 
@@ -95,8 +95,4 @@ pub(crate) fn all<R: Record>(world: &World) -> Vec<(Key<R>, Versioned<R>)> {
     let in_partition =
         |partition| at_once(world.truth.scan(&Key::new(partition), None, usize::MAX));
     world.truth.partitions().flat_map(in_partition).collect()
-}
-
-fn at_once<T>(read: impl Future<Output = tessera_metadata::Result<T>>) -> T {
-    read.now_or_never().expect("the truth never waits").expect("records are never damaged")
 }

@@ -1,7 +1,6 @@
 //! **saved**: once an upload is acknowledged, it can be read until someone asks for its removal.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use parking_lot::Mutex;
 use tessera_chunking::Sha256;
@@ -63,18 +62,13 @@ impl Saved {
     }
 
     /// Reads part of a file. If it was owed throughout, only an engine's failure is an excuse.
-    pub(crate) async fn read(
-        &self,
-        node: &Node,
-        repository: RepositoryId,
-        file: &Content,
-        range: Range<usize>,
-    ) {
+    pub(crate) async fn read(&self, node: &Node, repository: RepositoryId, file: &Content) {
         let before = self.with(repository, file, |standing| *standing);
         let read = async {
             let root = node.store.root(repository, &file.sha256).await?;
-            exact::read(node, &root.ok_or(Error::NoRoot { sha256: file.sha256 })?, file, range)
-                .await
+            let root = root.ok_or(Error::NoRoot { sha256: file.sha256 })?;
+            let range = exact::some_range(node.world(), file);
+            exact::compare(node.world(), node.store.read(&root, range.clone()), file, range).await
         };
         match read.await {
             Ok(()) => node.world().trace.count("reads", 1),

@@ -1,0 +1,261 @@
+//! The legacy hub, as a node sees it through its [`Link`]. It has no fence: a write that its sender
+//! gave up on may land at any later time.
+
+mod estate;
+
+use std::fmt::Debug;
+use std::iter::successors;
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use tessera_catalog::{CommitId, Kind as RepositoryKind, RefName, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_legacy::{
+    Absent, Body, Commit, Content, Credential, Cursor, Entry, Error, Identity, LegacyHub, Listed,
+    Object, Page, Repository, Resolved, Result, Snapshot, StoredObject, Write,
+};
+
+pub(crate) use self::estate::Estate;
+use self::estate::{Incarnation, refuse};
+use crate::link::{Failure, Kind, Link};
+
+const PAGE_ITEMS: usize = 3;
+
+impl Link {
+    async fn ask<T: Debug + Send + 'static>(
+        &self,
+        kind: Kind<'_>,
+        question: impl FnOnce(&mut Estate) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let world = self.world.clone();
+        let effect = async move {
+            match &mut *world.legacy.lock() {
+                Estate { is_off: true, .. } => Err(Error::NotSent { reason: "it is off".into() }),
+                estate => question(estate),
+            }
+        };
+        let (Kind::Read(verb, _) | Kind::Write(verb, _)) = kind;
+        self.call(kind, || format!("legacy {verb}"), effect).await.map_err(
+            |failure| match failure {
+                Failure::Refused => Error::NotSent { reason: "refused".into() },
+                Failure::Unknown => Error::Unknown { reason: "no answer".into() },
+            },
+        )?
+    }
+
+    async fn read<T: Debug + Send + 'static>(
+        &self,
+        verb: &'static str,
+        name: &RepositoryName,
+        question: impl FnOnce(&RepositoryName, &Incarnation) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let name = name.clone();
+        self.ask(Kind::Read(verb, b"legacy"), move |estate| question(&name, estate.open(&name)?))
+            .await
+    }
+}
+
+#[async_trait]
+impl LegacyHub for Link {
+    async fn whoami(&self, _: &str) -> Result<Option<Identity>> {
+        self.ask(Kind::Read("whoami", b"legacy"), |_| Ok(None)).await
+    }
+
+    async fn repositories(
+        &self,
+        kind: RepositoryKind,
+        _: Option<&str>,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<Listed>> {
+        self.ask(Kind::Read("repositories", b"legacy"), move |estate| {
+            let of_kind = estate.repositories.iter().filter(|(name, _)| name.kind() == kind);
+            let listed = of_kind.map(|(name, found)| {
+                let main = found.version("main").expect("main is never deleted");
+                (name.to_string(), Listed::Repository(found.describe(name, main)))
+            });
+            Ok(page(listed, cursor))
+        })
+        .await
+    }
+
+    async fn repository(&self, name: &RepositoryName) -> Result<Repository> {
+        self.read(
+            "repository",
+            name,
+            |name, found| Ok(found.describe(name, found.version("main")?)),
+        )
+        .await
+    }
+
+    async fn snapshot(
+        &self,
+        _: &Credential,
+        name: &RepositoryName,
+        revision: &str,
+    ) -> Result<Snapshot> {
+        let revision = revision.to_owned();
+        self.read("snapshot", name, move |name, found| {
+            let version = found.version(&revision)?;
+            let files = version.files.iter().map(|(path, (file, _))| (path.clone(), *file));
+            Ok(Snapshot { repository: found.describe(name, version), files: files.collect() })
+        })
+        .await
+    }
+
+    async fn refs(
+        &self,
+        _: &Credential,
+        name: &RepositoryName,
+    ) -> Result<Vec<(RefName, CommitId)>> {
+        self.read("refs", name, |_, found| Ok(found.refs.clone().into_iter().collect())).await
+    }
+
+    async fn commits(
+        &self,
+        _: &Credential,
+        name: &RepositoryName,
+        revision: &str,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<Commit>> {
+        let revision = revision.to_owned();
+        self.read("commits", name, move |_, found| {
+            let newest = Some(found.version(&revision)?);
+            let history = successors(newest, |version| found.versions.get(&version.parent?));
+            let ranked =
+                history.enumerate().map(|(age, it)| (format!("{age:04}"), it.commit.clone()));
+            Ok(page(ranked, cursor))
+        })
+        .await
+    }
+
+    async fn tree(
+        &self,
+        name: &RepositoryName,
+        commit: CommitId,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<Entry>> {
+        let files = self.snapshot(&Credential::Operator, name, &commit.to_string()).await?.files;
+        let entry = |(path, file): (String, _)| (path.clone(), Entry { path, file: Some(file) });
+        Ok(page(files.into_iter().map(entry), cursor))
+    }
+
+    async fn paths(
+        &self,
+        credential: &Credential,
+        name: &RepositoryName,
+        revision: &str,
+        paths: &[String],
+    ) -> Result<Vec<Entry>> {
+        let files = self.snapshot(credential, name, revision).await?.files.into_iter();
+        let asked = files.filter(|(path, _)| paths.contains(path));
+        Ok(asked.map(|(path, file)| Entry { path, file: Some(file) }).collect())
+    }
+
+    async fn objects(
+        &self,
+        name: &RepositoryName,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<StoredObject>> {
+        self.read("objects", name, |_, found| {
+            let stored = found.objects.iter().map(|(&sha256, bytes)| {
+                let object = Object { sha256, size: bytes.len() as u64 };
+                (
+                    sha256.to_string(),
+                    StoredObject { object, path: String::new(), pushed: found.created },
+                )
+            });
+            Ok(page(stored, cursor))
+        })
+        .await
+    }
+
+    async fn resolve(
+        &self,
+        _: &Credential,
+        name: &RepositoryName,
+        revision: &str,
+        path: &str,
+    ) -> Result<Resolved> {
+        let (revision, path) = (revision.to_owned(), path.to_owned());
+        self.read("resolve", name, move |_, found| {
+            let version = found.version(&revision)?;
+            let content = version.files.get(&path).map(|(file, _)| match file.sha256 {
+                Some(sha256) => Content::Large(Object { sha256, size: file.size }),
+                None => Content::Inline { blob: file.blob, size: file.size },
+            });
+            Ok(Resolved { commit: version.commit.id, content })
+        })
+        .await
+    }
+
+    async fn read_inline(
+        &self,
+        name: &RepositoryName,
+        commit: CommitId,
+        path: &str,
+    ) -> Result<Bytes> {
+        let path = path.to_owned();
+        self.read("inline file", name, move |_, found| {
+            let file = found.version(&commit.to_string())?.files.get(&path);
+            Ok(file.ok_or_else(|| Error::not_found(Absent::Entry, "no such file"))?.1.clone())
+        })
+        .await
+    }
+
+    async fn has(&self, name: &RepositoryName, objects: &[Object]) -> Result<Vec<bool>> {
+        let files: Vec<_> = objects.iter().map(|object| object.sha256).collect();
+        Ok(self.sizes(name, &files).await?.iter().map(Option::is_some).collect())
+    }
+
+    async fn sizes(&self, name: &RepositoryName, files: &[Sha256]) -> Result<Vec<Option<u64>>> {
+        let files = files.to_vec();
+        self.read("batch", name, move |_, found| {
+            Ok(files.iter().map(|file| Some(found.objects.get(file)?.len() as u64)).collect())
+        })
+        .await
+    }
+
+    fn download(&self, name: &RepositoryName, object: Object, range: Range<u64>) -> Body {
+        let (link, name) = (self.clone(), name.clone());
+        let question = move |_: &RepositoryName, found: &Incarnation| {
+            let bytes = found.objects.get(&object.sha256);
+            let bytes = bytes.ok_or_else(|| Error::not_found(Absent::Object, "no such object"))?;
+            Ok(bytes.slice(range.start as usize..range.end as usize))
+        };
+        async move { link.read("download", &name, question).await }.into_stream().boxed()
+    }
+
+    async fn upload(&self, name: &RepositoryName, object: Object, body: Body) -> Result<()> {
+        if self.has(name, &[object]).await?[0] {
+            return Ok(());
+        }
+        let (name, bytes) = (name.clone(), body.try_collect::<Vec<_>>().await?.concat());
+        self.ask(Kind::Write("upload", b"legacy"), move |estate| {
+            if Sha256::of(&bytes) != object.sha256 {
+                return refuse(400);
+            }
+            estate.open(&name)?.objects.insert(object.sha256, bytes.into());
+            Ok(())
+        })
+        .await
+    }
+
+    async fn write(
+        &self,
+        _: &Credential,
+        name: &RepositoryName,
+        write: &Write,
+    ) -> Result<Option<CommitId>> {
+        let (name, write) = (name.clone(), write.clone());
+        self.ask(Kind::Write("write", b"legacy"), move |estate| estate.write(&name, write)).await
+    }
+}
+
+/// The items after `cursor`, from a listing in the order of its keys.
+fn page<T>(keyed: impl Iterator<Item = (String, T)>, cursor: Option<Cursor>) -> Page<T> {
+    let later = keyed.filter(|(key, _)| cursor.as_ref().is_none_or(|Cursor(last)| key > last));
+    let (keys, items): (Vec<_>, _) = later.take(PAGE_ITEMS).unzip();
+    Page { items, next: keys.get(PAGE_ITEMS - 1).cloned().map(Cursor) }
+}

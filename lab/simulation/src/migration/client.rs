@@ -1,0 +1,166 @@
+//! What the clients of the migration story do. They never retry, as old clients do not.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::stream;
+use tessera_catalog::RefName;
+use tessera_hub::{CommitHeader, Object, Operation, Result};
+use tessera_runtime::{ErrorKind, random};
+
+use super::Plot;
+use crate::Promise;
+use crate::content::Content;
+use crate::dice::{below, chance, one_of};
+use crate::node::Node;
+use crate::promises::kept::Ledger;
+use crate::promises::{exact, fresh};
+use crate::world::World;
+
+impl Plot {
+    pub(super) async fn client(&self, world: &Arc<World>, number: usize) {
+        let mut node = Node::start(world, &format!("gateway-{number}"));
+        for _ in 0..3 + below(5) {
+            let ledger = self.any_ledger();
+            let request = async |node: &Node| {
+                let era = ledger.era();
+                let must_exist = ledger.now().0.exists == Some(true);
+                let (what, outcome) = match below(if self.has_deletions { 30 } else { 20 }) {
+                    0..9 => ("commits", self.commit(node, ledger).await),
+                    9..15 => ("reads", self.read(node, ledger).await),
+                    15..17 => ("tags", tag(node, ledger).await),
+                    17..19 => ("uploads", self.upload_only(node, ledger).await),
+                    19 => ("purges", purge(node, ledger).await),
+                    20..24 => ("repositories deleted", delete(node, ledger).await),
+                    _ => ("repositories created", create(node, ledger).await),
+                };
+                node.note(format_args!("{what}: {outcome:?}"));
+                match outcome.as_ref().map_err(|error| (error.kind(), error)) {
+                    Ok(()) => world.trace.count(what, 1),
+                    Err((ErrorKind::Retry | ErrorKind::Conflict, _)) => {}
+                    Err(_) if !must_exist || ledger.era() != era => {}
+                    Err((_, error)) => world.violate(Promise::Saved, format!("{what}: {error}")),
+                }
+            };
+            node.attempt(request).await;
+        }
+    }
+
+    async fn commit(&self, node: &Node, ledger: &Ledger) -> Result<()> {
+        let (Node { hub, caller, .. }, era) = (node, ledger.era());
+        let (path, content) = self.new_file();
+        node.note(format_args!("commits {path}"));
+        let operation = if chance(0.6) {
+            Operation::Inline(path.clone(), content.bytes.clone())
+        } else {
+            upload(node, ledger, &content).await?;
+            Operation::Lfs(path.clone(), content.sha256, Some(content.size()))
+        };
+        let header = CommitHeader { title: path.clone(), ..CommitHeader::default() };
+        let mut draft = hub.begin_commit(caller, &ledger.name, "main", header).await?;
+        hub.add_to_commit(&mut draft, operation).await?;
+        let commit = hub.finish_commit(draft).await?;
+        ledger.enter(era, |owed| {
+            owed.exists = Some(true);
+            owed.commits.insert(commit);
+            owed.paths.insert(path, content);
+        });
+        Ok(())
+    }
+
+    /// Lists `main`, and downloads one of its files. What a reader has seen is owed from then on.
+    async fn read(&self, node: &Node, ledger: &Ledger) -> Result<()> {
+        let (Node { hub, caller, .. }, (owed, era)) = (node, ledger.now());
+        node.note(format_args!("reads {}", ledger.name));
+        let info = hub.info(caller, &ledger.name, "main", true).await?;
+        let paths: Vec<_> = info.files.into_iter().map(|(path, _)| path).collect();
+        if ledger.era() == era {
+            fresh::check(node.world(), &owed, &paths.iter().cloned().collect());
+        }
+        let file = |path: &String| (path.clone(), self.written.lock()[path].clone());
+        ledger.enter(era, |owed| {
+            owed.exists = Some(true);
+            owed.commits.extend(info.summary.commit);
+            owed.paths.extend(paths.iter().map(file));
+        });
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let (path, content) = file(&one_of(&paths));
+        let ticket = hub.resolve(caller, &ledger.name, "main", &path).await?.ticket;
+        exact::download(node, &ticket, &content).await
+    }
+
+    async fn upload_only(&self, node: &Node, ledger: &Ledger) -> Result<()> {
+        let (era, (_, content)) = (ledger.era(), self.new_file());
+        upload(node, ledger, &content).await?;
+        ledger.enter(era, |owed| {
+            owed.exists = Some(true);
+            owed.objects.insert(content.sha256, Some(content));
+        });
+        Ok(())
+    }
+}
+
+async fn upload(node: &Node, ledger: &Ledger, content: &Content) -> Result<()> {
+    let Node { hub, caller, .. } = node;
+    node.note(format_args!("uploads {content}"));
+    let object = Object { sha256: content.sha256, size: content.size() };
+    let offer = hub.offer_uploads(caller, &ledger.name, &[object]).await?.remove(0)?;
+    let Some(ticket) = offer else { return Ok(()) };
+    let body = stream::iter([Ok::<_, Infallible>(content.bytes.clone())]);
+    hub.receive(&hub.upload_ticket(&ticket)?, body).await
+}
+
+/// Deletes a tag that is owed, or else makes a new one.
+async fn tag(node: &Node, ledger: &Ledger) -> Result<()> {
+    let (Node { hub, caller, .. }, (owed, era)) = (node, ledger.now());
+    let standing = owed.tags.into_iter().find(|(_, commit)| commit.is_some());
+    let (name, commit) = match (standing, owed.commits.first()) {
+        (Some((name, _)), _) => {
+            node.note(format_args!("deletes tag {}", name.short()));
+            ledger.enter(era, |owed| owed.tags.remove(&name));
+            hub.delete_ref(caller, &ledger.name, &name).await?;
+            (name, None)
+        }
+        (None, Some(commit)) => {
+            let name = RefName::Tag(format!("v{}", random::<u32>()));
+            node.note(format_args!("makes tag {}", name.short()));
+            hub.create_ref(caller, &ledger.name, &name, &commit.to_string()).await?;
+            (name, Some(*commit))
+        }
+        (None, None) => return Ok(()),
+    };
+    ledger.enter(era, |owed| owed.tags.insert(name, commit));
+    Ok(())
+}
+
+async fn purge(node: &Node, ledger: &Ledger) -> Result<()> {
+    let (owed, era) = ledger.now();
+    let Some(content) = owed.objects.into_values().flatten().next() else { return Ok(()) };
+    node.note(format_args!("purges {content}"));
+    ledger.enter(era, |owed| owed.objects.remove(&content.sha256));
+    node.hub.purge(&node.caller, &ledger.name, &[content.sha256]).await?;
+    ledger.enter(era, |owed| owed.objects.insert(content.sha256, None));
+    Ok(())
+}
+
+async fn create(node: &Node, ledger: &Ledger) -> Result<()> {
+    let era = ledger.era();
+    node.note(format_args!("creates {}", ledger.name));
+    node.hub.create_repository(&node.caller, &ledger.name, false).await?;
+    ledger.enter(era, |owed| owed.exists = Some(true));
+    Ok(())
+}
+
+async fn delete(node: &Node, ledger: &Ledger) -> Result<()> {
+    node.note(format_args!("deletes {}", ledger.name));
+    let paths = ledger.deletion_begins();
+    let outcome = node.hub.delete_repository(&node.caller, &ledger.name).await;
+    match outcome.as_ref().map_err(|error| error.kind()) {
+        Ok(()) => ledger.deletion_ended(paths),
+        Err(ErrorKind::NotFound) => ledger.deletion_ended(Vec::new()),
+        Err(_) => {}
+    }
+    outcome
+}
