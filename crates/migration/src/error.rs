@@ -1,5 +1,6 @@
 //! What can go wrong in forwarding and migrating.
 
+use tessera_legacy::Absent;
 use tessera_runtime::ErrorKind;
 
 /// The result of a call to this crate.
@@ -64,7 +65,10 @@ impl Error {
         use tessera_store::Error::Retired;
         match self {
             Self::Overtaken | Self::Store(Retired) | Self::Catalog(Store(Retired)) => true,
-            Self::Legacy(error) => error.absent() == Some(tessera_legacy::Absent::Repository),
+            // Workers name only commits that were listed, and those go only with their repository.
+            Self::Legacy(error) => {
+                matches!(error.absent(), Some(Absent::Repository | Absent::Revision))
+            }
             _ => false,
         }
     }

@@ -89,8 +89,8 @@ impl Migration {
 
     /// Imports all that the legacy refs reach now, and returns how many commits were new.
     async fn pass(&self, import: Import<'_>, seen: &Repository) -> Result<usize> {
+        fault::gate("worker-before-listing").await;
         let refs = self.legacy_refs(&seen.name).await?;
-        fault::gate("worker-after-listing").await;
         let imported = import.history(&refs).await?;
         fault::gate("worker-before-refs").await;
         self.write_refs(seen, imported.heads).await?;

@@ -5,6 +5,9 @@ mod dedup;
 mod etcd_group;
 mod large_file;
 mod long_manifest;
+mod many_repositories;
+mod migration_dedup;
+mod switch;
 mod table;
 
 use lab_cluster::Node;
@@ -35,6 +38,12 @@ enum Benchmark {
     LargeFile(large_file::Args),
     /// Range reads from a file of 1.5 million chunks, against those from a small file.
     LongManifest(long_manifest::Args),
+    /// The cost and memory of migrating 400,000 small repositories.
+    ManyRepositories(many_repositories::Args),
+    /// What a migrated estate takes, against exact deduplication, with many workers.
+    MigrationDedup(migration_dedup::Args),
+    /// How long a switch delays requests.
+    Switch(switch::Args),
 }
 
 /// Runs one benchmark. Missing a target is a result, not an error.
@@ -46,6 +55,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
         Benchmark::LargeFile(args) => large_file::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
+        Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
+        Benchmark::MigrationDedup(args) => migration_dedup::run(args).await?,
+        Benchmark::Switch(args) => switch::run(args).await?,
     };
     crate::print(&table, args.json)
 }

@@ -1,0 +1,8 @@
+//! Live migration, on real processes. Gates hold them between the steps of the protocol.
+
+mod operating;
+mod remade;
+mod survival;
+mod switch;
+mod uploads;
+mod world;

@@ -1,0 +1,321 @@
+//! Requests and workers that race the switch.
+//!
+//! Where a scenario guards a rule of `models/`, it is run again with that rule taken out, and must
+//! then see the wrong version.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use lab_driver::{Edit, Protocol};
+use lab_scenarios::eventually;
+
+use crate::world::{
+    NO_TIMERS, NOTE, Setup, WEIGHTS, World, counted, ensure_file, ensure_head, texts, weights,
+    write_note, write_note_meanwhile,
+};
+
+const ID: &str = "ada/model";
+
+/// A worker that is held at a gate can take nothing else.
+const ONE_JOB_EACH: &[&str] =
+    &["--seal-patience=10m", "--migration-lease=10m", "--migration-jobs=1"];
+
+/// Makes a test of a scenario, and one more for each bug that it must catch.
+macro_rules! scenario {
+    ($name:ident, $nodes:expr $(, $catches:ident: $bug:literal)*) => {
+        mod $name {
+            use super::*;
+
+            #[tokio::test]
+            async fn holds() -> Result<()> {
+                super::$name(World::with(Setup { nodes: $nodes, ..Setup::default() }).await?).await
+            }
+
+            $(#[tokio::test]
+            async fn $catches() -> Result<()> {
+                let setup = Setup { nodes: $nodes, bug: Some($bug), ..Setup::default() };
+                match super::$name(World::with(setup).await?).await {
+                    Err(error) if error.to_string().starts_with("wrong version") => Ok(()),
+                    Err(error) => Err(error),
+                    Ok(()) => bail!("the bug went unnoticed"),
+                }
+            })*
+        }
+    };
+}
+
+/// Lets a process that has been released do whatever harm it can. Too short a time could only make
+/// a scenario gentler, and its planted bug would then show that.
+async fn let_it_act() {
+    tokio::time::sleep(Duration::from_secs(2)).await;
+}
+
+#[tokio::test]
+async fn an_overwrite_during_the_copy_is_what_the_switch_lands_on() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let copying = world.worker.gates.close("worker-mid-copy")?;
+    world.migrate(&["start"]).await?;
+    copying.reached().await?;
+    let old = model.resolve("main", WEIGHTS).await?.commit;
+    let new = model.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?.commit;
+    copying.open();
+    world.wait().await?;
+
+    world.turn_off().await?;
+    ensure_head(&model, &new, "first").await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(1)).await?;
+    ensure_file(&model, &old, WEIGHTS, &weights(0)).await
+}
+
+scenario!(a_write_acknowledged_just_before_the_seal_is_kept, NO_TIMERS, catches_listing_first: "BUG_LIST_BEFORE_SEAL");
+async fn a_write_acknowledged_just_before_the_seal_is_kept(world: World) -> Result<()> {
+    let model = world.old_model(ID).await?;
+    let sealing = world.worker.gates.close("worker-sealing")?;
+    world.migrate(&["start"]).await?;
+    sealing.reached().await?;
+    let commit = write_note(&model, "second").await?;
+    sealing.open();
+    world.wait().await?;
+    ensure_head(&model, &commit, "second").await
+}
+
+scenario!(a_write_that_lands_before_the_seal_keeps_its_id, NO_TIMERS);
+async fn a_write_that_lands_before_the_seal_keeps_its_id(world: World) -> Result<()> {
+    let model = world.old_model(ID).await?;
+    let landed = world.gateway.gates.close("write-after-forward")?;
+    let write = write_note_meanwhile(&model, "second");
+    landed.reached().await?;
+    // Another commit follows it, so that it is not the head that the switch sees.
+    write_note(&world.direct(ID), "third").await?;
+    world.switch_all().await?;
+    landed.open();
+
+    let commit = write.await??;
+    let history = model.commits("main").await?;
+    ensure!(
+        history[1]["id"] == *commit && history[1]["authors"][0]["user"] == "ada",
+        "{history:?}"
+    );
+    ensure_file(&model, "main", NOTE, b"third").await
+}
+
+scenario!(a_write_that_lands_under_the_seal_before_the_listing_keeps_its_id, NO_TIMERS);
+async fn a_write_that_lands_under_the_seal_before_the_listing_keeps_its_id(
+    world: World,
+) -> Result<()> {
+    let commit = write_under_the_seal(&world, "worker-after-seal").await?;
+    ensure_head(&world.direct(ID), &commit, "second").await?;
+    ensure_head(&world.model(ID), &commit, "second").await
+}
+
+scenario!(
+    a_write_that_lands_under_the_seal_after_the_listing_is_applied_anew,
+    NO_TIMERS,
+    catches_no_check: "BUG_ACK_UNCHECKED",
+    catches_not_waiting: "BUG_ACK_WHILE_SEALED"
+);
+async fn a_write_that_lands_under_the_seal_after_the_listing_is_applied_anew(
+    mut world: World,
+) -> Result<()> {
+    let commit = write_under_the_seal(&world, "worker-before-switch").await?;
+    ensure_head(&world.model(ID), &commit, "second").await?;
+    let notes = world.turn_off().await?;
+    ensure!(matches!(&notes[..], [note] if note.contains("applied anew")), "{notes:?}");
+    ensure!(texts(&world.model(ID).refs().await?["branches"], "name") == ["main"]);
+    Ok(())
+}
+
+/// Lets a commit that set out before the seal land while the worker is held at `gate`.
+async fn write_under_the_seal(world: &World, gate: &str) -> Result<String> {
+    let model = world.old_model(ID).await?;
+    let (on_its_way, sealed) =
+        (world.gateway.gates.close("write-before-forward")?, world.worker.gates.close(gate)?);
+    let write = write_note_meanwhile(&model, "second");
+    on_its_way.reached().await?;
+    world.migrate(&["start"]).await?;
+    sealed.reached().await?;
+    on_its_way.open();
+    eventually("the write lands", async || {
+        Ok(counted(&world.gateway, "forwarded_writes").await? == 1)
+    })
+    .await?;
+    let_it_act().await;
+    sealed.open();
+    world.wait().await?;
+    Ok(write.await??)
+}
+
+scenario!(a_write_that_lands_after_the_switch_is_applied_anew, NO_TIMERS, catches_cached_authority: "BUG_CACHED_AUTHORITY");
+async fn a_write_that_lands_after_the_switch_is_applied_anew(world: World) -> Result<()> {
+    let model = world.old_model(ID).await?;
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let write = write_note_meanwhile(&model, "second");
+    on_its_way.reached().await?;
+    world.switch_all().await?;
+    model.push(Protocol::Xet, "main", WEIGHTS, weights(1)).await?;
+    on_its_way.open();
+
+    ensure_head(&model, &write.await??, "second").await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(1)).await
+}
+
+#[tokio::test]
+async fn a_commit_that_is_applied_anew_has_its_parent_checked_again() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let parent = model.resolve("main", NOTE).await?.commit;
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let edits = [Edit::Inline(NOTE, b"late")];
+    let (late, rival) =
+        tokio::join!(model.commit_after("main", Some(&parent), "Late", &edits), async {
+            on_its_way.reached().await?;
+            world.switch_all().await?;
+            let rival = write_note(&model, "rival").await?;
+            on_its_way.open();
+            anyhow::Ok(rival)
+        });
+    ensure!(late.as_ref().is_err_and(|error| error.status() == Some(412)), "{late:?}");
+    ensure_head(&model, &rival?, "rival").await
+}
+
+#[tokio::test]
+async fn a_deletion_that_lands_after_the_switch_is_reported_as_unknown_and_not_replayed()
+-> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    model.create_branch("side", "main").await?;
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let (deletion, switched) = tokio::join!(model.delete_branch("side"), async {
+        on_its_way.reached().await?;
+        world.switch_all().await?;
+        on_its_way.open();
+        anyhow::Ok(())
+    });
+    switched?;
+    ensure!(deletion.as_ref().is_err_and(|error| error.status() == Some(503)), "{deletion:?}");
+    ensure_file(&model, "side", NOTE, b"first").await
+}
+
+scenario!(a_read_never_shows_a_commit_that_the_switch_then_drops, NO_TIMERS, catches_no_check: "BUG_READ_UNCHECKED");
+async fn a_read_never_shows_a_commit_that_the_switch_then_drops(world: World) -> Result<()> {
+    let model = world.old_model(ID).await?;
+    let sealed = world.worker.gates.close("worker-before-switch")?;
+    world.migrate(&["start"]).await?;
+    sealed.reached().await?;
+    // As if from a gateway that died before it could acknowledge.
+    write_note(&world.direct(ID), "never acknowledged").await?;
+    let answered = world.gateway.gates.close("read-after-forward")?;
+    let (read, released) = tokio::join!(model.resolve("main", NOTE), async {
+        answered.reached().await?;
+        answered.open();
+        sealed.open();
+        world.wait().await
+    });
+    released?;
+    ensure_head(&model, &read?.commit, "first").await
+}
+
+scenario!(
+    anyone_kept_waiting_breaks_the_seal_and_its_worker_cannot_use_the_next,
+    &["--migration-lease=10m", "--migration-jobs=1"],
+    catches_comparing_states: "BUG_SWITCH_ON_STATE"
+);
+async fn anyone_kept_waiting_breaks_the_seal_and_its_worker_cannot_use_the_next(
+    world: World,
+) -> Result<()> {
+    let model = world.old_model(ID).await?;
+    let stalled = world.worker.gates.close("worker-before-switch")?;
+    world.migrate(&["start"]).await?;
+    stalled.reached().await?;
+    let other = world.another_worker().await?;
+    let sealed_again = other.gates.close("worker-after-seal")?;
+    write_note(&model, "second").await?;
+    ensure!(counted(&world.gateway, "broken_seals").await? == 1);
+
+    let caught_up = other.gates.close("worker-sealing")?;
+    hand_to_another_worker(&world).await?;
+    caught_up.reached().await?;
+    let commit = write_note(&model, "third").await?;
+    caught_up.open();
+    sealed_again.reached().await?;
+    stalled.open();
+    let_it_act().await;
+    sealed_again.open();
+    world.wait().await?;
+    ensure_head(&model, &commit, "third").await
+}
+
+scenario!(a_stalled_worker_cannot_put_older_refs_under_a_seal, ONE_JOB_EACH, catches_no_fence: "BUG_REFS_UNFENCED");
+async fn a_stalled_worker_cannot_put_older_refs_under_a_seal(world: World) -> Result<()> {
+    let model = world.old_model(ID).await?;
+    let stalled = world.worker.gates.close("worker-before-refs")?;
+    world.migrate(&["start"]).await?;
+    stalled.reached().await?;
+    let commit = write_note(&model, "second").await?;
+
+    let other = world.another_worker().await?;
+    let sealed = other.gates.close("worker-before-switch")?;
+    hand_to_another_worker(&world).await?;
+    sealed.reached().await?;
+    stalled.open();
+    let_it_act().await;
+    sealed.open();
+    world.wait().await?;
+    ensure_head(&model, &commit, "second").await
+}
+
+scenario!(a_commit_that_a_stalled_worker_stored_has_not_been_switched, ONE_JOB_EACH, catches_trusting_it: "BUG_STORED_MEANS_IMPORTED");
+async fn a_commit_that_a_stalled_worker_stored_has_not_been_switched(world: World) -> Result<()> {
+    let model = world.old_model(ID).await?;
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let write = write_note_meanwhile(&model, "second");
+    on_its_way.reached().await?;
+    let stalled = world.worker.gates.close("worker-before-listing")?;
+    let stored = world.worker.gates.close("worker-before-refs")?;
+    world.migrate(&["start"]).await?;
+    stalled.reached().await?;
+
+    let other = world.another_worker().await?;
+    let sealed = other.gates.close("worker-before-switch")?;
+    hand_to_another_worker(&world).await?;
+    sealed.reached().await?;
+    on_its_way.open();
+    eventually("the write lands", async || {
+        Ok(counted(&world.gateway, "forwarded_writes").await? == 1)
+    })
+    .await?;
+    stalled.open();
+    stored.reached().await?;
+    sealed.open();
+    ensure_head(&model, &write.await??, "second").await
+}
+
+#[tokio::test]
+async fn a_worker_that_stalls_past_its_lease_and_wakes_after_the_switch_changes_nothing()
+-> Result<()> {
+    let mut world =
+        World::with(Setup { nodes: &["--migration-lease=2s"], ..Setup::default() }).await?;
+    let model = world.old_model(ID).await?;
+    world.direct(ID).create_branch("side", "main").await?;
+    let stalled = world.worker.gates.close("worker-before-refs")?;
+    world.migrate(&["start"]).await?;
+    stalled.reached().await?;
+    world.worker.process.pause()?;
+    let _other = world.another_worker().await?;
+    world.wait().await?;
+    let commit = write_note(&model, "second").await?;
+    model.delete_branch("side").await?;
+
+    stalled.open();
+    world.worker.process.resume()?;
+    let_it_act().await;
+    ensure!(world.turn_off().await?.is_empty());
+    ensure!(texts(&model.refs().await?["branches"], "name") == ["main"]);
+    ensure_head(&model, &commit, "second").await
+}
+
+/// Starting a repository again takes its job from whoever holds it.
+async fn hand_to_another_worker(world: &World) -> Result<()> {
+    world.migrate(&["start", "--repository", ID]).await.map(drop)
+}

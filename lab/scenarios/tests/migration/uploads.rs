@@ -1,0 +1,179 @@
+//! Uploads and other writes that go wrong on their way to two stores, or go round the gateways.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use lab_driver::{Content, Edit, Protocol};
+use lab_scenarios::files::{ensure_same, noise};
+
+use crate::world::{
+    NOTE, Setup, WEIGHTS, World, ensure_file, ensure_head, texts, weights, write_note,
+};
+
+const ID: &str = "ada/model";
+
+#[tokio::test]
+async fn the_legacy_hub_gets_every_upload_whole_even_in_parts_and_through_errors() -> Result<()> {
+    let mut world = World::with(Setup {
+        legacy: &["--multipart-threshold=1MB", "--part-size=300kB"],
+        ..Setup::default()
+    })
+    .await?;
+    let model = world.old_model(ID).await?;
+    world
+        .legacy
+        .process
+        .launch
+        .arguments
+        .extend(["--error-rate=0.03".into(), "--lost-reply-rate=0.03".into()]);
+    world.legacy.process.restart().await?;
+    let mut uploaded = Vec::new();
+    for (seed, protocol) in (1..=8).zip(Protocol::BOTH.into_iter().cycle()) {
+        let content = Content::from(weights(seed));
+        let pointer = content.pointer().await;
+        model.upload(protocol, "main", &pointer, &content).await?;
+        uploaded.push((seed, pointer));
+    }
+    for (seed, pointer) in uploaded {
+        ensure_same(
+            &std::fs::read(world.legacy.data().join("objects").join(pointer.sha256))?,
+            &weights(seed),
+        )?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_gateway_that_dies_between_the_two_stores_has_acknowledged_nothing() -> Result<()> {
+    let mut world = World::start().await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    for (seed, protocol) in (1..).zip(Protocol::BOTH) {
+        let content = Content::from(weights(seed));
+        let pointer = content.pointer().await;
+        let between = world.gateway.gates.close("upload-between-stores")?;
+        let (upload, died) =
+            tokio::join!(model.upload(protocol, "main", &pointer, &content), async {
+                between.reached().await?;
+                world.gateway.process.kill();
+                between.open();
+                world.gateway.process.restart().await
+            });
+        died?;
+        ensure!(upload.is_err() && direct.batch_download(&pointer).await.is_err());
+        ensure!(
+            model.batch_upload(&pointer).await?.is_some(),
+            "one store is not enough for \"exists\""
+        );
+
+        model.push(protocol, "main", WEIGHTS, &content).await?;
+        ensure!(model.batch_upload(&pointer).await?.is_none());
+        ensure_file(&direct, "main", WEIGHTS, &weights(seed)).await?;
+    }
+    world.switch_all().await?;
+    world.turn_off().await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(2)).await
+}
+
+#[tokio::test]
+async fn transfers_that_start_before_the_switch_end_after_it() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let downloads = [model.resolve("main", WEIGHTS).await?, model.resolve("main", NOTE).await?];
+    let [offered, chunked, midway] = [1, 2, 3].map(|seed| Content::from(weights(seed)));
+    let pointers = [offered.pointer().await, chunked.pointer().await, midway.pointer().await];
+    let actions = model.batch_upload(&pointers[0]).await?.context("nowhere to upload")?;
+    let mut upload = model.xet_upload("main").await?;
+    upload.add(&pointers[1], &chunked).await?;
+    let between = world.gateway.gates.close("upload-between-stores")?;
+    let (sent, switched) =
+        tokio::join!(model.upload(Protocol::WholeFile, "main", &pointers[2], &midway), async {
+            between.reached().await?;
+            world.switch_all().await?;
+            world.turn_off().await?;
+            between.open();
+            anyhow::Ok(())
+        });
+    switched?;
+    sent?;
+
+    let client = lab_driver::Client::new(&world.gateway.url);
+    client.put(&actions, &pointers[0], &offered).await?;
+    client.verify(&actions, &pointers[0]).await?;
+    upload.finish().await?;
+    for (seed, pointer) in (1..).zip(&pointers) {
+        model.commit("main", &[Edit::Large("new.bin", pointer)]).await?;
+        ensure_file(&model, "main", "new.bin", &weights(seed)).await?;
+    }
+    for protocol in Protocol::BOTH {
+        ensure_same(&model.read(protocol, &downloads[0], 0..u64::MAX).await?, &weights(0))?;
+        ensure_same(&model.read(protocol, &downloads[1], 0..u64::MAX).await?, b"first")?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn writes_that_bypass_the_gateways_are_reported_and_kept() -> Result<()> {
+    let mut world = World::start().await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let late = Content::from(weights(2));
+    let pointer = late.pointer().await;
+    let old_url = direct.batch_upload(&pointer).await?.context("nowhere to upload")?;
+    world.switch_all().await?;
+    let ours = write_note(&model, "ours").await?;
+
+    let stray = direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?.commit;
+    let client = lab_driver::Client::new(&world.legacy.url);
+    client.put(&old_url, &pointer, &late).await?;
+    world.old_model("ada/unheard-of").await?;
+    let refusal = world.migrate(&["verify"]).await.err().context("a repository was left behind")?;
+    ensure!(format!("{refusal:#}").contains("ada/unheard-of"), "{refusal:#}");
+    world.wait().await?;
+
+    let notes = world.turn_off().await?;
+    let branch = format!("legacy-main-{}", &stray[..12]);
+    ensure!(notes.iter().any(|note| note.contains(&stray) && note.contains(&branch)), "{notes:?}");
+    ensure!(texts(&model.refs().await?["branches"], "name") == [&*branch, "main"]);
+    ensure_head(&model, &ours, "ours").await?;
+    ensure_file(&model, &branch, WEIGHTS, &weights(1)).await?;
+    ensure_file(&world.model("ada/unheard-of"), "main", WEIGHTS, &weights(0)).await?;
+    ensure_same(
+        &model
+            .read(Protocol::WholeFile, &model.batch_download(&pointer).await?, 0..u64::MAX)
+            .await?,
+        &weights(2),
+    )
+}
+
+#[tokio::test]
+async fn an_account_that_pushes_without_pause_faster_than_the_limit_still_switches() -> Result<()> {
+    let mut world =
+        World::with(Setup { legacy: &["--delay=5ms", "--page-size=3"], ..Setup::default() })
+            .await?;
+    let model = world.old_model(ID).await?;
+    let switched = AtomicBool::new(false);
+    let push = async |pusher: u64| {
+        let (path, mut commits) = (format!("run-{pusher}.bin"), Vec::new());
+        for seed in (pusher << 32..).take_while(|_| !switched.load(Ordering::SeqCst)) {
+            let protocol = Protocol::BOTH[pusher as usize % 2];
+            commits.push((model.push(protocol, "main", &path, weights(seed)).await?.commit, seed));
+            model.commit("main", &[Edit::Inline("log.txt", &noise(seed, 300_000))]).await?;
+        }
+        anyhow::Ok((path, commits))
+    };
+    let (first, second, ()) = tokio::try_join!(push(1), push(2), async {
+        world.migrate(&["start", "--rate=500kB/s"]).await?;
+        world.wait().await?;
+        switched.store(true, Ordering::SeqCst);
+        Ok(())
+    })?;
+
+    world.turn_off().await?;
+    let history: Vec<_> =
+        model.commits("main").await?.into_iter().map(|it| it["id"].clone()).collect();
+    for (path, commits) in [first, second] {
+        ensure!(commits.iter().all(|(commit, _)| history.contains(&commit.as_str().into())));
+        let (_, seed) = commits.last().context("nothing was pushed")?;
+        ensure_file(&model, "main", &path, &weights(*seed)).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,157 @@
+//! A legacy hub, a gateway in front of it and a worker, each a process of its own.
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{LegacyHub, Node};
+use lab_driver::{Client, Edit, Protocol, Repository};
+use lab_scenarios::files::{MIB, ensure_same, noise};
+use serde_json::Value;
+use tokio::task::JoinHandle;
+
+/// The token of `ada`, who belongs to `lab`.
+pub(crate) const ADA: &str = "hf_ada";
+/// The token of `bob`, who belongs to nothing.
+pub(crate) const BOB: &str = "hf_bob";
+pub(crate) const WEIGHTS: &str = "model.safetensors";
+pub(crate) const NOTE: &str = "note.txt";
+
+/// With this, no seal is broken and no lease ends unless a scenario makes it so.
+pub(crate) const NO_TIMERS: &[&str] = &["--seal-patience=10m", "--migration-lease=10m"];
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Setup<'a> {
+    /// More arguments for the legacy hub.
+    pub(crate) legacy: &'a [&'a str],
+    /// More arguments for every node.
+    pub(crate) nodes: &'a [&'a str],
+    pub(crate) bug: Option<&'a str>,
+}
+
+pub(crate) struct World {
+    pub(crate) legacy: LegacyHub,
+    pub(crate) gateway: Node,
+    pub(crate) worker: Node,
+    options: lab_cluster::NodeOptions,
+}
+
+impl World {
+    pub(crate) async fn start() -> Result<Self> {
+        Self::with(Setup::default()).await
+    }
+
+    pub(crate) async fn with(setup: Setup<'_>) -> Result<Self> {
+        let users = ["--user=ada:hf_ada:lab", "--user=bob:hf_bob"];
+        let legacy = LegacyHub::start_with(&[&users, setup.legacy].concat()).await?;
+        let options =
+            Node::options().legacy(&legacy.url).args(setup.nodes).plant(setup.bug.unwrap_or(""));
+        let gateway = options.clone().args(&["--roles=gateway"]).start().await?;
+        // A token outlives the legacy hub only if a gateway has seen it.
+        Client::new(&gateway.url).token(ADA).get("/api/whoami-v2").await?;
+        let options = options.beside(&gateway).args(&["--roles=worker"]);
+        Ok(Self { legacy, gateway, worker: options.clone().start().await?, options })
+    }
+
+    pub(crate) async fn another_worker(&self) -> Result<Node> {
+        self.options.clone().start().await
+    }
+
+    /// A repository as Ada reaches it through the gateway.
+    pub(crate) fn model(&self, id: &str) -> Repository {
+        Client::new(&self.gateway.url).token(ADA).model(id)
+    }
+
+    /// The same, behind the gateway's back.
+    pub(crate) fn direct(&self, id: &str) -> Repository {
+        self.model(id).at(&self.legacy.url)
+    }
+
+    /// Makes a repository on the legacy hub, with `weights(0)` and the note "first".
+    pub(crate) async fn old_model(&self, id: &str) -> Result<Repository> {
+        let direct = self.direct(id);
+        direct.create(false).await?;
+        direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+        write_note(&direct, "first").await?;
+        Ok(self.model(id))
+    }
+
+    /// Runs `tessera migrate ARGUMENTS --json`.
+    pub(crate) async fn migrate(&self, arguments: &[&str]) -> Result<Value> {
+        self.gateway.operator.json(&[&["migrate"], arguments].concat()).await
+    }
+
+    pub(crate) async fn wait(&self) -> Result<()> {
+        self.migrate(&["wait", "--timeout=2m"]).await.map(drop)
+    }
+
+    pub(crate) async fn switch_all(&self) -> Result<()> {
+        self.migrate(&["start"]).await?;
+        self.wait().await
+    }
+
+    pub(crate) async fn stage(&self, id: &str) -> Result<String> {
+        Ok(self.migrate(&["status", id]).await?["stage"].as_str().context("no stage")?.to_owned())
+    }
+
+    /// Verifies, turns the legacy hub off, and returns what verification noted.
+    pub(crate) async fn turn_off(&mut self) -> Result<Vec<String>> {
+        let report = self.migrate(&["verify"]).await?;
+        ensure!(report["legacy_can_be_turned_off"] == true, "{report}");
+        self.legacy.process.kill();
+        Ok(texts(&report["notes"], "message"))
+    }
+}
+
+pub(crate) fn weights(seed: u64) -> Vec<u8> {
+    noise(seed, 2 * MIB + 17)
+}
+
+/// Commits a note to `main`, and returns the commit's id.
+pub(crate) async fn write_note(model: &Repository, text: &str) -> lab_driver::Result<String> {
+    model.commit("main", &[Edit::Inline(NOTE, text.as_bytes())]).await
+}
+
+pub(crate) fn write_note_meanwhile(
+    model: &Repository,
+    text: &'static str,
+) -> JoinHandle<lab_driver::Result<String>> {
+    let model = model.clone();
+    tokio::spawn(async move { write_note(&model, text).await })
+}
+
+/// Insists that `main` stands at this commit, and has this note.
+pub(crate) async fn ensure_head(model: &Repository, commit: &str, note: &str) -> Result<()> {
+    let file = model.resolve("main", NOTE).await?;
+    let text = String::from_utf8(model.read(Protocol::WholeFile, &file, 0..file.size).await?)?;
+    ensure!(
+        (&*file.commit, &*text) == (commit, note),
+        "wrong version: {text:?} at {}",
+        file.commit
+    );
+    Ok(())
+}
+
+/// Insists that both protocols give these bytes.
+pub(crate) async fn ensure_file(
+    model: &Repository,
+    revision: &str,
+    path: &str,
+    bytes: &[u8],
+) -> Result<()> {
+    for protocol in Protocol::BOTH {
+        ensure_same(&model.pull(protocol, revision, path).await?, bytes).context(protocol)?;
+    }
+    Ok(())
+}
+
+/// One field of each item of a JSON list.
+pub(crate) fn texts(list: &Value, field: &str) -> Vec<String> {
+    let items = list.as_array().into_iter().flatten();
+    items.filter_map(|item| Some(item[field].as_str()?.to_owned())).collect()
+}
+
+/// One of a node's migration counters.
+pub(crate) async fn counted(node: &Node, name: &str) -> Result<u64> {
+    let page = Client::new(&node.operator.admin_url).request(reqwest::Method::GET, "/metrics");
+    let page = page.send().await?.text().await?;
+    let prefix = format!("tessera_migration_{name}_total ");
+    Ok(page.lines().find_map(|line| line.strip_prefix(&prefix)).context(prefix)?.parse()?)
+}
