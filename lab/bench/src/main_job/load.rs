@@ -19,7 +19,7 @@ use super::schedule::{Kind, Transfer, schedule};
 use super::workload::Workload;
 use crate::processes::{LOAD, Processes};
 
-/// A transfer is given up after this long, which is three times what the largest pull is allowed.
+/// A transfer is given up after this long, which is far more than the largest pull is allowed.
 const PATIENCE: Duration = Duration::from_secs(10);
 const READ_BACK_PATIENCE: Duration = Duration::from_secs(60);
 const READ_BACKS_IN_FLIGHT: usize = 8;
@@ -65,6 +65,7 @@ pub(crate) async fn play(
     };
     let ((), processor_seconds) = Processes::this_one(LOAD).meter(launch).await;
 
+    sleep_until(start + workload.aftermath()).await;
     let checked = stream::iter(running.join_all().await).map(async |(mut sample, job)| {
         if sample.class == Class::Push && sample.outcome == Outcome::Verified {
             sample.outcome = job.read_back().await;
@@ -173,5 +174,31 @@ async fn until(
     match timeout_at(deadline, work).await {
         Ok(outcome) => outcome.unwrap_or_else(|error| Outcome::Failed(error.to_string())),
         Err(_) => Outcome::Failed("it took so long that it was given up".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lab_data::Recipe;
+    use lab_legacy_hub::{LegacyHub, Options};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn one_flipped_bit_or_a_missing_file_is_a_wrong_answer() -> Result<()> {
+        let data = tempfile::tempdir()?;
+        let hub = LegacyHub::start(Options::new(data.path(), TOKEN)).await?;
+        let model = Client::new(&hub.url()).token(TOKEN).model("ada/model");
+        let expected = Recipe::new(1, 1 << 20).build();
+        let mut bytes = expected.to_vec();
+        bytes[700_000] ^= 1;
+        model.create(false).await?;
+        model.push(Protocol::WholeFile, "main", "a.bin", bytes).await?;
+
+        let pull = |path, range| pull(&model, Protocol::WholeFile, path, &expected, range);
+        assert_eq!(pull("a.bin", 0..700_000).await?, Outcome::Verified);
+        assert!(matches!(pull("a.bin", 5..700_001).await?, Outcome::Wrong(_)));
+        assert!(matches!(pull("b.bin", 0..1).await?, Outcome::Wrong(_)));
+        Ok(())
     }
 }

@@ -36,8 +36,7 @@ pub(crate) async fn operate(
     sleep_until(start + workload.duration()).await;
     let counted = Metrics::read(nodes).await?.since(&before);
 
-    // The limit stays until the last pull has had its time, so as not to make that pull late.
-    sleep_until(start + workload.duration() + Duration::from_secs(4)).await;
+    sleep_until(start + workload.aftermath()).await;
     operator.run(&["migrate", "rate", "unlimited"]).await?;
     let finished = timeout(PATIENCE, migrate(operator, &["wait"], estate, true)).await;
     let status = operator.status().await?;

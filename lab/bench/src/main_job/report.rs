@@ -204,3 +204,75 @@ impl fmt::Display for Report {
         self.errors.iter().try_for_each(|error| writeln!(out, "  error       {error}"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::main_job::schedule::Kind;
+    use crate::main_job::workload::Shape;
+
+    /// The failures of a run that was flawless until `spoil`, and migrated at this share.
+    fn failures(migration_share: f64, spoil: impl FnOnce(&mut Vec<Sample>)) -> Vec<String> {
+        let shape = Shape { seconds: 20, least_estate_bytes: 1 << 30, spare_legacy_hub: false };
+        let workload = Workload { seed: 1, gbps: 20.0, shape };
+        let mut record = Record::new(workload);
+        for transfer in schedule(&workload, &Estate::of(&workload)) {
+            record.samples.push(Sample {
+                class: if matches!(transfer.kind, Kind::Push) { Class::Push } else { Class::File },
+                protocol: transfer.protocol,
+                in_backlog: false,
+                bytes: 125_000_000,
+                start_seconds: 0.0,
+                lag_seconds: 0.0,
+                seconds: 2.09,
+                outcome: Outcome::Verified,
+            });
+        }
+        spoil(&mut record.samples);
+        let counted = json!({ MIGRATED_BYTES: migration_share * workload.read_bytes() });
+        let counted = serde_json::from_value(counted).unwrap();
+        record.operations =
+            Some(Operations { counted, logical_bytes: 0, stored_bytes: 0, finished: true });
+        Report::new(&record).failures
+    }
+
+    /// Spoils 1.5% of one protocol's pulls, which is less than 1% of all.
+    fn some_xet_pulls(spoil: fn(&mut Sample)) -> impl FnOnce(&mut Vec<Sample>) {
+        move |samples| {
+            let is_wanted = |sample: &&mut Sample| {
+                (sample.class, sample.protocol) == (Class::File, Protocol::Xet)
+            };
+            samples.iter_mut().filter(is_wanted).step_by(66).for_each(spoil);
+        }
+    }
+
+    #[test]
+    fn each_condition_of_the_main_job_can_fail_a_run_alone() {
+        assert_eq!(failures(0.23, |_| {}), [""; 0]);
+        let cases = [
+            ("migration ran at", failures(0.21, |_| {})),
+            ("xet pulls", failures(0.23, some_xet_pulls(|pull| pull.seconds = 2.11))),
+            (
+                "xet pulls",
+                failures(0.23, some_xet_pulls(|pull| pull.outcome = Outcome::Failed("".into()))),
+            ),
+            ("were recorded", failures(0.23, |samples| drop(samples.pop()))),
+            (
+                "were wrong",
+                failures(0.23, |samples| samples[1].outcome = Outcome::Wrong("".into())),
+            ),
+            (
+                "pushes failed",
+                failures(0.23, |samples| samples[0].outcome = Outcome::Failed("".into())),
+            ),
+        ];
+        for (expected, failures) in cases {
+            assert!(
+                matches!(&failures[..], [only] if only.contains(expected)),
+                "{expected}: {failures:?}"
+            );
+        }
+    }
+}

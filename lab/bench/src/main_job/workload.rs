@@ -57,6 +57,11 @@ impl Workload {
         Duration::from_secs(self.shape.seconds)
     }
 
+    /// When even the last and largest pull has had its time. Nothing may add to the load before.
+    pub(crate) fn aftermath(&self) -> Duration {
+        self.duration() + Duration::from_secs(4)
+    }
+
     /// The bytes that all pulls together ask for.
     pub(crate) fn read_bytes(&self) -> f64 {
         self.gbps * 1e9 / 8.0 * self.shape.seconds as f64
