@@ -18,7 +18,8 @@ pub trait Record: Serialize + DeserializeOwned {
     /// Postcard does not describe itself, so any change to the fields needs a new number here.
     const FORMAT: u8 = 1;
 
-    /// Reads the postcard `fields` that an earlier release stored under an earlier `format`.
+    /// Reads the postcard `fields` that another release stored under another `format`. For a
+    /// rolling upgrade, a format must be readable one release before it is first written.
     fn upgrade(format: u8, fields: &[u8]) -> Option<Self> {
         let _ = (format, fields);
         None

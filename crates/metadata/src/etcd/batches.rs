@@ -97,6 +97,7 @@ impl Batch for Scans {
 pub(super) struct Commits {
     transactions: Vec<RequestOp>,
     written: HashSet<(Partition, Bytes)>,
+    has_puts: bool,
     operations: usize,
     bytes: usize,
 }
@@ -110,27 +111,32 @@ impl Batch for Commits {
         let bytes = self.bytes + change.bytes();
         let writes = || change.writes.iter().map(|(key, _)| (*partition, key.clone()));
         let conditions = change.conditions.iter().map(|(key, _)| (*partition, key.clone()));
-        let fits = operations <= MAX_TXN_OPERATIONS
+        let fits = operations < MAX_TXN_OPERATIONS
             && bytes <= MAX_BYTES
             && !writes().chain(conditions).any(|key| self.written.contains(&key));
         if !fits && !self.transactions.is_empty() {
             return false;
         }
         self.written.extend(writes());
+        self.has_puts |= change.writes.iter().any(|(_, value)| value.is_some());
         self.transactions.push(RequestOp::txn(transaction(*partition, change)));
         (self.operations, self.bytes) = (operations, bytes);
         true
     }
 
     async fn send(self, group: &Group) -> Result<Vec<Verdict>> {
-        let unknown = vec![Verdict::Unknown; self.transactions.len()];
+        let (count, mut operations) = (self.transactions.len(), self.transactions);
+        // etcd overlooks nested puts when it enforces its quota, so it is shown one that is not.
+        operations.extend(self.has_puts.then(|| RequestOp::put("quota".into(), Bytes::new())));
+        let Some(responses) = group.write(operations).await? else {
+            return Ok(vec![Verdict::Unknown; count]);
+        };
         let verdict = |response: ResponseOp| match response.txn {
             Some(txn) if txn.succeeded => Verdict::Committed,
             Some(_) => Verdict::Conflict,
             None => Verdict::Unknown,
         };
-        let responses = group.write(self.transactions).await?;
-        Ok(responses.map_or(unknown, |responses| responses.into_iter().map(verdict).collect()))
+        Ok(responses.into_iter().take(count).map(verdict).collect())
     }
 }
 

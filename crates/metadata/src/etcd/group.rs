@@ -21,6 +21,7 @@ use super::wire::{Compare, Relation, RequestOp, ResponseOp, TxnRequest, TxnRespo
 use crate::{Error, Result};
 
 const LABEL_KEY: Bytes = Bytes::from_static(b"label");
+const NEVER_KEY: Bytes = Bytes::from_static(b"never");
 
 /// The least time that a member gets before the next is asked too.
 pub(super) const PATIENCE: Duration = Duration::from_millis(250);
@@ -55,14 +56,14 @@ impl Group {
         let group =
             Self { members, preferred, latency_micros, deadline, label: Bytes::new(), metrics };
         let proposed = format!("{place}, {:032x}", tessera_runtime::random::<u128>());
-        let request = TxnRequest {
-            compare: vec![Compare::absent(LABEL_KEY)],
-            success: vec![RequestOp::put(LABEL_KEY, proposed.clone().into())],
-            failure: vec![RequestOp::get(LABEL_KEY)],
+        // A group that is full refuses any request with a put in it, so the first has none.
+        let label = match group.label_or(RequestOp::delete(NEVER_KEY)).await? {
+            Some(label) => label,
+            None => group
+                .label_or(RequestOp::put(LABEL_KEY, proposed.clone().into()))
+                .await?
+                .unwrap_or(proposed),
         };
-        let response = group.hedge(&request, PATIENCE).await?;
-        let found = response.responses.into_iter().find_map(|response| response.range?.kvs.pop());
-        let label = found.map_or(proposed, |found| String::from_utf8_lossy(&found.value).into());
         match label.split_once(',') {
             Some((labelled, _)) if labelled == place => Ok(Self { label: label.into(), ..group }),
             _ => Err(Error::Misconfigured {
@@ -71,6 +72,18 @@ impl Group {
                 ),
             }),
         }
+    }
+
+    /// Returns the group's label, or runs `otherwise` if it has none.
+    async fn label_or(&self, otherwise: RequestOp) -> Result<Option<String>> {
+        let request = TxnRequest {
+            compare: vec![Compare::absent(LABEL_KEY)],
+            success: vec![otherwise],
+            failure: vec![RequestOp::get(LABEL_KEY)],
+        };
+        let responses = self.hedge(&request, PATIENCE).await?.responses;
+        let found = responses.into_iter().find_map(|response| response.range?.kvs.pop());
+        Ok(found.map(|found| String::from_utf8_lossy(&found.value).into()))
     }
 
     /// Runs `reads` as of one instant. It may send them many times.
@@ -177,7 +190,7 @@ impl Group {
             compare: vec![Compare::value(LABEL_KEY, Relation::Equal, self.label.clone())],
             success: operations,
             // A write in either branch, even of nothing, is what sends a request through the log.
-            failure: vec![RequestOp::delete("never".into())],
+            failure: vec![RequestOp::delete(NEVER_KEY)],
         }
     }
 }

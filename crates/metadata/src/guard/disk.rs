@@ -41,19 +41,20 @@ impl Disk {
                 self.0.display()
             )));
         }
-        self.mark(Word::New.mark())
+        self.mark(Word::New.mark(), None)
     }
 
     /// Lets the next start go ahead on this disk as it is. Writes that only this disk and a lost
     /// one acknowledged are gone if it was in fact rolled back.
     pub fn vouch(&self) -> Result<()> {
-        if self.log_end()?.is_none() {
+        let log_end = self.log_end()?;
+        if log_end.is_none() {
             return Err(GuardError::invalid(format!(
                 "{} holds no log to vouch for",
                 self.0.display()
             )));
         }
-        self.mark(Word::Good.mark())
+        self.mark(Word::Good.mark(), log_end)
     }
 
     /// Whether etcd has ever run here.
@@ -73,13 +74,17 @@ impl Disk {
         wal::log_end(&self.etcd_data().join("member/wal")).map_err(self.cannot("read the log in"))
     }
 
-    pub(super) fn has_word(&self, word: Word) -> bool {
-        self.0.join(word.mark()).exists()
-    }
-
-    pub(super) fn take_word(&self) -> Result<Option<Word>> {
-        let word = [Word::New, Word::Good].into_iter().find(|&word| self.has_word(word));
-        word.map(|word| self.unmark(word.mark()).map(|()| word)).transpose()
+    /// A word holds only for the log about which it was given, so it cannot linger and let some
+    /// later start through.
+    pub(super) fn take_word(&self, log_end: Option<LogEnd>) -> Result<Option<Word>> {
+        for word in [Word::New, Word::Good] {
+            if fs::read_to_string(self.0.join(word.mark()))
+                .is_ok_and(|about| about == format!("{log_end:?}"))
+            {
+                return self.unmark(word.mark()).map(|()| Some(word));
+            }
+        }
+        Ok(None)
     }
 
     pub(super) fn is_joining(&self) -> bool {
@@ -87,7 +92,7 @@ impl Disk {
     }
 
     pub(super) fn begin_joining(&self) -> Result<()> {
-        self.mark(JOINING)?;
+        self.mark(JOINING, None)?;
         match fs::remove_dir_all(self.etcd_data()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             removed => removed.map_err(self.cannot("empty")),
@@ -109,10 +114,14 @@ impl Disk {
         made.map_err(self.cannot("prepare"))
     }
 
-    fn mark(&self, name: &str) -> Result<()> {
-        let made =
-            fs::create_dir_all(&self.0).and_then(|()| File::create(self.0.join(name))?.sync_all());
-        made.and_then(|()| self.sync()).map_err(self.cannot("write to"))
+    fn mark(&self, name: &str, about: Option<LogEnd>) -> Result<()> {
+        let write = || {
+            fs::create_dir_all(&self.0)?;
+            fs::write(self.0.join(name), format!("{about:?}"))?;
+            File::open(self.0.join(name))?.sync_all()?;
+            self.sync()
+        };
+        write().map_err(self.cannot("write to"))
     }
 
     fn unmark(&self, name: &str) -> Result<()> {

@@ -217,9 +217,6 @@ impl Guard {
     }
 
     async fn wait_for_ground(&self, membership: &Membership, ours: &Report) -> Result<Ground> {
-        if fault::planted("BUG_SKIP_GUARD") && !self.disk.has_word(Word::New) {
-            return Ok(Ground::Word(Word::Good));
-        }
         info!(log_end = ?ours.log_end, "waiting for the other members, or for an operator's word");
         let barrier = async {
             membership.barrier().await;
@@ -227,8 +224,11 @@ impl Guard {
         };
         let otherwise = async {
             loop {
-                if let Some(word) = self.disk.take_word()? {
+                if let Some(word) = self.disk.take_word(ours.log_end)? {
                     return Ok(Ground::Word(word));
+                }
+                if fault::planted("BUG_SKIP_GUARD") {
+                    return Ok(Ground::Word(Word::Good));
                 }
                 let reports =
                     membership.others.iter().map(|other| Report::fetch(&self.group, other));

@@ -120,7 +120,15 @@ impl Common {
         let text = |text: std::ffi::OsString| text.into_string().ok();
         let variables = std::env::vars_os().filter_map(|(name, value)| text(name).zip(text(value)));
         let environment = variables.filter(|(name, _)| name.starts_with("TESSERA_")).collect();
-        Options { legacy, partitions, osd_gib, osd_grace_seconds, tls, environment }
+        Options {
+            legacy,
+            partitions,
+            osd_gib,
+            osd_grace_seconds,
+            tls,
+            environment,
+            ..Options::default()
+        }
     }
 }
 

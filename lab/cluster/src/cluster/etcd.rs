@@ -62,7 +62,7 @@ impl Cluster {
                 .arg("--tls-key")
                 .args(tls.key);
         }
-        Ok(launch)
+        Ok(launch.arg("--").args(&self.plan.options.etcd_flags))
     }
 
     /// The etcd under `guard`, once it votes and answers.

@@ -72,6 +72,8 @@ pub struct Options {
     pub osd_grace_seconds: u64,
     /// Whether nodes reach both engines over TLS. For one machine only.
     pub tls: bool,
+    /// More flags for etcd.
+    pub etcd_flags: Vec<String>,
     /// Variables for the nodes and guards, kept so that a restart has them too.
     pub environment: BTreeMap<String, String>,
 }
@@ -85,6 +87,7 @@ impl Default for Options {
             osd_gib: 16,
             osd_grace_seconds: 5,
             tls: false,
+            etcd_flags: Vec::new(),
             environment,
         }
     }

@@ -88,3 +88,24 @@ async fn a_group_made_anew_under_a_running_client_gives_errors_and_not_absences(
     assert!(notebook.write("another").await.is_err());
     Ok(())
 }
+
+#[tokio::test]
+async fn a_group_at_its_quota_says_that_it_is_full_and_still_answers_reads() -> Result<()> {
+    let etcd_flags = vec!["--quota-backend-bytes=2000000".into()];
+    let cluster =
+        Cluster::temporary(ONE_ETCD_GROUP, Options { etcd_flags, ..Options::default() }).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    notebook.write("early").await?;
+    let mut refusal = None;
+    for number in 0..1000 {
+        refusal = notebook.write(&format!("{number:020000}")).await.err();
+        if refusal.is_some() {
+            break;
+        }
+    }
+    let refusal = refusal.expect("ten times the quota was accepted");
+    assert!(matches!(refusal.downcast_ref(), Some(Error::Full)), "{refusal}");
+    assert!(notebook.has("early").await?);
+    assert!(Notebook::open(&cluster).await?.has("early").await?);
+    Ok(())
+}

@@ -113,3 +113,13 @@ async fn a_cell_is_added_and_then_avoided_while_it_stalls_on_the_cluster() -> Re
     let other = other.at(&told.url);
     future::try_join_all((40..70).map(|seed| pull(&other, seed))).await.map(drop)
 }
+
+#[test]
+fn the_production_guides_configuration_is_accepted() -> Result<()> {
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tessera.toml");
+    lab_tools::run(
+        std::process::Command::new(lab_cluster::binary("tessera")?)
+            .args(["config", "--config", file]),
+    )
+    .map(drop)
+}
