@@ -1,12 +1,12 @@
 // How much of the estate has moved, by account, and what is stuck.
 
 import { call } from "./api.js";
-import { bar, dot, figures, find, legend, note, paceControls, show, table } from "./dom.js";
+import { bar, dot, element, figures, find, legend, note, paceControls, show, table } from "./dom.js";
 import { bytes, count, duration, percent, rate } from "./units.js";
 
 const PHASES = {
   not_started: "Not started. `tessera migrate plan` says what it would take.",
-  running: "Running.",
+  running: "Running. Both kinds of client keep working throughout.",
   paused: "Paused. Clients are served as before.",
   idle: "All that was asked for is done. `tessera migrate start` takes the rest.",
   switched: "Every repository is switched. `tessera migrate verify` comes next.",
@@ -43,7 +43,7 @@ export async function refreshMigration() {
       dot("grey", `${status.complete ? "" : "at least "}${count(tally.legacy)} legacy`),
       tally.blocked > 0 && dot("red", `${count(tally.blocked)} stuck`)),
     note(`${bytes(tally.found_bytes - tally.left_bytes)} copied of ${bytes(tally.found_bytes)} found so far.`),
-    note(PHASES[status.phase].replaceAll("`", "")));
+    note(PHASES[status.phase].split("`").map((text, index) => (index % 2 ? element("code", {}, text) : text))));
   show("accounts", table(status.accounts,
     ["Most left to copy first", (each) => each.account, "wide"],
     ["Progress", progress],

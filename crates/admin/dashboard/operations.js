@@ -32,7 +32,7 @@ export async function refreshNodes() {
 
 export async function refreshCollection() {
   const { pace, last_run: last } = await call("collection");
-  showCollectionPace(pace.paused, pace.bytes_per_second, "as configured");
+  showCollectionPace(pace.paused, pace.bytes_per_second, "default rate");
   if (!last) return show("collection", note("No collection has run yet."));
   const { report } = last;
   show("collection",
@@ -44,7 +44,7 @@ export async function refreshCollection() {
 
 export async function refreshScrub() {
   const { pace, damage } = await call("scrub");
-  showScrubPace(pace.paused, pace.bytes_per_second, "as configured");
+  showScrubPace(pace.paused, pace.bytes_per_second, "default rate");
   const describe = (file) => element("span", { title: file.problem }, `${file.repository}: ${file.path ?? file.sha256}`);
   show("scrub",
     figures([count(damage.count), "files known to be damaged"]),

@@ -4,9 +4,8 @@ import { call } from "./api.js";
 import { chart } from "./chart.js";
 import { duration, percent, rate } from "./units.js";
 
-function hitShare({ sent_bytes_per_second: sent, missed_bytes_per_second: missed }) {
-  // Below this, the answers are listings and redirects, which say nothing about the cache.
-  return sent < 10_000 ? null : Math.max(0, 1 - missed / sent);
+function hitShare({ read_bytes_per_second: read, missed_bytes_per_second: missed }) {
+  return read ? Math.max(0, 1 - missed / read) : null;
 }
 
 export async function refreshTraffic() {
@@ -17,5 +16,5 @@ export async function refreshTraffic() {
   chart("latency", points, duration, 0.002,
     ["median", "blue", (point) => point.median_first_byte_seconds],
     ["99th percentile", "amber", (point) => point.p99_first_byte_seconds]);
-  chart("cache", points, percent, 1, ["of the bytes sent", "green", hitShare]);
+  chart("cache", points, percent, 1, ["of those read from chunks", "green", hitShare]);
 }

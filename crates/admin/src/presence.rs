@@ -103,12 +103,13 @@ impl Admin {
         let (mut before, mut since) = (Sample::default(), Instant::now() - HEARTBEAT);
         loop {
             ticks.tick().await;
-            let missed_bytes = self.store.missed_bytes();
-            let totals = Sample { missed_bytes, ..self.0.traffic.take_sample() };
+            let (read_bytes, missed_bytes) = (self.store.read_bytes(), self.store.missed_bytes());
+            let totals = Sample { read_bytes, missed_bytes, ..self.0.traffic.take_sample() };
             self.0.presence.0.lock().traffic = Sample {
                 seconds: std::mem::replace(&mut since, Instant::now()).elapsed().as_secs_f64(),
                 sent_bytes: totals.sent_bytes - before.sent_bytes,
                 received_bytes: totals.received_bytes - before.received_bytes,
+                read_bytes: totals.read_bytes - before.read_bytes,
                 missed_bytes: totals.missed_bytes - before.missed_bytes,
                 ..totals.clone()
             };

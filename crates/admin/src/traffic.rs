@@ -43,6 +43,8 @@ pub struct Sample {
     pub sent_bytes: u64,
     /// Bytes of bodies received from clients.
     pub received_bytes: u64,
+    /// Bytes of files that were read from chunks, and not from the legacy hub.
+    pub read_bytes: u64,
     /// Bytes of chunks that had to be fetched from the object store.
     pub missed_bytes: u64,
     /// Requests in progress at the end.

@@ -193,7 +193,7 @@ impl Objects {
 
     /// Adds `objects_bytes`, `objects_failures` and `objects_seconds`, by cell and call.
     pub fn register_metrics(&self, registry: &mut Registry) {
-        self.metrics.register(registry);
+        self.metrics.register(self.cells(), registry);
     }
 
     async fn get_up_to(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {

@@ -45,7 +45,15 @@ impl Metrics {
         };
     }
 
-    pub(crate) fn register(&self, registry: &mut Registry) {
+    pub(crate) fn register(&self, cells: impl Iterator<Item = Cell>, registry: &mut Registry) {
+        // Prometheus sees the first failure as an increase only if it has seen the zero before it.
+        for labels in
+            cells.flat_map(|cell| ["get", "put"].map(|call| Labels { cell: cell.0, call }))
+        {
+            drop(self.seconds.get_or_create(&labels));
+            drop(self.bytes.get_or_create(&labels));
+            drop(self.failures.get_or_create(&labels));
+        }
         let registry = registry.sub_registry_with_prefix("objects");
         registry.register("bytes", "Bytes moved to or from a cell", self.bytes.clone());
         registry.register("failures", "Calls to a cell that failed", self.failures.clone());

@@ -21,6 +21,11 @@ pub(crate) struct Metrics {
 }
 
 impl Store {
+    /// The bytes of files handed to readers, since this handle was made.
+    pub fn read_bytes(&self) -> u64 {
+        self.0.metrics.read_bytes.get()
+    }
+
     /// The decoded bytes of the chunks that no cache held, since this handle was made.
     pub fn missed_bytes(&self) -> u64 {
         self.0.metrics.missed_bytes.get()

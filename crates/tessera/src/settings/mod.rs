@@ -112,7 +112,7 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_UPLOAD_MEMORY", value_name = "SIZE", default_value = "4GiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) upload_memory: u64,
-    /// How long a request is held while an engine is unavailable
+    /// How long one step of a read or write is repeated while an engine is unavailable
     #[arg(long, env = "TESSERA_PATIENCE", value_name = "TIME", default_value = "2m")]
     #[arg(value_parser = parse_duration)]
     pub(crate) patience: Duration,

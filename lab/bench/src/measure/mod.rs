@@ -1,6 +1,8 @@
 //! Benchmarks of one thing each, one to a file. Each prints its figures beside their targets.
 
 mod client;
+mod codec;
+mod dashboard;
 mod dedup;
 mod etcd_group;
 mod large_file;
@@ -30,6 +32,10 @@ pub struct Args {
 enum Benchmark {
     /// `tessera push` and `pull` against hf_xet.
     Client(client::Args),
+    /// One core's speed at cutting, hashing and compressing, and the sizes that result.
+    Codec(codec::Args),
+    /// The dashboard's requests, with 400,000 repositories.
+    Dashboard(dashboard::Args),
     /// What chains of checkpoints take, against exact deduplication.
     Dedup(dedup::Args),
     /// One etcd group with its share of the full-size estate.
@@ -51,6 +57,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     args.tessera.as_deref().map(lab_cluster::choose_tessera).transpose()?;
     let table = match args.benchmark {
         Benchmark::Client(args) => client::run(args).await?,
+        Benchmark::Codec(args) => codec::run(args)?,
+        Benchmark::Dashboard(args) => dashboard::run(args).await?,
         Benchmark::Dedup(args) => dedup::run(args).await?,
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
         Benchmark::LargeFile(args) => large_file::run(args).await?,

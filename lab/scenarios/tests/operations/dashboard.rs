@@ -1,6 +1,5 @@
 //! The dashboard, in a real browser, against a real node.
 
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -144,10 +143,10 @@ async fn screenshot() -> Result<()> {
         tokio::time::sleep(Duration::from_secs(90)).await;
         let browser = Browser::start().await?;
         browser.open(&format!("{}/#token={ADMIN_TOKEN}", node.operator.admin_url)).await?;
-        browser.sees("#sharing", "new of").await?;
-        browser
-            .screenshot(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/dashboard.png"))
-            .await
+        browser.sees("#repositories", "vision/base").await?;
+        browser.click("#repositories a[href$='vision%2Fbase']").await?;
+        browser.sees("#sharing", "step-6000").await?;
+        browser.screenshot(&crate::in_repository("docs/dashboard.png")).await
     };
     tokio::select! { failure = traffic => failure, taken = picture => taken }
 }

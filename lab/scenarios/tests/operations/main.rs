@@ -4,4 +4,17 @@ mod browser;
 mod commands;
 mod dashboard;
 
+mod documents;
+mod monitoring;
 mod serving;
+
+use std::path::{Path, PathBuf};
+
+/// A file of the repository.
+fn in_repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+fn read(path: &str) -> anyhow::Result<String> {
+    Ok(std::fs::read_to_string(in_repository(path))?)
+}

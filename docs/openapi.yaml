@@ -1,0 +1,720 @@
+openapi: 3.1.0
+info:
+  title: Tessera's admin API
+  version: 0.1.0
+  description: >
+    What the operator's commands and the dashboard use. Any node answers for the whole store.
+    Times are milliseconds since 1970. Every request under /api other than a GET is recorded in the
+    audit log. An answer that is not a success has an Error for its body, unless the request could
+    not be parsed at all.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers: [{ url: "http://127.0.0.1:8081" }]
+security: [{ operator: [] }]
+
+paths:
+  /api/status:
+    get:
+      summary: Count what is stored, and list the nodes
+      parameters:
+        - { name: recount, in: query, schema: { type: boolean } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/nodes:
+    get:
+      summary: List the nodes, and what is wrong with either engine
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/Nodes" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/traffic:
+    get:
+      summary: The last hour of all nodes' traffic
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Point" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/estate:
+    get:
+      summary: The largest accounts and repositories; null until the first count has ended
+      parameters:
+        - { name: search, in: query, schema: { type: string } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { oneOf: [{ $ref: "#/components/schemas/Estate" }, { type: "null" }] } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/sharing/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+    get:
+      summary: What the 16 latest large files of the repository KIND/OWNER/NAME share
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Version" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/audit:
+    get:
+      summary: The audit log, newest first
+      parameters:
+        - { name: days, in: query, schema: { type: integer } }
+        - { name: limit, in: query, schema: { type: integer } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/AuditEntry" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/tokens:
+    get:
+      summary: List all tokens
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/ListedToken" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Make a token, and its user if need be
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/NewToken" } } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/IssuedToken" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/tokens/{id}:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: string } }
+    delete:
+      summary: Revoke a token
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
+  /api/organisations:
+    get:
+      summary: List organisations
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Organisation" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/organisations/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+    put:
+      summary: Make an organisation
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
+  /api/organisations/{name}/members/{user}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+      - { name: user, in: path, required: true, schema: { type: string } }
+    put:
+      summary: Add a member
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      summary: Remove a member
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
+  /api/collection:
+    get:
+      summary: How collection is going
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/CollectionStatus" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Run one collection; closing the connection stops it
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/NewCollection" } } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/CollectionReport" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/check:
+    post:
+      summary: Find every file that is not whole; closing the connection stops it
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/NewCheck" } } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/CheckReport" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/scrub:
+    get:
+      summary: How the scrub is going
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/ScrubStatus" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/pace/{job}:
+    parameters:
+      - { name: job, in: path, required: true, schema: { type: string } }
+    post:
+      summary: Pause, resume or limit the job `collection` or `scrub`
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Pace" } } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/Pace" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/hints/rebuild:
+    post:
+      summary: Write all hints for deduplication anew
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/RebuiltHints" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration:
+    get:
+      summary: The whole migration; without a legacy hub, every migration route answers 400
+      parameters:
+        - { name: account, in: query, schema: { type: string } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/MigrationStatus" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration/repositories/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+    get:
+      summary: The migration of the repository KIND/OWNER/NAME
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/RepositoryStatus" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration/remaining:
+    get:
+      summary: Whether work is left for these names, separated by commas, or for any
+      parameters:
+        - { name: accounts, in: query, schema: { type: string } }
+        - { name: repositories, in: query, schema: { type: string } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: string, enum: [not_started, work, nothing] } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration/plan:
+    post:
+      summary: Estimate a migration, changing nothing
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/PlanRequest" } } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/Plan" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration/start:
+    post:
+      summary: Begin, or add to what has been begun
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Start" } } }
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration/pause:
+    post:
+      summary: Stop copying and switching
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration/resume:
+    post:
+      summary: Go on after a pause
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration/rate:
+    post:
+      summary: Change the limit
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Rate" } } }
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration/verifications:
+    post:
+      summary: Begin a round of verification, and give its number
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Selection" } } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration/verifications/{round}:
+    parameters:
+      - { name: round, in: path, required: true, schema: { type: integer } }
+    get:
+      summary: A round's outcome; null while it runs
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { oneOf: [{ $ref: "#/components/schemas/Verification" }, { type: "null" }] } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration/tokens:
+    post:
+      summary: Import tokens of the legacy hub
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ImportedTokens" } } }
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      summary: This node's metrics, as OpenMetrics text; it needs a token only if one was set for it
+      security: [{}, { operator: [] }]
+      responses:
+        "200": { description: "Done" }
+  /health/live:
+    get:
+      summary: Whether the process answers
+      security: []
+      responses:
+        "200": { description: "Yes" }
+  /health/ready:
+    get:
+      summary: Whether this node should be sent requests
+      security: []
+      responses:
+        "200": { description: "Yes" }
+        "503": { description: "No, with the reason as text" }
+  /health/cluster:
+    get:
+      summary: Whether every partition and cell answers
+      security: []
+      responses:
+        "200": { description: "Yes" }
+        "503": { description: "No, with the reason as text" }
+  /health/removable:
+    get:
+      summary: Whether another live node has each of this one's roles
+      security: []
+      responses:
+        "200": { description: "Yes" }
+        "503": { description: "No, with the reason as text" }
+
+components:
+  securitySchemes:
+    operator: { type: http, scheme: bearer, description: The value of TESSERA_ADMIN_TOKEN. }
+  responses:
+    Error:
+      description: Not done. X-Request-Id finds the request in the node's log.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+  schemas:
+    DeletionCap:
+      description: The most that one collection deletes.
+      oneOf:
+        - { type: string, enum: [proportional, unlimited] }
+        - { type: object, required: [bytes], properties: { bytes: { type: integer } } }
+    Error:
+      description: What went wrong, and by its kind what to do next.
+      type: object
+      properties:
+        kind: { type: string, enum: [retry, conflict, not_found, denied, invalid, full, corrupt, internal] }
+        error: { type: string }
+    Repositories:
+      description: Repositories by state.
+      type: object
+      properties:
+        legacy: { type: integer }
+        converting: { type: integer }
+        switched: { type: integer }
+    Census:
+      description: The whole store's totals. commands.md defines them.
+      type: object
+      properties:
+        counted_at: { type: integer }
+        files: { type: integer }
+        logical_bytes: { type: integer }
+        distinct_bytes: { type: integer }
+        stored_bytes: { type: integer }
+        condemned_bytes: { type: integer }
+        packs: { type: integer }
+        damaged_packs: { type: integer }
+        repositories: { $ref: "#/components/schemas/Repositories" }
+    Status:
+      description: A Census, with the nodes and what is wrong with either engine.
+      type: object
+      properties:
+        counted_at: { type: integer }
+        files: { type: integer }
+        logical_bytes: { type: integer }
+        distinct_bytes: { type: integer }
+        stored_bytes: { type: integer }
+        condemned_bytes: { type: integer }
+        packs: { type: integer }
+        damaged_packs: { type: integer }
+        repositories: { $ref: "#/components/schemas/Repositories" }
+        nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+        problems: { type: array, items: { type: string } }
+    Nodes:
+      description: The part of a Status that needs no count.
+      type: object
+      properties:
+        nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+        problems: { type: array, items: { type: string } }
+    Node:
+      description: A node, as of its last heartbeat.
+      type: object
+      properties:
+        name: { type: string }
+        version: { type: string }
+        roles: { type: array, items: { type: string, enum: [gateway, worker] } }
+        url: { type: [string, "null"] }
+        state: { type: string, enum: [live, draining, silent] }
+        started_at: { type: integer }
+        seen_at: { type: integer }
+        traffic: { $ref: "#/components/schemas/Sample" }
+    Sample:
+      description: What a node's clients did between two heartbeats.
+      type: object
+      properties:
+        seconds: { type: number }
+        requests: { type: integer }
+        errors: { type: integer }
+        sent_bytes: { type: integer }
+        received_bytes: { type: integer }
+        read_bytes: { type: integer }
+        missed_bytes: { type: integer }
+        open_requests: { type: integer }
+        first_byte_buckets: { type: array, items: { type: integer } }
+    Point:
+      description: All nodes' traffic at one time.
+      type: object
+      properties:
+        at: { type: integer }
+        sent_bytes_per_second: { type: number }
+        received_bytes_per_second: { type: number }
+        read_bytes_per_second: { type: number }
+        missed_bytes_per_second: { type: number }
+        requests_per_second: { type: number }
+        errors_per_second: { type: number }
+        open_requests: { type: integer }
+        median_first_byte_seconds: { type: [number, "null"] }
+        p99_first_byte_seconds: { type: [number, "null"] }
+    Estate:
+      description: The last count, with up to 50 accounts and repositories, largest first.
+      type: object
+      properties:
+        census: { $ref: "#/components/schemas/Census" }
+        accounts: { type: array, items: { $ref: "#/components/schemas/AccountCensus" } }
+        repositories: { type: array, items: { $ref: "#/components/schemas/RepositoryCensus" } }
+    AccountCensus:
+      description: One account's share of a count.
+      type: object
+      properties:
+        name: { type: string }
+        repositories: { type: integer }
+        switched: { type: integer }
+        logical_bytes: { type: integer }
+    RepositoryCensus:
+      description: One repository's share of a count.
+      type: object
+      properties:
+        name: { type: string }
+        authority: { type: string, enum: [legacy, sealed, switched] }
+        files: { type: integer }
+        logical_bytes: { type: integer }
+    Version:
+      description: A file. For evenly spaced places in it, `origins` gives the first listed file with those bytes.
+      type: object
+      properties:
+        sha256: { type: string }
+        path: { type: [string, "null"] }
+        size: { type: integer }
+        created_at: { type: integer }
+        origins: { type: array, items: { type: integer } }
+    AuditEntry:
+      description: One action. It has no status while it runs, or if it was interrupted.
+      type: object
+      properties:
+        at: { type: integer }
+        actor: { type: string }
+        token: { type: string }
+        node: { type: string }
+        action: { type: string }
+        detail: { type: string }
+        status: { type: [integer, "null"] }
+    NewToken:
+      description: A token to make. Each limit is OWNER or KIND/OWNER/NAME.
+      type: object
+      required: [user]
+      properties:
+        user: { type: string }
+        read_only: { type: boolean }
+        limits: { type: array, items: { type: string } }
+        lifetime_seconds: { type: [integer, "null"] }
+    IssuedToken:
+      description: A new token. Its text cannot be had again.
+      type: object
+      properties:
+        id: { type: string }
+        user: { type: string }
+        token: { type: string }
+    ListedToken:
+      description: What is known of a token. An adopted one was issued by the legacy hub.
+      type: object
+      properties:
+        id: { type: string }
+        user: { type: string }
+        valid: { type: boolean }
+        read_only: { type: boolean }
+        limits: { type: array, items: { type: string } }
+        adopted: { type: boolean }
+        created_at: { type: integer }
+        expires_at: { type: [integer, "null"] }
+    Organisation:
+      description: An account whose members act for it.
+      type: object
+      properties:
+        name: { type: string }
+        members: { type: array, items: { type: string } }
+    NewCollection:
+      description: What is left out comes from the node's settings, except the rate, which then has no limit.
+      type: object
+      properties:
+        grace_seconds: { type: [number, "null"] }
+        upload_timeout_seconds: { type: [number, "null"] }
+        cap: { oneOf: [{ $ref: "#/components/schemas/DeletionCap" }, { type: "null" }] }
+        bytes_per_second: { type: [integer, "null"] }
+        dry_run: { type: boolean }
+    CollectionReport:
+      description: What a collection did.
+      type: object
+      properties:
+        dry_run: { type: boolean }
+        seconds: { type: number }
+        mark: { $ref: "#/components/schemas/MarkCost" }
+        condemned_packs: { type: integer }
+        condemned_bytes: { type: integer }
+        swept_packs: { type: integer }
+        compacted_packs: { type: integer }
+        rewritten_bytes: { type: integer }
+        strays: { type: integer }
+        freed_bytes: { type: integer }
+        held_back_bytes: { type: integer }
+        ended_uploads: { type: integer }
+        cleared_repositories: { type: integer }
+        dropped_hints: { type: integer }
+    MarkCost:
+      description: The work of a collection's last mark.
+      type: object
+      properties:
+        seconds: { type: number }
+        references: { type: integer }
+        manifests: { type: integer }
+        manifest_bytes: { type: integer }
+        runs: { type: integer }
+        spills: { type: integer }
+        helped_stretches: { type: integer }
+    CollectionStatus:
+      description: How collection is going.
+      type: object
+      properties:
+        pace: { $ref: "#/components/schemas/Pace" }
+        last_run: { oneOf: [{ $ref: "#/components/schemas/LastRun" }, { type: "null" }] }
+    LastRun:
+      description: The latest collection to have ended, and what stopped it if it did not finish.
+      type: object
+      properties:
+        ended_at: { type: integer }
+        report: { $ref: "#/components/schemas/CollectionReport" }
+        error: { type: [string, "null"] }
+    Pace:
+      description: A job's pace. In a request, what is left out stays, and a rate of 0 restores each worker's setting.
+      type: object
+      properties:
+        paused: { type: boolean }
+        bytes_per_second: { type: [integer, "null"] }
+    NewCheck:
+      description: How deeply and how fast to check.
+      type: object
+      properties:
+        read_data: { type: boolean }
+        bytes_per_second: { type: [integer, "null"] }
+    CheckReport:
+      description: What a check found.
+      type: object
+      properties:
+        packs: { type: integer }
+        damaged_packs: { type: integer }
+        files: { type: integer }
+        damage: { $ref: "#/components/schemas/Damage" }
+    ScrubStatus:
+      description: The scrub's pace, and all known damage.
+      type: object
+      properties:
+        pace: { $ref: "#/components/schemas/Pace" }
+        damage: { $ref: "#/components/schemas/Damage" }
+    Damage:
+      description: How many files are not whole, and the first of them.
+      type: object
+      properties:
+        count: { type: integer }
+        files: { type: array, items: { $ref: "#/components/schemas/DamagedFile" } }
+    DamagedFile:
+      description: A file that is not whole, with one place where it was committed.
+      type: object
+      properties:
+        repository: { type: string }
+        sha256: { type: string }
+        reference: { type: [string, "null"] }
+        path: { type: [string, "null"] }
+        problem: { type: string }
+    RebuiltHints:
+      description: How many files have their hints again.
+      type: object
+      properties:
+        files: { type: integer }
+    Selection:
+      description: Accounts, and repositories as KIND/OWNER/NAME. Naming none means all.
+      type: object
+      properties:
+        accounts: { type: array, items: { type: string } }
+        repositories: { type: array, items: { type: string } }
+    PlanRequest:
+      description: A Selection, and the limit to assume.
+      type: object
+      properties:
+        accounts: { type: array, items: { type: string } }
+        repositories: { type: array, items: { type: string } }
+        bytes_per_second: { type: [integer, "null"] }
+    Plan:
+      description: An estimate from a sample.
+      type: object
+      properties:
+        repositories: { type: integer }
+        sampled_repositories: { type: integer }
+        files: { type: integer }
+        bytes: { type: integer }
+        sampled_bytes: { type: integer }
+        stored_bytes: { type: integer }
+        bytes_per_second: { type: integer }
+        seconds: { type: integer }
+    Start:
+      description: A Selection, and whether to switch it or only to copy.
+      type: object
+      required: [goal]
+      properties:
+        accounts: { type: array, items: { type: string } }
+        repositories: { type: array, items: { type: string } }
+        goal: { type: string, enum: [convert, switch] }
+    Rate:
+      description: A limit for all workers together, or null for none.
+      type: object
+      properties:
+        bytes_per_second: { type: [integer, "null"] }
+    MigrationStatus:
+      description: The whole migration.
+      type: object
+      properties:
+        phase: { type: string, enum: [not_started, running, paused, idle, switched, verified] }
+        counted_at: { type: integer }
+        complete: { type: boolean }
+        limit_bytes_per_second: { type: [integer, "null"] }
+        bytes_per_second: { type: integer }
+        seconds_left: { type: [integer, "null"] }
+        repositories: { $ref: "#/components/schemas/Tally" }
+        accounts: { type: array, items: { $ref: "#/components/schemas/AccountTally" } }
+        blocked: { type: array, items: { $ref: "#/components/schemas/Blocked" } }
+    Tally:
+      description: Counts of repositories, and the bytes of those that have been sized.
+      type: object
+      properties:
+        legacy: { type: integer }
+        converting: { type: integer }
+        converted: { type: integer }
+        switched: { type: integer }
+        blocked: { type: integer }
+        sized: { type: integer }
+        found_bytes: { type: integer }
+        left_bytes: { type: integer }
+    AccountTally:
+      description: One account's Tally.
+      type: object
+      properties:
+        account: { type: string }
+        legacy: { type: integer }
+        converting: { type: integer }
+        converted: { type: integer }
+        switched: { type: integer }
+        blocked: { type: integer }
+        sized: { type: integer }
+        found_bytes: { type: integer }
+        left_bytes: { type: integer }
+    Blocked:
+      description: A repository whose last attempt failed.
+      type: object
+      properties:
+        repository: { type: string }
+        problems: { type: array, items: { type: string } }
+    RepositoryStatus:
+      description: Who has authority over a repository, and what its switch waits for.
+      type: object
+      properties:
+        repository: { type: string }
+        authority: { type: string, enum: [legacy, tessera] }
+        stage: { type: string, enum: [legacy, converting, converted, sealed, switched] }
+        goal: { type: [string, "null"] }
+        found_bytes: { type: [integer, "null"] }
+        left_bytes: { type: integer }
+        waiting_for: { type: array, items: { type: string } }
+    Verification:
+      description: The outcome of comparing with the legacy hub.
+      type: object
+      properties:
+        passed: { type: boolean }
+        legacy_can_be_turned_off: { type: boolean }
+        repositories: { type: integer }
+        commits: { type: integer }
+        files: { type: integer }
+        bytes: { type: integer }
+        problems: { type: array, items: { $ref: "#/components/schemas/Finding" } }
+        notes: { type: array, items: { $ref: "#/components/schemas/Finding" } }
+        owners_without_tokens: { type: array, items: { type: string } }
+    Finding:
+      description: Something that verification found.
+      type: object
+      properties:
+        repository: { type: string }
+        message: { type: string }
+    ImportedTokens:
+      description: Tokens of the legacy hub that should go on working.
+      type: object
+      required: [tokens]
+      properties:
+        tokens: { type: array, items: { $ref: "#/components/schemas/ImportedToken" } }
+    ImportedToken:
+      description: The SHA-256 of a token's text, and for whom it acts.
+      type: object
+      required: [sha256, user]
+      properties:
+        sha256: { type: string }
+        user: { type: string }
+        organisations: { type: array, items: { type: string } }

@@ -1,0 +1,150 @@
+//! Holds the operator's documents to the real binary.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{ADMIN_TOKEN, LegacyHub, Node, binary};
+use lab_driver::{Client, Protocol};
+use lab_scenarios::files;
+use serde_json::{Map, Value, json};
+
+use crate::{in_repository, read};
+
+fn tessera(arguments: &[&str]) -> Result<String> {
+    let output = Command::new(binary("tessera")?).env_clear().args(arguments).output()?;
+    ensure!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+fn subcommands(help: &str) -> impl Iterator<Item = &str> {
+    let lines = help.lines().skip_while(|line| *line != "Commands:").skip(1);
+    let names = lines.map_while(|line| line.strip_prefix("  ")?.split(' ').next());
+    names.filter(|name| !["", "help"].contains(name))
+}
+
+#[test]
+fn every_command_is_listed_and_has_examples() -> Result<()> {
+    let (help, page) = (tessera(&["--help"])?, read("docs/commands.md")?);
+    assert!(subcommands(&help).any(|command| command == "serve"));
+    for command in subcommands(&help) {
+        assert!(page.contains(&format!("`tessera {command}")), "add {command} to docs/commands.md");
+        assert!(tessera(&[command, "--help"])?.contains("Examples:"), "{command} has no examples");
+    }
+    assert!(tessera(&["completions", "bash"])?.contains("--admin-listen"));
+    Ok(())
+}
+
+#[test]
+fn the_example_configuration_is_accepted() -> Result<()> {
+    let page = read("docs/configuration.md")?;
+    let example = page.split("```").find_map(|block| block.strip_prefix("toml")).context("none")?;
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, example)?;
+    assert!(tessera(&["config", "--config", &file.path().to_string_lossy()])?.contains("48GiB"));
+    Ok(())
+}
+
+fn specification() -> Result<Value> {
+    Ok(serde_norway::from_str(&read("docs/openapi.yaml")?)?)
+}
+
+fn members(object: &Value) -> &Map<String, Value> {
+    object.as_object().expect("the specification has an object here")
+}
+
+#[test]
+fn the_specification_has_exactly_the_routes_of_the_source() -> Result<()> {
+    let mut source = read("crates/admin/src/health.rs")?;
+    for file in std::fs::read_dir(in_repository("crates/admin/src/routes"))? {
+        source += &std::fs::read_to_string(file?.path())?;
+    }
+    let routes = source.split(".route(").skip(1).filter_map(|call| call.split('"').nth(1));
+    let routes: BTreeSet<_> = routes.map(|route| route.replace('*', "")).collect();
+    assert_eq!(routes, members(&specification()?["paths"]).keys().cloned().collect());
+    Ok(())
+}
+
+/// Whether `value` has the types of `schema`, and exactly its fields.
+fn conforms(value: &Value, schema: &Value, specification: &Value) -> bool {
+    let conforms = |value, schema| conforms(value, schema, specification);
+    if let Some(target) = schema["$ref"].as_str() {
+        return specification.pointer(&target[1..]).is_some_and(|schema| conforms(value, schema));
+    }
+    if let Some(choices) = schema["oneOf"].as_array() {
+        return choices.iter().any(|schema| conforms(value, schema));
+    }
+    let is = |name: &str| {
+        schema["type"] == name || schema["type"][0] == name || schema["type"][1] == name
+    };
+    match value {
+        Value::Null => schema.is_null() || is("null"),
+        Value::Bool(_) => is("boolean"),
+        Value::Number(number) => is("number") || is("integer") && number.is_u64(),
+        Value::String(_) => {
+            is("string") && schema["enum"].as_array().is_none_or(|all| all.contains(value))
+        }
+        Value::Array(items) => {
+            is("array") && items.iter().all(|item| conforms(item, &schema["items"]))
+        }
+        Value::Object(fields) => {
+            let properties = &schema["properties"];
+            properties.as_object().is_some_and(|all| all.len() == fields.len())
+                && fields.iter().all(|(name, field)| {
+                    properties.get(name).is_some_and(|schema| conforms(field, schema))
+                })
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
+    let model = Client::new(&legacy.url).token("hf_ada").model("ada/model");
+    model.create(false).await?;
+    model.push(Protocol::WholeFile, "main", "a.bin", files::noise(1, 300_000)).await?;
+    let node = Node::options().legacy(&legacy.url).start().await?;
+    let operator = &node.operator;
+    operator.migrate().await?;
+    operator.run(&["gc", "run"]).await?;
+    operator.run(&["org", "add", "lab", "ada"]).await?;
+    let token = operator.json(&["token", "create", "ada"]).await?;
+    operator.status().await?;
+
+    let specification = specification()?;
+    let paths = members(&specification["paths"]).iter().filter(|path| path.0.starts_with("/api/"));
+    for (path, operations) in paths {
+        let name = if path.contains("organisations") { "lab" } else { "models/ada/model" };
+        let id = token["id"].as_str().context("no id")?;
+        let url = [
+            ("{name}", name),
+            ("{user}", "ada"),
+            ("{job}", "scrub"),
+            ("{round}", "1"),
+            ("{id}", id),
+        ]
+        .iter()
+        .fold(format!("{}{path}", operator.admin_url), |url, (from, to)| url.replace(from, to));
+        let body = match path.as_str() {
+            "/api/tokens" => json!({"user": "ada"}),
+            "/api/migration/start" => json!({"goal": "switch"}),
+            "/api/migration/tokens" => json!({"tokens": []}),
+            _ => json!({}),
+        };
+        for (method, operation) in members(operations).iter().filter(|each| each.0 != "parameters")
+        {
+            let method: reqwest::Method = method.to_uppercase().parse()?;
+            let request = || reqwest::Client::new().request(method.clone(), &url).json(&body);
+            assert_eq!(
+                request().bearer_auth("hf_ada").send().await?.status(),
+                401,
+                "{method} {path}"
+            );
+            let response = request().bearer_auth(ADMIN_TOKEN).send().await?;
+            let answer: Value = response.error_for_status()?.json().await?;
+            let schema = &operation["responses"]["200"]["content"]["application/json"]["schema"];
+            assert!(conforms(&answer, schema, &specification), "{method} {path}: {answer:#}");
+        }
+    }
+    Ok(())
+}

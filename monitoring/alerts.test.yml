@@ -1,0 +1,27 @@
+# For `promtool test rules`. All is well for ten minutes, and then everything goes wrong at once.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="tessera", instance="a"}', values: 1x10 0x3000 }
+      - { series: 'tessera_http_requests_total{status="200"}', values: 0+1000x3010 }
+      - { series: 'tessera_http_requests_total{status="507"}', values: 0x10 20+20x3000 }
+      - { series: tessera_http_failed_bodies_total, values: 0x10 1+1x3000 }
+      - { series: 'tessera_http_first_byte_seconds_bucket{route="/a/resolve/b", le="1"}', values: 0+100x10 1000x3000 }
+      - { series: 'tessera_http_first_byte_seconds_bucket{route="/a/resolve/b", le="8"}', values: 0+100x3010 }
+      - { series: 'tessera_http_first_byte_seconds_bucket{route="/a/resolve/b", le="+Inf"}', values: 0+100x3010 }
+      - { series: tessera_metadata_get_failures_total, values: 0x10 60+60x3000 }
+      - { series: tessera_metadata_commit_failures_total, values: 0x3010 }
+      - { series: 'tessera_objects_seconds_count{cell="0"}', values: 0+100x3010 }
+      - { series: 'tessera_objects_failures_total{cell="0"}', values: 0x10 10+10x3000 }
+      - { series: 'tessera_estate_packs{state="damaged"}', values: 0x10 1x3000 }
+      - { series: tessera_gc_runs_total, values: 0x10 1x3000 }
+      - { series: tessera_gc_failures_total, values: 0x10 1x3000 }
+      - { series: tessera_gc_held_back_bytes, values: 0x10 5x3000 }
+      - { series: tessera_migration_failed_jobs_total, values: 0x10 1+1x3000 }
+    promql_expr_test:
+      - { eval_time: 10m, expr: 'ALERTS{alertstate="firing"}', exp_samples: [] }
+      - eval_time: 50h
+        expr: count(ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: "{}", value: 11 }]

@@ -1,0 +1,102 @@
+# Prometheus alert rules. They expect a scrape job called "tessera" with every node's admin address.
+# `runbook_url` is relative to the repository: put your own copy's address in front of it.
+groups:
+  - name: tessera
+    rules:
+      - alert: TesseraNodeDown
+        expr: >
+          up{job="tessera"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook_url: docs/runbooks.md#tesseranodedown
+
+      - alert: TesseraRequestsFailing
+        expr: >
+          sum(rate(tessera_http_requests_total{status=~"5.."}[5m]))
+          / sum(rate(tessera_http_requests_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests fail."
+          runbook_url: docs/runbooks.md#tesserarequestsfailing
+
+      - alert: TesseraDownloadsCutShort
+        expr: >
+          sum(increase(tessera_http_failed_bodies_total[10m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Downloads were cut short because their bytes could not be had."
+          runbook_url: docs/runbooks.md#tesseradownloadscutshort
+
+      - alert: TesseraResolveSlow
+        expr: >
+          histogram_quantile(0.99, sum by (le) (rate(tessera_http_first_byte_seconds_bucket{route=~".*/resolve/.*"}[5m]))) > 2
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Resolving a path takes {{ $value | humanizeDuration }}; at 10 s clients return stale files."
+          runbook_url: docs/runbooks.md#tesseraresolveslow
+
+      - alert: TesseraMetadataFailing
+        expr: >
+          sum(rate(tessera_metadata_get_failures_total[5m]) + rate(tessera_metadata_commit_failures_total[5m])) > 0.1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Calls to etcd keep failing."
+          runbook_url: docs/runbooks.md#tesserametadatafailing
+
+      - alert: TesseraCellFailing
+        expr: >
+          sum by (cell) (rate(tessera_objects_failures_total[5m]))
+          / sum by (cell) (rate(tessera_objects_seconds_count[5m])) > 0.05
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of calls to cell {{ $labels.cell }} fail."
+          runbook_url: docs/runbooks.md#tesseracellfailing
+
+      - alert: TesseraStoreFull
+        expr: >
+          sum(rate(tessera_http_requests_total{status="507"}[5m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Uploads are refused for lack of room."
+          runbook_url: docs/runbooks.md#tesserastorefull
+
+      - alert: TesseraDataDamaged
+        expr: >
+          max(tessera_estate_packs{state="damaged"}) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} packs are missing or corrupt."
+          runbook_url: docs/runbooks.md#tesseradatadamaged
+
+      - alert: TesseraCollectionNotFinishing
+        expr: >
+          sum(increase(tessera_gc_runs_total[3d]))
+          - sum(increase(tessera_gc_failures_total[3d])) < 0.5
+        for: 2d
+        labels: { severity: ticket }
+        annotations:
+          summary: "No collection has finished for days."
+          runbook_url: docs/runbooks.md#tesseracollectionnotfinishing
+
+      - alert: TesseraCollectionCapped
+        expr: >
+          max(tessera_gc_held_back_bytes) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A collection stopped at its cap, with {{ $value | humanize }}B of garbage left."
+          runbook_url: docs/runbooks.md#tesseracollectioncapped
+
+      - alert: TesseraMigrationStuck
+        expr: >
+          sum(increase(tessera_migration_failed_jobs_total[1h])) > 0
+        for: 2h
+        labels: { severity: ticket }
+        annotations:
+          summary: "Some repositories keep failing to migrate."
+          runbook_url: docs/runbooks.md#tesseramigrationstuck
