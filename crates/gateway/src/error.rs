@@ -11,6 +11,7 @@ use serde::Serialize;
 use tessera_catalog::{CatalogError, CommitId};
 use tessera_hub::HubError;
 use tessera_runtime::ErrorKind;
+use tessera_store::Error::Retired;
 
 /// Messages quote what clients sent, and must still fit in a header.
 const MAX_MESSAGE_CHARACTERS: usize = 600;
@@ -79,9 +80,10 @@ impl From<HubError> for ApiError {
             HubError::EntryNotFound { commit, .. } => {
                 (reply.code, reply.commit) = (Some("EntryNotFound"), Some(commit));
             }
-            HubError::Catalog(CatalogError::RepositoryNotFound(_)) => {
-                reply.code = Some("RepoNotFound")
-            }
+            HubError::Store(Retired)
+            | HubError::Catalog(
+                CatalogError::RepositoryNotFound(_) | CatalogError::Store(Retired),
+            ) => reply.code = Some("RepoNotFound"),
             HubError::Catalog(CatalogError::RevisionNotFound(_)) => {
                 reply.code = Some("RevisionNotFound")
             }

@@ -23,8 +23,8 @@ impl Hub {
         to: &RepositoryName,
         files: &[Sha256],
     ) -> Result<Vec<Sha256>> {
-        let from = self.open_switched(caller, from, Access::Read).await?;
         let to = self.open(caller, to, Access::Write).await?;
+        let from = self.open_switched(caller, from, Access::Read).await?;
         let missing = self.copy_roots(&from, &to, files).await?;
         self.mirror(to.id, files).await?;
         Ok(missing)

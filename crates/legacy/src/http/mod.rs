@@ -220,8 +220,10 @@ impl HttpHub {
 }
 
 /// Refuses a revision that would vanish from a URL, and so turn one route into another.
+///
+/// URLs lose their tabs and line breaks first, so `.<tab>.` climbs just as `..` does.
 fn segment(revision: &str) -> Result<&str> {
-    if matches!(revision, "" | "." | "..") {
+    if matches!(revision, "" | "." | "..") || revision.contains(['\t', '\n', '\r']) {
         return Err(Error::not_found(Absent::Revision, format!("revision {revision:?} not found")));
     }
     Ok(revision)

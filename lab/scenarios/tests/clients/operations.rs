@@ -21,3 +21,11 @@ pub(crate) async fn every_repository_operation_works_through_python(on: &Deploym
     })
     .await
 }
+
+#[tokio::test]
+async fn the_newest_python_duplicates_a_repository_and_copies_between_two() -> Result<()> {
+    let deployment = Deployment::embedded().await?;
+    let user = deployment.user().await?;
+    let program = concat!(include_str!("expect.py"), include_str!("copies.py"));
+    RealClient::new(Kind::NEW, &user)?.python(program, json!({ "user": user.name })).await.map(drop)
+}

@@ -118,3 +118,22 @@ async fn a_commit_may_carry_more_inline_bytes_than_it_holds_in_memory() -> Resul
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_commit_overtaken_by_deletion_says_that_the_repository_is_gone() -> Result<()> {
+    for step in ["before-put", "commit-before-ref"] {
+        let scene = Scene::start().await?;
+        let (gate, bytes) = (scene.node.gates.close(step)?, noise(1, MIB));
+        let deletion = async {
+            gate.reached().await?;
+            scene.engine.delete().await?;
+            gate.open();
+            anyhow::Ok(())
+        };
+        let edits = [Edit::Inline("a", &bytes)];
+        let (commit, deleted) = tokio::join!(scene.engine.commit("main", &edits), deletion);
+        deleted?;
+        assert_refused(commit, 404, "RepoNotFound");
+    }
+    Ok(())
+}

@@ -1,6 +1,7 @@
 //! Mallory has a valid account, and has learnt every hash of Ada's private file.
 
 use anyhow::Result;
+use lab_cluster::{LegacyHub, Node};
 use lab_driver::{Client, Edit, Pointer, Protocol, Repository, XetSession};
 use lab_scenarios::files::{MIB, ensure_same, noise};
 use reqwest::Method;
@@ -25,7 +26,17 @@ struct Heist {
 
 impl Heist {
     async fn start() -> Result<Self> {
-        let scene = Scene::start().await?;
+        Self::on(Scene::start().await?).await
+    }
+
+    /// The same, while the legacy hub has authority and the node speaks to it as its operator.
+    async fn before_migration() -> Result<(Self, LegacyHub)> {
+        let legacy = LegacyHub::start().await?;
+        let node = Node::options().legacy(&legacy.url).start().await?;
+        Ok((Self::on(Scene::on(node).await?).await?, legacy))
+    }
+
+    async fn on(scene: Scene) -> Result<Self> {
         let (secret, content, pointer) = file(1, MIB).await;
         let mut upload = scene.engine.xet_upload("main").await?;
         upload.add(&pointer, &content).await?;
@@ -113,7 +124,13 @@ async fn set_private(client: &Client, repository: &Repository, private: bool) ->
 
 #[tokio::test]
 async fn a_private_repository_looks_exactly_like_one_that_does_not_exist() -> Result<()> {
-    let Heist { scene, mallory, pointer, .. } = Heist::start().await?;
+    probe_every_route(Heist::start().await?).await?;
+    let (heist, _legacy) = Heist::before_migration().await?;
+    probe_every_route(heist).await
+}
+
+async fn probe_every_route(heist: Heist) -> Result<()> {
+    let Heist { scene, mallory, pointer, .. } = heist;
     let before = scene.state().await?;
     let elsewhere = scene.client(&["ada", "--only", "models/ada/other"]).await?;
     let strangers = [
@@ -149,11 +166,21 @@ async fn a_private_repository_looks_exactly_like_one_that_does_not_exist() -> Re
 
 #[tokio::test]
 async fn the_right_to_read_is_no_right_to_write() -> Result<()> {
-    let Heist { scene, mallory, den, pointer, shard, .. } = Heist::start().await?;
+    try_every_write(Heist::start().await?).await?;
+    let (heist, _legacy) = Heist::before_migration().await?;
+    try_every_write(heist).await
+}
+
+async fn try_every_write(heist: Heist) -> Result<()> {
+    let Heist { scene, mallory, den, secret, pointer, shard } = heist;
+    // The legacy hub cannot change a repository's visibility.
+    for repository in [&scene.engine, &den] {
+        repository.delete().await?;
+        repository.create(false).await?;
+    }
+    scene.engine.push(Protocol::WholeFile, "main", "secret", secret).await?;
     scene.engine.create_branch("kept", "main").await?;
     scene.engine.create_tag("kept", "main").await?;
-    set_private(&scene.ada, &scene.engine, false).await?;
-    set_private(&mallory, &den, false).await?;
     let before = scene.state().await?;
     let reader = scene.client(&["ada", "--read-only"]).await?;
     for (client, status) in [(mallory, 403), (reader, 403), (Client::new(&scene.node.url), 401)] {
@@ -172,14 +199,16 @@ async fn the_right_to_read_is_no_right_to_write() -> Result<()> {
 
 #[tokio::test]
 async fn a_sha256_or_file_hash_opens_nothing_from_another_repository() -> Result<()> {
-    let Heist { scene, mallory, den, pointer, shard, .. } = Heist::start().await?;
+    show_every_hash(Heist::start().await?).await?;
+    let (heist, _legacy) = Heist::before_migration().await?;
+    show_every_hash(heist).await
+}
+
+async fn show_every_hash(heist: Heist) -> Result<()> {
+    let Heist { scene, mallory, den, pointer, shard, .. } = heist;
     assert!(den.batch_upload(&pointer).await?.is_some(), "she must send the bytes");
     assert_refused(den.batch_download(&pointer).await, 404, "not in this repository");
-    assert_refused(
-        den.commit("main", &[Edit::Large("loot", &pointer)]).await,
-        400,
-        "not been uploaded",
-    );
+    assert_refused(den.commit("main", &[Edit::Large("loot", &pointer)]).await, 400, "uploaded");
     let commit = scene.engine.resolve("main", "secret").await?.commit;
     assert_refused(den.resolve(&commit, "secret").await, 404, "RevisionNotFound");
     assert_refused(den.create_branch("loot", &commit).await, 404, "RevisionNotFound");
@@ -373,6 +402,30 @@ async fn uploads_that_send_nothing_do_not_stop_other_accounts() -> Result<()> {
         // Well short of the five minutes after which the node ends silent uploads.
         tokio::time::timeout(std::time::Duration::from_secs(120), push).await??;
         ensure_both_read(&scene.engine, "next", &bytes).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_path_or_revision_steers_the_operators_token_to_another_repository() -> Result<()> {
+    let (Heist { scene, mallory, den, .. }, _legacy) = Heist::before_migration().await?;
+    scene.engine.commit("main", &[Edit::Inline("notes", b"private")]).await?;
+    den.commit("main", &[Edit::Inline("own", b"x")]).await?;
+    // URL parsers drop tabs and line breaks, and only then look for `..`.
+    for up in [".%09.", "%0A..", "..%0D", "%252E%252E", ".."] {
+        for slash in ["%2F", "%5C", "%252F"] {
+            let climb = |levels| format!("{up}{slash}").repeat(levels);
+            let loot = |file| ["ada", "engine", "resolve", "main", file].join(slash);
+            for path in [
+                format!("/mallory/den/resolve/main/{}{}", climb(4), loot("secret")),
+                format!("/mallory/den/resolve/main/{}{}", climb(4), loot("notes")),
+                den.api(&format!("revision/{}ada{slash}engine", climb(3))),
+                den.api(&format!("commits/{up}")),
+            ] {
+                let reply = mallory.request(Method::GET, &path).send().await?;
+                assert_eq!(reply.status(), 404, "{path}: {reply:?}");
+            }
+        }
     }
     Ok(())
 }
