@@ -1,4 +1,4 @@
-//! A seeded legacy hub with Tessera in front of it, all on this machine and all in temporary folders.
+//! A seeded legacy hub with Tessera in front of it, on this machine and in temporary folders.
 
 use std::path::PathBuf;
 

@@ -109,7 +109,7 @@ impl Hub {
         objects::blocking(move || {
             let mut journal = hub.journal.lock();
             let change = decide(&hub.estate.read())?;
-            // After a failed write nobody knows what the journal holds, and only a restart can tell.
+            // After a failed write, only a restart can tell what the journal holds.
             if let Err(error) = journal.append(&change).and_then(|()| journal.sync()) {
                 eprintln!("the legacy hub cannot write its journal: {error}");
                 std::process::abort();

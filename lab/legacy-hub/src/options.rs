@@ -32,7 +32,8 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 1000)]
     pub page_size: usize,
     /// How long upload and download URLs stay valid.
-    #[arg(long, value_name = "TIME", default_value = "1d", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "1d")]
+    #[arg(value_parser = humantime::parse_duration)]
     pub url_lifetime: Duration,
     /// Objects above this size must be uploaded in parts.
     #[arg(long, value_name = "SIZE", default_value = "5GB", value_parser = parse_bytes)]

@@ -126,7 +126,8 @@ fn upload_action(call: &Call, repository: u64, object: Object, multipart: bool) 
     for part in 1..=parts {
         header[format!("{part:05}")] = sign(Ticket::Part { upload, part }).into();
     }
-    json!({ "href": sign(Ticket::Complete { repository, object, upload, parts }), "header": header })
+    let href = sign(Ticket::Complete { repository, object, upload, parts });
+    json!({ "href": href, "header": header })
 }
 
 pub(crate) fn verify(call: &Call, name: &Name, pointer: Pointer) -> Reply {

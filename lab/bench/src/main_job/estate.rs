@@ -125,7 +125,7 @@ fn team(number: usize) -> String {
 }
 
 fn chain(seed: u64, number: usize, dice: &mut Dice) -> Recipe {
-    // Steps of the golden ratio spread even the first few sizes evenly over the orders of magnitude.
+    // Steps of the golden ratio spread even the first few sizes over the whole range.
     let scale = (0.7 + number as f64 * 0.618_033_988_75).fract();
     let bytes = LEAST_FILE_BYTES * (MOST_FILE_BYTES / LEAST_FILE_BYTES).powf(scale);
     Recipe {

@@ -31,7 +31,7 @@ pub(crate) struct Share {
     #[arg(long, default_value_t = 0)]
     pub(crate) index: usize,
     /// How many load machines there are.
-    #[arg(long, default_value_t = 1, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
+    #[arg(long, default_value_t = 1)]
     pub(crate) count: usize,
 }
 

@@ -31,7 +31,7 @@ pub(crate) struct Report {
     migration_gbps: f64,
     logical_bytes: u64,
     stored_bytes: u64,
-    /// Stored bytes fetched, for each byte served from the store and for each that missed the cache.
+    /// Stored bytes fetched, for each byte that the store served and each that missed the cache.
     fetched_per_byte_served: f64,
     fetched_per_byte_missed: f64,
     busy_cores: BTreeMap<String, f64>,

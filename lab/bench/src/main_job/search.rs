@@ -19,7 +19,7 @@ use crate::processes::free_disk_bytes;
 use crate::site::{Site, SiteOptions};
 
 const LEAST_GBPS: f64 = 0.5;
-/// The search ends when the lowest load that failed is within this factor of the highest that passed.
+/// The search ends when a load that failed is within this factor of one that passed.
 const RESOLUTION: f64 = 1.1;
 /// What a run stores for each byte that it reads, with room to spare.
 const DISK_PER_BYTE_READ: f64 = 0.3;
