@@ -30,16 +30,11 @@ use crate::{Bucket, Error, Result};
 
 /// Ceph takes several seconds to route around a frozen node, and a second request would wait for
 /// the same node. So one request is given long, and a call gives up only after another.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const CALL_DEADLINE: Duration = Duration::from_secs(90);
 
 /// For how long a request that fails outright is repeated: enough for a gateway to restart.
 const RETRY_PERIOD: Duration = Duration::from_secs(15);
-
-/// How long a request goes unanswered before it is sent to the standby endpoint too. A pack is
-/// costly to send twice, so it gets longer.
-const PATIENCE: Duration = Duration::from_millis(1500);
-const PUT_PATIENCE: Duration = Duration::from_secs(6);
 
 /// Where an S3 bucket is, and how hard to press it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,7 +143,6 @@ impl S3Bucket {
     async fn call<'a, T, F: Future<Output = object_store::Result<T>>>(
         &'a self,
         slots: &Semaphore,
-        patience: Duration,
         name: &str,
         request: impl Fn(&'a AmazonS3, Path) -> F,
     ) -> Result<T> {
@@ -157,7 +151,7 @@ impl S3Bucket {
             let _slot = slots.acquire().await.expect("it is never closed");
             let attempt =
                 |client| request(client, name.into()).map_err(|error| failure(name, &error));
-            self.endpoints.call(patience, attempt).await
+            self.endpoints.call(attempt).await
         };
         let late = |_| {
             Err(Error::Unavailable { cause: format!("{name}: no answer in {CALL_DEADLINE:?}") })
@@ -170,21 +164,19 @@ impl S3Bucket {
 impl Bucket for S3Bucket {
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         let bytes = &bytes;
-        self.call(&self.writes, PUT_PATIENCE, name, |client, path| async move {
+        self.call(&self.writes, name, |client, path| async move {
             client.put(&path, bytes.clone().into()).await.map(drop)
         })
         .await
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        self.call(&self.reads, PATIENCE, name, |client, path| read(client, path, range.clone()))
-            .await
+        self.call(&self.reads, name, |client, path| read(client, path, range.clone())).await
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
-        let deleted = self.call(&self.writes, PATIENCE, name, |client, path| async move {
-            client.delete(&path).await
-        });
+        let deleted =
+            self.call(&self.writes, name, |client, path| async move { client.delete(&path).await });
         match deleted.await {
             Err(Error::NotFound { .. }) => Ok(()),
             other => other,
@@ -196,7 +188,7 @@ impl Bucket for S3Bucket {
         let pages = stream::try_unfold(start, |cursor| async move {
             let Some((endpoints, prefix, page_token)) = cursor else { return Ok(None) };
             let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-            let page = endpoints.call(PATIENCE, |client| {
+            let page = endpoints.call(|client| {
                 client
                     .list_paginated(Some(&prefix), options.clone())
                     .map_err(|error| failure(&prefix, &error))
