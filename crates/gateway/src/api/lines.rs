@@ -24,15 +24,18 @@ pub(super) enum Line {
 pub(super) struct Lines<'a> {
     body: &'a mut Incoming,
     unread: Bytes,
+    /// Kept from line to line, since growing it again for each large file is dear.
+    line: Vec<u8>,
 }
 
 impl<'a> Lines<'a> {
     pub(super) fn new(body: &'a mut Incoming) -> Self {
-        Self { body, unread: Bytes::new() }
+        Self { body, unread: Bytes::new(), line: Vec::new() }
     }
 
     pub(super) async fn next(&mut self) -> Result<Option<Line>> {
-        let mut line = Vec::new();
+        let line = &mut self.line;
+        line.clear();
         loop {
             let end = self.unread.iter().position(|byte| *byte == b'\n');
             line.extend_from_slice(
@@ -47,7 +50,7 @@ impl<'a> Lines<'a> {
             {
                 self.unread = piece;
             } else if !line.trim_ascii().is_empty() {
-                return parse(&line).map(Some);
+                return parse(line).map(Some);
             } else if end.is_none() {
                 return Ok(None);
             }
