@@ -1,7 +1,7 @@
 //! Lets one node's commits to a branch go one at a time.
 //!
 //! This only spares work. Of any number of racing commits one wins and the rest start again, so a
-//! hundred writers without it would make five thousand attempts.
+//! hundred writers without it make about a thousand attempts. See `journal/trees.md`.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
