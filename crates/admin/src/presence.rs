@@ -1,6 +1,6 @@
 //! Heartbeats, by which any node can list the others.
 //!
-//! They are for operators' eyes only. Nodes do not need each other, so nothing waits on one.
+//! Operators read them, and gateways share their caches by them. Nothing waits on one.
 
 use std::time::Duration;
 
@@ -140,6 +140,12 @@ impl Admin {
 
     pub(crate) fn this_node(&self) -> Node {
         Node { seen_at: Timestamp::now(), ..self.0.presence.0.lock().clone() }
+    }
+
+    /// The name and URL of each gateway that is at work, and that others can reach.
+    pub async fn live_gateways(&self) -> Result<Vec<(String, String)>> {
+        let gateways = self.nodes().await?.into_iter().filter(|node| node.is_live(Role::Gateway));
+        Ok(gateways.filter_map(|node| Some((node.name, node.url?))).collect())
     }
 
     /// Every node that has been heard from lately, by name.

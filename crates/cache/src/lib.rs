@@ -1,7 +1,24 @@
-//! Verified chunks, kept by content so that overlapping files share them.
+//! What stands between a reader and the object store.
 //!
-//! A chunk's hash names its bytes for ever, so nothing here is ever invalidated.
+//! ```text
+//! decoded chunks, in this node's memory      by chunk hash     sent as they are
+//! stored blocks, in their keeper's memory    by object         one hop, and a decode
+//! stored blocks, on their keeper's disk
+//! the object store
+//! ```
+//!
+//! Every gateway holds the most popular chunks for itself, so a hot file overloads nobody. The long
+//! tail is held once, compressed, by the one gateway that *keeps* each object, so capacity adds up.
+//!
+//! Both keys name their bytes for ever, so nothing is ever invalidated. Nothing is trusted either:
+//! a block yields a chunk only by passing that chunk's checksum, on the node that will send it.
 
+mod blocks;
+mod disk;
+mod flights;
 mod memory;
 
+pub use blocks::{BlockCache, Keepers, Span};
+pub use disk::DiskCache;
+pub use flights::{Flights, Promised};
 pub use memory::MemoryCache;

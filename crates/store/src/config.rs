@@ -2,14 +2,20 @@
 
 use std::time::Duration;
 
+use tessera_cache::DiskCache;
+
 const MIB: u64 = 1 << 20;
 
 /// Limits on memory, fragmentation and waiting.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Config {
     /// Memory for decoded chunks.
     pub cache_bytes: u64,
-    /// Memory for chunks that are being fetched, or are held for a reader who will soon want them.
+    /// Memory for blocks of the objects that this node keeps.
+    pub block_cache_bytes: u64,
+    /// A disk for more of them.
+    pub disk_cache: Option<DiskCache>,
+    /// Memory for chunks that are being fetched and decoded.
     pub read_memory_bytes: u64,
     /// Memory for all uploads together. Uploads that do not fit wait their turn.
     pub upload_memory_bytes: u64,
@@ -25,6 +31,8 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             cache_bytes: 1024 * MIB,
+            block_cache_bytes: 0,
+            disk_cache: None,
             read_memory_bytes: 512 * MIB,
             upload_memory_bytes: 4096 * MIB,
             pack_bytes: 64 * MIB,

@@ -34,6 +34,7 @@ mod write;
 
 use std::sync::Arc;
 
+use tessera_cache::BlockCache;
 use tessera_metadata::Metadata;
 use tessera_objects::Objects;
 
@@ -59,6 +60,7 @@ pub struct Store(Arc<Shared>);
 struct Shared {
     metadata: Metadata,
     objects: Objects,
+    blocks: BlockCache,
     config: Config,
     reading: read::Reading,
     memory: write::Memory,
@@ -71,6 +73,11 @@ impl Store {
         Self(Arc::new(Shared {
             reading: read::Reading::new(&config),
             memory: write::Memory::new(config.upload_memory_bytes),
+            blocks: BlockCache::new(
+                objects.clone(),
+                config.block_cache_bytes,
+                config.disk_cache.clone(),
+            ),
             metrics: metrics::Metrics::default(),
             metadata,
             objects,
@@ -81,6 +88,11 @@ impl Store {
     /// Where the records are.
     pub fn metadata(&self) -> &Metadata {
         &self.0.metadata
+    }
+
+    /// The cache of stored bytes, which gateways share.
+    pub fn blocks(&self) -> &BlockCache {
+        &self.0.blocks
     }
 
     /// Where the packs are.

@@ -11,7 +11,6 @@ pub(crate) struct Metrics {
     pub(crate) commits: Counter,
     pub(crate) read_bytes: Counter,
     pub(crate) missed_bytes: Counter,
-    pub(crate) fetched_bytes: Counter,
     pub(crate) fetches: Counter,
     pub(crate) manifest_pages: Counter,
     pub(crate) written_bytes: Counter,
@@ -26,7 +25,7 @@ impl Store {
         self.0.metrics.read_bytes.get()
     }
 
-    /// The decoded bytes of the chunks that no cache held, since this handle was made.
+    /// The decoded bytes of the chunks that this node's memory lacked, since this handle was made.
     pub fn missed_bytes(&self) -> u64 {
         self.0.metrics.missed_bytes.get()
     }
@@ -35,16 +34,16 @@ impl Store {
     pub fn register_metrics(&self, registry: &mut Registry) {
         let metrics = &self.0.metrics;
         let registry = registry.sub_registry_with_prefix("store");
+        self.blocks().register_metrics(registry);
         for (name, help, counter) in [
             ("commits", "Transactions that the store has sent", &metrics.commits),
             ("read_bytes", "File bytes handed to readers", &metrics.read_bytes),
-            ("missed_bytes", "Decoded bytes of chunks that no cache held", &metrics.missed_bytes),
             (
-                "fetched_bytes",
-                "Stored bytes fetched for reads, tables included",
-                &metrics.fetched_bytes,
+                "missed_bytes",
+                "Decoded bytes of chunks that this node's memory lacked",
+                &metrics.missed_bytes,
             ),
-            ("fetches", "Ranges of objects fetched for reads", &metrics.fetches),
+            ("fetches", "Ranges of objects that reads asked of the block cache", &metrics.fetches),
             ("manifest_pages", "Manifest pages loaded", &metrics.manifest_pages),
             ("written_bytes", "Bytes of files written, by either protocol", &metrics.written_bytes),
             (

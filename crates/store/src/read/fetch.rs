@@ -1,18 +1,18 @@
 //! Gets chunks that the cache lacks: neighbours in one request, and each chunk once however many
 //! readers want it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use parking_lot::Mutex;
+use bytes::{Buf, Bytes};
+use tessera_cache::{Flights, Promised, Span};
 use tessera_chunking::Hash;
 use tessera_formats::Codec;
-use tessera_objects::ObjectKey;
 use tessera_runtime::compute;
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::Semaphore;
 
+use super::open::Route;
 use super::plan::Piece;
 use super::{OpenPack, Reading};
 use crate::{Error, Result, Store};
@@ -20,11 +20,10 @@ use crate::{Error, Result, Store};
 /// A request costs an object store about as much as this many unwanted bytes in another.
 const LARGEST_GAP_BYTES: u64 = 512 << 10;
 
-type Arrival = Arc<SetOnce<Result<Bytes>>>;
-
 /// The fetches under way.
 pub(super) struct Fetching {
-    arrivals: Mutex<HashMap<(Hash, u32), Arrival>>,
+    /// By pack and number, so that one pack's damage fails no reader of another.
+    flights: Flights<(Hash, u32), Error>,
     memory_kib: Semaphore,
     capacity_kib: u64,
 }
@@ -33,7 +32,7 @@ impl Fetching {
     pub(super) fn new(memory_bytes: u64) -> Self {
         let capacity_kib = (memory_bytes >> 10).max(1);
         Self {
-            arrivals: Mutex::default(),
+            flights: Flights::default(),
             memory_kib: Semaphore::new(capacity_kib as usize),
             capacity_kib,
         }
@@ -48,23 +47,9 @@ pub(super) enum Interest {
     Counted,
 }
 
-pub(super) enum Chunk {
-    Here(Bytes),
-    Coming(Arrival),
-}
-
-impl Chunk {
-    pub(super) async fn wait(self) -> Result<Bytes> {
-        match self {
-            Self::Here(plain) => Ok(plain),
-            Self::Coming(arrival) => arrival.wait().await.clone(),
-        }
-    }
-}
-
 pub(super) struct Requested {
     /// The whole chunk of each piece.
-    pub(super) chunks: Vec<Chunk>,
+    pub(super) chunks: Vec<Promised<Error>>,
     /// Whether any was neither in the cache nor on its way.
     pub(super) began_fetch: bool,
 }
@@ -91,20 +76,11 @@ impl Store {
                 Interest::New => reading.chunks.get(hash),
                 Interest::Counted => reading.chunks.peek(hash),
             };
-            chunks.push(cached.map(Chunk::Here).unwrap_or_else(|| {
-                let mut arrivals = reading.fetching.arrivals.lock();
-                // It may have arrived just now.
-                if let Some(plain) = reading.chunks.peek(hash) {
-                    return Chunk::Here(plain);
-                }
-                let arrival =
-                    arrivals.entry((piece.pack.hash, piece.number)).or_insert_with(|| {
-                        let (_, numbers) =
-                            missing.entry(piece.pack.hash).or_insert((&piece.pack, Vec::new()));
-                        numbers.push(piece.number);
-                        Arrival::default()
-                    });
-                Chunk::Coming(arrival.clone())
+            chunks.push(cached.map(Promised::Here).unwrap_or_else(|| {
+                let Piece { pack, number, .. } = piece;
+                let begin =
+                    || missing.entry(pack.hash).or_insert((pack, Vec::new())).1.push(*number);
+                reading.fetching.flights.join((pack.hash, *number), &reading.chunks, hash, begin)
             }));
         }
         let began_fetch = !missing.is_empty();
@@ -128,49 +104,88 @@ impl Store {
         let needed_kib = ((2 * plain_bytes) >> 10).min(fetching.capacity_kib);
         let _memory = fetching.memory_kib.acquire_many(needed_kib as u32).await;
 
-        let fetched = self.with_pack(pack.clone(), |pack| self.fetch(pack, numbers.clone())).await;
+        let fetched = self
+            .with_pack(pack.clone(), |pack, route| self.fetch(pack, numbers.clone(), route))
+            .await;
         for (position, &number) in numbers.iter().enumerate() {
             let chunk =
                 fetched.as_ref().map(|chunks| chunks[position].clone()).map_err(Error::clone);
-            if let Ok(plain) = &chunk {
-                cache.insert(entries[number as usize].hash, plain.clone());
-            }
-            let arrival = fetching.arrivals.lock().remove(&(pack.hash, number));
-            arrival.expect("only its fetch removes it").set(chunk).ok();
+            fetching.flights.land(
+                &(pack.hash, number),
+                cache,
+                entries[number as usize].hash,
+                chunk,
+            );
         }
         self.0.metrics.cached_bytes.set(cache.used_bytes() as i64);
     }
 
     /// Fetches, decodes and verifies some chunks, whose numbers ascend.
-    async fn fetch(&self, pack: Arc<OpenPack>, numbers: Arc<[u32]>) -> Result<Vec<Bytes>> {
+    async fn fetch(
+        &self,
+        pack: Arc<OpenPack>,
+        numbers: Arc<[u32]>,
+        route: Route,
+    ) -> Result<Vec<Bytes>> {
         let places: Option<Vec<_>> = numbers.iter().map(|&number| stored(&pack, number)).collect();
         let places = places.ok_or(Error::Gone { pack: pack.hash })?;
-        let span = places[0].start..places[places.len() - 1].end;
-        let bytes = self.fetch_range(&pack.object, span.clone()).await?;
+        let range = places[0].start..places[places.len() - 1].end;
+        let mut position = range.start;
+        let span =
+            Span { object: pack.object.clone(), object_bytes: pack.table.object_bytes(), range };
+        let mut pieces = Pieces(self.fetch_span(&span, route).await?.into());
         compute(move || {
             let decode = |(&number, place): (&u32, Range<u64>)| {
                 let entry = &pack.table.entries()[number as usize];
-                let stored = bytes
-                    .slice((place.start - span.start) as usize..(place.end - span.start) as usize);
-                // In the cache, a slice would keep the whole fetch alive.
-                let stored = if entry.codec == Codec::Raw {
-                    Bytes::copy_from_slice(&stored)
-                } else {
-                    stored
-                };
-                let plain = entry.decode(stored);
-                plain.map_err(|error| Error::damaged(&pack.hash, error))
+                pieces.skip((place.start - position) as usize);
+                position = place.end;
+                // In the cache, a slice would keep its whole piece alive.
+                let stored =
+                    pieces.take((place.end - place.start) as usize, entry.codec == Codec::Raw);
+                entry.decode(stored).map_err(|error| Error::damaged(&pack.hash, error))
             };
             numbers.iter().zip(places).map(decode).collect()
         })
         .await
     }
 
-    pub(super) async fn fetch_range(&self, object: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
-        let bytes = self.objects().get(object, range).await?;
+    pub(super) async fn fetch_span(&self, span: &Span, route: Route) -> Result<Vec<Bytes>> {
         self.0.metrics.fetches.inc();
-        self.0.metrics.fetched_bytes.inc_by(bytes.len() as u64);
-        Ok(bytes)
+        Ok(match route {
+            Route::Cached => self.blocks().get(span).await?,
+            Route::Direct => {
+                vec![self.blocks().get_uncached(&span.object, span.range.clone()).await?]
+            }
+        })
+    }
+}
+
+/// The bytes of a span, to be taken in order. There are as many as were asked for.
+struct Pieces(VecDeque<Bytes>);
+
+impl Pieces {
+    fn skip(&mut self, mut length: usize) {
+        while let Some(piece) = self.0.pop_front_if(|piece| piece.len() <= length) {
+            length -= piece.len();
+        }
+        if length > 0 {
+            self.0[0].advance(length);
+        }
+    }
+
+    fn take(&mut self, length: usize, must_copy: bool) -> Bytes {
+        if self.0[0].len() >= length && !must_copy {
+            return self.0[0].split_to(length);
+        }
+        let mut joined = Vec::with_capacity(length);
+        for piece in &self.0 {
+            joined.extend_from_slice(&piece[..piece.len().min(length - joined.len())]);
+            if joined.len() == length {
+                break;
+            }
+        }
+        self.skip(length);
+        joined.into()
     }
 }
 

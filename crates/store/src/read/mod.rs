@@ -37,7 +37,7 @@ const BATCH_BYTES: u64 = 512 << 10;
 
 /// What readers share.
 pub(crate) struct Reading {
-    pub(crate) chunks: MemoryCache,
+    pub(crate) chunks: MemoryCache<Hash>,
     packs: OpenPacks,
     fetching: Fetching,
     pub(crate) indexes: Cache<Hash, Arc<Index>>,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use tessera_cache::Span;
 use tessera_chunking::Hash;
 use tessera_formats::{Entry, Table};
 use tessera_objects::ObjectKey;
@@ -20,6 +21,14 @@ use crate::{Error, PackRecord, Result, Store};
 const ATTEMPTS_BEFORE_DAMAGE: u32 = 3;
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(50);
 const LEAST_CACHE_BYTES: u64 = 16 << 20;
+
+/// The way to an object's bytes.
+#[derive(Clone, Copy)]
+pub(super) enum Route {
+    Cached,
+    /// After a failure, so that no fault of a cache is taken for damage to the pack.
+    Direct,
+}
 
 pub(crate) struct OpenPack {
     pub(crate) hash: Hash,
@@ -78,7 +87,9 @@ impl Store {
         match packs.get(pack) {
             Some(open) => Ok(open),
             None => {
-                let load = self.with_current_object(pack, |record| self.load_table(pack, record));
+                let load = self.with_current_object(pack, |record, route| {
+                    self.load_table(pack, record, route)
+                });
                 Box::pin(packs.get_or_insert_async(pack, load)).await
             }
         }
@@ -93,19 +104,20 @@ impl Store {
     pub(super) async fn with_pack<T, F>(
         &self,
         known: Arc<OpenPack>,
-        read: impl Fn(Arc<OpenPack>) -> F,
+        read: impl Fn(Arc<OpenPack>, Route) -> F,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let pack = known.hash;
-        if let Ok(found) = read(known).await {
+        if let Ok(found) = read(known, Route::Cached).await {
             return Ok(found);
         }
-        self.with_current_object(&pack, |record| async {
-            let current = self.load_table(&pack, record).await?;
+        let read = &read;
+        self.with_current_object(&pack, |record, route| async move {
+            let current = self.load_table(&pack, record, route).await?;
             self.0.reading.packs.0.insert(pack, current.clone());
-            read(current).await
+            read(current, route).await
         })
         .await
     }
@@ -114,7 +126,7 @@ impl Store {
     async fn with_current_object<T, F>(
         &self,
         pack: &Hash,
-        read: impl Fn(PackRecord) -> F,
+        read: impl Fn(PackRecord, Route) -> F,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
@@ -139,7 +151,8 @@ impl Store {
                 }
                 _ => 0,
             };
-            match self.patiently(|| read(record.clone())).await {
+            let route = if attempts == 0 { Route::Cached } else { Route::Direct };
+            match self.patiently(|| read(record.clone(), route)).await {
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
                     failed = Some((record.object, attempts + 1, error));
                 }
@@ -148,12 +161,19 @@ impl Store {
         }
     }
 
-    async fn load_table(&self, pack: &Hash, record: PackRecord) -> Result<Arc<OpenPack>> {
-        let bytes = self.fetch_range(&record.object, 0..record.table_bytes.into()).await?;
+    async fn load_table(
+        &self,
+        pack: &Hash,
+        record: PackRecord,
+        route: Route,
+    ) -> Result<Arc<OpenPack>> {
+        let PackRecord { object, object_bytes, table_bytes, .. } = record;
+        let span = Span { object, object_bytes, range: 0..table_bytes.into() };
+        let bytes = self.fetch_span(&span, route).await?.concat();
         let table = Table::parse(&bytes).map_err(|error| Error::damaged(pack, error))?;
         if table.pack_hash() != *pack {
             return Err(Error::damaged(pack, "its object holds another pack"));
         }
-        Ok(Arc::new(OpenPack::new(*pack, record.object, table)))
+        Ok(Arc::new(OpenPack::new(*pack, span.object, table)))
     }
 }

@@ -46,6 +46,11 @@ impl Engines {
         })
     }
 
+    /// Whether objects are far enough away to be worth caching as they are stored.
+    pub(crate) fn has_cells(&self) -> bool {
+        !self.cells.is_empty()
+    }
+
     /// The metadata engine, whatever it holds.
     pub(crate) async fn metadata_engine(&self) -> Result<Arc<dyn Engine>, ApiError> {
         Ok(match &self.etcd {

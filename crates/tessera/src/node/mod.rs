@@ -3,6 +3,7 @@
 mod engines;
 mod legacy;
 mod listener;
+mod peers;
 mod process;
 mod services;
 mod tls;
@@ -43,7 +44,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
 
     let default_name = || format!("{}:{}", process::host_name(), operators.address.port());
     let name = settings.name.clone().unwrap_or_else(default_name);
-    let gateway_url = settings.roles.contains(&Role::Gateway).then(|| url.clone());
+    let gateway_url = settings.roles.contains(&Role::Gateway).then(|| node_url(settings, &clients));
     let node = Node::starting(name.clone(), settings.roles.clone(), gateway_url);
     let Assembly { gateway, admin, mut workers } =
         Assembly::new(settings, node, &admin_token).await?;
@@ -54,7 +55,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     background.spawn(admin.clone().beat());
     // Operators can watch a node until it has drained, so their address is not told to stop.
     background.spawn(operators.serve(admin.router(), CancellationToken::new()));
-    let serving = tokio::spawn(clients.serve(admin.observe(gateway), stop.clone()));
+    let serving = tokio::spawn(clients.serve(gateway, stop.clone()));
 
     tracing::info!(name, url, admin_url, "ready");
     let text = format!("listening on {url}\noperators and the dashboard on {admin_url}");
@@ -84,6 +85,18 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
         () = signals.next() => tracing::warn!("stopped without draining"),
     }
     outcome
+}
+
+/// Where other nodes reach this one.
+fn node_url(settings: &Settings, clients: &Listener) -> String {
+    let ip = clients.address.ip();
+    match &settings.network.node_url {
+        Some(url) => url.as_str().trim_end_matches('/').to_owned(),
+        None if ip.is_unspecified() => {
+            clients.url().replace("0.0.0.0", "[::]").replace("[::]", &process::host_name())
+        }
+        None => clients.url(),
+    }
 }
 
 /// The operator's token from the settings, or else one that is made once and kept beside the data.

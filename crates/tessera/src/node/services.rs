@@ -1,22 +1,24 @@
 //! Puts a node together from its parts. This is the one place that knows them all.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use axum::Router;
 use prometheus_client::registry::Registry;
 use tessera_accounts::{Accounts, Signer};
 use tessera_admin::{Admin, ApiError, Node, Role, Services};
+use tessera_cache::DiskCache;
 use tessera_collector::Collector;
 use tessera_gateway::GatewayConfig;
 use tessera_hub::{Hub, HubConfig};
+use tessera_peers::Peers;
 use tessera_store::Store;
 use tokio::task::JoinSet;
 
 use super::Engines;
 use super::legacy::Legacy;
-use crate::settings::{Limits, Settings, secret};
+use crate::settings::{Settings, secret};
 
 pub(super) struct Assembly {
-    /// What clients reach. It is empty unless the node is a gateway.
+    /// What clients reach. It has only probes, unless the node is a gateway.
     pub(super) gateway: Router,
     pub(super) admin: Admin,
     /// Background work, which is aborted when the node stops.
@@ -27,12 +29,16 @@ impl Assembly {
     pub(super) async fn new(settings: &Settings, node: Node, admin_token: &str) -> Result<Self> {
         let metrics_token =
             secret("TESSERA_METRICS_TOKEN", settings.network.metrics_token_file.as_deref())?;
-        let (metadata, objects) = Engines::configured(settings)?.open().await?;
-        let store = Store::new(metadata.clone(), objects.clone(), store_config(&settings.limits));
+        let engines = Engines::configured(settings)?;
+        let (metadata, objects) = engines.open().await?;
+        let store =
+            Store::new(metadata.clone(), objects.clone(), store_config(settings, &engines)?);
         let legacy = Legacy::configured(&settings.migration)?;
         let operators = legacy.iter().map(|legacy| &*legacy.token).chain([admin_token]);
         let accounts = Accounts::new(metadata.clone(), operators);
         let signer = Signer::open(&metadata).await.map_err(ApiError::from)?;
+        let peers = Peers::new(&node.name, signer.clone())?;
+        let for_peers = tessera_peers::routes(store.blocks().clone(), signer.clone());
         let mut hub = Hub::new(
             store.clone(),
             accounts.clone(),
@@ -67,23 +73,43 @@ impl Assembly {
         let gateway = if settings.roles.contains(&Role::Gateway) {
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
-            tessera_gateway::router(hub.clone(), GatewayConfig { public_url })
+            tessera_gateway::router(
+                hub.clone(),
+                GatewayConfig {
+                    public_url,
+                    redirect_to: (settings.network.affinity == "redirect").then(|| peers.clone()),
+                },
+            )
         } else {
             Router::new()
         };
 
+        if engines.has_cells() && settings.network.affinity == "peer" {
+            store.blocks().share_with(peers.clone());
+        }
         let services = Services { hub, store, accounts, catalog, collector, collection, migration };
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
+        workers.spawn(super::peers::follow(admin.clone(), peers));
+        let gateway = admin.observe(gateway).merge(for_peers);
         Ok(Self { gateway, admin, workers })
     }
 }
 
-fn store_config(limits: &Limits) -> tessera_store::Config {
-    tessera_store::Config {
-        cache_bytes: limits.cache_memory,
+fn store_config(settings: &Settings, engines: &Engines) -> Result<tessera_store::Config> {
+    let limits = &settings.limits;
+    let keeps_blocks = engines.has_cells() && settings.roles.contains(&Role::Gateway);
+    let decoded_percent =
+        limits.cache_decoded_percent.unwrap_or(if keeps_blocks { 40 } else { 100 });
+    let cache_bytes = limits.cache_memory / 100 * decoded_percent;
+    let disk = (keeps_blocks && limits.cache_disk > 0)
+        .then(|| DiskCache::create(&settings.data, limits.cache_disk));
+    Ok(tessera_store::Config {
+        cache_bytes,
+        block_cache_bytes: limits.cache_memory / 100 * (100 - decoded_percent),
+        disk_cache: disk.transpose().context("cannot make the disk cache; try --cache-disk 0")?,
         read_memory_bytes: limits.read_memory,
         upload_memory_bytes: limits.upload_memory,
         patience: limits.patience,
         ..tessera_store::Config::default()
-    }
+    })
 }

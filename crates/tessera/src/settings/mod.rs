@@ -69,6 +69,13 @@ pub(crate) struct Network {
     /// The URL that clients are sent back to [default: the one that they used]
     #[arg(long, env = "TESSERA_PUBLIC_URL", value_name = "URL")]
     pub(crate) public_url: Option<reqwest::Url>,
+    /// Where other nodes reach this gateway, to share its cache [default: the --listen address,
+    /// with the host's name if that is 0.0.0.0]
+    #[arg(long, env = "TESSERA_NODE_URL", value_name = "URL")]
+    pub(crate) node_url: Option<reqwest::Url>,
+    /// How caches add up: `peer`, `redirect` or `none`
+    #[arg(long, env = "TESSERA_AFFINITY", default_value = "peer")]
+    pub(crate) affinity: String,
     /// How long a signed URL works. Most clients never renew one, so it must outlast a download
     #[arg(long, env = "TESSERA_URL_LIFETIME", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = parse_duration)]
@@ -100,11 +107,20 @@ pub(crate) struct Network {
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Limits")]
 pub(crate) struct Limits {
-    /// Memory for decoded chunks
+    /// Memory for the cache
     #[arg(long, env = "TESSERA_CACHE_MEMORY", value_name = "SIZE", default_value = "1GiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) cache_memory: u64,
-    /// Memory for chunks that are being fetched, or are held for a reader
+    /// How much of that holds decoded chunks. The rest holds compressed blocks, each once in the
+    /// cluster [default: 40, or 100 with a directory, whose blocks the kernel caches]
+    #[arg(long, env = "TESSERA_CACHE_DECODED_PERCENT", value_name = "PERCENT")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=100))]
+    pub(crate) cache_decoded_percent: Option<u64>,
+    /// Disk for more blocks, under the node's directory. It starts empty, and is used only with S3
+    #[arg(long, env = "TESSERA_CACHE_DISK", value_name = "SIZE", default_value = "0")]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) cache_disk: u64,
+    /// Memory for chunks that are being fetched and decoded
     #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE", default_value = "512MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) read_memory: u64,

@@ -1,0 +1,193 @@
+//! Objects as they are stored, cached in blocks by the gateway that keeps each.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Hash;
+use tessera_objects::{Error, ObjectKey, Objects};
+
+use crate::{DiskCache, Flights, MemoryCache, Promised};
+
+/// About one stored chunk, so that rounding a range out to whole blocks wastes little.
+pub(crate) const BLOCK_BYTES: u64 = 64 << 10;
+
+/// A digest of an object's key, and a block's number in it.
+pub(crate) type BlockId = (u128, u32);
+
+/// Part of an object.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Span {
+    /// The object.
+    pub object: ObjectKey,
+    /// Its whole length, which says where its last block ends.
+    pub object_bytes: u64,
+    /// The part.
+    pub range: Range<u64>,
+}
+
+impl Span {
+    /// The same on every node, and evenly spread.
+    pub fn object_digest(&self) -> u128 {
+        let hash = Hash::of_chunk(self.object.to_string().as_bytes());
+        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+    }
+
+    fn blocks(&self) -> Range<u32> {
+        (self.range.start / BLOCK_BYTES) as u32..self.range.end.div_ceil(BLOCK_BYTES) as u32
+    }
+}
+
+/// The other gateways.
+pub trait Keepers: Send + Sync + 'static {
+    /// Exactly the bytes of a span, from the keeper of its object. `None` if that is this node, or
+    /// if the keeper does not answer: nobody waits for a peer.
+    fn ask<'a>(&'a self, span: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>>;
+}
+
+/// Reads objects through the cache. Clones share it.
+#[derive(Clone)]
+pub struct BlockCache(Arc<Shared>);
+
+struct Shared {
+    objects: Objects,
+    memory: MemoryCache<BlockId>,
+    disk: Option<DiskCache>,
+    keeps_nothing: bool,
+    flights: Flights<BlockId, Error>,
+    keepers: OnceLock<Box<dyn Keepers>>,
+    from_peers: Counter,
+    from_memory: Counter,
+    from_disk: Counter,
+    from_objects: Counter,
+}
+
+impl BlockCache {
+    /// A cache in front of `objects`. With no memory and no disk it only passes reads on.
+    pub fn new(objects: Objects, memory_bytes: u64, disk: Option<DiskCache>) -> Self {
+        Self(Arc::new(Shared {
+            keeps_nothing: memory_bytes == 0 && disk.is_none(),
+            memory: MemoryCache::new(memory_bytes),
+            flights: Flights::default(),
+            keepers: OnceLock::new(),
+            from_peers: Counter::default(),
+            from_memory: Counter::default(),
+            from_disk: Counter::default(),
+            from_objects: Counter::default(),
+            objects,
+            disk,
+        }))
+    }
+
+    /// From now on, asks each object's keeper first. Until then this node keeps everything.
+    pub fn share_with(&self, keepers: impl Keepers) {
+        assert!(self.0.keepers.set(Box::new(keepers)).is_ok(), "a node has one set of peers");
+    }
+
+    /// The bytes of a span, in pieces. They have not been verified.
+    pub async fn get(&self, span: &Span) -> Result<Vec<Bytes>, Error> {
+        if let Some(keepers) = self.0.keepers.get()
+            && let Some(pieces) = keepers.ask(span).await
+        {
+            self.0.from_peers.inc_by(span.range.end - span.range.start);
+            return Ok(pieces);
+        }
+        self.get_as_keeper(span).await
+    }
+
+    /// Like [`Self::get`], but never asks a peer, so nodes that disagree cannot chase each other.
+    pub async fn get_as_keeper(&self, span: &Span) -> Result<Vec<Bytes>, Error> {
+        if self.0.keeps_nothing || span.range.end > span.object_bytes {
+            return Ok(vec![self.get_uncached(&span.object, span.range.clone()).await?]);
+        }
+        let Shared { memory, flights, from_memory, .. } = &*self.0;
+        let (object, mut missing) = (span.object_digest(), Vec::new());
+        let promise = |number| match memory.get(&(object, number)) {
+            Some(block) => {
+                from_memory.inc_by(block.len() as u64);
+                Promised::Here(block)
+            }
+            None => {
+                flights.join((object, number), memory, &(object, number), || missing.push(number))
+            }
+        };
+        let promised: Vec<_> = span.blocks().map(promise).collect();
+        if !missing.is_empty() {
+            tokio::spawn(self.clone().load(span.clone(), missing));
+        }
+        let mut pieces = Vec::with_capacity(promised.len());
+        for (number, block) in span.blocks().zip(promised) {
+            let (block, start) = (block.wait().await?, u64::from(number) * BLOCK_BYTES);
+            let end = block.len().min((span.range.end - start) as usize);
+            pieces.push(block.slice(span.range.start.saturating_sub(start) as usize..end));
+        }
+        Ok(pieces)
+    }
+
+    /// Straight from the object store, for a reader who doubts what the cache gave.
+    pub async fn get_uncached(
+        &self,
+        object: &ObjectKey,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error> {
+        let bytes = self.0.objects.get(object, range).await?;
+        self.0.from_objects.inc_by(bytes.len() as u64);
+        Ok(bytes)
+    }
+
+    /// Lands the flights of some blocks, whose numbers ascend.
+    async fn load(self, span: Span, mut numbers: Vec<u32>) {
+        let object = span.object_digest();
+        if let Some(disk) = &self.0.disk {
+            let found = disk.read(numbers.iter().map(|&number| (object, number))).await;
+            numbers.retain(|&number| !found.iter().any(|(id, _)| id.1 == number));
+            for (id, block) in found {
+                self.0.from_disk.inc_by(block.len() as u64);
+                self.land(id, Ok(block));
+            }
+        }
+        let runs =
+            numbers.chunk_by(|a, b| a + 1 == *b).map(|run| self.load_run(&span, object, run));
+        join_all(runs.collect::<Vec<_>>()).await;
+    }
+
+    async fn load_run(&self, span: &Span, object: u128, run: &[u32]) {
+        let start = u64::from(run[0]) * BLOCK_BYTES;
+        let end = span.object_bytes.min(start + run.len() as u64 * BLOCK_BYTES);
+        let ids = run.iter().map(|&number| (object, number));
+        match self.get_uncached(&span.object, start..end).await {
+            Ok(bytes) => {
+                let copies = bytes.chunks(BLOCK_BYTES as usize).map(Bytes::copy_from_slice);
+                let blocks: Vec<_> = ids
+                    .zip(copies)
+                    .inspect(|(id, block)| self.land(*id, Ok(block.clone())))
+                    .collect();
+                if let Some(disk) = &self.0.disk {
+                    disk.write_behind(blocks);
+                }
+            }
+            Err(error) => ids.for_each(|id| self.land(id, Err(error.clone()))),
+        }
+    }
+
+    fn land(&self, id: BlockId, block: Result<Bytes, Error>) {
+        self.0.flights.land(&id, &self.0.memory, id, block);
+    }
+
+    /// Adds counts of stored bytes, by where they were found.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        let Shared { from_peers, from_memory, from_disk, from_objects, .. } = &*self.0;
+        for (name, help, counter) in [
+            ("cache_peer_bytes", "Stored bytes that came from another gateway", from_peers),
+            ("cache_memory_bytes", "Stored bytes that were found in memory", from_memory),
+            ("cache_disk_bytes", "Stored bytes that were found on disk", from_disk),
+            ("fetched_bytes", "Stored bytes fetched from the object store for reads", from_objects),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+    }
+}

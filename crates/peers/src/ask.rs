@@ -1,0 +1,49 @@
+//! Asking a keeper for blocks.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tessera_cache::{Keepers, Span};
+use tessera_runtime::Timestamp;
+use tokio::time::timeout;
+
+use crate::members::Member;
+use crate::{PATH, PURPOSE, Peers};
+
+/// A keeper sends its headers before it looks for anything, so this times the node and not the store.
+const HEADERS_WITHIN: Duration = Duration::from_millis(400);
+/// Longer than a busy store takes, and shorter than a frozen keeper may hold up a reader.
+const SILENCE: Duration = Duration::from_secs(2);
+/// Generous, since clocks differ.
+const SIGNED_FOR: Duration = Duration::from_secs(3600);
+
+impl Keepers for Peers {
+    fn ask<'a>(&'a self, span: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>> {
+        Box::pin(async move {
+            let keeper = self.members.keeper(span.object_digest())?;
+            self.ask_keeper(&keeper, span).await
+        })
+    }
+}
+
+impl Peers {
+    async fn ask_keeper(&self, keeper: &Member, span: &Span) -> Option<Vec<Bytes>> {
+        let signed = self.signer.sign(PURPOSE, span, Timestamp::now() + SIGNED_FOR);
+        let request = self.http.get(format!("{}{PATH}/{signed}", keeper.url)).send();
+        let response = timeout(HEADERS_WITHIN, request).await.ok().and_then(Result::ok);
+        let response = response.filter(|response| response.status().is_success());
+        keeper.note(response.is_some());
+        let Some(mut response) = response else {
+            tracing::debug!(url = keeper.url, "a peer does not answer");
+            return None;
+        };
+        // From here on a failure is probably the store's, and says nothing against the keeper.
+        let (mut pieces, mut missing) = (Vec::new(), span.range.end - span.range.start);
+        while let Some(piece) = timeout(SILENCE, response.chunk()).await.ok()?.ok()? {
+            missing = missing.checked_sub(piece.len() as u64)?;
+            pieces.push(piece);
+        }
+        (missing == 0).then_some(pieces)
+    }
+}

@@ -1,0 +1,123 @@
+//! Who keeps what: rendezvous hashing over the gateways that are thought to be up.
+//!
+//! When one comes or goes only its own share of objects moves, and it moves evenly to all others.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use tessera_chunking::Hash;
+use tokio::time::Instant;
+
+/// For how long a peer that failed is passed over, before one request tries it again.
+const SHUN: Duration = Duration::from_secs(2);
+
+pub(crate) struct Members {
+    own_seed: u64,
+    all: RwLock<Vec<Arc<Member>>>,
+}
+
+pub(crate) struct Member {
+    pub(crate) url: String,
+    seed: u64,
+    shunned_until: Mutex<Option<Instant>>,
+}
+
+impl Member {
+    pub(crate) fn note(&self, answered: bool) {
+        *self.shunned_until.lock() = (!answered).then(|| Instant::now() + SHUN);
+    }
+
+    fn admits(&self) -> bool {
+        let mut until = self.shunned_until.lock();
+        let Some(until) = until.as_mut() else { return true };
+        let is_due = *until <= Instant::now();
+        if is_due {
+            *until = Instant::now() + SHUN;
+        }
+        is_due
+    }
+}
+
+impl Members {
+    pub(crate) fn new(own_name: &str) -> Self {
+        Self { own_seed: seed(own_name), all: RwLock::default() }
+    }
+
+    pub(crate) fn update(&self, gateways: impl IntoIterator<Item = (String, String)>) {
+        let mut all = self.all.write();
+        let mut earlier: HashMap<_, _> =
+            all.drain(..).map(|member| (member.seed, member)).collect();
+        all.extend(gateways.into_iter().map(|(name, url)| {
+            let seed = seed(&name);
+            let same = earlier.remove(&seed).filter(|member| member.url == url);
+            same.unwrap_or_else(|| Arc::new(Member { url, seed, shunned_until: Mutex::default() }))
+        }));
+    }
+
+    pub(crate) fn ranked(&self, object: u128) -> Vec<String> {
+        let mut all = self.all.read().clone();
+        all.sort_by_key(|member| std::cmp::Reverse(score(member.seed, object)));
+        all.iter().map(|member| member.url.clone()).collect()
+    }
+
+    /// The peer to ask for an object, or `None` to fetch it here.
+    pub(crate) fn keeper(&self, object: u128) -> Option<Arc<Member>> {
+        /// With more of an object's keepers down than this, the fault is probably ours.
+        const CANDIDATES: usize = 3;
+        let all = self.all.read();
+        let mut ceiling = u64::MAX;
+        for _ in 0..CANDIDATES {
+            let scored = all.iter().map(|member| (score(member.seed, object), member));
+            let (best, member) =
+                scored.filter(|(score, _)| *score < ceiling).max_by_key(|(score, _)| *score)?;
+            if member.seed == self.own_seed {
+                return None;
+            }
+            if member.admits() {
+                return Some(member.clone());
+            }
+            ceiling = best;
+        }
+        None
+    }
+}
+
+fn seed(name: &str) -> u64 {
+    Hash::of_chunk(name.as_bytes()).last_word()
+}
+
+/// Both inputs are hashes already, so one wide multiplication mixes them well enough.
+fn score(seed: u64, object: u128) -> u64 {
+    let product = u128::from(seed ^ object as u64)
+        * u128::from((seed.rotate_left(32) ^ (object >> 64) as u64) | 1);
+    product as u64 ^ (product >> 64) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn keepers(members: &Members) -> Vec<String> {
+        let digest = |n: u32| {
+            u128::from_le_bytes(*Hash::of_chunk(&n.to_le_bytes()).0.first_chunk().unwrap())
+        };
+        (0..8000).map(|n| members.keeper(digest(n)).unwrap().url.clone()).collect()
+    }
+
+    #[test]
+    fn shares_are_even_and_only_a_lost_peers_objects_move() {
+        let members = Members::new("a worker");
+        members.update((0..8).map(|n| (n.to_string(), n.to_string())));
+        let before = keepers(&members);
+        for n in 0..8 {
+            let share = before.iter().filter(|url| **url == n.to_string()).count();
+            assert!((880..1120).contains(&share), "{share}");
+        }
+        members.all.read()[3].note(false);
+        for (before, after) in before.iter().zip(keepers(&members)) {
+            assert_eq!(*before == "3", *before != after);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Several gateways' block caches, joined over real sockets.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tessera_accounts::Signer;
+use tessera_cache::{BlockCache, Span};
+use tessera_metadata::Metadata;
+use tessera_objects::{Cell, ObjectKey, Objects};
+use tessera_peers::{Peers, routes};
+use tokio::net::TcpListener;
+
+const OBJECT_BYTES: u64 = 300_000;
+const OBJECTS: u8 = 12;
+
+fn content(object: u8) -> Bytes {
+    (0..OBJECT_BYTES).map(|at| (at % 251) as u8 ^ object).collect()
+}
+
+fn span(object: u8, range: Range<u64>) -> Span {
+    Span {
+        object: ObjectKey { cell: Cell(0), name: format!("ab/{object}") },
+        object_bytes: OBJECT_BYTES,
+        range,
+    }
+}
+
+/// Three gateways that know of each other, and of the given strangers.
+async fn gateways(strangers: &[String]) -> (Objects, Vec<BlockCache>) {
+    let objects = Objects::in_memory();
+    for object in 0..OBJECTS {
+        objects.put(&span(object, 0..0).object, content(object)).await.unwrap();
+    }
+    let signer = Signer::open(&Metadata::in_memory(1)).await.unwrap();
+    let (mut caches, mut urls) = (Vec::new(), strangers.to_vec());
+    for _ in 0..3 {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(format!("http://{}", listener.local_addr().unwrap()));
+        let cache = BlockCache::new(objects.clone(), 64 << 20, None);
+        tokio::spawn(axum::serve(listener, routes(cache.clone(), signer.clone())).into_future());
+        caches.push(cache);
+    }
+    for (cache, number) in caches.iter().zip(strangers.len()..) {
+        let peers = Peers::new(&number.to_string(), signer.clone()).unwrap();
+        peers
+            .update(urls.iter().enumerate().map(|(number, url)| (number.to_string(), url.clone())));
+        cache.share_with(peers);
+    }
+    (objects, caches)
+}
+
+async fn assert_reads_everything(cache: &BlockCache) {
+    let reads =
+        (0..OBJECTS).flat_map(|object| [(object, 0..OBJECT_BYTES), (object, 65_535..131_073)]);
+    join_all(reads.map(|(object, range)| async move {
+        let bytes = cache.get(&span(object, range.clone())).await.unwrap().concat();
+        assert!(bytes == content(object)[range.start as usize..range.end as usize]);
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn what_one_gateway_read_the_others_need_not_fetch() {
+    let (objects, caches) = gateways(&[]).await;
+    assert_reads_everything(&caches[0]).await;
+    for object in 0..OBJECTS {
+        objects.delete(&span(object, 0..0).object).await.unwrap();
+    }
+    assert_reads_everything(&caches[1]).await;
+    assert_reads_everything(&caches[2]).await;
+}
+
+#[tokio::test]
+async fn dead_frozen_and_foreign_keepers_fail_no_read() {
+    let url = |listener: &TcpListener| format!("http://{}", listener.local_addr().unwrap());
+    let [dead, frozen, foreign] =
+        [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let [dead, frozen, foreign] = [dead, frozen, foreign].map(|listener| {
+        listener.set_nonblocking(true).unwrap();
+        TcpListener::from_std(listener).unwrap()
+    });
+    let strangers = [url(&dead), url(&frozen), url(&foreign)];
+    drop(dead);
+    let other_store = Signer::open(&Metadata::in_memory(1)).await.unwrap();
+    let nothing = BlockCache::new(Objects::in_memory(), 0, None);
+    tokio::spawn(axum::serve(foreign, routes(nothing, other_store)).into_future());
+    for cache in gateways(&strangers).await.1 {
+        assert_reads_everything(&cache).await;
+    }
+}
