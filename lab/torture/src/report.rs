@@ -9,6 +9,7 @@ use crate::check::{Violation, check};
 use crate::history::{Answer, Call, Fault, History, Operation, Protocol};
 
 const VIOLATIONS_SHOWN: usize = 12;
+const FAILURE_CHARACTERS_SHOWN: usize = 2_000;
 
 /// Operations that must have succeeded at least once, or the run has shown nothing.
 const REQUIRED: [&str; 8] = [
@@ -198,7 +199,7 @@ impl fmt::Display for Report {
             writeln!(out, "BROKEN {violation}")?;
         }
         for failure in &self.failures {
-            writeln!(out, "FAILED {failure}")?;
+            writeln!(out, "FAILED {failure:.FAILURE_CHARACTERS_SHOWN$}")?;
         }
         match (self.violations.len(), self.failures.len()) {
             (0, 0) => writeln!(out, "Every promise was kept."),

@@ -122,8 +122,9 @@ async fn wind_up(
     history: &History,
 ) -> Result<()> {
     eprintln!("finishing the migration");
-    operators.finish_migration().await?;
-    operators.collect().await?;
+    // Whatever these say, the audit has its own evidence to give.
+    let migrated = operators.finish_migration().await;
+    let collected = operators.collect().await;
 
     eprintln!("reading everything back, with the legacy hub off and cold caches");
     let nodes = stage.with_role(Role::Node);
@@ -137,6 +138,7 @@ async fn wind_up(
     }
     stage.revive(&nodes).await?;
     load.audit(history).await;
+    migrated.and(collected)?;
     operators.check_all_data().await?;
     ensure!(nodes.iter().all(|node| stage.pid(node).is_some()), "a node ended by itself");
     Ok(())

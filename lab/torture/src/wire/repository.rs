@@ -117,7 +117,9 @@ impl Wire {
         loop {
             let reply = send(request).await?;
             for entry in list(&reply.json()?)? {
-                log.push((text(&entry["id"])?.to_owned(), Id::parse(text(&entry["title"])?)));
+                let commit = text(&entry["id"])?;
+                id(commit)?;
+                log.push((commit.to_owned(), Id::parse(text(&entry["title"])?)));
             }
             let next = reply.header("link").and_then(|link| link.split(['<', '>']).nth(1));
             let Some(next) = next else { break };

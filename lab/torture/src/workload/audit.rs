@@ -11,7 +11,7 @@ use super::habits::{SIDE, TAGS, paths};
 use crate::content::Recipe;
 use crate::history::{Call, Commit, History, Id, MAIN, Protocol, Revision};
 
-const REPOSITORIES_AT_ONCE: usize = 16;
+const REPOSITORIES_AT_ONCE: usize = 32;
 
 /// What was sent to one repository.
 #[derive(Default)]
@@ -51,35 +51,40 @@ impl Load {
     }
 }
 
-async fn audit(mut client: Client, sent: Sent) {
+/// Stops at the first request that goes unanswered. That fails the run already, and each further
+/// one could take until the client's timeout.
+async fn audit(mut client: Client, sent: Sent) -> Option<()> {
     for recipe in sent.inline_files {
         client.make(recipe, true);
     }
     for recipe in sent.files.into_values() {
         let file = client.make(recipe, false);
-        client.read_by_hash(&file).await;
+        served(&mut client)?.read_by_hash(&file).await;
     }
-    client.call(Call::Refs, async |wire| wire.refs().await).await;
+    served(&mut client)?.call(Call::Refs, async |wire| wire.refs().await).await;
     for branch in [MAIN, SIDE] {
-        client
-            .call(Call::Tree { branch: branch.into() }, async |wire| wire.tree(branch).await)
-            .await;
+        let call = Call::Tree { branch: branch.into() };
+        served(&mut client)?.call(call, async |wire| wire.tree(branch).await).await;
         for path in paths(branch) {
-            client
-                .read(Revision::Branch(branch.into()), branch, path, Some(Protocol::Chunks))
-                .await;
+            let revision = Revision::Branch(branch.into());
+            served(&mut client)?.read(revision, branch, path, Some(Protocol::Chunks)).await;
         }
     }
     for tag in TAGS {
-        client.read(Revision::Tag(tag.into()), tag, paths(MAIN)[1], Some(Protocol::Chunks)).await;
+        served(&mut client)?.read(Revision::Tag(tag.into()), tag, paths(MAIN)[1], None).await;
     }
     let mut fetched = BTreeSet::new();
-    for (id, title) in client.log().await {
+    for (id, title) in served(&mut client)?.log().await {
         let Some(commit) = title.and_then(|title| sent.commits.get(&title)) else { continue };
-        let Some(short_id) = Id::parse(&id) else { continue };
         for (path, content) in &commit.changes {
             let protocol = fetched.insert(*content).then_some(Protocol::Chunks);
-            client.read(Revision::Pinned(short_id), &id, path, protocol).await;
+            let revision = Revision::Pinned(Id::parse(&id).expect("it was recorded"));
+            served(&mut client)?.read(revision, &id, path, protocol).await;
         }
     }
+    Some(())
+}
+
+fn served(client: &mut Client) -> Option<&mut Client> {
+    (!*client.let_down.get_mut()).then_some(client)
 }

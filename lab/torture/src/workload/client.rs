@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -41,6 +42,8 @@ pub(super) struct Client {
     /// Whether that is the legacy hub.
     pub direct: bool,
     pub audit: bool,
+    /// Whether any request has gone unanswered.
+    pub let_down: AtomicBool,
 }
 
 /// An operation that has begun.
@@ -65,6 +68,7 @@ impl Client {
             home: None,
             direct: false,
             audit: false,
+            let_down: AtomicBool::new(false),
         }
     }
 
@@ -92,6 +96,7 @@ impl Client {
         let failed = operation.failed();
         self.load.recorder.operation(operation);
         if failed {
+            self.let_down.store(true, Ordering::Relaxed);
             tokio::time::sleep(BACK_OFF).await;
         }
         answer

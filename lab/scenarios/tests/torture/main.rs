@@ -1,0 +1,47 @@
+//! Short runs of `tessera-lab torture`. `docs/faults.md` has the long ones.
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::binary;
+use serde_json::Value;
+use tokio::process::Command;
+
+fn torture(arguments: &str) -> Result<Command> {
+    let mut command = Command::new(binary("tessera-lab")?);
+    command.arg("torture").args(arguments.split(' ')).kill_on_drop(true);
+    Ok(command)
+}
+
+/// Each run draws a new seed, and prints it.
+async fn keeps_every_promise(arguments: &str) -> Result<()> {
+    ensure!(torture(arguments)?.status().await?.success(), "see the report above");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_migration_without_faults_shows_clients_no_error() -> Result<()> {
+    keeps_every_promise("--embedded --duration 20s --stint 5s --faults").await
+}
+
+#[tokio::test]
+async fn every_promise_is_kept_under_faults_on_the_embedded_store() -> Result<()> {
+    keeps_every_promise("--embedded --duration 60s --stint 8s").await
+}
+
+#[tokio::test]
+async fn every_promise_is_kept_under_faults_on_the_cluster() -> Result<()> {
+    keeps_every_promise("--duration 75s").await
+}
+
+#[tokio::test]
+async fn a_gateway_that_caches_authority_is_caught() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let mut command = torture("--embedded --duration 15s --stint 5s --json --faults")?;
+    command.arg("--dir").arg(folder.path().join("run"));
+    let output = command.env("TESSERA_PLANT", "BUG_CACHED_AUTHORITY").output().await?;
+    let report: Value = serde_json::from_slice(&output.stdout)
+        .with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())?;
+    let violations = report["violations"].as_array().context("no violations are listed")?;
+    ensure!(violations.iter().any(|violation| violation["promise"] == "fresh"), "{report}");
+    ensure!(!output.status.success());
+    Ok(())
+}
