@@ -96,7 +96,10 @@ impl Hub {
             Forwarded::Ours => None,
         };
         draft.repository = self.open(&caller, &name, Access::Write).await?;
-        let id = draft.repository.id;
+        if missed.is_some() && draft.repository.id != id {
+            // The switch may well have seen it, in an incarnation that has been deleted since.
+            return Err(tessera_migration::Error::CrossedTheSwitch.into());
+        }
         let commit = self.commit_here(draft).await?;
         if let Some(missed) = missed
             && let Err(error) = forwarding.migration.note_applied_anew(id, missed).await

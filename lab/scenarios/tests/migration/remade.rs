@@ -6,6 +6,7 @@ use lab_scenarios::files::ensure_same;
 
 use crate::world::{
     BOB, NOTE, WEIGHTS, World, counted, ensure_file, ensure_head, weights, write_note,
+    write_note_meanwhile,
 };
 
 const ID: &str = "ada/model";
@@ -56,6 +57,25 @@ async fn a_repository_made_again_on_the_legacy_hub_mid_conversion_is_migrated_af
             "at {gate}"
         );
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_that_the_switch_saw_is_not_applied_anew_to_a_later_incarnation() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let landed = world.gateway.gates.close("write-after-forward")?;
+    let write = write_note_meanwhile(&model, "buried");
+    landed.reached().await?;
+    world.switch_all().await?;
+    ensure_file(&model, "main", NOTE, b"buried").await?;
+    model.delete().await?;
+    model.create(false).await?;
+    landed.open();
+
+    let answer = write.await?;
+    ensure!(model.tree("main").await?.iter().all(|entry| entry["path"] != NOTE), "it came back");
+    ensure!(answer.as_ref().is_err_and(|error| error.status() == Some(503)), "{answer:?}");
     Ok(())
 }
 
