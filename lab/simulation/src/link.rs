@@ -69,7 +69,7 @@ impl Link {
             true => Fate::Answered,
             false => self.weather.lock().fate(climate, kind),
         };
-        self.world.trace.count(fate.name(), 1);
+        self.world.count_call(fate);
         let call = if self.world.trace.keeps_lines() { describe() } else { String::new() };
         if fate != Fate::Answered {
             self.world.trace.note(&self.name, format_args!("{}: {call}", fate.name()));

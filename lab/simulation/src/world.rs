@@ -1,7 +1,7 @@
 //! The stores as they really are, and the verdict on the schedule.
 
 use std::fmt::{Debug, Display};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
@@ -14,8 +14,11 @@ use crate::dice::one_of;
 use crate::legacy::Estate;
 use crate::promises::reachable::Reachable;
 use crate::trace::Trace;
-use crate::weather::Climate;
+use crate::weather::{Climate, Fate};
 use crate::{Promise, Violation};
+
+/// A schedule usually makes a few hundred calls.
+const MOST_CALLS: u64 = 200_000;
 
 /// All that the nodes of one schedule share.
 pub(crate) struct World {
@@ -32,6 +35,7 @@ pub(crate) struct World {
     pub(crate) broken: CancellationToken,
     violation: Mutex<Option<Violation>>,
     is_calm: AtomicBool,
+    calls: AtomicU64,
     reachable: Reachable,
 }
 
@@ -49,6 +53,7 @@ impl World {
             broken: CancellationToken::new(),
             violation: Mutex::default(),
             is_calm: AtomicBool::new(true),
+            calls: AtomicU64::new(0),
             reachable: Reachable::default(),
         })
     }
@@ -70,6 +75,13 @@ impl World {
 
     pub(crate) fn is_calm(&self) -> bool {
         self.is_calm.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn count_call(&self, fate: Fate) {
+        self.trace.count(fate.name(), 1);
+        if self.calls.fetch_add(1, Ordering::Relaxed) == MOST_CALLS {
+            self.violate(Promise::Progress, "something is going round in circles");
+        }
     }
 
     /// Checks what must hold at every instant. It is called after every change to a store.

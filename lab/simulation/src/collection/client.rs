@@ -21,8 +21,8 @@ impl Plot {
         for _ in 0..3 + below(6) {
             let (repository, file) = self.any_file();
             let request = async |node: &Node| match below(100) {
-                0..40 => self.upload(node, repository, file).await,
-                40..52 => self.copy(node, repository, file).await,
+                0..35 => self.upload(node, repository, file).await,
+                35..52 => self.copy(node, repository, file).await,
                 52..86 => self.purge(node, repository, file).await,
                 86..87 => self.delete_repository(node, repository).await,
                 _ => self.read(node, repository, file).await,
@@ -85,7 +85,7 @@ impl Plot {
         }
     }
 
-    async fn purge(&self, node: &Node, repository: RepositoryId, file: &Content) {
+    pub(super) async fn purge(&self, node: &Node, repository: RepositoryId, file: &Content) {
         node.note(format_args!("purges {file}"));
         self.saved.removal_begins(repository, file);
         if node.store.purge(repository, &[file.sha256]).await.is_ok() {

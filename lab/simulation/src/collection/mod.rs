@@ -43,10 +43,7 @@ struct Plot {
 
 pub(crate) async fn tell(world: &Arc<World>) {
     let plot = &Plot::draw(world);
-    let mut node = Node::start(world, "first");
-    for file in &plot.files[..below(plot.files.len() + 1)] {
-        node.attempt(async |node| plot.upload(node, plot.repositories[0], file).await).await;
-    }
+    plot.prologue(&Node::start(world, "first")).await;
     let clients = (0..1 + below(3)).map(|number| plot.client(world, number));
     let workers = (0..1 + below(3)).map(|number| plot.worker(world, number));
     world.storm(join(join_all(clients), join_all(workers))).await;
@@ -74,6 +71,20 @@ impl Plot {
             files,
             upload_timeout: one_of(&[NEVER, NEVER, Duration::from_millis(50), Duration::ZERO]),
             saved: Saved::default(),
+        }
+    }
+
+    /// Sets the stage without faults, so that the storm need not spend its few operations on that.
+    async fn prologue(&self, node: &Node) {
+        let repository = self.repositories[0];
+        for file in self.files.iter().filter(|_| chance(0.8)) {
+            self.upload(node, repository, file).await;
+        }
+        if chance(0.6) {
+            self.purge(node, repository, &self.files[0]).await;
+        }
+        if chance(0.5) {
+            collect(node, NEVER, NEVER).await;
         }
     }
 
