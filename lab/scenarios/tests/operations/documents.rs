@@ -113,7 +113,8 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
 
     let specification = specification()?;
     let paths = members(&specification["paths"]).iter().filter(|path| path.0.starts_with("/api/"));
-    for (path, operations) in paths {
+    // Backwards, so that the first verification is read before a second replaces it.
+    for (path, operations) in paths.rev() {
         let name = if path.contains("organisations") { "lab" } else { "models/ada/model" };
         let id = token["id"].as_str().context("no id")?;
         let url = [
