@@ -4,8 +4,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
-use serde_json::json;
-use tessera_hub::hold;
+use serde_json::{Value, json};
+use tessera_hub::{Caller, hold};
 
 use super::json::{EntryJson, RepositoryJson, Sibling, date};
 use super::paging::Paging;
@@ -44,42 +44,63 @@ pub(super) async fn tree(
     let page =
         hold(|| gateway.hub.tree(&caller, &target.name, place, recursive, paging.cursor(), limit))
             .await?;
-    // The file system of huggingface_hub 0.16 opens nothing without a `lastCommit`. We do not know
-    // which commit last touched a path, so we give the listed one, which is never too early.
-    let mut last_commit = None;
-    if paging.query.is_set("expand") {
-        let log = hold(|| gateway.hub.history(&caller, &target.name, place.0, None, 1)).await?;
-        last_commit = log.items.first().map(|commit| {
-            json!({ "id": commit.id.to_string(), "title": commit.title, "date": date(commit.date) })
-        });
-    }
+    let expand = paging.query.is_set("expand");
+    let last_commit = last_commit(&gateway, &caller, &target, expand).await?;
     Ok(paging.reply(page, |entry| EntryJson::from(entry).with_last_commit(last_commit.clone())))
+}
+
+/// The file system of huggingface_hub needs a `lastCommit` to date a file, and in 0.16 to open one.
+/// We do not know which commit last touched a path, so we give the listed one: never too early.
+async fn last_commit(
+    gateway: &Shared,
+    caller: &Caller,
+    target: &Target,
+    is_wanted: bool,
+) -> Result<Option<Value>> {
+    if !is_wanted {
+        return Ok(None);
+    }
+    let log = hold(|| gateway.hub.history(caller, &target.name, &target.revision, None, 1)).await?;
+    Ok(log.items.first().map(|commit| {
+        json!({ "id": commit.id.to_string(), "title": commit.title, "date": date(commit.date) })
+    }))
 }
 
 #[derive(Deserialize)]
 #[serde(untagged)]
 enum Paths {
-    Many { paths: Vec<String> },
-    One { paths: String },
+    Many(Vec<String>),
+    One(String),
+}
+
+#[derive(Deserialize)]
+struct PathsRequest {
+    paths: Paths,
+    #[serde(default)]
+    expand: Value,
 }
 
 pub(super) async fn paths_info(
     State(gateway): State<Shared>,
     Asking(caller): Asking,
-    Target { name, revision, .. }: Target,
+    target: Target,
     Small(body): Small,
 ) -> Result<Json<Vec<EntryJson>>> {
-    let paths = if body.trim_ascii_start().starts_with(b"{") {
+    let (paths, expand) = if body.trim_ascii_start().starts_with(b"{") {
         match parse_json(&body)? {
-            Paths::Many { paths } => paths,
-            Paths::One { paths } => vec![paths],
+            PathsRequest { paths: Paths::Many(paths), expand } => (paths, expand == true),
+            PathsRequest { paths: Paths::One(path), expand } => (vec![path], expand == true),
         }
     } else {
-        Query::parse(&body).all("paths").map(str::to_owned).collect()
+        let form = Query::parse(&body);
+        (form.all("paths").map(str::to_owned).collect(), form.is_set("expand"))
     };
     if paths.len() > MAX_PATHS {
         return Err(ApiError::too_large("ask about at most 10,000 paths at a time"));
     }
-    let entries = hold(|| gateway.hub.paths_info(&caller, &name, &revision, &paths)).await?;
-    Ok(Json(entries.into_iter().map(EntryJson::from).collect()))
+    let entries =
+        hold(|| gateway.hub.paths_info(&caller, &target.name, &target.revision, &paths)).await?;
+    let last_commit = last_commit(&gateway, &caller, &target, expand).await?;
+    let describe = |entry| EntryJson::from(entry).with_last_commit(last_commit.clone());
+    Ok(Json(entries.into_iter().map(describe).collect()))
 }

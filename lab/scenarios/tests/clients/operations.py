@@ -81,6 +81,9 @@ class Life:
             head = hub.get_hf_file_metadata(self.call(hub.hf_hub_url, path))
             same((head.commit_hash, head.etag, head.size), (self.two, etag, size))
 
+        prefix = "datasets/" if self.kind == "dataset" else ""
+        same(hub.HfFileSystem().modified(f"{prefix}{self.id}/config.json"), history[0].created_at)
+
         if VERSION < (0, 25):
             found = self.call(api.list_files_info, ["weights"])
             same(sorted(file.rfilename for file in found), ["weights/deep/notes.txt", "weights/model.bin"])
