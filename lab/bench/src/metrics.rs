@@ -6,7 +6,8 @@ use anyhow::Result;
 use lab_cluster::Operator;
 use serde::{Deserialize, Serialize};
 
-/// Counters by name, without the `tessera_` and `_total`, summed over labels and nodes.
+/// Counters by name, without the `tessera_` and `_total`, summed over labels and nodes. A
+/// histogram's `_count` is one too.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Metrics(BTreeMap<String, f64>);
 
@@ -39,6 +40,7 @@ impl Metrics {
 }
 
 fn counter(line: &str) -> Option<(&str, f64)> {
-    let name = line.strip_prefix("tessera_")?.split(['{', ' ']).next()?.strip_suffix("_total")?;
+    let name = line.strip_prefix("tessera_")?.split(['{', ' ']).next()?;
+    let name = name.strip_suffix("_total").or(name.ends_with("_count").then_some(name))?;
     Some((name, line.rsplit(' ').next()?.parse().ok()?))
 }

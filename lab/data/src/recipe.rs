@@ -17,7 +17,7 @@ const ALIGNMENT: u64 = 8;
 pub enum Overlap {
     /// The first layers are frozen, and the last are new in every version.
     Frozen,
-    /// Edits of 1 MiB or more fall in different places each time, so the chain fragments.
+    /// Edits fall in different places each time, so the chain fragments.
     Scattered,
     /// As scattered, but each edit has another length than what it replaces, so the rest shifts.
     Shifted,
@@ -50,6 +50,8 @@ pub struct Recipe {
     pub overlap: Overlap,
     /// How many of them, in percent.
     pub shared_percent: u8,
+    /// A version's scattered edits are between this long and four times as long.
+    pub least_edit_bytes: u64,
     /// How much of the first version is one run of zeros, in percent.
     pub zero_percent: u8,
     /// The place in the chain, from 0.
@@ -67,6 +69,7 @@ impl Recipe {
             precision: Precision::Bf16,
             overlap: Overlap::Scattered,
             shared_percent: 75,
+            least_edit_bytes: LEAST_EDIT_BYTES,
             zero_percent: 0,
             version: 0,
             fork: None,
@@ -109,7 +112,7 @@ impl Recipe {
             return body.replace(length - changed, changed, Some(dice.roll()), changed);
         }
         // One edit falls in each of several equal zones, so edits never overlap.
-        let edits = (changed / dice.log_uniform(LEAST_EDIT_BYTES, 4 * LEAST_EDIT_BYTES))
+        let edits = (changed / dice.log_uniform(self.least_edit_bytes, 4 * self.least_edit_bytes))
             .clamp(1, MOST_EDITS);
         let (zone, edit) = (align(length / edits), align(changed / edits));
         for index in (0..edits).rev() {

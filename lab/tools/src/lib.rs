@@ -21,6 +21,11 @@ pub fn downloaders() -> anyhow::Result<Debian> {
     debian("downloaders", &["curl", "wget"])
 }
 
+/// The deduplicating archivers that stored bytes are compared with.
+pub fn archivers() -> anyhow::Result<Debian> {
+    debian("archivers", &["restic", "borgbackup"])
+}
+
 /// The model checker that `models/check` runs.
 pub fn spin() -> anyhow::Result<Debian> {
     debian("spin", &["spin"])

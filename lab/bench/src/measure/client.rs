@@ -1,39 +1,22 @@
 //! `tessera push` and `pull` against the newest `hf_xet`, on two successive checkpoints.
 //!
-//! In each round every client gets a new node and an empty cache. Python is timed from inside, so
-//! its start-up is not held against it; `tessera` is timed from outside.
+//! In each round every client gets a new node.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Read;
 use std::path::Path;
-use std::process::Command;
-use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
-use lab_cluster::{Node, binary};
+use anyhow::{Result, ensure};
+use lab_cluster::Node;
 use lab_data::{Checkpoint, DedupCounter, Recipe, parse_bytes};
-use lab_tools::python::XET_1_8;
-use serde_json::Value;
 use tempfile::TempDir;
 
+use super::programs::{Desk, Program, Sample};
 use super::table::Table;
 
 const STEPS: [(&str, &str); 4] =
     [("push", "first"), ("push", "next"), ("pull", "first"), ("pull", "next")];
-
-const PYTHON: &str = "\
-import json, sys, time, hf_xet
-from huggingface_hub import create_repo, hf_hub_download, upload_file
-verb, name = sys.argv[1:]
-create_repo('ada/model', exist_ok=True)
-began = time.monotonic()
-if verb == 'push':
-    upload_file(path_or_fileobj='out/' + name, path_in_repo=name, repo_id='ada/model')
-else:
-    hf_hub_download('ada/model', name, local_dir='in')
-print(json.dumps({'seconds': time.monotonic() - began}))
-";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -43,20 +26,6 @@ pub(crate) struct Args {
     /// How often each client takes its turn. The median counts.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     rounds: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Contender {
-    Tessera,
-    Xet,
-    /// With `HF_XET_HIGH_PERFORMANCE=1`.
-    TunedXet,
-}
-
-struct Sample {
-    seconds: f64,
-    processor_seconds: f64,
-    moved_bytes: f64,
 }
 
 pub(crate) async fn run(args: Args) -> Result<Table> {
@@ -74,13 +43,14 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
     }
 
     let mut samples: BTreeMap<_, Vec<Sample>> = BTreeMap::new();
-    let mut contenders = [Contender::Tessera, Contender::Xet, Contender::TunedXet];
+    let mut contenders = [Program::Tessera, Program::Xet, Program::TunedXet];
     for _ in 0..args.rounds {
         for contender in contenders {
             let node = Node::start().await?;
             let token = node.operator.create_token("ada").await?;
+            let desk = Desk { folder: folder.path(), url: &node.url, token, repository: "ada/model" };
             for step in STEPS {
-                let sample = take_step(contender, step, folder.path(), &node.url, &token)?;
+                let sample = contender.run(step.0, &format!("{}.safetensors", step.1), &desk)?;
                 samples.entry((step, contender)).or_default().push(sample);
             }
             for (name, checkpoint) in &checkpoints {
@@ -95,7 +65,7 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
     for step @ (verb, name) in STEPS {
         let case = format!("{verb} the {name} checkpoint");
         let medians = |figure: fn(&Sample) -> f64| {
-            [Contender::Tessera, Contender::Xet, Contender::TunedXet]
+            [Program::Tessera, Program::Xet, Program::TunedXet]
                 .map(|contender| median(samples[&(step, contender)].iter().map(figure).collect()))
         };
         let megabytes = checkpoints[name].size() as f64 / 1e6;
@@ -113,49 +83,6 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
     Ok(table)
 }
 
-fn take_step(
-    contender: Contender,
-    (verb, name): (&str, &str),
-    folder: &Path,
-    url: &str,
-    token: &str,
-) -> Result<Sample> {
-    let (name, cache) = (format!("{name}.safetensors"), TempDir::new()?);
-    let mut command;
-    if contender == Contender::Tessera {
-        command = Command::new(binary("tessera")?);
-        command.args([verb, "ada/model", "--json", "--url", url, "--token", token]);
-        match verb {
-            "push" => command.arg(format!("out/{name}")),
-            _ => command.args([&name, "--to", "in"]),
-        };
-    } else {
-        command = XET_1_8.environment()?.python();
-        command.args(["-c", PYTHON, verb, &name]).env("HF_ENDPOINT", url).env("HF_TOKEN", token);
-        command.env(
-            "HF_XET_HIGH_PERFORMANCE",
-            if contender == Contender::TunedXet { "1" } else { "0" },
-        );
-    }
-    command.current_dir(folder).env("XDG_CACHE_HOME", cache.path()).env("HF_HOME", cache.path());
-    let (began, used_before) = (Instant::now(), processor_seconds_of_children()?);
-    let printed: Value = serde_json::from_str(&lab_tools::run(&mut command)?)?;
-    Ok(Sample {
-        seconds: printed["seconds"].as_f64().unwrap_or(began.elapsed().as_secs_f64()),
-        processor_seconds: processor_seconds_of_children()? - used_before,
-        moved_bytes: printed["moved_bytes"].as_f64().unwrap_or(f64::NAN),
-    })
-}
-
-/// Of those that have ended, which leaves the running node out.
-fn processor_seconds_of_children() -> Result<f64> {
-    let stat = fs::read_to_string("/proc/self/stat")?;
-    let times =
-        stat.rsplit_once(')').context("no process name")?.1.split_whitespace().skip(13).take(2);
-    let ticks: f64 = times.filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
-    Ok(ticks / rustix::param::clock_ticks_per_second() as f64)
-}
-
 fn compare(path: &Path, checkpoint: &Checkpoint) -> Result<()> {
     let (mut file, mut block, mut offset) = (File::open(path)?, vec![0; 1 << 20], 0);
     while let length @ 1.. = file.read(&mut block)? {
@@ -166,7 +93,6 @@ fn compare(path: &Path, checkpoint: &Checkpoint) -> Result<()> {
     Ok(())
 }
 
-fn median(mut values: Vec<f64>) -> f64 {
-    values.sort_by(f64::total_cmp);
-    values[values.len() / 2]
+fn median(values: Vec<f64>) -> f64 {
+    crate::quantile(values, 0.5)
 }

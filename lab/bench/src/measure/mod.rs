@@ -1,14 +1,17 @@
 //! Benchmarks of one thing each, one to a file. Each prints its figures beside their targets.
 
+mod archivers;
 mod client;
 mod codec;
 mod dashboard;
 mod dedup;
 mod etcd_group;
+mod fragmentation;
 mod large_file;
 mod long_manifest;
 mod many_repositories;
 mod migration_dedup;
+mod programs;
 mod switch;
 mod table;
 
@@ -30,6 +33,8 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Benchmark {
+    /// What chains of checkpoints take in Tessera, restic and borg.
+    Archivers(archivers::Args),
     /// `tessera push` and `pull` against hf_xet.
     Client(client::Args),
     /// One core's speed at cutting, hashing and compressing, and the sizes that result.
@@ -40,6 +45,8 @@ enum Benchmark {
     Dedup(dedup::Args),
     /// One etcd group with its share of the full-size estate.
     EtcdGroup(etcd_group::Args),
+    /// Cold reads of the last checkpoint of a long chain, against those of the first.
+    Fragmentation(fragmentation::Args),
     /// The speed and the node's peak memory for one large file, up and down.
     LargeFile(large_file::Args),
     /// Range reads from a file of 1.5 million chunks, against those from a small file.
@@ -56,11 +63,13 @@ enum Benchmark {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     args.tessera.as_deref().map(lab_cluster::choose_tessera).transpose()?;
     let table = match args.benchmark {
+        Benchmark::Archivers(args) => archivers::run(args).await?,
         Benchmark::Client(args) => client::run(args).await?,
         Benchmark::Codec(args) => codec::run(args)?,
         Benchmark::Dashboard(args) => dashboard::run(args).await?,
         Benchmark::Dedup(args) => dedup::run(args).await?,
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
+        Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
         Benchmark::LargeFile(args) => large_file::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
