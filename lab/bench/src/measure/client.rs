@@ -48,7 +48,8 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
         for contender in contenders {
             let node = Node::start().await?;
             let token = node.operator.create_token("ada").await?;
-            let desk = Desk { folder: folder.path(), url: &node.url, token, repository: "ada/model" };
+            let desk =
+                Desk { folder: folder.path(), url: &node.url, token, repository: "ada/model" };
             for step in STEPS {
                 let sample = contender.run(step.0, &format!("{}.safetensors", step.1), &desk)?;
                 samples.entry((step, contender)).or_default().push(sample);

@@ -69,7 +69,10 @@ impl Program {
             command.env("HF_ENDPOINT", url).env("HF_TOKEN", token);
             command.env("HF_XET_HIGH_PERFORMANCE", if self == Self::TunedXet { "1" } else { "0" });
         }
-        command.current_dir(folder).env("XDG_CACHE_HOME", cache.path()).env("HF_HOME", cache.path());
+        command
+            .current_dir(folder)
+            .env("XDG_CACHE_HOME", cache.path())
+            .env("HF_HOME", cache.path());
         let (began, used_before) = (Instant::now(), processor_seconds_of_children()?);
         let printed: Value = serde_json::from_str(&lab_tools::run(&mut command)?)?;
         Ok(Sample {
@@ -88,4 +91,3 @@ fn processor_seconds_of_children() -> Result<f64> {
     let ticks: f64 = times.filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
     Ok(ticks / rustix::param::clock_ticks_per_second() as f64)
 }
-
