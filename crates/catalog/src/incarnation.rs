@@ -6,7 +6,7 @@ use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction};
 use tessera_store::{RepositoryId, Retired};
 
 use crate::tree::{Node, is_half_full};
-use crate::{Catalog, Commit, Ref, RepositoryName, Result};
+use crate::{AppliedAnew, Catalog, Commit, ImportedRef, Ref, RepositoryName, Result};
 
 /// Leads from an id back to its name, which never changes.
 #[derive(Serialize, Deserialize)]
@@ -43,6 +43,8 @@ impl Catalog {
     pub async fn clear(&self, id: RepositoryId) -> Result<()> {
         assert!(self.metadata.get(&id.key::<Retired>()).await?.is_some(), "{id} is not deleted");
         self.clear_table::<Ref>(id).await?;
+        self.clear_table::<ImportedRef>(id).await?;
+        self.clear_table::<AppliedAnew>(id).await?;
         self.clear_table::<Commit>(id).await?;
         self.clear_table::<Node>(id).await?;
         self.clear_table::<Incarnation>(id).await

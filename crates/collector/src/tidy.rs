@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
 use tessera_store::{
-    Expected, FileHashAlias, Grant, Pin, Purged, Purges, Recent, RepositoryId, Retired, Root,
-    UploadId,
+    Expected, FileHashAlias, Grant, Importing, Pin, Purged, Purges, Recent, RepositoryId, Retired,
+    Root, UploadId,
 };
 
 use crate::Result;
@@ -49,6 +49,7 @@ impl Run<'_> {
             metadata.delete_all(repository.key::<Root>()),
             metadata.delete_all(repository.key::<FileHashAlias>()),
             metadata.delete_all(repository.key::<Purged>()),
+            metadata.delete_all(repository.key::<Importing>()),
         )?;
         self.collector.catalog.clear(repository).await?;
         let mut transaction = Transaction::new(repository.partition());

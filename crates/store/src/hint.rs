@@ -16,7 +16,7 @@ use crate::{RepositoryId, Result, Root, Store};
 pub(crate) const XET_SAMPLING: u64 = 1024;
 const DENSEST_SAMPLING: u64 = 16;
 /// More than one, because the newest may be purged, or private to someone else.
-const PLACES_PER_HINT: usize = 4;
+pub(crate) const PLACES_PER_HINT: usize = 4;
 const WRITES_AT_ONCE: usize = 16;
 
 /// A file of some repository.

@@ -51,7 +51,7 @@ pub use recent::{Expected, Recent};
 pub use rely::Origin;
 pub use repository::{RepositoryId, Retired};
 pub use root::Root;
-pub use write::{Claim, WriteOptions};
+pub use write::{Claim, Importing, WriteOptions};
 
 /// A handle to the chunk store. It holds only caches, so any number may share the same engines.
 #[derive(Clone)]

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
-use reqwest::header::{ACCEPT, CONTENT_TYPE};
+use futures::future::join_all;
+use reqwest::header::{ACCEPT, CONTENT_TYPE, RANGE};
 use reqwest::{RequestBuilder, Url};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -159,7 +160,7 @@ impl HttpHub {
     }
 
     /// A batch must state sizes, so this states zero. A hub may answer with the true one, or echo
-    /// ours, or refuse. Only in the first case is the listing of all objects spared.
+    /// ours, in which case one byte is fetched, or refuse, in which case its objects are listed.
     pub(super) async fn find_sizes(
         &self,
         repository: &RepositoryName,
@@ -172,12 +173,17 @@ impl HttpHub {
                 Err(error @ Error::Refused(_)) if error.absent().is_none() => Vec::new(),
                 results => results?,
             };
-            for (sha256, actions) in files.iter().zip(results) {
-                if let Ok(actions @ Actions { size: size @ 1.., .. }) = actions {
-                    self.urls.insert((repository.clone(), *sha256), url_of(actions)?);
-                    sizes.insert(*sha256, size);
-                }
-            }
+            let offered = files
+                .iter()
+                .copied()
+                .zip(results)
+                .filter_map(|(sha256, actions)| Some((sha256, actions.ok()?)));
+            let sized = join_all(offered.map(|(sha256, actions)| async move {
+                let (stated, url) = (actions.size, url_of(actions).ok()?);
+                self.urls.insert((repository.clone(), sha256), url.clone());
+                Some((sha256, if stated > 0 { stated } else { self.probe_size(url).await? }))
+            }));
+            sizes.extend(sized.await.into_iter().flatten());
         }
         if let Some(last) = files.iter().filter(|sha256| !sizes.contains_key(sha256)).max() {
             let mut listing = all_pages(|cursor| self.objects(repository, cursor));
@@ -188,6 +194,12 @@ impl HttpHub {
             }
         }
         Ok(files.iter().map(|sha256| sizes.get(sha256).copied()).collect())
+    }
+
+    async fn probe_size(&self, url: Url) -> Option<u64> {
+        let request = self.clients.content.get(url).header(RANGE, "bytes=0-0");
+        let reply = transport::send(request, self.deadlines.silence).await.ok()?;
+        transport::header(&reply, "content-range")?.rsplit_once('/')?.1.parse().ok()
     }
 }
 

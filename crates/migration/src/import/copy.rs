@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
 use tessera_legacy::{self as legacy, Absent};
@@ -53,7 +52,7 @@ impl Migration {
                 drop(turn);
                 let Some(piece) = piece else { return Ok(None) };
                 migration.metrics.copied_bytes.inc_by(piece.len() as u64);
-                migration.pace(piece.len() as u64).await?;
+                migration.pace(piece.len() as u64).await;
                 fault::gate("worker-mid-copy").await;
                 Ok::<_, Error>(Some((piece, (migration, download))))
             });
@@ -81,10 +80,8 @@ impl Migration {
     ) -> Result<File> {
         let bad =
             |reason: &str| Error::BadFiles(vec![format!("{path} (commit {commit}): {reason}")]);
-        let content: Bytes = match self.legacy.read_inline(&repository.name, commit, path).await {
-            Err(error) if error.absent() != Some(Absent::Repository) => {
-                return Err(bad(&error.to_string()));
-            }
+        let content = match self.legacy.read_inline(&repository.name, commit, path).await {
+            Err(error) if is_about_the_file(&error) => return Err(bad(&error.to_string())),
             content => content?,
         };
         self.metrics.copied_bytes.inc_by(content.len() as u64);
@@ -105,10 +102,14 @@ impl Migration {
 /// What is wrong with a file whose download broke off, or an error if the file is not to blame.
 fn blame(cause: Arc<dyn std::error::Error + Send + Sync>) -> Result<String> {
     match cause.downcast_ref() {
-        Some(Error::Legacy(
-            error @ (legacy::Error::Refused(_) | legacy::Error::Unknown { .. }),
-        )) if error.absent() != Some(Absent::Repository) => Ok(error.to_string()),
+        Some(Error::Legacy(error)) if is_about_the_file(error) => Ok(error.to_string()),
         Some(Error::Legacy(error)) => Err(error.clone().into()),
         _ => Err(store::Error::Body(cause).into()),
     }
+}
+
+/// A hub that keeps failing on one file may have lost it, so that too is reported by name.
+fn is_about_the_file(error: &legacy::Error) -> bool {
+    matches!(error, legacy::Error::Refused(_) | legacy::Error::Unknown { .. })
+        && !matches!(error.absent(), Some(Absent::Repository | Absent::Revision))
 }

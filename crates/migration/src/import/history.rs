@@ -203,7 +203,7 @@ impl Import<'_> {
         let copy = |(blob, (commit, path)): (BlobId, (CommitId, String))| async move {
             let file = migration.copy_inline(repository, commit, &path, blob).await?;
             if paced {
-                migration.pace(file.size).await?;
+                migration.pace(file.size).await;
             }
             Ok((blob, file))
         };

@@ -7,33 +7,12 @@
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
-use serde::{Deserialize, Serialize};
-use tessera_catalog::{CommitId, Head, RefName, Repository};
-use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction};
+use tessera_catalog::{AppliedAnew, CommitId, Head, ImportedRef, RefName, Repository};
+use tessera_metadata::{MAX_OPERATIONS, Transaction};
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 
 use crate::{Error, Migration, Result};
-
-/// A copy of a ref that only workers write. The switch freezes it, while the ref itself moves on.
-#[derive(Serialize, Deserialize)]
-struct ImportedRef(RefName, Head);
-
-impl Record for ImportedRef {
-    const TABLE: &'static str = "migration-ref";
-}
-
-/// Marks a legacy commit that the switch missed, and that a gateway then made again here.
-#[derive(Serialize, Deserialize)]
-struct AppliedAnew;
-
-impl Record for AppliedAnew {
-    const TABLE: &'static str = "migration-anew";
-}
-
-fn key(repository: RepositoryId, name: &RefName) -> Key<ImportedRef> {
-    repository.key().with(name.to_string())
-}
 
 impl Migration {
     /// Makes these the repository's only refs. `seen` must have been read before they were listed.
@@ -60,10 +39,9 @@ impl Migration {
             for (name, head) in batch {
                 name.put(&mut transaction, seen.id, *head);
                 match head {
-                    Some(head) => {
-                        transaction.put(&key(seen.id, name), &ImportedRef(name.clone(), *head))
-                    }
-                    None => transaction.delete(&key(seen.id, name)),
+                    Some(head) => transaction
+                        .put(&ImportedRef::key(seen.id, name), &ImportedRef(name.clone(), *head)),
+                    None => transaction.delete(&ImportedRef::key(seen.id, name)),
                 }
             }
             if !self.metadata.commit(transaction).await?.is_committed() {
@@ -78,7 +56,7 @@ impl Migration {
         repository: RepositoryId,
         name: &RefName,
     ) -> Result<Option<Head>> {
-        Ok(self.metadata.get(&key(repository, name)).await?.map(|found| found.value.1))
+        Ok(self.metadata.get(&ImportedRef::key(repository, name)).await?.map(|found| found.value.1))
     }
 
     pub(crate) async fn imported_refs(
@@ -111,7 +89,7 @@ impl Migration {
         commit: CommitId,
     ) -> Result<()> {
         let mut transaction = Transaction::new(repository.partition());
-        transaction.put(&repository.key().with(commit.0), &AppliedAnew);
+        transaction.put(&AppliedAnew::key(repository, commit), &AppliedAnew);
         Ok(self.metadata.commit(transaction).await.map(drop)?)
     }
 
@@ -120,6 +98,6 @@ impl Migration {
         repository: RepositoryId,
         commit: CommitId,
     ) -> Result<bool> {
-        Ok(self.metadata.get(&repository.key::<AppliedAnew>().with(commit.0)).await?.is_some())
+        Ok(self.metadata.get(&AppliedAnew::key(repository, commit)).await?.is_some())
     }
 }

@@ -40,7 +40,15 @@ pub(crate) struct Credit {
 
 impl Migration {
     /// Waits until the migration is not paused, and `bytes` more fit within its rate.
-    pub(crate) async fn pace(&self, bytes: u64) -> Result<()> {
+    pub(crate) async fn pace(&self, bytes: u64) {
+        // A copy may be hours old, and must not be lost to a hiccup of the metadata store.
+        while let Err(error) = self.try_to_pace(bytes).await {
+            tracing::debug!(%error, "the rate limit cannot be read");
+            sleep(SLOT).await;
+        }
+    }
+
+    async fn try_to_pace(&self, bytes: u64) -> Result<()> {
         let mut credit = self.credit.lock().await;
         loop {
             let Some(rate) = self.allowed_rate().await? else { return Ok(()) };

@@ -12,6 +12,7 @@ use futures::{StreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
 
 use super::known::Known;
+use super::rivals::{Ended, Rivals};
 use super::{Chunk, WINDOW_BYTES};
 use crate::hint::is_sampled;
 use crate::pin::Pins;
@@ -24,6 +25,8 @@ const REACH_BYTES: Range<u64> = 4 * WINDOW_BYTES as u64..512 << 20;
 /// Bounds what one step pins and loads, however fragmented its source.
 const MOST_PACKS_PER_STEP: usize = 1024;
 const TABLES_AT_ONCE: usize = 32;
+/// How often one window is searched, while other imports keep ending or claiming its chunks.
+const MOST_SEARCHES: usize = 32;
 /// Past this, storing a window again is better than holding the upload up.
 const TIME_LIMIT: Duration = Duration::from_secs(20);
 
@@ -32,6 +35,9 @@ pub(super) struct Finder<'a> {
     pins: &'a Pins,
     size: u64,
     like: &'a [Sha256],
+    /// Present for an import.
+    rivals: Option<&'a Rivals<'a>>,
+    ended: Ended,
     sources: Vec<Source>,
     pinned: BTreeSet<Hash>,
     damaged: Vec<(Sha256, Root)>,
@@ -46,12 +52,20 @@ struct Source {
 }
 
 impl<'a> Finder<'a> {
-    pub(super) fn new(store: &'a Store, pins: &'a Pins, size: u64, like: &'a [Sha256]) -> Self {
+    pub(super) fn new(
+        store: &'a Store,
+        pins: &'a Pins,
+        size: u64,
+        like: &'a [Sha256],
+        rivals: Option<&'a Rivals<'a>>,
+    ) -> Self {
         Self {
             store,
             pins,
             size,
             like,
+            rivals,
+            ended: Ended::new(),
             sources: Vec::new(),
             pinned: BTreeSet::new(),
             damaged: Vec::new(),
@@ -65,11 +79,18 @@ impl<'a> Finder<'a> {
         offset: u64,
         known: &mut Known,
     ) -> Result<()> {
-        match tokio::time::timeout(TIME_LIMIT, self.search(window, offset, known)).await {
-            Ok(Err(Error::Retired)) => return Err(Error::Retired),
-            Ok(Err(error)) => tracing::warn!(%error, "a window may be stored twice"),
-            Err(_) => tracing::warn!("the search for duplicates timed out"),
-            Ok(Ok(())) => {}
+        for _ in 0..MOST_SEARCHES {
+            match tokio::time::timeout(TIME_LIMIT, self.search(window, offset, known)).await {
+                Ok(Err(Error::Retired)) => return Err(Error::Retired),
+                Ok(Err(error)) => tracing::warn!(%error, "a window may be stored twice"),
+                Err(_) => tracing::warn!("the search for duplicates timed out"),
+                Ok(Ok(())) => {}
+            }
+            let Some(rivals) = self.rivals else { break };
+            let unknown = unknown_samples(window, offset, known);
+            if rivals.claim(&unknown, &mut self.ended).await.unwrap_or(true) {
+                break;
+            }
         }
         Ok(())
     }
@@ -101,15 +122,8 @@ impl<'a> Finder<'a> {
     }
 
     async fn ask_hints(&mut self, window: &[Chunk], offset: u64, known: &mut Known) -> Result<()> {
-        let (mut chunks, mut offsets, mut at) = (Vec::new(), Vec::new(), offset);
-        for chunk in window {
-            // It may have been sampled nearer the start of another file.
-            if is_sampled(&chunk.hash, at / 2) && known.place_of(&chunk.hash).is_none() {
-                chunks.push(chunk.hash);
-                offsets.push(at);
-            }
-            at += chunk.plain.len() as u64;
-        }
+        let (chunks, offsets): (Vec<_>, Vec<_>) =
+            unknown_samples(window, offset, known).into_iter().unzip();
         for ((chunk, at), hint) in chunks.iter().zip(offsets).zip(self.store.hints(&chunks).await) {
             for (file, there) in hint.places {
                 if known.place_of(chunk).is_none() {
@@ -192,4 +206,17 @@ impl<'a> Finder<'a> {
         }
         Ok(whole)
     }
+}
+
+/// The chunks of a window that are worth asking about, each with its offset in the file.
+fn unknown_samples(window: &[Chunk], mut offset: u64, known: &Known) -> Vec<(Hash, u64)> {
+    let mut samples = Vec::new();
+    for chunk in window {
+        // It may have been sampled nearer the start of another file.
+        if is_sampled(&chunk.hash, offset / 2) && known.place_of(&chunk.hash).is_none() {
+            samples.push((chunk.hash, offset));
+        }
+        offset += chunk.plain.len() as u64;
+    }
+    samples
 }

@@ -16,6 +16,7 @@ mod finder;
 mod known;
 mod memory;
 mod packer;
+mod rivals;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -28,6 +29,8 @@ use self::finder::Finder;
 use self::known::Known;
 pub(crate) use self::memory::Memory;
 use self::packer::Packer;
+pub use self::rivals::Importing;
+use self::rivals::Rivals;
 use crate::hint::Samples;
 use crate::manifest::Draft;
 use crate::pin::Pins;
@@ -35,6 +38,8 @@ use crate::{Error, FileId, Manifest, Origin, RepositoryId, Result, Root, Store};
 
 /// Files up to this size lie in their roots: a pack would cost more than they do.
 const EMBEDDED_BYTES: u64 = 2 << 10;
+/// A smaller import is over sooner than it could tell the others of itself.
+const CLAIMING_BYTES: u64 = 512 << 10;
 /// Chunks are placed this much at a time, so a hint also helps the chunks just before it.
 const WINDOW_BYTES: usize = 8 << 20;
 
@@ -85,8 +90,15 @@ impl Store {
         let body = body.map_err(|error| Error::Body(error.into().into()));
         let written = if claim.size <= EMBEDDED_BYTES {
             Box::pin(self.write_embedded(&pins, claim, options, body)).await
+        } else if let (Origin::Import, Some(sha256), CLAIMING_BYTES..) =
+            (options.origin, claim.sha256, claim.size)
+        {
+            let rivals = Rivals::new(self, FileId { repository, sha256 });
+            rivals
+                .during(Box::pin(self.write_chunked(&pins, claim, options, Some(&rivals), body)))
+                .await
         } else {
-            Box::pin(self.write_chunked(&pins, claim, options, body)).await
+            Box::pin(self.write_chunked(&pins, claim, options, None, body)).await
         };
         self.unpin(&pins.into_keys()).await;
         self.0.metrics.written_bytes.inc_by(if written.is_ok() { claim.size } else { 0 });
@@ -98,11 +110,12 @@ impl Store {
         pins: &Pins,
         claim: Claim,
         options: WriteOptions,
+        rivals: Option<&Rivals<'_>>,
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<(Sha256, Root)> {
         let mut writer = Writer {
             known: Known::default(),
-            finder: Finder::new(self, pins, claim.size, &options.like),
+            finder: Finder::new(self, pins, claim.size, &options.like, rivals),
             packer: Packer::new(self, pins),
             tree: TreeHasher::new(),
             samples: Samples::default(),

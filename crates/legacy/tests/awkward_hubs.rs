@@ -1,0 +1,145 @@
+//! The client against hubs that keep to the protocol, but not in the way that our stand-in does.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
+use tessera_catalog::RepositoryName;
+use tessera_chunking::Sha256;
+use tessera_legacy::{
+    Absent, Credential, Deadlines, Error, HttpHub, LegacyHub, Object, Write, all_pages,
+};
+use tokio::net::TcpListener;
+
+const CONTENT: &[u8] = b"0123456789abcdefghij";
+
+fn name() -> RepositoryName {
+    "ada/model".parse().unwrap()
+}
+
+fn object() -> Object {
+    Object { sha256: Sha256::of(CONTENT), size: CONTENT.len() as u64 }
+}
+
+fn client(url: &str) -> HttpHub {
+    let (silence, retry) = (Duration::from_secs(2), Duration::from_secs(10));
+    HttpHub::new(url, "operator", Deadlines { silence, retry, write: silence }).unwrap()
+}
+
+/// A hub that gives `answer` its own URL, the request, and how many came before it.
+async fn hub(answer: fn(&str, Request, usize) -> Response) -> (HttpHub, Arc<AtomicUsize>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (client, requests) = (client(&url), Arc::new(AtomicUsize::new(0)));
+    let count = requests.clone();
+    let serve =
+        move |request| std::future::ready(answer(&url, request, count.fetch_add(1, SeqCst)));
+    tokio::spawn(axum::serve(listener, Router::new().fallback(serve)).into_future());
+    (client, requests)
+}
+
+fn offer(href: String, size: u64) -> Response {
+    let answer = json!({ "oid": object().sha256, "size": size, "actions": { "download": { "href": href } } });
+    axum::Json(json!({ "objects": [answer] })).into_response()
+}
+
+#[tokio::test]
+async fn a_download_outlasts_silence_an_expired_url_and_an_ignored_range() {
+    let (hub, _) = hub(|url, request, before| match (before, request.uri().path()) {
+        (_, "/ada/model.git/info/lfs/objects/batch") => offer(format!("{url}/blob"), 20),
+        (1, _) => {
+            let start = stream::iter([Ok::<_, Error>(Bytes::from(&CONTENT[2..9]))]);
+            let body = Body::from_stream(start.chain(stream::pending()));
+            (StatusCode::PARTIAL_CONTENT, [("content-range", "bytes 2-17/20")], body)
+                .into_response()
+        }
+        (3, _) => StatusCode::FORBIDDEN.into_response(),
+        _ => CONTENT.into_response(),
+    })
+    .await;
+    let pieces: Vec<Bytes> = hub.download(&name(), object(), 2..18).try_collect().await.unwrap();
+    assert_eq!(pieces.concat(), CONTENT[2..18]);
+}
+
+#[tokio::test]
+async fn a_size_is_found_whether_the_batch_echoes_ours_or_refuses_it() {
+    let (echoing, _) = hub(|url, request, _| match request.uri().path() {
+        "/blob" => {
+            (StatusCode::PARTIAL_CONTENT, [("content-range", "bytes 0-0/20")], "0").into_response()
+        }
+        _ => offer(format!("{url}/blob"), 0),
+    })
+    .await;
+    let (refusing, _) = hub(|_, request, _| match request.uri().path() {
+        "/api/models/ada/model/lfs-files" => {
+            axum::Json(json!([{ "fileOid": object().sha256, "size": 20 }])).into_response()
+        }
+        _ => StatusCode::UNPROCESSABLE_ENTITY.into_response(),
+    })
+    .await;
+    for hub in [echoing, refusing] {
+        assert_eq!(hub.sizes(&name(), &[object().sha256]).await.unwrap(), [Some(20)]);
+    }
+}
+
+#[tokio::test]
+async fn pages_may_be_empty_and_may_link_to_the_hostname_that_we_took_over() {
+    let (hub, _) = hub(|_, request, _| match request.uri().query() {
+        Some("cursor=a%2Fb") => {
+            axum::Json(json!([{ "fileOid": object().sha256, "size": 20 }])).into_response()
+        }
+        _ => {
+            let next =
+                format!("<http://hub.invalid{}?cursor=a%2Fb>; rel=\"next\"", request.uri().path());
+            ([("link", format!("<http://hub.invalid/>; rel=\"first\", {next}"))], "[]")
+                .into_response()
+        }
+    })
+    .await;
+    let name = name();
+    let objects: Vec<_> =
+        all_pages(|cursor| hub.objects(&name, cursor)).try_collect().await.unwrap();
+    assert_eq!(objects.len(), 1);
+}
+
+#[tokio::test]
+async fn only_a_plain_denial_means_that_a_repository_does_not_exist() {
+    let (hub, _) = hub(|_, _, before| match before {
+        0 => (StatusCode::UNAUTHORIZED, [("x-error-code", "RepoNotFound")]).into_response(),
+        1 => StatusCode::NOT_FOUND.into_response(),
+        _ => (StatusCode::NOT_FOUND, [("x-error-code", "RepoNotFound")]).into_response(),
+    })
+    .await;
+    assert!(matches!(hub.repository(&name()).await, Err(Error::OperatorRejected)));
+    assert_eq!(hub.repository(&name()).await.unwrap_err().absent(), None);
+    assert_eq!(hub.repository(&name()).await.unwrap_err().absent(), Some(Absent::Repository));
+}
+
+#[tokio::test]
+async fn a_write_is_sent_once_and_its_error_says_what_is_known() {
+    let delete =
+        async |hub: &HttpHub| hub.write(&Credential::Operator, &name(), &Write::Delete).await;
+    let (hub, requests) = hub(|_, _, before| {
+        StatusCode::from_u16([503, 307, 429, 409][before]).unwrap().into_response()
+    })
+    .await;
+    assert!(matches!(delete(&hub).await, Err(Error::Unknown { .. })));
+    assert!(matches!(delete(&hub).await, Err(Error::Unknown { .. })));
+    assert!(matches!(delete(&hub).await, Err(Error::NotSent { .. })));
+    assert!(matches!(delete(&hub).await, Err(Error::Refused(_))));
+    assert_eq!(requests.load(SeqCst), 4);
+
+    // It takes the connection, and says nothing.
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", silent.local_addr().unwrap());
+    assert!(matches!(delete(&client(&url)).await, Err(Error::Unknown { .. })));
+    assert!(matches!(delete(&client("http://127.0.0.1:1")).await, Err(Error::NotSent { .. })));
+}

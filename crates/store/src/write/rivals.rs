@@ -1,0 +1,168 @@
+//! Keeps imports that run at the same time from storing the same chunks twice.
+//!
+//! A file gets its hints when it is finished, which is too late for a fork that another worker is
+//! copying right now. So an import *claims* each sampled chunk that it could not find, by writing its
+//! hint early. One that meets a claim waits for that import to end, and then looks again.
+//!
+//! Nobody waits for a younger import that is itself waiting, so the oldest of any circle goes on.
+//! Users' uploads neither claim nor wait. As with hints, a failure here costs only space.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Hash;
+use tessera_metadata::{Key, Record, Transaction, Versioned};
+use tessera_runtime::Timestamp;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::hint::PLACES_PER_HINT;
+use crate::{FileId, Hint, Result, Store};
+
+const HEARTBEAT: Duration = Duration::from_secs(3);
+/// An import whose record has not changed for this long has died.
+const SILENCE: Duration = Duration::from_secs(10);
+const SHORTEST_POLL: Duration = Duration::from_millis(10);
+const LONGEST_POLL: Duration = Duration::from_secs(1);
+
+/// An import that is in progress, and has made claims.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Importing {
+    since: Timestamp,
+    is_waiting: bool,
+}
+
+impl Record for Importing {
+    const TABLE: &'static str = "importing";
+}
+
+impl Importing {
+    fn key(file: FileId) -> Key<Self> {
+        file.repository.key().with(file.sha256.as_bytes())
+    }
+}
+
+/// One import's dealings with the others.
+pub(super) struct Rivals<'a> {
+    store: &'a Store,
+    file: FileId,
+    /// Our record, from the first claim on. The lock keeps its writes in order.
+    record: Mutex<Option<Importing>>,
+}
+
+/// The imports that have been seen to be over.
+pub(super) type Ended = BTreeSet<FileId>;
+
+impl<'a> Rivals<'a> {
+    pub(super) fn new(store: &'a Store, file: FileId) -> Self {
+        Self { store, file, record: Mutex::new(None) }
+    }
+
+    /// Runs the import, and shows the others meanwhile that it is alive.
+    pub(super) async fn during<T>(&self, import: impl Future<Output = T>) -> T {
+        let beat = async {
+            loop {
+                sleep(HEARTBEAT).await;
+                self.publish(|record| record).await.ok();
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = import => outcome,
+            outcome = beat => outcome,
+        };
+        if self.record.lock().await.is_some() {
+            self.strike_off(self.file).await.ok();
+        }
+        outcome
+    }
+
+    /// Claims these chunks, each given with its offset. `false` means that another import may have
+    /// stored some of them by now, so the caller should look for them again.
+    pub(super) async fn claim(&self, chunks: &[(Hash, u64)], ended: &mut Ended) -> Result<bool> {
+        let metadata = self.store.metadata();
+        let keys: Vec<_> = chunks.iter().map(|(chunk, _)| Hint::key(metadata, chunk)).collect();
+        let hints = metadata.get_many(&keys).await?;
+        for (other, _) in hints.iter().flatten().flat_map(|hint| &hint.value.places) {
+            if *other != self.file && !ended.contains(other) && self.wait_for(*other).await? {
+                ended.insert(*other);
+                return Ok(false);
+            }
+        }
+
+        let mut writes = BTreeMap::new();
+        for ((key, seen), (_, offset)) in keys.iter().zip(hints).zip(chunks) {
+            let (version, mut hint) =
+                seen.map_or((None, Hint::default()), |it| (Some(it.version), it.value));
+            if hint.places.iter().all(|(other, _)| *other != self.file) {
+                hint.places.insert(0, (self.file, *offset));
+                hint.places.truncate(PLACES_PER_HINT);
+                let write = writes
+                    .entry(key.partition())
+                    .or_insert_with(|| Transaction::new(key.partition()));
+                write.require(key, version);
+                write.put(key, &hint);
+            }
+        }
+        if !writes.is_empty() && self.record.lock().await.is_none() {
+            self.publish(|_| Some(Importing { since: Timestamp::now(), is_waiting: false }))
+                .await?;
+        }
+        let outcomes = join_all(writes.into_values().map(|write| self.store.commit(write))).await;
+        outcomes.into_iter().try_fold(true, |all, outcome| Ok(outcome?.is_some() && all))
+    }
+
+    /// Whether the other import is over. If not, it is waiting too, and we are to go first.
+    async fn wait_for(&self, other: FileId) -> Result<bool> {
+        let key = Importing::key(other);
+        let Some(mut seen) = self.store.metadata().get(&key).await? else { return Ok(true) };
+        let ours = *self.record.lock().await;
+        let yields = |theirs: &Versioned<Importing>| {
+            theirs.value.is_waiting
+                && ours.is_some_and(|ours| (ours.since, self.file) < (theirs.value.since, other))
+        };
+        if yields(&seen) {
+            return Ok(false);
+        }
+        let set_waiting =
+            |is_waiting| self.publish(move |record| Some(Importing { is_waiting, ..record? }));
+        set_waiting(true).await?;
+        let (began, mut heard) = (Instant::now(), Instant::now());
+        let is_over = loop {
+            sleep((began.elapsed() / 16).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
+            match self.store.metadata().get(&key).await {
+                Ok(None) => break true,
+                Ok(Some(now)) if yields(&now) => break false,
+                Ok(Some(now)) if now.version != seen.version => {
+                    (seen, heard) = (now, Instant::now())
+                }
+                Ok(Some(_)) | Err(_) if heard.elapsed() < SILENCE => {}
+                Ok(Some(_)) | Err(_) => {
+                    self.strike_off(other).await.ok();
+                    break true;
+                }
+            }
+        };
+        set_waiting(false).await.map(|()| is_over)
+    }
+
+    async fn publish(
+        &self,
+        change: impl FnOnce(Option<Importing>) -> Option<Importing>,
+    ) -> Result<()> {
+        let mut record = self.record.lock().await;
+        *record = change(*record);
+        let Some(record) = &*record else { return Ok(()) };
+        let mut transaction = Transaction::new(self.file.repository.partition());
+        transaction.put(&Importing::key(self.file), record);
+        self.store.commit(transaction).await.map(drop)
+    }
+
+    async fn strike_off(&self, file: FileId) -> Result<()> {
+        let mut transaction = Transaction::new(file.repository.partition());
+        transaction.delete(&Importing::key(file));
+        self.store.commit(transaction).await.map(drop)
+    }
+}
