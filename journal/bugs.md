@@ -9,3 +9,8 @@ test that would now fail without it. Add new ones at the end.
 | A commit to a repository that was deleted under it got a 404 without the code `RepoNotFound`, by which clients tell it from other 404s. | The torture run, as an unexplained refusal | It has the code (13a4bf8). | `a_commit_overtaken_by_deletion_says_that_the_repository_is_gone` |
 | A revision of `..` and a tab climbed the path of a request to the legacy hub, because URL parsers drop tabs. | Review | Tabs no longer reach the URL (13a4bf8). | `no_path_or_revision_steers_the_operators_token_to_another_repository` |
 | A forwarded commit that the switch had imported was applied anew if, before its gateway looked, the repository had been deleted and made again. So a file of a deleted repository appeared in the new one. | The simulation | A commit is applied anew only to the incarnation that it was sent to. Otherwise its outcome is reported as unknown. | `a_commit_that_the_switch_saw_is_not_applied_anew_to_a_later_incarnation` |
+| A legacy repository with no commit answered 404 through a gateway, and could never take a first commit after its switch. | A second legacy hub, written from the protocol's text alone ([review](review.md)) | `main` may begin with a commit that has no parent. | `a_repository_with_no_commit_takes_its_first_before_or_after_the_switch` |
+| With every repository switched and the legacy hub off, but `verify` not run, listings and requests with an unknown token hung. | The same hub | They give it three seconds, and then do without. | `a_hub_that_is_turned_off_unverified_holds_up_no_listing_and_no_stale_token` |
+| A repository that a gateway had seen as public, and that was then made private on the legacy hub, became public again at its switch. | Review | The record follows the legacy hub's visibility, as well as its incarnation. | `a_repository_made_private_behind_our_back_before_the_start_stays_private` |
+| A file that was stored inline and also named as a large one could show a Xet hash that led nowhere, so only old clients could read it. | Review | An inline root goes by its SHA-256, and a root that is kept gets an alias for its own hash. | `a_purged_file_that_comes_back_inline_can_be_read_by_both_protocols`, `an_inline_file_sent_again_in_other_chunks_is_found_by_the_hash_that_it_shows` |
+| Ranges of a legacy file were still relayed after a worker had seen it fail its hash. | Review | The worker leaves a mark, and gateways refuse. | `no_range_is_relayed_of_a_file_that_is_known_to_fail_its_hash` |

@@ -71,8 +71,8 @@ impl Catalog {
             let (tree, edit) = self.draft_tree(repository.id, parent, &proposal.changes).await?;
             let witness = self.witness(repository.id, &edit).await?;
             let commit = Commit {
-                parent: Some(parent.commit),
-                height: parent.height + 1,
+                parent: parent.map(|parent| parent.commit),
+                height: parent.map_or(0, |parent| parent.height + 1),
                 tree: tree.id(),
                 title: proposal.title.clone(),
                 message: proposal.message.clone(),
@@ -82,7 +82,7 @@ impl Catalog {
             let mut transaction = tree.save().await?;
             self.store.require_alive(&mut transaction, repository.id);
             witness.iter().for_each(|witness| witness.require(&mut transaction));
-            transaction.require(&branch.key(repository.id), Some(version));
+            transaction.require(&branch.key(repository.id), version);
             let head = commit.put(&mut transaction, repository.id, proposal.id);
             branch.put(&mut transaction, repository.id, Some(head));
 
@@ -116,6 +116,10 @@ impl Catalog {
         let seen = match self.metadata.get_together(keys).await? {
             (Some(ours), ..) => return Ok(Standing::Landed(ours.value.head(proposal.id))),
             (None, Some(_), _) => return Err(repository.not_found()),
+            // A legacy repository may have come with no commit at all.
+            (None, None, None) if branch == RefName::main() && proposal.parent.is_none() => {
+                return Ok(Standing::At(None, None));
+            }
             (None, None, seen) => seen.ok_or_else(no_branch)?,
         };
         let head = seen.value.0.ok_or_else(no_branch)?;
@@ -123,7 +127,7 @@ impl Catalog {
             Some(digits) if !head.commit.to_string().starts_with(&digits.to_ascii_lowercase()) => {
                 Err(CatalogError::StaleParent(head.commit))
             }
-            _ => Ok(Standing::At(head, seen.version)),
+            _ => Ok(Standing::At(Some(head), Some(seen.version))),
         }
     }
 
@@ -131,10 +135,10 @@ impl Catalog {
     async fn draft_tree(
         &self,
         repository: RepositoryId,
-        parent: Head,
+        parent: Option<Head>,
         changes: &[Change],
     ) -> Result<(Tree<'_>, Edit)> {
-        let mut tree = self.tree(repository, parent.tree);
+        let mut tree = self.tree(repository, parent.map(|parent| parent.tree).unwrap_or_default());
         let mut edit = Edit::default();
         for change in changes {
             // Whatever an import let in can be deleted, so only new paths are checked. A path that
@@ -204,6 +208,6 @@ impl Catalog {
 enum Standing {
     /// An earlier attempt made the commit.
     Landed(Head),
-    /// The branch stands here, and its record has this version.
-    At(Head, Version),
+    /// The branch stands here, and its record has this version, unless it has yet to begin.
+    At(Option<Head>, Option<Version>),
 }

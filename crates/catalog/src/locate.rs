@@ -93,7 +93,7 @@ impl Catalog {
             for (index, root) in
                 batch.iter().zip(self.store.roots(snapshot.repository, &wanted).await?)
             {
-                hashes[*index] = root.map(|root| root.file_hash);
+                hashes[*index] = root.map(|root| root.xet_hash(files[*index]));
                 hashes[*index].inspect(|hash| cache.insert(key(files[*index]), *hash));
             }
         }

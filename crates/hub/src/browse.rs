@@ -18,9 +18,14 @@ impl Hub {
     ) -> Result<Info> {
         let question = |there| There::info(there, revision, with_files);
         let (repository, snapshot) =
-            match self.open_at(caller, (name, revision), Access::Read, question).await? {
-                Side::There(answer) => return Ok(answer),
-                Side::Here(opened) => opened,
+            match self.open_at(caller, (name, revision), Access::Read, question).await {
+                Ok(Side::There(answer)) => return Ok(answer),
+                Ok(Side::Here(opened)) => opened,
+                Err(error) if error.is_unborn(revision) => {
+                    let summary = summarise(&self.open(caller, name, Access::Read).await?, None);
+                    return Ok(Info { summary, files: Vec::new() });
+                }
+                Err(error) => return Err(error),
             };
         let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
         let mut files = if with_files { tree.files("", "", usize::MAX).await? } else { Vec::new() };

@@ -85,6 +85,15 @@ impl HubError {
         }
     }
 
+    /// Whether it says that `revision` is a `main` that has no commit yet, as on some legacy hubs.
+    pub(crate) fn is_unborn(&self, revision: &str) -> bool {
+        revision == "main"
+            && match self {
+                Self::Legacy(error) => error.absent() == Some(tessera_legacy::Absent::Revision),
+                error => matches!(error, Self::Catalog(CatalogError::RevisionNotFound(_))),
+            }
+    }
+
     /// Whether the same call may work later, and repeating it cannot do anything twice.
     pub fn is_worth_holding(&self) -> bool {
         self.kind() == ErrorKind::Retry

@@ -73,7 +73,13 @@ impl Hub {
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<Page<Summary>> {
-        match self.list_both(caller, filter, cursor, limit).await? {
+        let both = self.list_both(caller, filter, cursor, limit);
+        // A listing cannot change its kind of cursor once it has begun.
+        let both = match self.migration().filter(|_| cursor.is_none()) {
+            Some(migration) => migration.unless_off(both).await?.transpose()?.flatten(),
+            None => both.await?,
+        };
+        match both {
             Some(page) => Ok(page),
             None => self.list_here(caller, filter, |_| true, cursor, limit).await,
         }

@@ -106,12 +106,16 @@ impl Hub {
         paths.iter().try_for_each(|path| check_path(path))?;
         let question = |there| There::files_at(there, revision, &paths);
         let (repository, current) =
-            match self.open_at(caller, (name, revision), Access::Write, question).await? {
-                Side::There(answer) => answer,
-                Side::Here((repository, snapshot)) => {
+            match self.open_at(caller, (name, revision), Access::Write, question).await {
+                Ok(Side::There(answer)) => answer,
+                Ok(Side::Here((repository, snapshot))) => {
                     let found = self.files_at(&snapshot, &paths).await?.into_iter();
                     (repository.id, found.map(|found| Some(found?.1)).collect())
                 }
+                Err(error) if error.is_unborn(revision) => {
+                    (self.open(caller, name, Access::Write).await?.id, vec![None; files.len()])
+                }
+                Err(error) => return Err(error),
             };
         let (mut placements, mut expected) = (Vec::new(), Vec::new());
         for (file, current) in files.iter().zip(current) {

@@ -88,7 +88,12 @@ impl Migration {
             let agreed = match (ours, self.incarnation_there(name).await?) {
                 (None, None) => return Ok(seen),
                 (Some(ours), Some(theirs)) if ours.authority.legacy_id() == Some(&theirs.id) => {
-                    seen
+                    if ours.private == theirs.private {
+                        seen
+                    } else {
+                        let record = RepositoryRecord { id: ours.id, ..self.record_for(&theirs) };
+                        self.replace(name, seen.as_ref(), record).await?
+                    }
                 }
                 (_, Some(theirs)) => {
                     self.replace(name, seen.as_ref(), self.record_for(&theirs)).await?

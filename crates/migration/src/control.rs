@@ -76,6 +76,11 @@ impl Goals {
         narrow.copied().or(self.everything)
     }
 
+    pub(crate) fn switch_everything(&self) -> bool {
+        let mut narrow = self.accounts.values().chain(self.repositories.values());
+        self.everything == Some(Goal::Switch) && narrow.all(|goal| *goal == Goal::Switch)
+    }
+
     pub(crate) fn names(&self, name: &RepositoryName) -> bool {
         self.repositories.contains_key(name)
     }

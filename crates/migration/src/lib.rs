@@ -15,6 +15,7 @@
 //!
 //! The first three keep the promises, and are modelled in `models/switch.pml` and `import.pml`.
 
+mod absence;
 mod adopt;
 mod authority;
 mod control;
@@ -45,6 +46,7 @@ use tokio::time::Instant;
 pub use control::{Goal, Selection};
 pub use error::{Error, Result};
 pub use forward::Forwarded;
+pub use import::FailedHash;
 pub use report::{
     AccountStatus, Blocked, Finding, Phase, Plan, Remaining, RepositoryStatus, Stage, Status,
     Tally, Verification,
@@ -101,6 +103,8 @@ pub struct Shared {
     control: Mutex<Option<(Arc<control::Control>, Instant)>>,
     /// Incarnations that the legacy hub has vouched for since the start.
     vouched_for: Cache<RepositoryId, ()>,
+    /// Whether this node has seen that no repository is left to switch.
+    all_switched: tokio::sync::Mutex<bool>,
     /// When this node last asked the legacy hub about a token.
     tokens_asked: Cache<TokenId, Instant>,
     credit: tokio::sync::Mutex<work::Credit>,
@@ -137,6 +141,7 @@ impl Migration {
             metrics: metrics::Metrics::default(),
             control: Mutex::new(None),
             vouched_for: Cache::new(CACHED_ITEMS),
+            all_switched: tokio::sync::Mutex::default(),
             tokens_asked: Cache::new(CACHED_ITEMS),
             credit: tokio::sync::Mutex::default(),
             courtesy: work::Courtesy::new(settings.jobs.max(1)),

@@ -44,10 +44,10 @@ impl Migration {
         if secret.starts_with(OUR_PREFIX) {
             return Ok(None);
         }
-        if !self.is_verified().await? {
-            self.ask_about(secret).await?;
-        } else {
-            let _unanswered = timeout(OPINION_TIMEOUT, self.ask_about(secret)).await;
+        if let Some(Err(error)) = self.unless_off(self.ask_about(secret)).await?
+            && !self.is_verified().await?
+        {
+            return Err(error);
         }
         Ok(self.accounts.authenticate(secret).await?)
     }

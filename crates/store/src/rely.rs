@@ -7,7 +7,7 @@
 //! Every root is made here, whoever sends the file. The types carry the order: only
 //! [`Store::secure`] makes a [`Secured`], and only a `Secured` becomes a root.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
@@ -218,8 +218,11 @@ impl Store {
                 transaction.put(&repository.key(), &Purges);
             }
             if !root.inline {
-                let alias = FileHashAlias::key(repository, &secured.root.file_hash);
-                transaction.put(&alias, &FileHashAlias { sha256: *sha256 });
+                // Old Xet clients cut differently, so the root that is kept may have another hash.
+                for file_hash in BTreeSet::from([root.file_hash, secured.root.file_hash]) {
+                    let alias = FileHashAlias::key(repository, &file_hash);
+                    transaction.put(&alias, &FileHashAlias { sha256: *sha256 });
+                }
             }
             if self.commit(transaction).await?.is_some() {
                 return Ok(root);

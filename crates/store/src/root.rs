@@ -36,6 +36,11 @@ impl Root {
         repository.key().with(sha256.as_bytes())
     }
 
+    /// The name by which the chunk API finds it. An inline file has no alias, and goes by its SHA-256.
+    pub fn xet_hash(&self, sha256: Sha256) -> Hash {
+        if self.inline { sha256.into() } else { self.file_hash }
+    }
+
     /// The inverse of [`Self::key`].
     pub fn identify(key: &Key<Self>) -> (RepositoryId, Sha256) {
         let (repository, sha256) = key.suffix().split_at(16);

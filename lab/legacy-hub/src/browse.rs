@@ -26,17 +26,19 @@ pub(crate) fn repositories(call: &Call, dataset: bool) -> Reply {
             && call.parameter("author").is_none_or(|author| author == repository.name.owner())
     });
     let items = listed.map(|(number, repository)| {
-        let main = repository.revision(MAIN).expect("main cannot be deleted");
-        (number.to_string(), summary(repository, main))
+        (number.to_string(), summary(repository, repository.revision(MAIN).ok()))
     });
     page(call, "cursor", items)
 }
 
-pub(crate) fn repository(call: &Call, name: &Name, revision: &str) -> Reply {
+pub(crate) fn repository(call: &Call, name: &Name, revision: Option<&str>) -> Reply {
     let estate = call.hub.estate.read();
     let repository = call.caller.readable(&estate, name)?;
-    let commit = repository.revision(revision)?;
-    let siblings = commit.tree.iter().map(|(path, file)| {
+    let commit = match revision {
+        Some(revision) => Some(repository.revision(revision)?),
+        None => repository.revision(MAIN).ok(),
+    };
+    let siblings = commit.iter().flat_map(|commit| &commit.tree).map(|(path, file)| {
         if !call.flag("blobs") {
             return json!({ "rfilename": path });
         }
@@ -173,15 +175,15 @@ fn number(call: &Call, parameter: &str) -> Result<Option<usize>, Refusal> {
     call.parameter(parameter).map(str::parse).transpose().map_err(Refusal::invalid)
 }
 
-fn summary(repository: &Repository, commit: &Commit) -> Value {
+fn summary(repository: &Repository, commit: Option<&Commit>) -> Value {
     json!({
         "_id": format!("{:08x}{:016x}", repository.created_at, repository.number),
         "id": repository.name.id,
         "author": repository.name.owner(),
         "private": repository.private,
-        "sha": commit.id,
+        "sha": commit.map(|commit| &commit.id),
         "createdAt": date(repository.created_at),
-        "lastModified": date(commit.heading.date),
+        "lastModified": date(commit.map_or(repository.created_at, |commit| commit.heading.date)),
     })
 }
 

@@ -190,7 +190,7 @@ impl Repository {
 /// One line of the journal. It has been checked already, so applying it cannot fail.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
-    Create { name: Name, private: bool, initial: NewCommit },
+    Create { name: Name, private: bool, initial: Option<NewCommit> },
     Delete { repository: u64 },
     Hold { repository: u64, object: Object, date: u64 },
     Commit { repository: u64, branch: String, commit: NewCommit },
@@ -217,12 +217,12 @@ impl Estate {
                     number: self.last_number,
                     name: name.clone(),
                     private,
-                    created_at: initial.heading.date,
+                    created_at: initial.as_ref().map_or(0, |initial| initial.heading.date),
                     refs: BTreeMap::new(),
                     commits: HashMap::new(),
                     objects: BTreeMap::new(),
                 };
-                repository.commit(MAIN.into(), initial);
+                if let Some(initial) = initial { repository.commit(MAIN.into(), initial); }
                 self.numbers.insert(name, self.last_number);
                 self.repositories.insert(self.last_number, repository);
             }

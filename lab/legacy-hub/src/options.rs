@@ -41,6 +41,9 @@ pub struct Options {
     /// The size of those parts.
     #[arg(long, value_name = "SIZE", default_value = "100MB", value_parser = parse_bytes)]
     pub part_size: u64,
+    /// Makes new repositories with no commit, and so with no `main` until the first.
+    #[arg(long)]
+    pub born_empty: bool,
     /// Other legacy hubs, with the same operator's token, that share the downloads of generated
     /// files. They need no data of their own.
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::access::Caller;
-use crate::estate::{MAIN, Name, RefKind};
+use crate::estate::{Name, RefKind};
 use crate::refusal::{Refusal, Reply, json_reply};
 use crate::ticket::Ticket;
 use crate::{Hub, browse, download, upload, write};
@@ -86,8 +86,8 @@ pub(crate) async fn dispatch(hub: Arc<Hub>, request: Request) -> Reply {
 
 async fn api(call: Call, name: Name, method: &str, route: &[&str], body: &[u8]) -> Reply {
     match (method, route) {
-        ("GET", []) => browse::repository(&call, &name, MAIN),
-        ("GET", ["revision", revision]) => browse::repository(&call, &name, revision),
+        ("GET", []) => browse::repository(&call, &name, None),
+        ("GET", ["revision", revision]) => browse::repository(&call, &name, Some(revision)),
         ("GET", ["refs"]) => browse::refs(&call, &name),
         ("GET", ["commits", revision]) => browse::commits(&call, &name, revision),
         ("GET", ["tree", revision, directory @ ..]) => {

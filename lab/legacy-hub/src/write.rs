@@ -44,7 +44,8 @@ pub(crate) async fn create(call: Call, target: Target) -> Reply {
     call.caller.require_acting_for(name.owner())?;
     let (url, private) = (name.url(&call.origin), target.private.unwrap_or(false));
     let exists = Refusal::new(StatusCode::CONFLICT, "The repository exists").detail("url", &url);
-    let initial = NewCommit::initial(call.caller.name()?);
+    let initial = Some(NewCommit::initial(call.caller.name()?));
+    let initial = initial.filter(|_| !call.hub.options.born_empty);
     call.hub
         .change(move |estate| match estate.find(&name) {
             Some(_) => Err(exists),
@@ -124,12 +125,14 @@ pub(crate) async fn commit(call: Call, name: Name, branch: &str, body: &[u8]) ->
     let (made, id) = oneshot::channel();
     change(&call, name, move |repository| {
         let head = repository.target(RefKind::Branch, &branch);
-        let head = head.ok_or_else(|| Refusal::no_revision(&branch))?;
-        if parent_commit.is_some_and(|parent| !head.id.starts_with(&parent)) {
+        if head.is_none() && branch != MAIN {
+            return Err(Refusal::no_revision(&branch));
+        }
+        if parent_commit.is_some_and(|parent| head.is_none_or(|head| !head.id.starts_with(&parent))) {
             return Err(Refusal::new(StatusCode::PRECONDITION_FAILED, "The branch has moved"));
         }
-        let edits = edits(repository, head.tree.clone(), lines)?;
-        let (parent, message) = (Some(head.id.clone()), description.unwrap_or_default());
+        let edits = edits(repository, head.map(|head| head.tree.clone()).unwrap_or_default(), lines)?;
+        let (parent, message) = (head.map(|head| head.id.clone()), description.unwrap_or_default());
         let heading = Heading { parent, title: summary, message, author, date: now() };
         let commit = NewCommit::new(heading, edits);
         made.send(commit.id.clone()).ok();

@@ -4,17 +4,19 @@
 //! and a download that began before the switch ends after it.
 //!
 //! Invariant (exact): a read of a whole file releases its last bytes only once their hash has been
-//! seen to be right. A range of a large file cannot be checked, and is as good as the legacy hub's.
+//! seen to be right. A range of a large file cannot be checked: it is as good as the legacy hub's,
+//! and is refused once a worker has seen that file fail its hash.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tessera_catalog::{BlobId, CommitId, Repository};
 use tessera_chunking::{Sha256, Sha256Hasher};
 use tessera_legacy::Object;
-use tessera_store::{FileId, RepositoryId};
+use tessera_migration::FailedHash;
+use tessera_store::{FileId, Purged, RepositoryId};
 
 use super::Forwarding;
 use crate::{ContentTicket, Hub, HubError, Result, hold};
@@ -41,10 +43,20 @@ impl Hub {
             })
             .await;
         }
-        if self.is_purged(repository.id, ticket.sha256).await? {
-            return Err(missing());
-        }
         let object = Object { sha256: ticket.sha256, size: ticket.size };
+        let is_whole = range == (0..object.size);
+        let keys = (
+            &Purged::key(repository.id, &object.sha256),
+            &FailedHash::key(repository.id, object.sha256),
+        );
+        let read = || self.store.metadata().get_together(keys).err_into::<tessera_store::Error>();
+        match hold(read).await? {
+            (Some(_), _) => return Err(missing()),
+            (_, Some(_)) if !is_whole && !range.is_empty() => {
+                return Err(HubError::DamagedOnLegacy(object.sha256.to_string()));
+            }
+            _ => {}
+        }
         let mut relay = Relay {
             hub: self.clone(),
             file: FileId { repository: repository.id, sha256: object.sha256 },
@@ -54,7 +66,7 @@ impl Hub {
                 .download(&repository.name, object, range.clone())
                 .err_into()
                 .boxed(),
-            hasher: (range == (0..object.size)).then(Sha256Hasher::new),
+            hasher: is_whole.then(Sha256Hasher::new),
             left: range,
         };
         // A failure to begin can still be given a status.

@@ -36,7 +36,7 @@ impl There<'_> {
                     return Err(missing());
                 };
                 self.forwarding.sizes.insert(FileId { repository, sha256 }, size);
-                let xet_hash = root.map_or(Hash::from(sha256), |root| root.value.file_hash);
+                let xet_hash = root.map_or(Hash::from(sha256), |root| root.value.xet_hash(sha256));
                 FileInfo::new(tessera_catalog::File::lfs(sha256, size), Some(xet_hash))
             }
         };
@@ -196,7 +196,7 @@ impl There<'_> {
             let item = match file {
                 None => Item::Folder(BlobId::of(format!("{revision}:{path}").as_bytes())),
                 Some(file @ legacy::File { sha256: Some(sha256), .. }) => {
-                    let xet_hash = roots.next().flatten().map(|root| root.file_hash);
+                    let xet_hash = roots.next().flatten().map(|root| root.xet_hash(sha256));
                     (!purged.contains(&sha256)).then(|| Item::File(describe(file, xet_hash)))?
                 }
                 Some(file) => Item::File(describe(file, None)),

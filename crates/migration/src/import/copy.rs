@@ -7,6 +7,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Record, Transaction};
 use tessera_legacy::{self as legacy, Absent};
 use tessera_runtime::fault;
 use tessera_store::{self as store, Claim, Origin, RepositoryId, WriteOptions};
@@ -16,6 +19,22 @@ use crate::{Error, Migration, Result};
 
 /// How many bad files one attempt names before it gives up on the rest.
 const MAX_NAMED: usize = 20;
+
+/// Marks a large file whose bytes on the legacy hub were seen to have another hash. A range of it
+/// cannot be checked, so gateways relay none. Once the file has a root, this means nothing.
+#[derive(Serialize, Deserialize)]
+pub struct FailedHash;
+
+impl Record for FailedHash {
+    const TABLE: &'static str = "migration-failed-hash";
+}
+
+impl FailedHash {
+    /// The key of a file's mark.
+    pub fn key(repository: RepositoryId, sha256: Sha256) -> Key<Self> {
+        repository.key().with(sha256.as_bytes())
+    }
+}
 
 impl Migration {
     /// Copies files in order, going on past those that are bad.
@@ -62,6 +81,9 @@ impl Migration {
         let reason = match self.store.write(repository, claim, options, body.boxed()).await {
             Ok(_) | Err(store::Error::Purged { .. }) => return Ok(()),
             Err(store::Error::WrongSha256 { actual, .. }) => {
+                let mut transaction = Transaction::new(repository.partition());
+                transaction.put(&FailedHash::key(repository, sha256), &FailedHash);
+                self.metadata.commit(transaction).await.map(drop)?;
                 format!("the legacy hub's bytes have another hash, {actual}")
             }
             Err(store::Error::Body(cause)) => blame(cause)?,

@@ -21,6 +21,7 @@ use tessera_legacy::{StoredObject, all_pages};
 use tessera_metadata::Transaction;
 use tessera_store::RepositoryId;
 
+pub use copy::FailedHash;
 pub(crate) use strand::{Strand, StrandId, Wanted};
 
 use crate::work::Task;

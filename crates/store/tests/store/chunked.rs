@@ -6,10 +6,10 @@ use bytes::Bytes;
 use futures::stream;
 use tessera_chunking::{Chunker, Hash, Sha256, TreeHasher, verification_hash};
 use tessera_store::{
-    Error, Grantee, Pin, RepositoryId, Root, StatedFile, Store, Term, Upload, UploadId,
+    Error, Grantee, Pin, RepositoryId, Root, StatedFile, Store, Term, Upload, UploadId, WriteOptions,
 };
 
-use crate::fixture::{MIB, assert_reads, edited, noise, records, repository, store, write};
+use crate::fixture::{claim, write_as, MIB, assert_reads, edited, noise, records, repository, store, write};
 
 fn upload(repository: RepositoryId, user: u8) -> Upload {
     Upload { repository, id: UploadId::random(), grantee: Grantee([user; 16]) }
@@ -129,4 +129,17 @@ async fn a_miss_is_answered_with_the_file_that_is_being_replaced() {
     let first = Hash::of_chunk(&chunks(&edited(&old, 0..10, 9))[0]);
     let offered = store.offer(&upload(repository, 1), &first, async |_| false).await.unwrap();
     assert!(offered.iter().any(|pack| pack.hash == tree(&chunks(&old)).pack_hash()));
+}
+
+#[tokio::test]
+async fn an_inline_file_sent_again_in_other_chunks_is_found_by_the_hash_that_it_shows() {
+    let (store, upload, file) = (store(), upload(repository("a"), 1), noise(1, MIB));
+    let inline = WriteOptions { inline: true, ..WriteOptions::default() };
+    write_as(&store, upload.repository, claim(&file), inline, &file).await.unwrap();
+    let chunks: Vec<_> = file.chunks(100_000).map(Bytes::copy_from_slice).collect();
+    let pack = tree(&chunks).pack_hash();
+    send(&store, &upload, pack, &chunks).await.unwrap();
+    let (sha256, root) = store.accept(&upload, &[stated(pack, 0, &chunks)]).await.unwrap().remove(0);
+    let found = store.sha256_of(upload.repository, &root.xet_hash(sha256)).await.unwrap();
+    assert_eq!(found, Some(sha256));
 }

@@ -1,5 +1,6 @@
 //! Live migration, on real processes. Gates hold them between the steps of the protocol.
 
+mod oddities;
 mod operating;
 mod remade;
 mod survival;
