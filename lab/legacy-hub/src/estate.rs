@@ -222,7 +222,9 @@ impl Estate {
                     commits: HashMap::new(),
                     objects: BTreeMap::new(),
                 };
-                if let Some(initial) = initial { repository.commit(MAIN.into(), initial); }
+                if let Some(initial) = initial {
+                    repository.commit(MAIN.into(), initial);
+                }
                 self.numbers.insert(name, self.last_number);
                 self.repositories.insert(self.last_number, repository);
             }

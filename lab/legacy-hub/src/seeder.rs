@@ -49,7 +49,11 @@ impl Seeder {
     pub fn create(&mut self, id: &str, private: bool) -> anyhow::Result<()> {
         let name = Name { dataset: false, id: id.into() };
         ensure!(self.estate.find(&name).is_none(), "{id} has been seeded already");
-        self.record(Change::Create { initial: Some(NewCommit::initial(name.owner())), name, private })
+        self.record(Change::Create {
+            initial: Some(NewCommit::initial(name.owner())),
+            name,
+            private,
+        })
     }
 
     /// Commits files to a repository's main branch, and returns the commit's id.

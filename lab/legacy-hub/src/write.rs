@@ -128,10 +128,12 @@ pub(crate) async fn commit(call: Call, name: Name, branch: &str, body: &[u8]) ->
         if head.is_none() && branch != MAIN {
             return Err(Refusal::no_revision(&branch));
         }
-        if parent_commit.is_some_and(|parent| head.is_none_or(|head| !head.id.starts_with(&parent))) {
+        if parent_commit.is_some_and(|parent| head.is_none_or(|head| !head.id.starts_with(&parent)))
+        {
             return Err(Refusal::new(StatusCode::PRECONDITION_FAILED, "The branch has moved"));
         }
-        let edits = edits(repository, head.map(|head| head.tree.clone()).unwrap_or_default(), lines)?;
+        let edits =
+            edits(repository, head.map(|head| head.tree.clone()).unwrap_or_default(), lines)?;
         let (parent, message) = (head.map(|head| head.id.clone()), description.unwrap_or_default());
         let heading = Heading { parent, title: summary, message, author, date: now() };
         let commit = NewCommit::new(heading, edits);

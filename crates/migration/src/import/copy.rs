@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
 use serde::{Deserialize, Serialize};
+use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Record, Transaction};
 use tessera_legacy::{self as legacy, Absent};
+use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::fault;
 use tessera_store::{self as store, Claim, Origin, RepositoryId, WriteOptions};
 

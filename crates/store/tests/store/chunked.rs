@@ -6,10 +6,13 @@ use bytes::Bytes;
 use futures::stream;
 use tessera_chunking::{Chunker, Hash, Sha256, TreeHasher, verification_hash};
 use tessera_store::{
-    Error, Grantee, Pin, RepositoryId, Root, StatedFile, Store, Term, Upload, UploadId, WriteOptions,
+    Error, Grantee, Pin, RepositoryId, Root, StatedFile, Store, Term, Upload, UploadId,
+    WriteOptions,
 };
 
-use crate::fixture::{claim, write_as, MIB, assert_reads, edited, noise, records, repository, store, write};
+use crate::fixture::{
+    MIB, assert_reads, claim, edited, noise, records, repository, store, write, write_as,
+};
 
 fn upload(repository: RepositoryId, user: u8) -> Upload {
     Upload { repository, id: UploadId::random(), grantee: Grantee([user; 16]) }
@@ -139,7 +142,8 @@ async fn an_inline_file_sent_again_in_other_chunks_is_found_by_the_hash_that_it_
     let chunks: Vec<_> = file.chunks(100_000).map(Bytes::copy_from_slice).collect();
     let pack = tree(&chunks).pack_hash();
     send(&store, &upload, pack, &chunks).await.unwrap();
-    let (sha256, root) = store.accept(&upload, &[stated(pack, 0, &chunks)]).await.unwrap().remove(0);
+    let (sha256, root) =
+        store.accept(&upload, &[stated(pack, 0, &chunks)]).await.unwrap().remove(0);
     let found = store.sha256_of(upload.repository, &root.xet_hash(sha256)).await.unwrap();
     assert_eq!(found, Some(sha256));
 }

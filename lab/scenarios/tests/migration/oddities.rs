@@ -1,8 +1,8 @@
 //! Legacy hubs and operators that do not behave as ours usually do.
 
 use anyhow::{Result, ensure};
-use lab_scenarios::eventually;
 use lab_driver::{Client, Edit, Protocol};
+use lab_scenarios::eventually;
 
 use crate::world::{ADA, BOB, Setup, WEIGHTS, World, ensure_file, texts, weights};
 
@@ -37,7 +37,8 @@ async fn a_repository_made_private_behind_our_back_before_the_start_stays_privat
     // No route that we rely on does this, but a real hub has a page of settings.
     world.legacy.process.kill();
     let journal = world.legacy.data().join("journal.ndjson");
-    let hidden = std::fs::read_to_string(&journal)?.replace("\"private\":false", "\"private\":true");
+    let hidden =
+        std::fs::read_to_string(&journal)?.replace("\"private\":false", "\"private\":true");
     std::fs::write(journal, hidden)?;
     world.legacy.process.restart().await?;
 
@@ -47,7 +48,8 @@ async fn a_repository_made_private_behind_our_back_before_the_start_stays_privat
 }
 
 #[tokio::test]
-async fn a_hub_that_is_turned_off_unverified_holds_up_no_listing_and_no_stale_token() -> Result<()> {
+async fn a_hub_that_is_turned_off_unverified_holds_up_no_listing_and_no_stale_token() -> Result<()>
+{
     let mut world = World::start().await?;
     world.old_model(ID).await?;
     world.switch_all().await?;
@@ -74,7 +76,10 @@ async fn no_range_is_relayed_of_a_file_that_is_known_to_fail_its_hash() -> Resul
         ensure!(model.pull_range(protocol, "main", WEIGHTS, 100..200).await.is_err(), "{protocol}");
     }
     model.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
-    ensure!(model.pull_range(Protocol::WholeFile, "main", WEIGHTS, 100..200).await? == weights(0)[100..200]);
+    ensure!(
+        model.pull_range(Protocol::WholeFile, "main", WEIGHTS, 100..200).await?
+            == weights(0)[100..200]
+    );
     Ok(())
 }
 
