@@ -14,3 +14,5 @@ test that would now fail without it. Add new ones at the end.
 | A repository that a gateway had seen as public, and that was then made private on the legacy hub, became public again at its switch. | Review | The record follows the legacy hub's visibility, as well as its incarnation. | `a_repository_made_private_behind_our_back_before_the_start_stays_private` |
 | A file that was stored inline and also named as a large one could show a Xet hash that led nowhere, so only old clients could read it. | Review | An inline root goes by its SHA-256, and a root that is kept gets an alias for its own hash. | `a_purged_file_that_comes_back_inline_can_be_read_by_both_protocols`, `an_inline_file_sent_again_in_other_chunks_is_found_by_the_hash_that_it_shows` |
 | Ranges of a legacy file were still relayed after a worker had seen it fail its hash. | Review | The worker leaves a mark, and gateways refuse. | `no_range_is_relayed_of_a_file_that_is_known_to_fail_its_hash` |
+| A read-only legacy token could purge at once, and write after the switch. | The second legacy hub | If `whoami` gives the token's role, it is kept. A hub that does not say still leaves this open. | `a_token_that_the_legacy_hub_calls_read_only_gains_no_right_to_write` |
+| `tessera pull` of a damaged file tried for 56 s, and then exited with the code for "try again". | Trying the commands by hand | The gateway names damage in `X-Error-Code`, and the client believes it. | `a_pull_of_a_damaged_file_exits_with_the_code_for_damage` |

@@ -13,7 +13,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::{Timestamp, random};
 
-use crate::{Accounts, AccountsError, MAX_ATTEMPTS, Result, Scope};
+use crate::{Access, Accounts, AccountsError, MAX_ATTEMPTS, Result, Scope};
 
 /// Names a token without granting anything: the first eight bytes of its hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -139,6 +139,7 @@ impl Accounts {
         hash: Sha256,
         user: &str,
         organisations: BTreeSet<String>,
+        access: Access,
     ) -> Result<()> {
         let now = Timestamp::now();
         let adoption = Adoption { organisations, checked_at: now, disowned: false };
@@ -147,7 +148,7 @@ impl Accounts {
             old => Some(Token {
                 hash,
                 user: user.to_owned(),
-                scope: Scope::everything(),
+                scope: Scope { access, ..Scope::everything() },
                 created_at: old.map_or(now, |old| old.created_at),
                 revoked: false,
                 adoption: Some(adoption.clone()),

@@ -35,6 +35,9 @@ pub enum Error {
     /// The hub would not take the chunks that a push named.
     #[error("the hub refused the upload: {0}")]
     Refused(String),
+    /// The hub says that its own copy is damaged.
+    #[error("{0}")]
+    Damaged(String),
     /// The connection failed.
     #[error("the connection to the hub failed: {}", root_cause(.0))]
     Connection(reqwest::Error),
@@ -82,7 +85,7 @@ impl Error {
                 _ => ErrorKind::Invalid,
             },
             Self::Connection(_) | Self::Stalled(_) | Self::Garbled(_) => ErrorKind::Retry,
-            Self::Mismatch(_) => ErrorKind::Corrupt,
+            Self::Mismatch(_) | Self::Damaged(_) => ErrorKind::Corrupt,
             Self::File { cause, .. } => match cause.kind() {
                 io::ErrorKind::NotFound => ErrorKind::NotFound,
                 io::ErrorKind::PermissionDenied => ErrorKind::Denied,

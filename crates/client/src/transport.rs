@@ -159,9 +159,13 @@ impl Transport {
         }
         let header = answer.headers().get("x-error-message");
         let header = header.map(|text| String::from_utf8_lossy(text.as_bytes()).into_owned());
+        let is_damaged = answer.headers().get("x-error-code").is_some_and(|code| code == "Damaged");
         let body: Value = self.json(answer).await.unwrap_or_default();
         let message = body["error"].as_str().map(String::from).or(header);
         let message = message.unwrap_or_else(|| status.canonical_reason().unwrap_or("").to_owned());
-        Err(Error::Answer { status: status.as_u16(), message })
+        Err(match is_damaged {
+            true => Error::Damaged(message),
+            false => Error::Answer { status: status.as_u16(), message },
+        })
     }
 }

@@ -10,10 +10,10 @@ pub type Result<T> = std::result::Result<T, Error>;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// A chunk does not decode to the length and checksum in its pack's table.
-    #[error("chunk {0} is damaged; run `tessera check --read-data` to list the files affected")]
+    #[error("chunk {0} fails its checksum")]
     DamagedChunk(Hash),
     /// A table, page or index is cut short, fails its checksum or contradicts itself.
-    #[error("a {0} is damaged; run `tessera check` to list the files affected")]
+    #[error("a {0} is damaged")]
     Damaged(&'static str),
     /// The bytes were written by a later release.
     #[error("a {format} has version {version}, which this release cannot read; upgrade this node")]

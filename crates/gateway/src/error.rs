@@ -56,7 +56,8 @@ impl ApiError {
             ErrorKind::Full => StatusCode::INSUFFICIENT_STORAGE,
             ErrorKind::Corrupt | ErrorKind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
         };
-        Self::new(status, message)
+        let code = (kind == ErrorKind::Corrupt).then_some("Damaged");
+        Self { code, ..Self::new(status, message) }
     }
 
     pub(crate) fn with_url(self, url: String) -> Self {

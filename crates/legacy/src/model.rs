@@ -24,6 +24,8 @@ pub struct Identity {
     pub user: String,
     /// The organisations that they belong to.
     pub organisations: Vec<String>,
+    /// Whether the hub says that the token may not write. Not every hub says.
+    pub reads_only: bool,
 }
 
 /// Where the next page of a listing starts.

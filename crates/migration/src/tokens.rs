@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessera_accounts::{Caller, TokenId};
+use tessera_accounts::{Access, Caller, TokenId};
 use tessera_chunking::Sha256;
 use tokio::time::{Instant, timeout};
 
@@ -57,7 +57,8 @@ impl Migration {
         match self.legacy.whoami(secret).await? {
             Some(identity) => {
                 let organisations = identity.organisations.into_iter().collect();
-                self.accounts.adopt(hash, &identity.user, organisations).await?;
+                let access = if identity.reads_only { Access::Read } else { Access::Write };
+                self.accounts.adopt(hash, &identity.user, organisations, access).await?;
             }
             None => self.accounts.disown(TokenId::of(hash)).await?,
         }

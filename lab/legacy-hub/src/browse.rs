@@ -14,7 +14,12 @@ use crate::routes::{Call, parse};
 
 pub(crate) fn whoami(call: &Call) -> Reply {
     let organisations = call.caller.organisations().iter().map(|name| json!({ "name": name }));
-    json_reply(json!({ "name": call.caller.name()?, "orgs": Vec::from_iter(organisations) }))
+    let name = call.caller.name()?;
+    let mut answer = json!({ "name": name, "orgs": Vec::from_iter(organisations) });
+    if call.hub.options.readers.iter().any(|reader| reader == name) {
+        answer["auth"] = json!({ "accessToken": { "role": "read" } });
+    }
+    json_reply(answer)
 }
 
 pub(crate) fn repositories(call: &Call, dataset: bool) -> Reply {

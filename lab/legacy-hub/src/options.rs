@@ -44,6 +44,9 @@ pub struct Options {
     /// Makes new repositories with no commit, and so with no `main` until the first.
     #[arg(long)]
     pub born_empty: bool,
+    /// Users whose tokens `whoami` calls read-only, as some hubs do. This one does not enforce it.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub readers: Vec<String>,
     /// Other legacy hubs, with the same operator's token, that share the downloads of generated
     /// files. They need no data of their own.
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]

@@ -6,6 +6,7 @@ use axum::extract::{Path, Query, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use tessera_accounts::Access;
 use tessera_chunking::Sha256;
 use tessera_migration::{
     Goal, Migration, Plan, Remaining, RepositoryStatus, Selection, Status, Verification,
@@ -193,7 +194,7 @@ async fn import_tokens(
     Json(imported): Json<ImportedTokens>,
 ) -> Result<Json<()>> {
     for ImportedToken { sha256, user, organisations } in imported.tokens {
-        admin.accounts.adopt(sha256, &user, organisations).await?;
+        admin.accounts.adopt(sha256, &user, organisations, Access::Write).await?;
     }
     Ok(Json(()))
 }

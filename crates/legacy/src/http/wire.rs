@@ -15,6 +15,8 @@ pub(super) struct Whoami {
     name: String,
     #[serde(default)]
     orgs: Vec<Named>,
+    #[serde(default)]
+    auth: Value,
 }
 
 #[derive(Deserialize)]
@@ -23,8 +25,12 @@ struct Named {
 }
 
 impl From<Whoami> for model::Identity {
-    fn from(Whoami { name, orgs }: Whoami) -> Self {
-        Self { user: name, organisations: orgs.into_iter().map(|named| named.name).collect() }
+    fn from(Whoami { name, orgs, auth }: Whoami) -> Self {
+        Self {
+            user: name,
+            organisations: orgs.into_iter().map(|named| named.name).collect(),
+            reads_only: auth["accessToken"]["role"] == "read",
+        }
     }
 }
 

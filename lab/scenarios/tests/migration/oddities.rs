@@ -48,6 +48,17 @@ async fn a_repository_made_private_behind_our_back_before_the_start_stays_privat
 }
 
 #[tokio::test]
+async fn a_token_that_the_legacy_hub_calls_read_only_gains_no_right_to_write() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--readers=ada"], ..Setup::default() }).await?;
+    let model = world.old_model(ID).await?;
+    let sha256 = texts(&model.large_files().await?.into(), "fileOid").remove(0);
+    ensure!(model.purge(&sha256).await.is_err_and(|error| error.status() == Some(403)));
+    world.switch_all().await?;
+    ensure!(model.delete().await.is_err_and(|error| error.status() == Some(403)));
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
 async fn a_hub_that_is_turned_off_unverified_holds_up_no_listing_and_no_stale_token() -> Result<()>
 {
     let mut world = World::start().await?;

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use lab_cluster::ADMIN_TOKEN;
 use lab_driver::{Edit, Protocol};
 use lab_scenarios::files::{MIB, ensure_same, mixture, noise};
 
@@ -26,6 +27,24 @@ fn pack(scene: &Scene) -> Result<(PathBuf, Vec<u8>)> {
         .max_by_key(|path| path.metadata().map_or(0, |file| file.len()))
         .unwrap();
     Ok((path.clone(), fs::read(path)?))
+}
+
+#[tokio::test]
+async fn a_pull_of_a_damaged_file_exits_with_the_code_for_damage() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.engine.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?;
+    let (path, mut object) = pack(&scene)?;
+    object[MIB / 2] ^= 1;
+    scene.node.process.kill();
+    fs::write(path, object)?;
+    scene.node.process.restart().await?;
+
+    let folder = tempfile::tempdir()?;
+    let mut pull = tokio::process::Command::new(lab_cluster::binary("tessera")?);
+    pull.args(["pull", scene.engine.id(), "--url", &scene.node.url, "--token", ADMIN_TOKEN]);
+    let output = pull.current_dir(&folder).output().await?;
+    assert_eq!(output.status.code(), Some(6), "{output:?}");
+    Ok(())
 }
 
 #[tokio::test]
