@@ -1,41 +1,28 @@
 //! How the steps of a long walk over the store are repeated, overlapped and paid for.
 
-use std::time::Duration;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::Hash;
 use tessera_metadata::Key;
 use tessera_runtime::ErrorKind;
 use tessera_store::PackRecord;
-use tokio::time::{Instant, sleep};
 
-use crate::{Result, Settings};
+use crate::{Error, Result, Settings};
 
 /// What a request that moves no bytes counts for against a rate limit.
 pub(crate) const REQUEST_BYTES: u64 = 64 << 10;
-
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// Repeats a step while an engine is unavailable, so that an election does not cost a whole run.
 pub(crate) async fn patiently<T, F>(settings: &Settings, step: impl Fn() -> F) -> Result<T>
 where
     F: Future<Output = Result<T>>,
 {
-    let (mut first_failure, mut pause) = (None, FIRST_PAUSE);
-    loop {
-        match step().await {
-            Err(error)
-                if error.kind() == ErrorKind::Retry
-                    && first_failure.get_or_insert_with(Instant::now).elapsed()
-                        < settings.patience =>
-            {
-                tracing::debug!(%error, "trying again");
-            }
-            outcome => return outcome,
+    let may_pass = |error: &Error| error.kind() == ErrorKind::Retry;
+    // One step may outlast all our patience, which therefore runs from its first failure.
+    match step().await {
+        Err(error) if may_pass(&error) => {
+            tessera_runtime::patiently(settings.patience, may_pass, step).await
         }
-        sleep(pause).await;
-        pause = LONGEST_PAUSE.min(pause * 2);
+        outcome => outcome,
     }
 }
 

@@ -159,15 +159,6 @@ impl Migration {
 
 /// Repeats a step before or after a forward, since the write as a whole cannot be repeated.
 async fn patiently<T, F: Future<Output = Result<T>>>(step: impl Fn() -> F) -> Result<T> {
-    let began = Instant::now();
-    loop {
-        match step().await {
-            Err(error)
-                if error.kind() == ErrorKind::Retry && began.elapsed() < LONGEST_RETRYING =>
-            {
-                sleep(RETRY_PAUSE).await;
-            }
-            outcome => return outcome,
-        }
-    }
+    let may_pass = |error: &Error| error.kind() == ErrorKind::Retry;
+    tessera_runtime::patiently(LONGEST_RETRYING, may_pass, step).await
 }

@@ -5,6 +5,7 @@
 
 mod clock;
 mod error;
+mod patience;
 mod pool;
 mod throttle;
 
@@ -13,6 +14,7 @@ pub mod simulation;
 
 pub use clock::Timestamp;
 pub use error::ErrorKind;
+pub use patience::patiently;
 pub use pool::{Pool, Share};
 pub use throttle::Throttle;
 

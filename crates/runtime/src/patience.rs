@@ -1,0 +1,32 @@
+//! Waiting out a failure that may pass. Every layer that repeats a step does so here.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::random;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+/// Short, since a client's HEAD has only ten seconds in all.
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+/// Repeats `step`, which must be safe to repeat, while its error `may_pass` and `patience` lasts.
+pub async fn patiently<T, E: Display, F: Future<Output = Result<T, E>>>(
+    patience: Duration,
+    may_pass: impl Fn(&E) -> bool,
+    mut step: impl FnMut() -> F,
+) -> Result<T, E> {
+    let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
+    loop {
+        match step().await {
+            Err(error) if may_pass(&error) && began.elapsed() < patience => {
+                tracing::debug!(%error, "trying again");
+            }
+            outcome => return outcome,
+        }
+        // The random part keeps those who failed together from coming back together.
+        sleep(pause.mul_f64(0.5 + random::<f64>() / 2.0)).await;
+        pause = LONGEST_PAUSE.min(pause * 2);
+    }
+}
