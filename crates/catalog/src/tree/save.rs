@@ -4,28 +4,9 @@
 //! that nothing names are harmless, and go with their repository.
 
 use tessera_metadata::{MAX_BYTES, MAX_OPERATIONS, Transaction};
-use tessera_store::RepositoryId;
 
-use super::{Edit, Node, Tree, TreeId};
-use crate::{Catalog, Result};
-
-impl Catalog {
-    /// Stores the tree that `edit` makes of `base`. Paths and roots are taken on trust.
-    pub async fn write_tree(
-        &self,
-        repository: RepositoryId,
-        base: TreeId,
-        edit: &Edit,
-    ) -> Result<TreeId> {
-        let mut tree = self.tree(repository, base);
-        tree.apply(edit).await?;
-        let rest = tree.save().await?;
-        if !rest.is_empty() {
-            self.commit_while_alive(repository, rest).await?;
-        }
-        Ok(tree.id)
-    }
-}
+use super::{Node, Tree};
+use crate::Result;
 
 impl Tree<'_> {
     /// Stores all but the last of the drafts. The transaction that holds those is less than half

@@ -93,10 +93,11 @@ async fn check(edits: Vec<Vec<Step>>, probes: Vec<String>, limit: usize) {
         let (base, mut model) = versions.last().unwrap().clone();
         let mut edit = Edit::default();
         steps.into_iter().for_each(|step| take(step, &mut edit, &mut model));
-        versions.push((
-            world.catalog.write_tree(world.repository.id, base, &edit).await.unwrap(),
-            model,
-        ));
+        let mut tree = world.catalog.tree(world.repository.id, base);
+        tree.apply(&edit).await.unwrap();
+        let rest = tree.save().await.unwrap();
+        assert!(world.store.metadata().commit(rest).await.unwrap().is_committed());
+        versions.push((tree.id(), model));
     }
     let reader = world.other_node();
     for (id, model) in versions {
