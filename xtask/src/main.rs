@@ -1,6 +1,7 @@
 //! The project's chores. Each does its own set-up, so that it works on a fresh machine.
 
 mod demo;
+mod fuzz;
 mod setup;
 mod step;
 mod test;
@@ -27,6 +28,14 @@ enum Task {
     },
     /// Check the models in models/, and that each of their planted bugs is caught.
     Models,
+    /// Fuzz one family of parsers, guided by coverage. It needs nightly Rust and cargo-fuzz.
+    Fuzz {
+        /// One of the targets in lab/fuzz, such as `requests`.
+        target: String,
+        /// For how long.
+        #[arg(long, default_value_t = 300)]
+        seconds: u32,
+    },
     /// Fetch the clients and daemons that the tests run.
     Setup,
 }
@@ -38,6 +47,7 @@ fn main() -> anyhow::Result<()> {
         Task::Test => test::everything(),
         Task::Nextest { arguments } => test::nextest(&arguments),
         Task::Models => test::models(),
+        Task::Fuzz { target, seconds } => fuzz::run(&target, seconds),
         Task::Setup => setup::fetch_tools(),
     }
 }

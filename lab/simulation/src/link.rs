@@ -77,10 +77,11 @@ impl Link {
         let (there, back) = (climate.hop(), climate.hop());
         let outcome = match fate {
             Fate::Answered => Ok(self.exchange(there, back, writes, call, effect).await),
-            Fate::Stalled if chance(0.5) => {
-                Ok(self.exchange(climate.stall(), back, writes, call, effect).await)
+            Fate::Stalled => {
+                let (is_before, stall) = (chance(0.5), self.weather.lock().stall(climate));
+                let (there, back) = if is_before { (stall, back) } else { (there, stall) };
+                Ok(self.exchange(there, back, writes, call, effect).await)
             }
-            Fate::Stalled => Ok(self.exchange(there, climate.stall(), writes, call, effect).await),
             Fate::Frozen => {
                 let thaw = Some(Instant::now() + climate.stall());
                 let earlier = *self.frozen_until.lock();

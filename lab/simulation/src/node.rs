@@ -16,7 +16,7 @@ use tessera_store::{Config, Store};
 use crate::content::BLOCK_BYTES;
 use crate::dice::{chance, one_of};
 use crate::link::Link;
-use crate::weather::Weather;
+use crate::weather::{Weather, racing_stall};
 use crate::world::{World, at_once};
 
 const TOKEN: &str = "operator";
@@ -86,5 +86,15 @@ impl Node {
         }
         *self.link.weather.lock() = Weather::draw();
         self.link.life.run_until_cancelled(operation(self)).await
+    }
+
+    /// Runs one operation on a node of its own, with stalls at every turn.
+    pub(crate) async fn race(world: &Arc<World>, name: &str, operation: impl AsyncFnOnce(&Self)) {
+        if chance(0.7) {
+            tokio::time::sleep(racing_stall()).await;
+        }
+        let node = Self::start(world, name);
+        *node.link.weather.lock() = Weather::of_a_race();
+        node.link.life.run_until_cancelled(operation(&node)).await;
     }
 }

@@ -14,7 +14,7 @@ use crate::{Promise, Violation, collection, migration};
 /// In virtual time. A story that is still going by then is waiting for something that never comes.
 const LONGEST_STORY: Duration = Duration::from_secs(60 * 24 * 3600);
 
-/// Every bug that `models/` names, with the story that exposes it.
+/// Every bug that `models/` names, with the story that exposes it soonest.
 pub const BUGS: &[(&str, Story)] = &[
     ("BUG_CHECK_BEFORE_PIN", Story::Collection),
     ("BUG_COMMIT_UNFENCED", Story::Collection),
@@ -23,17 +23,17 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_MARK_BEFORE_CONDEMN", Story::Collection),
     ("BUG_NO_INTENT", Story::Collection),
     ("BUG_NO_RESCUE", Story::Collection),
-    ("BUG_ROOTS_BEFORE_PINS", Story::Collection),
-    ("BUG_SWEEP_ALL_UNMARKED", Story::Collection),
-    ("BUG_SWEEP_ON_FLAG", Story::Collection),
+    ("BUG_ROOTS_BEFORE_PINS", Story::SweepRace),
+    ("BUG_SWEEP_ALL_UNMARKED", Story::SweepRace),
+    ("BUG_SWEEP_ON_FLAG", Story::SweepRace),
     ("BUG_ACK_UNCHECKED", Story::Migration),
     ("BUG_ACK_WHILE_SEALED", Story::Migration),
     ("BUG_CACHED_AUTHORITY", Story::Migration),
     ("BUG_LIST_BEFORE_SEAL", Story::Migration),
-    ("BUG_READ_UNCHECKED", Story::Migration),
-    ("BUG_REFS_UNFENCED", Story::Migration),
-    ("BUG_STORED_MEANS_IMPORTED", Story::Migration),
-    ("BUG_SWITCH_ON_STATE", Story::Migration),
+    ("BUG_READ_UNCHECKED", Story::SwitchRace),
+    ("BUG_REFS_UNFENCED", Story::SwitchRace),
+    ("BUG_STORED_MEANS_IMPORTED", Story::SwitchRace),
+    ("BUG_SWITCH_ON_STATE", Story::SwitchRace),
 ];
 
 /// What the nodes of a schedule are doing.
@@ -43,17 +43,23 @@ pub enum Story {
     Collection,
     /// Forwarded reads and writes, against workers who import, seal and switch.
     Migration,
+    /// One file, a few operations on it and a few collectors, with stalls at every turn.
+    SweepRace,
+    /// The same for one repository, a few commits and reads, and a few workers.
+    SwitchRace,
 }
 
 impl Story {
     /// Every story.
-    pub const ALL: &[Self] = &[Self::Collection, Self::Migration];
+    pub const ALL: &[Self] = &[Self::Collection, Self::Migration, Self::SweepRace, Self::SwitchRace];
 
     /// Its name on the command line.
     pub fn name(self) -> &'static str {
         match self {
             Self::Collection => "collection",
             Self::Migration => "migration",
+            Self::SweepRace => "sweep-race",
+            Self::SwitchRace => "switch-race",
         }
     }
 
@@ -61,6 +67,8 @@ impl Story {
         match self {
             Self::Collection => collection::tell(world).await,
             Self::Migration => migration::tell(world).await,
+            Self::SweepRace => collection::race::tell(world).await,
+            Self::SwitchRace => migration::race::tell(world).await,
         }
     }
 }

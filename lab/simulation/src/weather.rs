@@ -10,6 +10,7 @@ use std::time::Duration;
 use tessera_runtime::random;
 
 use crate::dice::{below, chance, one_of, span_up_to};
+use crate::link::Kind;
 
 /// Longer than every timer of the product, but for the grace period.
 const VERY_LONG: Duration = Duration::from_secs(3 * 24 * 3600);
@@ -88,22 +89,49 @@ pub(crate) struct Weather {
     background: f64,
     /// Picks the kinds of call that are struck far more often than that.
     weakness: Option<u64>,
+    /// In a race, the likelihood that a step of a protocol stalls.
+    lag: Option<f64>,
 }
 
 impl Weather {
     pub(crate) fn draw() -> Self {
-        Self { background: one_of(&[0.0, 0.0, 0.01, 0.1]), weakness: chance(0.6).then(random) }
+        let background = one_of(&[0.0, 0.0, 0.01, 0.1]);
+        Self { background, weakness: chance(0.6).then(random), lag: None }
     }
 
-    pub(crate) fn fate(&self, climate: &Climate, kind_of_call: impl Hash) -> Fate {
+    /// Many stalls and little else, so that operations interleave in as many orders as can be.
+    pub(crate) fn of_a_race() -> Self {
+        Self { background: 0.005, weakness: None, lag: Some(one_of(&[0.4, 0.7])) }
+    }
+
+    pub(crate) fn stall(&self, climate: &Climate) -> Duration {
+        if self.lag.is_some() { racing_stall() } else { climate.stall() }
+    }
+
+    pub(crate) fn fate(&self, climate: &Climate, kind: Kind<'_>) -> Fate {
         let is_weak = self.weakness.is_some_and(|salt| {
             let mut hasher = DefaultHasher::new();
-            (salt, kind_of_call).hash(&mut hasher);
+            (salt, kind).hash(&mut hasher);
             hasher.finish().is_multiple_of(5)
         });
         match chance(if is_weak { 0.5 } else { self.background }) {
             true => one_of(&climate.faults),
+            false if self.lag.is_some_and(|lag| chance(lag * weight(kind))) => Fate::Stalled,
             false => Fate::Answered,
         }
+    }
+}
+
+/// Long enough for another node to take several steps, and sometimes all of them.
+pub(crate) fn racing_stall() -> Duration {
+    Duration::from_millis(50).mul_f64(30_f64.powf(random()))
+}
+
+/// Most calls read records that nobody is racing for, and stalls in those would drown the others.
+fn weight(kind: Kind<'_>) -> f64 {
+    match kind {
+        Kind::Write(..) | Kind::Read(_, b"legacy") | Kind::Read("scan", b"pin/" | b"root/") => 1.0,
+        Kind::Read(_, b"pack/" | b"repository/") => 0.3,
+        Kind::Read(..) => 0.02,
     }
 }

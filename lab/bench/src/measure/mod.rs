@@ -3,6 +3,7 @@
 mod archivers;
 mod client;
 mod codec;
+mod collection;
 mod dashboard;
 mod dedup;
 mod etcd_group;
@@ -39,6 +40,8 @@ enum Benchmark {
     Client(client::Args),
     /// One core's speed at cutting, hashing and compressing, and the sizes that result.
     Codec(codec::Args),
+    /// The space that collection gives back, and the cost of a mark.
+    Collection(collection::Args),
     /// The dashboard's requests, with 400,000 repositories.
     Dashboard(dashboard::Args),
     /// What chains of checkpoints take, against exact deduplication.
@@ -66,6 +69,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Archivers(args) => archivers::run(args).await?,
         Benchmark::Client(args) => client::run(args).await?,
         Benchmark::Codec(args) => codec::run(args)?,
+        Benchmark::Collection(args) => collection::run(args).await?,
         Benchmark::Dashboard(args) => dashboard::run(args).await?,
         Benchmark::Dedup(args) => dedup::run(args).await?,
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,

@@ -75,7 +75,7 @@ impl Plot {
         node.store.write(repository, claim, options, body).await.map(drop)
     }
 
-    async fn copy(&self, node: &Node, from: RepositoryId, file: &Content) {
+    pub(super) async fn copy(&self, node: &Node, from: RepositoryId, file: &Content) {
         let to = one_of(&self.repositories);
         node.note(format_args!("copies {file}"));
         let before = self.saved.upload_begins(to, file);

@@ -6,6 +6,7 @@
 
 mod chunked;
 mod client;
+pub(crate) mod race;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,11 +48,7 @@ pub(crate) async fn tell(world: &Arc<World>) {
     let clients = (0..1 + below(3)).map(|number| plot.client(world, number));
     let workers = (0..1 + below(3)).map(|number| plot.worker(world, number));
     world.storm(join(join_all(clients), join_all(workers))).await;
-
-    sleep(SETTLING).await;
-    let node = Node::start(world, "last");
-    plot.read_back(&node).await;
-    plot.reclaim_everything(&node).await;
+    plot.epilogue(world).await;
 }
 
 impl Plot {
@@ -99,6 +96,13 @@ impl Plot {
             };
             node.attempt(work).await;
         }
+    }
+
+    async fn epilogue(&self, world: &Arc<World>) {
+        sleep(SETTLING).await;
+        let node = Node::start(world, "last");
+        self.read_back(&node).await;
+        self.reclaim_everything(&node).await;
     }
 
     async fn read_back(&self, node: &Node) {

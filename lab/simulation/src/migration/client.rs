@@ -17,32 +17,40 @@ use crate::promises::kept::Ledger;
 use crate::promises::{exact, fresh};
 use crate::world::World;
 
+/// The rolls below this are commits and reads.
+pub(super) const COMMITS_AND_READS: usize = 15;
+
 impl Plot {
     pub(super) async fn client(&self, world: &Arc<World>, number: usize) {
         let mut node = Node::start(world, &format!("gateway-{number}"));
         for _ in 0..3 + below(5) {
             let ledger = self.any_ledger();
             let request = async |node: &Node| {
-                let era = ledger.era();
-                let must_exist = ledger.now().0.exists == Some(true);
-                let (what, outcome) = match below(if self.has_deletions { 30 } else { 20 }) {
-                    0..9 => ("commits", self.commit(node, ledger).await),
-                    9..15 => ("reads", self.read(node, ledger).await),
-                    15..17 => ("tags", tag(node, ledger).await),
-                    17..19 => ("uploads", self.upload_only(node, ledger).await),
-                    19 => ("purges", purge(node, ledger).await),
-                    20..24 => ("repositories deleted", delete(node, ledger).await),
-                    _ => ("repositories created", create(node, ledger).await),
-                };
-                node.note(format_args!("{what}: {outcome:?}"));
-                match outcome.as_ref().map_err(|error| (error.kind(), error)) {
-                    Ok(()) => world.trace.count(what, 1),
-                    Err((ErrorKind::Retry | ErrorKind::Conflict, _)) => {}
-                    Err(_) if !must_exist || ledger.era() != era => {}
-                    Err((_, error)) => world.violate(Promise::Saved, format!("{what}: {error}")),
-                }
+                self.request(node, ledger, below(if self.has_deletions { 30 } else { 20 })).await;
             };
             node.attempt(request).await;
+        }
+    }
+
+    /// Makes the kind of request that `roll` stands for, and judges its refusal.
+    pub(super) async fn request(&self, node: &Node, ledger: &Ledger, roll: usize) {
+        let (world, era) = (node.world(), ledger.era());
+        let must_exist = ledger.now().0.exists == Some(true);
+        let (what, outcome) = match roll {
+            0..9 => ("commits", self.commit(node, ledger).await),
+            9..COMMITS_AND_READS => ("reads", self.read(node, ledger).await),
+            COMMITS_AND_READS..17 => ("tags", tag(node, ledger).await),
+            17..19 => ("uploads", self.upload_only(node, ledger).await),
+            19 => ("purges", purge(node, ledger).await),
+            20..24 => ("repositories deleted", delete(node, ledger).await),
+            _ => ("repositories created", create(node, ledger).await),
+        };
+        node.note(format_args!("{what}: {outcome:?}"));
+        match outcome.as_ref().map_err(|error| (error.kind(), error)) {
+            Ok(()) => world.trace.count(what, 1),
+            Err((ErrorKind::Retry | ErrorKind::Conflict, _)) => {}
+            Err(_) if !must_exist || ledger.era() != era => {}
+            Err((_, error)) => world.violate(Promise::Saved, format!("{what}: {error}")),
         }
     }
 

@@ -5,6 +5,7 @@
 //! the legacy hub is turned off, and all that is owed is read back.
 
 mod client;
+pub(crate) mod race;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -49,7 +50,10 @@ pub(crate) async fn tell(world: &Arc<World>) {
     let clients = (0..1 + below(3)).map(|number| plot.client(world, number));
     let workers = (0..1 + below(3)).map(|number| plot.worker(world, number));
     world.storm(join3(operator(world), join_all(clients), join_all(workers))).await;
+    epilogue(world, plot).await;
+}
 
+async fn epilogue(world: &Arc<World>, plot: &Plot) {
     sleep(SETTLING).await;
     let node = Node::start(world, "last");
     if timeout(FINISHING, plot.finish(&node)).await.is_err() {

@@ -1,0 +1,146 @@
+//! What collection leaves after most of a chain is purged, and what a mark costs.
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::future::try_join_all;
+use lab_cluster::Node;
+use lab_data::{Dice, Overlap, Recipe, parse_bytes};
+use lab_driver::{Protocol, Repository};
+use serde_json::Value;
+
+use super::new_model;
+use super::table::Table;
+use crate::main_job::load::pull;
+use crate::main_job::record::Outcome;
+use crate::processes::{Processes, TESSERA};
+use crate::quantile;
+
+const CHAINS: [(Overlap, u8); 4] = [
+    (Overlap::Frozen, 75),
+    (Overlap::Scattered, 60),
+    (Overlap::Scattered, 90),
+    (Overlap::Shifted, 75),
+];
+
+/// A mark reads no chunks. So these are tiny, and the manifests are like those of 4 GB checkpoints
+/// that draw 1 MB at a time from a hundred packs.
+const PACKS: u64 = 100;
+const CHUNKS_IN_A_PACK: u64 = 1_000;
+const RUNS_IN_A_FILE: usize = 4_000;
+const REPOSITORIES: usize = 4;
+const MARKS: usize = 5;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// The size of each checkpoint.
+    #[arg(long, default_value = "200MB", value_parser = parse_bytes)]
+    size: u64,
+    /// The length of each chain. Every tenth version is kept.
+    #[arg(long, value_name = "N", default_value_t = 30)]
+    versions: u32,
+    /// The manifests of the first mark. They are then doubled, three times.
+    #[arg(long, value_name = "N", default_value_t = 200)]
+    manifests: usize,
+}
+
+pub(crate) async fn run(args: Args) -> Result<Table> {
+    let mut table = Table::default();
+    for (overlap, shared_percent) in CHAINS {
+        let chain = Recipe { overlap, shared_percent, ..Recipe::new(rand::random(), args.size) };
+        let case = format!("nine in ten purged, {overlap:?}, {shared_percent}% shared");
+        measure_space(&mut table, &case, chain, args.versions).await?;
+    }
+    measure_marks(&mut table, args.manifests).await?;
+    Ok(table)
+}
+
+async fn measure_space(table: &mut Table, case: &str, chain: Recipe, versions: u32) -> Result<()> {
+    let (used, fresh) = (Node::start().await?, Node::start().await?);
+    let (model, twin) = (new_model(&used, "chain").await?, new_model(&fresh, "chain").await?);
+    let (path, mut kept, mut unwanted) = ("model.safetensors", Vec::new(), Vec::new());
+    for version in 0..versions {
+        let (checkpoint, protocol) =
+            (chain.version(version).build(), Protocol::BOTH[version as usize % 2]);
+        let pushed = model.push(protocol, "main", path, checkpoint.clone()).await?;
+        if version % 10 == 9 {
+            twin.push(Protocol::WholeFile, "main", path, checkpoint.clone()).await?;
+            model.push(protocol, "main", &version.to_string(), checkpoint.clone()).await?;
+            kept.push((version.to_string(), checkpoint));
+        } else {
+            unwanted.push(pushed.pointer.sha256);
+        }
+    }
+    try_join_all(unwanted.iter().map(|sha256| model.purge(sha256))).await?;
+
+    let stored = async |node: &Node| figure(&node.operator.status().await?, "stored_bytes");
+    let (before, least) = (stored(&used).await?, stored(&fresh).await?);
+    let report = used.operator.json(&["gc", "run", "--grace", "0s"]).await?;
+    for (path, checkpoint) in &kept {
+        let whole = 0..checkpoint.size();
+        let outcome = pull(&model, Protocol::WholeFile, path, checkpoint, whole).await?;
+        ensure!(outcome == Outcome::Verified, "{outcome:?}");
+    }
+    table.add(case, "stored before / a fresh store", before / least);
+    table.add(case, "stored after / a fresh store", stored(&used).await? / least).at_most(1.15);
+    let rewritten = figure(&report, "rewritten_bytes")? / figure(&report, "freed_bytes")?;
+    table.add(case, "bytes rewritten / bytes freed", rewritten);
+    table.add(case, "seconds", figure(&report, "seconds")?);
+    Ok(())
+}
+
+async fn measure_marks(table: &mut Table, fewest: usize) -> Result<()> {
+    let node = Node::start().await?;
+    let (mut added, mut costs) = (0, Vec::new());
+    for round in 0..4 {
+        let more = (fewest << round) - std::mem::replace(&mut added, fewest << round);
+        let add = async |number| {
+            let model = new_model(&node, &format!("scattered-{round}-{number}")).await?;
+            upload_scattered(&model, more / REPOSITORIES).await
+        };
+        try_join_all((0..REPOSITORIES).map(add)).await?;
+
+        let collect = async {
+            let mut marks = Vec::new();
+            for _ in 0..MARKS {
+                marks.push(node.operator.json(&["gc", "run"]).await?["mark"].take());
+            }
+            anyhow::Ok(marks)
+        };
+        let (marks, used) =
+            Processes(vec![(TESSERA.into(), node.process.pid())]).meter(collect).await;
+        let marks = marks?;
+        let seconds: Result<Vec<_>> = marks.iter().map(|mark| figure(mark, "seconds")).collect();
+        let (seconds, runs) = (quantile(seconds?, 0.5), figure(&marks[0], "runs")?);
+        let manifests = figure(&marks[0], "manifests")?;
+        let case = format!("a mark of {manifests} manifests");
+        table.add(&case, "median seconds", seconds);
+        table.add(&case, "microseconds for each manifest", seconds / manifests * 1e6);
+        table.add(&case, "processor ns for each run", used[TESSERA] / MARKS as f64 / runs * 1e9);
+        table.add(&case, "bytes read for each run", figure(&marks[0], "manifest_bytes")? / runs);
+        costs.push(seconds / manifests);
+    }
+    let growth = costs[costs.len() - 1] / costs[0];
+    table.add("eight times the manifests", "time for each / at first", growth).at_most(1.25);
+    Ok(())
+}
+
+async fn upload_scattered(model: &Repository, files: usize) -> Result<()> {
+    let salt = rand::random();
+    let chunk = |number: u64| Bytes::from([salt, number].map(u64::to_le_bytes).concat());
+    let (mut upload, mut dice) = (model.xet_upload("main").await?, Dice::new(salt, 0));
+    for pack in 0..PACKS {
+        let numbers = pack * CHUNKS_IN_A_PACK..(pack + 1) * CHUNKS_IN_A_PACK;
+        upload.add_chunks(&numbers.map(chunk).collect::<Vec<_>>()).await?;
+    }
+    upload.shard.files.clear();
+    for _ in 0..files {
+        // The files are so short that a run can only stand for its megabyte with one chunk.
+        let chunks = (0..RUNS_IN_A_FILE).map(|_| chunk(dice.below(PACKS * CHUNKS_IN_A_PACK)));
+        upload.add_chunks(&chunks.collect::<Vec<_>>()).await?;
+    }
+    Ok(upload.finish().await?)
+}
+
+fn figure(report: &Value, name: &str) -> Result<f64> {
+    report[name].as_f64().with_context(|| format!("there is no {name} in {report}"))
+}

@@ -1,0 +1,57 @@
+//! Every parser of outside bytes, as a function of a byte string that panics on a wrong answer.
+//!
+//! The tests run each for a moment on random changes to its seeds. `cargo xtask fuzz` runs the same
+//! functions under libFuzzer and AddressSanitizer, for as long as you like.
+
+mod legacy;
+mod requests;
+mod stored;
+mod xet;
+
+/// One family of parsers.
+#[derive(Clone, Copy, Debug)]
+pub struct Target {
+    /// Its name on the command line.
+    pub name: &'static str,
+    /// Well-formed inputs, from which a search starts.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+    /// Parses an input, checks what comes out, and says whether it was accepted.
+    pub run: fn(&[u8]) -> bool,
+}
+
+/// Every target.
+pub const TARGETS: &[Target] = &[
+    stored::PACK,
+    stored::CODEC,
+    stored::MANIFEST,
+    xet::XORB,
+    xet::SHARD,
+    requests::REQUESTS,
+    requests::SIGNED_URL,
+    legacy::ANSWERS,
+];
+
+impl Target {
+    /// The target of that name.
+    pub fn named(name: &str) -> Self {
+        let names: Vec<_> = TARGETS.iter().map(|target| target.name).collect();
+        let found = TARGETS.iter().find(|target| target.name == name);
+        *found.unwrap_or_else(|| panic!("choose one of {}", names.join(", ")))
+    }
+}
+
+/// Small chunks that between them take every codec: numbers of each width, text, and noise.
+fn samples() -> Vec<Vec<u8>> {
+    let noise = |number: u32| *tessera_chunking::Hash::of_chunk(&number.to_le_bytes()).as_bytes();
+    let weights = (0..1_500).map(|number| {
+        let sum: f32 = noise(number).iter().map(|byte| f32::from(*byte) - 127.5).sum();
+        sum / 20_000.0
+    });
+    vec![
+        weights.clone().flat_map(|weight| ((weight.to_bits() >> 16) as u16).to_le_bytes()).collect(),
+        weights.clone().flat_map(f32::to_le_bytes).collect(),
+        weights.map(|weight| (weight * 400.0) as i8 as u8).collect(),
+        "{\"loss\": 0.25}\n".repeat(200).into(),
+        noise(0).into(),
+    ]
+}

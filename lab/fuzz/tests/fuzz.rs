@@ -1,0 +1,45 @@
+//! A short, unguided run of every target, on random changes to its seeds.
+
+use lab_fuzz::{TARGETS, Target};
+use proptest::collection::vec;
+use proptest::prelude::{Strategy, any, prop_oneof};
+use proptest::sample::{Index, select};
+use proptest::test_runner::{Config, TestRunner};
+
+const CASES: u32 = 3_000;
+
+/// What lengths, ranges and paths tend to go wrong on.
+const AWKWARD: &[&[u8]] =
+    &[b"\xff\xff\xff\xff", b"\0\0\0\0", b"18446744073709551615", b"-", b"/..", b"%00", "é".as_bytes()];
+
+/// Seeds with a few stretches replaced, often near the front where lengths are.
+fn changed(seeds: Vec<Vec<u8>>) -> impl Strategy<Value = Vec<u8>> {
+    let new = prop_oneof![vec(any::<u8>(), 0..3), select(AWKWARD).prop_map(<[u8]>::to_vec)];
+    let change = (any::<Index>(), select(&[0, 0, 0, 4, 8][..]), new, any::<bool>());
+    (select(seeds), vec(change, 1..4)).prop_map(|(mut input, changes)| {
+        for (place, shift, new, overwrites) in changes {
+            let start = place.index(input.len()) >> shift;
+            let end = start + if overwrites { new.len().max(1) } else { 0 };
+            input.splice(start..end.min(input.len()), new);
+        }
+        input
+    })
+}
+
+fn search(target: &Target) {
+    let seeds = (target.seeds)();
+    for seed in &seeds {
+        assert!((target.run)(seed), "{} refuses its seed {}", target.name, seed.escape_ascii());
+    }
+    let config = Config { cases: CASES, failure_persistence: None, ..Config::default() };
+    let outcome = TestRunner::new(config).run(&changed(seeds), |input| {
+        (target.run)(&input);
+        Ok(())
+    });
+    outcome.unwrap_or_else(|failure| panic!("{}: {failure}", target.name));
+}
+
+#[test]
+fn no_parser_panics_hangs_or_gives_a_wrong_answer() {
+    TARGETS.iter().for_each(search);
+}

@@ -1,0 +1,123 @@
+//! Thousands of schedules keep every promise, replay exactly, and expose every planted bug.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use lab_simulation::{BUGS, Findings, Promise, Schedule, Story, search};
+
+const SCHEDULES: u64 = 3_000;
+
+/// A search for a planted bug ends at its first catch, which is far sooner: the rarest shows
+/// in about one schedule of 5,000. Any change to the product's calls deals all the schedules anew.
+const MOST_TO_CATCH: u64 = 100_000;
+
+/// `.config/nextest.toml` sets as many aside.
+const THREADS: usize = 4;
+
+const FAULTS: &[&str] = &[
+    "calls stalled",
+    "nodes frozen",
+    "calls refused",
+    "requests lost",
+    "answers lost",
+    "late effects",
+    "crashes",
+];
+
+/// A story in which one of `deeds` never happened would be safe for no good reason.
+fn assert_keeps_every_promise(story: Story, deeds: &[&str]) {
+    let Findings { schedules, counts, failure } = search(story, None, 0..SCHEDULES, THREADS);
+    if let Some((schedule, violation)) = failure {
+        panic!("{violation}\nreplay it with: {schedule}");
+    }
+    assert_eq!(schedules, SCHEDULES);
+    for what in FAULTS.iter().chain(deeds) {
+        assert!(counts.get(what).is_some_and(|times| *times > 0), "no {what} in {counts:?}");
+    }
+}
+
+#[test]
+fn collection_keeps_every_promise() {
+    let deeds = [
+        "uploads of chunks",
+        "uploads of whole files",
+        "copies",
+        "purges",
+        "reads",
+        "packs swept",
+        "packs compacted",
+        "strays deleted",
+        "uploads ended",
+        "manifests fetched",
+        "spills",
+    ];
+    assert_keeps_every_promise(Story::Collection, &deeds);
+}
+
+#[test]
+fn migration_keeps_every_promise() {
+    let deeds =
+        ["commits", "reads", "tags", "uploads", "repositories deleted", "late arrivals noted"];
+    assert_keeps_every_promise(Story::Migration, &deeds);
+}
+
+#[test]
+fn races_for_a_sweep_keep_every_promise() {
+    let deeds = ["uploads of chunks", "copies", "purges", "packs swept", "packs compacted"];
+    assert_keeps_every_promise(Story::SweepRace, &deeds);
+}
+
+#[test]
+fn races_for_a_switch_keep_every_promise() {
+    assert_keeps_every_promise(Story::SwitchRace, &["commits", "reads", "late arrivals noted"]);
+}
+
+/// The first run is on a thread that has run other seeds, as in a search. The replay is not.
+#[test]
+fn a_seed_decides_every_call_and_its_time() {
+    for &story in Story::ALL {
+        let mut traces = BTreeSet::new();
+        for seed in 0..200 {
+            let schedule = Schedule { story, seed, planted: None };
+            let (searched, first, second) = (schedule.run(), schedule.replay(), schedule.replay());
+            let parting = first.lines.iter().zip(&second.lines).find(|(one, other)| one != other);
+            assert!(first == second, "two runs part at {parting:?}: {schedule}");
+            assert_eq!(searched.counts, first.counts, "{schedule}");
+            assert!(traces.insert(first.lines), "another seed tells the same story: {schedule}");
+        }
+    }
+}
+
+#[test]
+fn every_bug_of_the_models_has_a_counterpart() {
+    let mut named = BTreeSet::new();
+    for model in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../models")).unwrap() {
+        let text = fs::read_to_string(model.unwrap().path()).unwrap();
+        let conditions = text.lines().filter(|line| line.starts_with("#if"));
+        named.extend(conditions.filter_map(|line| line.split(' ').nth(1)).map(str::to_owned));
+    }
+    assert_eq!(named, BUGS.iter().map(|(bug, _)| (*bug).to_owned()).collect());
+}
+
+fn assert_catch_their_bugs(stories: [Story; 2]) {
+    for &(bug, story) in BUGS.iter().filter(|(_, story)| stories.contains(story)) {
+        let failure = search(story, Some(bug), 0..MOST_TO_CATCH, THREADS).failure;
+        let (schedule, violation) = failure.unwrap_or_else(|| panic!("{bug} went unnoticed"));
+        println!("{schedule}\n    {violation}");
+        assert_ne!(violation.promise, Promise::Progress, "{schedule}");
+        assert_eq!(schedule.replay().violation, Some(violation), "{schedule}");
+        assert_eq!(Schedule { planted: None, ..schedule }.run().violation, None, "{schedule}");
+    }
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
+fn every_bug_planted_in_collection_is_caught() {
+    assert_catch_their_bugs([Story::Collection, Story::SweepRace]);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
+fn every_bug_planted_in_migration_is_caught() {
+    assert_catch_their_bugs([Story::Migration, Story::SwitchRace]);
+}
