@@ -13,9 +13,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tessera_catalog::{CommitId, Kind, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_legacy::{
-    Credential, Deadlines, HttpHub, LegacyHub, NewCommit, Object, Result, Write,
-};
+use tessera_legacy::{Credential, Deadlines, HttpHub, LegacyHub, NewCommit, Object, Result, Write};
 use tokio::runtime::Runtime;
 
 use crate::Target;
@@ -72,7 +70,8 @@ fn seeds() -> Vec<Vec<u8>> {
         { "type": "directory", "path": "a" },
     ]);
     let ok = |body: Value| reply(200, "link: </api/models?cursor=2>; rel=\"next\"\r\n", body);
-    let linked = format!("x-repo-commit: {ID}\r\nx-linked-etag: \"{sha256}\"\r\nx-linked-size: 10\r\n");
+    let linked =
+        format!("x-repo-commit: {ID}\r\nx-linked-etag: \"{sha256}\"\r\nx-linked-size: 10\r\n");
     let answers: [_; CALLS as usize] = [
         ok(json!({ "name": "ada", "orgs": [{ "name": "lab" }] })),
         ok(json!([repository])),
@@ -106,8 +105,13 @@ fn ask(input: &[u8]) -> bool {
 
 async fn make_call(hub: &HttpHub, call: u8) -> Result<()> {
     // The client remembers URLs by repository, and a download must not meet one from an input.
-    let name = if call == DOWNLOAD { format!("m{}", tessera_runtime::random::<u64>()) } else { "model".into() };
-    let (name, who) = (&RepositoryName::new(Kind::Model, "ada", &name).unwrap(), &Credential::Operator);
+    let name = if call == DOWNLOAD {
+        format!("m{}", tessera_runtime::random::<u64>())
+    } else {
+        "model".into()
+    };
+    let (name, who) =
+        (&RepositoryName::new(Kind::Model, "ada", &name).unwrap(), &Credential::Operator);
     match call {
         0 => drop(hub.whoami("token").await?),
         1 => drop(hub.repositories(Kind::Model, None, None).await?),

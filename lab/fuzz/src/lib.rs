@@ -48,7 +48,10 @@ fn samples() -> Vec<Vec<u8>> {
         sum / 20_000.0
     });
     vec![
-        weights.clone().flat_map(|weight| ((weight.to_bits() >> 16) as u16).to_le_bytes()).collect(),
+        weights
+            .clone()
+            .flat_map(|weight| ((weight.to_bits() >> 16) as u16).to_le_bytes())
+            .collect(),
         weights.clone().flat_map(f32::to_le_bytes).collect(),
         weights.map(|weight| (weight * 400.0) as i8 as u8).collect(),
         "{\"loss\": 0.25}\n".repeat(200).into(),

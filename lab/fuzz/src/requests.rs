@@ -63,7 +63,8 @@ fn request(line: &str, headers: &str, body: impl AsRef<[u8]>) -> Vec<u8> {
 
 fn commit(operations: &[(&str, Value)]) -> Vec<u8> {
     let header = [("header", json!({ "summary": "Train", "description": "More" }))];
-    let line = |(key, value): &(&str, Value)| format!("{}\n", json!({ "key": key, "value": value }));
+    let line =
+        |(key, value): &(&str, Value)| format!("{}\n", json!({ "key": key, "value": value }));
     let lines: String = header.iter().chain(operations).map(line).collect();
     request(&format!("POST {API}/commit/main"), AS_OPERATOR, lines)
 }
@@ -128,7 +129,8 @@ impl Site {
         match (response.status(), range) {
             (StatusCode::OK, _) => assert!(response.body() == &self.weights),
             (StatusCode::PARTIAL_CONTENT, Some(range)) => {
-                let numbers: Vec<usize> = range.split([' ', '-', '/']).flat_map(str::parse).collect();
+                let numbers: Vec<usize> =
+                    range.split([' ', '-', '/']).flat_map(str::parse).collect();
                 assert!(response.body() == &self.weights[numbers[0]..=numbers[1]], "{range}");
             }
             _ => {}

@@ -70,7 +70,8 @@ fn read_chunk(input: &[u8]) -> bool {
     else {
         return false;
     };
-    let (codec, bytes) = (CODECS[usize::from(codec) % CODECS.len()], Bytes::copy_from_slice(stored));
+    let (codec, bytes) =
+        (CODECS[usize::from(codec) % CODECS.len()], Bytes::copy_from_slice(stored));
     (1..=MAX_CHUNK_BYTES as u32).contains(&plain_bytes)
         && decode(Encoded { codec, bytes, plain_bytes, checksum }).is_some()
 }

@@ -11,7 +11,9 @@ pub(crate) const XORB: Target = Target { name: "xorb", seeds: xorbs, run: read_x
 pub(crate) const SHARD: Target = Target { name: "shard", seeds: shards, run: read_shard };
 
 fn xorbs() -> Vec<Vec<u8>> {
-    [Scheme::Raw, Scheme::Lz4, Scheme::GroupedLz4].map(|scheme| xorb::encode(samples(), scheme)).into()
+    [Scheme::Raw, Scheme::Lz4, Scheme::GroupedLz4]
+        .map(|scheme| xorb::encode(samples(), scheme))
+        .into()
 }
 
 /// How the body is cut up on its way must make no difference.

@@ -9,8 +9,15 @@ use proptest::test_runner::{Config, TestRunner};
 const CASES: u32 = 3_000;
 
 /// What lengths, ranges and paths tend to go wrong on.
-const AWKWARD: &[&[u8]] =
-    &[b"\xff\xff\xff\xff", b"\0\0\0\0", b"18446744073709551615", b"-", b"/..", b"%00", "é".as_bytes()];
+const AWKWARD: &[&[u8]] = &[
+    b"\xff\xff\xff\xff",
+    b"\0\0\0\0",
+    b"18446744073709551615",
+    b"-",
+    b"/..",
+    b"%00",
+    "é".as_bytes(),
+];
 
 /// Seeds with a few stretches replaced, often near the front where lengths are.
 fn changed(seeds: Vec<Vec<u8>>) -> impl Strategy<Value = Vec<u8>> {

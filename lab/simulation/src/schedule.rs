@@ -51,7 +51,8 @@ pub enum Story {
 
 impl Story {
     /// Every story.
-    pub const ALL: &[Self] = &[Self::Collection, Self::Migration, Self::SweepRace, Self::SwitchRace];
+    pub const ALL: &[Self] =
+        &[Self::Collection, Self::Migration, Self::SweepRace, Self::SwitchRace];
 
     /// Its name on the command line.
     pub fn name(self) -> &'static str {

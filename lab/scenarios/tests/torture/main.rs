@@ -45,3 +45,20 @@ async fn a_gateway_that_caches_authority_is_caught() -> Result<()> {
     ensure!(!output.status.success());
     Ok(())
 }
+
+#[tokio::test]
+async fn a_skipped_fsync_is_caught() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let mut command = torture("--embedded --duration 15s --stint 5s --json --faults blackout")?;
+    command.arg("--dir").arg(folder.path().join("run"));
+    let output = command.env("TESSERA_PLANT", "BUG_SKIP_FSYNC").output().await?;
+    let complaints = String::from_utf8_lossy(&output.stderr);
+    if complaints.contains("leaving out blackout") {
+        eprintln!("this machine cannot cut a disk's power: {complaints}");
+        return Ok(());
+    }
+    let report: Value = serde_json::from_slice(&output.stdout).context(complaints.into_owned())?;
+    let mut violations = report["violations"].as_array().into_iter().flatten();
+    ensure!(violations.any(|violation| violation["promise"] == "reachable"), "{report}");
+    Ok(())
+}

@@ -34,7 +34,8 @@ pub(crate) async fn tell(world: &Arc<World>) {
     migration.start(&all, Goal::Switch).await.expect("faults have not begun");
 
     let client = async |number| {
-        let request = async |node: &Node| plot.request(node, ledger, below(COMMITS_AND_READS)).await;
+        let request =
+            async |node: &Node| plot.request(node, ledger, below(COMMITS_AND_READS)).await;
         Node::race(world, &format!("gateway-{number}"), request).await;
     };
     let worker = async |number| {
