@@ -30,8 +30,6 @@ pub use crate::request::shown_token;
 pub struct GatewayConfig {
     /// How clients spell this hub's address. Without it, each request's own `Host` is used.
     pub public_url: Option<String>,
-    /// With this, downloads are sent to the gateway that keeps their repository.
-    pub redirect_to: Option<tessera_peers::Peers>,
 }
 
 /// What every handler shares.
@@ -41,16 +39,6 @@ struct Gateway {
     /// Admits the commits that are large enough for their memory to matter.
     large_commits: Pool,
     shard_memory_kib: Pool,
-}
-
-impl Gateway {
-    fn serving(&self, base: &request::BaseUrl, ticket: &str) -> request::BaseUrl {
-        let elsewhere = self.config.redirect_to.as_ref().and_then(|peers| {
-            let ticket = self.hub.content_ticket(ticket).ok()?;
-            peers.serving(u128::from_be_bytes(*ticket.repository.as_bytes()), ticket.size)
-        });
-        elsewhere.map_or_else(|| base.clone(), request::BaseUrl)
-    }
 }
 
 type Shared = Arc<Gateway>;

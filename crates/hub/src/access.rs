@@ -44,8 +44,29 @@ impl Hub {
         id: RepositoryId,
         access: Access,
     ) -> Result<Repository> {
-        let caller = hold(|| self.accounts.caller(token)).await?.ok_or(HubError::RightsEnded)?;
         let found = hold(|| self.catalog.find(id)).await?.ok_or(HubError::RightsEnded)?;
+        self.readmit(token, found, access).await
+    }
+
+    /// Like [`Self::reopen`] for reading, but content with a record that was seen a moment ago.
+    pub(crate) async fn reopen_to_download(
+        &self,
+        token: TokenId,
+        id: RepositoryId,
+    ) -> Result<Repository> {
+        match self.served.admitted(token, id) {
+            Some(found) => self.readmit(token, found, Access::Read).await,
+            None => self.reopen(token, id, Access::Read).await,
+        }
+    }
+
+    async fn readmit(
+        &self,
+        token: TokenId,
+        found: Repository,
+        access: Access,
+    ) -> Result<Repository> {
+        let caller = hold(|| self.accounts.caller(token)).await?.ok_or(HubError::RightsEnded)?;
         admit(&caller, &found.name.clone(), Some(found), access).map_err(|_| HubError::RightsEnded)
     }
 

@@ -68,10 +68,18 @@ impl Hub {
     pub async fn issue_pass(
         &self,
         caller: &Caller,
-        name: &RepositoryName,
+        (name, revision): (&RepositoryName, &str),
         access: Access,
     ) -> Result<IssuedPass> {
-        let (repository, token) = (self.open(caller, name, access).await?.id, caller.token_id());
+        let (token, sighting) = (caller.token_id(), self.served.now());
+        let repository = match self.served.admitted_at(token, revision) {
+            Some(resolved) if access == Access::Read && resolved.name == *name => resolved.id,
+            _ => {
+                let opened = self.open(caller, name, access).await?;
+                self.served.admit(token, &opened, sighting);
+                opened.id
+            }
+        };
         let (upload, memory) = match access {
             Access::Read => (None, "read".to_owned()),
             Access::Write => {
@@ -102,12 +110,10 @@ impl Hub {
     /// A ticket for the file that has this file hash, or this SHA-256, in the pass's repository.
     pub async fn locate(&self, pass: &Pass, hash: &Hash) -> Result<ContentTicket> {
         let repository = pass.repository;
-        let (open, alias) = futures::join!(
-            self.reopen(pass.token, repository, Access::Read),
-            self.store.sha256_of(repository, hash)
-        );
-        let open = open?;
-        let sha256 = alias?.unwrap_or(Sha256::from(*hash));
+        let (open, sha256) = futures::try_join!(
+            self.reopen_to_download(pass.token, repository),
+            self.served_sha256(repository, *hash)
+        )?;
         let size = match self.served_root(repository, sha256).await? {
             Some(root) => Some(root.size),
             None => {

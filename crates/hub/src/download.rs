@@ -5,10 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{BlobId, CommitId, RepositoryName};
+use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
-use tessera_store::RepositoryId;
+use tessera_store::{FileId, RepositoryId};
 
 use crate::forwarded::{Side, There};
 use crate::{FileInfo, Hub, HubError, Result};
@@ -66,19 +66,32 @@ impl Hub {
         revision: &str,
         path: &str,
     ) -> Result<Resolved> {
-        let question = |there| There::resolve(there, revision, path);
-        let (_, snapshot) =
+        let sighting = self.served.now();
+        let expect_pass = |repository: &Repository, commit| {
+            self.served.admit(caller.token_id(), repository, sighting);
+            self.served.saw_commit(commit, repository.id);
+        };
+        let question = |there| async move {
+            Ok((There::repository(&there).clone(), There::resolve(there, revision, path).await?))
+        };
+        let (repository, snapshot) =
             match self.open_at(caller, (name, revision), Access::Read, question).await? {
-                Side::There(answer) => return Ok(answer),
+                Side::There((repository, answer)) => {
+                    expect_pass(&repository, answer.commit);
+                    return Ok(answer);
+                }
                 Side::Here(opened) => opened,
             };
         let commit = snapshot.head.commit;
+        expect_pass(&repository, commit);
         let Some((file, info)) = self.files_at(&snapshot, &[path]).await?.pop().flatten() else {
             return Err(HubError::EntryNotFound {
                 path: path.chars().take(1024).collect(),
                 commit,
             });
         };
+        let id = FileId { repository: snapshot.repository, sha256: file.sha256 };
+        self.expect_download(id, info.xet_hash, sighting);
         let ticket = self.sign_content(&ContentTicket {
             repository: snapshot.repository,
             sha256: file.sha256,

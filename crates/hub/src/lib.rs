@@ -21,6 +21,7 @@ mod hold;
 mod objects;
 mod refs;
 mod repositories;
+mod served;
 mod upload;
 
 use std::sync::Arc;
@@ -63,7 +64,7 @@ pub struct Hub {
     store: Store,
     signer: Signer,
     config: HubConfig,
-    served: Arc<content::Served>,
+    served: Arc<served::Served>,
     /// Present if there is a legacy hub.
     forwarding: Option<forwarded::Forwarding>,
 }

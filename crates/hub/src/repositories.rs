@@ -62,7 +62,9 @@ impl Hub {
         private: bool,
     ) -> Result<()> {
         let repository = self.open_switched(caller, name, Access::Write).await?;
-        hold(|| self.catalog.set_private(&repository, private)).await
+        hold(|| self.catalog.set_private(&repository, private)).await?;
+        self.served.forget(repository.id);
+        Ok(())
     }
 
     /// Up to `limit` of the repositories that the caller may see.

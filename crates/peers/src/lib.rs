@@ -6,7 +6,6 @@
 
 mod ask;
 mod members;
-mod redirect;
 mod serve;
 
 use std::sync::Arc;
@@ -24,7 +23,6 @@ const PATH: &str = "/-/blocks";
 #[derive(Clone)]
 pub struct Peers {
     members: Arc<Members>,
-    sent: Arc<redirect::Sent>,
     signer: Signer,
     http: reqwest::Client,
 }
@@ -36,7 +34,7 @@ impl Peers {
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .build()?;
-        Ok(Self { members: Arc::new(Members::new(name)), sent: Arc::default(), signer, http })
+        Ok(Self { members: Arc::new(Members::new(name)), signer, http })
     }
 
     /// Replaces the list of live gateways, each given by name and URL. It may include this node.

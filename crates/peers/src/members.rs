@@ -56,12 +56,6 @@ impl Members {
         }));
     }
 
-    pub(crate) fn ranked(&self, object: u128) -> Vec<String> {
-        let mut all = self.all.read().clone();
-        all.sort_by_key(|member| std::cmp::Reverse(score(member.seed, object)));
-        all.iter().map(|member| member.url.clone()).collect()
-    }
-
     /// The peer to ask for an object, or `None` to fetch it here.
     pub(crate) fn keeper(&self, object: u128) -> Option<Arc<Member>> {
         /// With more of an object's keepers down than this, the fault is probably ours.

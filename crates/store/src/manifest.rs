@@ -13,7 +13,7 @@ use tessera_runtime::Timestamp;
 use crate::{Error, Result, Root, Store};
 
 /// Where a file's bytes are. The smaller forms lie in the root itself, and so cost no object.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Manifest {
     /// The bytes themselves, of a tiny file.
     Embedded(Bytes),

@@ -61,11 +61,9 @@ impl Site {
             ..Options::default()
         };
         let cluster = Cluster::temporary(shape, options).await?;
-        let described = cluster.describe();
-        let operator = |admin_url| Operator { admin_url, token: described.admin_token.clone() };
         Ok(Self {
-            operators: described.admin_urls.iter().cloned().map(operator).collect(),
-            gateways: described.gateways,
+            operators: operators(&cluster),
+            gateways: cluster.describe().gateways,
             legacy,
             store: Store::Cluster(cluster.into()),
         })
@@ -79,13 +77,7 @@ impl Site {
                 evict(&node.data());
                 node.process.restart().await
             }
-            Store::Cluster(cluster) => {
-                for node in cluster.describe().processes.iter().filter(|entry| entry.role == NODE) {
-                    cluster.kill(&node.name).await?;
-                    cluster.empty_disk(&node.name)?;
-                }
-                cluster.up().await
-            }
+            Store::Cluster(cluster) => restart_nodes(cluster).await,
         }
     }
 
@@ -102,6 +94,22 @@ impl Site {
         }
         Processes(daemons)
     }
+}
+
+/// One for each node.
+pub(crate) fn operators(cluster: &Cluster) -> Vec<Operator> {
+    let described = cluster.describe();
+    let operator = |admin_url| Operator { admin_url, token: described.admin_token.clone() };
+    described.admin_urls.iter().cloned().map(operator).collect()
+}
+
+/// Brings every node back with empty caches.
+pub(crate) async fn restart_nodes(cluster: &Cluster) -> Result<()> {
+    for node in cluster.describe().processes.iter().filter(|entry| entry.role == NODE) {
+        cluster.kill(&node.name).await?;
+        cluster.empty_disk(&node.name)?;
+    }
+    cluster.up().await
 }
 
 impl SiteOptions {

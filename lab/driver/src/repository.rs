@@ -33,6 +33,11 @@ pub enum Edit<'a> {
 }
 
 impl Repository {
+    /// The client that reaches it.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
     /// `OWNER/NAME`.
     pub fn id(&self) -> &str {
         &self.id

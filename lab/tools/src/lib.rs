@@ -51,6 +51,11 @@ pub fn chromium() -> anyhow::Result<Debian> {
     debian("chromium", &["chromium", "chromium-driver", "fonts-inter"])
 }
 
+/// The yardstick for serving files.
+pub fn nginx() -> anyhow::Result<Debian> {
+    debian("nginx", &["nginx"])
+}
+
 /// Prometheus, for the `promtool` that checks our metrics and alerts.
 pub fn prometheus() -> anyhow::Result<Debian> {
     debian("prometheus", &["prometheus"])

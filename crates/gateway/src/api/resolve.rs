@@ -21,7 +21,7 @@ pub(super) async fn resolve(
     let Resolved { commit, file, ticket } =
         hold(|| gateway.hub.resolve(&caller, &name, &revision, &path)).await?;
     let always = [
-        ("location", gateway.serving(&base, &ticket).content(&ticket)),
+        ("location", base.content(&ticket)),
         ("x-repo-commit", commit.to_string()),
         ("x-linked-etag", format!("\"{}\"", file.etag())),
         ("x-linked-size", file.size.to_string()),

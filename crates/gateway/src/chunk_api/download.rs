@@ -55,8 +55,7 @@ async fn reconstruction<Answer: From<V1> + Serialize>(
         // Clients page past the end, and take this for the end.
         Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(ticket.size)),
     };
-    let signed = gateway.hub.sign_content(&ticket);
-    let content = gateway.serving(&base, &signed).content(&signed);
+    let content = base.content(&gateway.hub.sign_content(&ticket));
     let (segments, offset_into_first_range) = Segment::covering(ticket.size, range);
     let mut answer = V1 { offset_into_first_range, ..V1::default() };
     for (segment, chunks) in segments {

@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use serde_json::json;
-use tessera_hub::{Access, Caller, IssuedPass, Pass, RepositoryName};
+use tessera_hub::{Access, Caller, IssuedPass, Pass};
 
 use crate::Shared;
 use crate::error::{ApiError, Result};
@@ -21,7 +21,7 @@ pub(super) async fn to_read(
     base: BaseUrl,
     target: Target,
 ) -> Result<Response> {
-    issue(&gateway, &caller, &target.name, &base, Access::Read).await
+    issue(&gateway, &caller, &target, &base, Access::Read).await
 }
 
 pub(super) async fn to_write(
@@ -30,17 +30,18 @@ pub(super) async fn to_write(
     base: BaseUrl,
     target: Target,
 ) -> Result<Response> {
-    issue(&gateway, &caller, &target.name, &base, Access::Write).await
+    issue(&gateway, &caller, &target, &base, Access::Write).await
 }
 
 async fn issue(
     gateway: &Shared,
     caller: &Caller,
-    name: &RepositoryName,
+    Target { name, revision, .. }: &Target,
     base: &BaseUrl,
     access: Access,
 ) -> Result<Response> {
-    let IssuedPass { pass, expires, memory } = gateway.hub.issue_pass(caller, name, access).await?;
+    let IssuedPass { pass, expires, memory } =
+        gateway.hub.issue_pass(caller, (name, revision), access).await?;
     let url = format!("{}{PREFIX}/{memory}", base.0);
     // A client's Rust half reads the body, and its Python half the headers.
     let body = Json(json!({ "casUrl": url, "accessToken": pass, "exp": expires.seconds() }));

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt};
-use tessera_catalog::{BlobId, CommitId, RefName};
+use tessera_catalog::{BlobId, CommitId, RefName, Repository};
 use tessera_chunking::{Hash, Sha256};
 use tessera_legacy::{self as legacy, Content, all_pages};
 use tessera_store::{FileId, Purged, RepositoryId, Root};
@@ -19,6 +19,10 @@ use crate::{
 };
 
 impl There<'_> {
+    pub(crate) fn repository(&self) -> &Repository {
+        &self.repository
+    }
+
     pub(crate) async fn resolve(self, revision: &str, path: &str) -> Result<Resolved> {
         let (repository, began) = (self.repository.id, Instant::now());
         let resolved =

@@ -1,7 +1,8 @@
 //! How far ahead of its reader a stream fetches.
 //!
 //! What is fetched early waits in the cache, where it can be evicted unread. So the distance
-//! follows the reader's speed, and shrinks when that happens.
+//! follows the reader's speed, and shrinks when that happens. For a slow reader it shrinks to
+//! nothing: a chunk or two are fetched when they are wanted.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -9,12 +10,17 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const MIB: u64 = 1 << 20;
+const LEAST_WINDOW_BYTES: u64 = 128 << 10;
 const FIRST_WINDOW_BYTES: u64 = 8 * MIB;
-const WINDOW_BYTES: Range<u64> = MIB..32 * MIB;
+const LARGEST_WINDOW_BYTES: u64 = 32 * MIB;
 /// Object stores are cheapest per byte at about this size, and larger fetches only add latency.
 const LARGEST_STEP_BYTES: u64 = 4 * MIB;
+/// Taking less from the cache at a time would cost a fast reader more than its bytes do.
+const LARGEST_BATCH_BYTES: u64 = 512 << 10;
 /// The window should last its reader about this long.
 const LEAD: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(1);
+/// So much leaves at once, into the connection's buffers, however slow the reader is.
+const LEAST_LAP_BYTES: u64 = MIB;
 
 pub(super) struct ReadAhead {
     /// What has not been asked for yet.
@@ -25,25 +31,33 @@ pub(super) struct ReadAhead {
 }
 
 impl ReadAhead {
-    pub(super) fn new(range: Range<u64>) -> Self {
+    /// Nothing is known of a new reader, so it starts with no more than its share of the cache.
+    pub(super) fn new(range: Range<u64>, share_bytes: u64) -> Self {
         Self {
             lap: (range.start, Instant::now()),
             unasked: range,
-            window_bytes: FIRST_WINDOW_BYTES,
+            window_bytes: share_bytes.clamp(LEAST_WINDOW_BYTES, FIRST_WINDOW_BYTES),
         }
+    }
+
+    /// How much the stream should take from the cache, and so keep in memory, at a time.
+    pub(super) fn batch_bytes(&self) -> u64 {
+        (self.window_bytes / 4).clamp(LEAST_WINDOW_BYTES, LARGEST_BATCH_BYTES)
     }
 
     /// The next range to ask for, if any is due now that the reader is at `position`.
     pub(super) fn next(&mut self, position: u64) -> Option<Range<u64>> {
-        if position - self.lap.0 >= self.window_bytes {
-            match self.lap.1.elapsed() {
-                lap if lap < LEAD.start => self.resize(self.window_bytes * 2, position),
-                lap if lap > LEAD.end => self.resize(self.window_bytes / 4, position),
+        let (lap_bytes, lap) = (position - self.lap.0, self.lap.1.elapsed());
+        if lap_bytes >= self.window_bytes.max(LEAST_LAP_BYTES) {
+            match lap.mul_f64(self.window_bytes as f64 / lap_bytes as f64) {
+                lasts if lasts < LEAD.start => self.resize(2 * lap_bytes, position),
+                lasts if lasts > LEAD.end => self.resize(self.window_bytes / 4, position),
                 _ => self.resize(self.window_bytes, position),
             }
         }
-        let step = LARGEST_STEP_BYTES.min(self.window_bytes / 2);
-        let range = self.unasked.start..self.unasked.end.min(self.unasked.start + step);
+        let step = (self.window_bytes / 2).clamp(LEAST_WINDOW_BYTES, LARGEST_STEP_BYTES);
+        let start = self.unasked.start.max(position);
+        let range = start..self.unasked.end.min(start + step);
         if range.is_empty() || range.end > position + self.window_bytes {
             return None;
         }
@@ -58,7 +72,35 @@ impl ReadAhead {
     }
 
     fn resize(&mut self, window_bytes: u64, position: u64) {
-        self.window_bytes = window_bytes.clamp(WINDOW_BYTES.start, WINDOW_BYTES.end);
+        self.window_bytes = window_bytes.clamp(LEAST_WINDOW_BYTES, LARGEST_WINDOW_BYTES);
         self.lap = (position, Instant::now());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How far ahead a stream has asked, once a reader of this speed has had 256 MiB.
+    async fn lead_bytes(share_bytes: u64, bytes_per_second: f64) -> u64 {
+        let (mut ahead, mut position) = (ReadAhead::new(0..u64::MAX, share_bytes), 0);
+        loop {
+            while ahead.next(position).is_some() {}
+            if position > 256 * MIB {
+                return ahead.unasked.start - position;
+            }
+            let seconds = ahead.batch_bytes() as f64 / bytes_per_second;
+            position += ahead.batch_bytes();
+            tokio::time::advance(Duration::from_secs_f64(seconds)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_lead_follows_the_readers_speed_wherever_it_starts() {
+        for share_bytes in [0, u64::MAX] {
+            assert_eq!(lead_bytes(share_bytes, 50e3).await, LEAST_WINDOW_BYTES);
+            assert!((MIB..=10 * MIB).contains(&lead_bytes(share_bytes, 10e6).await));
+            assert!(lead_bytes(share_bytes, 1e9).await >= 28 * MIB);
+        }
     }
 }

@@ -9,7 +9,6 @@ use bytes::{Buf, Bytes};
 use tessera_cache::{Flights, Promised, Span};
 use tessera_chunking::Hash;
 use tessera_formats::Codec;
-use tessera_runtime::compute;
 use tokio::sync::Semaphore;
 
 use super::open::Route;
@@ -19,6 +18,9 @@ use crate::{Error, Result, Store};
 
 /// A request costs an object store about as much as this many unwanted bytes in another.
 const LARGEST_GAP_BYTES: u64 = 512 << 10;
+/// These decode in a quarter of a millisecond, so it is done in place. On a pool, each of hundreds
+/// of threads came to own half-empty pages of cached chunks.
+const CHUNKS_PER_TURN: usize = 8;
 
 /// The fetches under way.
 pub(super) struct Fetching {
@@ -134,19 +136,19 @@ impl Store {
         let span =
             Span { object: pack.object.clone(), object_bytes: pack.table.object_bytes(), range };
         let mut pieces = Pieces(self.fetch_span(&span, route).await?.into());
-        compute(move || {
-            let decode = |(&number, place): (&u32, Range<u64>)| {
-                let entry = &pack.table.entries()[number as usize];
-                pieces.skip((place.start - position) as usize);
-                position = place.end;
-                // In the cache, a slice would keep its whole piece alive.
-                let stored =
-                    pieces.take((place.end - place.start) as usize, entry.codec == Codec::Raw);
-                entry.decode(stored).map_err(|error| Error::damaged(&pack.hash, error))
-            };
-            numbers.iter().zip(places).map(decode).collect()
-        })
-        .await
+        let mut chunks = Vec::with_capacity(numbers.len());
+        for (&number, place) in numbers.iter().zip(places) {
+            let entry = &pack.table.entries()[number as usize];
+            pieces.skip((place.start - position) as usize);
+            position = place.end;
+            // In the cache, a slice would keep its whole piece alive.
+            let stored = pieces.take((place.end - place.start) as usize, entry.codec == Codec::Raw);
+            chunks.push(entry.decode(stored).map_err(|error| Error::damaged(&pack.hash, error))?);
+            if chunks.len() % CHUNKS_PER_TURN == 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(chunks)
     }
 
     pub(super) async fn fetch_span(&self, span: &Span, route: Route) -> Result<Vec<Bytes>> {

@@ -6,7 +6,7 @@
 //! A manifest names packs and chunk numbers, so there is no chunk index to ask. `plan` turns a
 //! range into pieces of chunks, `fetch` gets the chunks that the cache lacks, and `ahead` decides
 //! how early. A stream holds one small batch and reads ahead only into the cache, so a slow reader
-//! costs almost no memory.
+//! costs little memory.
 
 mod ahead;
 mod fetch;
@@ -18,6 +18,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use quick_cache::sync::Cache;
@@ -32,14 +33,18 @@ pub(crate) use self::open::OpenPack;
 use self::open::OpenPacks;
 use crate::{Config, Manifest, Result, Root, Store};
 
-/// How much a stream takes from the cache at a time.
-const BATCH_BYTES: u64 = 512 << 10;
+/// The most tables that are loaded for a read that may never come.
+const EXPECTED_PACKS: usize = 16;
 
 /// What readers share.
 pub(crate) struct Reading {
     pub(crate) chunks: MemoryCache<Hash>,
     packs: OpenPacks,
     fetching: Fetching,
+    /// Every open stream holds a clone, which counts them.
+    streams: Arc<()>,
+    /// What the cache can keep for readers who have yet to come to it.
+    read_ahead_bytes: u64,
     pub(crate) indexes: Cache<Hash, Arc<Index>>,
     pub(crate) pages: Cache<(Hash, u32), Arc<Page>>,
 }
@@ -52,6 +57,8 @@ impl Reading {
             chunks: MemoryCache::new(config.cache_bytes),
             packs: OpenPacks::new(config.cache_bytes / 8),
             fetching: Fetching::new(config.read_memory_bytes),
+            streams: Arc::default(),
+            read_ahead_bytes: config.cache_bytes / 2,
             indexes: Cache::new(descriptions),
             pages: Cache::new(descriptions),
         }
@@ -68,10 +75,13 @@ impl Store {
             let bytes = bytes.slice(range.start as usize..range.end as usize);
             return stream::iter((!bytes.is_empty()).then_some(Ok(bytes))).boxed();
         }
+        let Reading { streams, read_ahead_bytes, .. } = &self.0.reading;
+        let share_bytes = read_ahead_bytes / Arc::strong_count(streams) as u64;
         let reader = Reader {
             store: self.clone(),
+            _counted: streams.clone(),
             manifest: root.manifest.clone(),
-            ahead: ReadAhead::new(range.clone()),
+            ahead: ReadAhead::new(range.clone(), share_bytes),
             planning: VecDeque::new(),
             remaining: range,
         };
@@ -79,6 +89,20 @@ impl Store {
             .map_ok(|batch| stream::iter(batch.into_iter().map(Ok)))
             .try_flatten()
             .boxed()
+    }
+
+    /// Loads the tables that a read of `range` will need first. They are a thousandth of its bytes,
+    /// but cost it two round trips.
+    pub async fn expect_read(&self, root: &Root, range: Range<u64>) -> Result<()> {
+        const EXPECTED_BYTES: u64 = 256 << 20;
+        let range = range.start..range.end.min(range.start + EXPECTED_BYTES);
+        let mut packs = Vec::new();
+        for placed in self.runs(&root.manifest, range).await? {
+            if packs.len() < EXPECTED_PACKS && !packs.contains(&placed.run.pack) {
+                packs.push(placed.run.pack);
+            }
+        }
+        try_join_all(packs.iter().map(|pack| self.open_pack(pack))).await.map(drop)
     }
 
     /// The hashes and lengths of the chunks that overlap `range`, and where the first one starts.
@@ -100,6 +124,7 @@ impl Store {
 
 struct Reader {
     store: Store,
+    _counted: Arc<()>,
     manifest: Manifest,
     remaining: Range<u64>,
     ahead: ReadAhead,
@@ -117,12 +142,18 @@ impl Reader {
             let prefetch = self.prefetch(range.clone());
             self.planning.extend(prefetch.map(|task| (range.start, task)));
         }
-        let batch = start..end.min(start + BATCH_BYTES);
+        let batch = start..end.min(start + self.ahead.batch_bytes());
         // A batch that overtook its prefetch would cut one large fetch in two.
         while let Some((_, task)) = self.planning.pop_front_if(|(from, _)| *from < batch.end) {
             task.await.ok();
         }
-        let pieces = self.store.plan(&self.manifest, batch.clone()).await?;
+        let mut pieces = self.store.plan(&self.manifest, batch.clone()).await?;
+        // Its last chunk might be gone from the cache by the next batch, so all of it goes now.
+        let last = pieces.last_mut().expect("a batch is not empty");
+        let rest =
+            (end - batch.end).min((last.entry().plain_bytes as usize - last.within.end) as u64);
+        last.within.end += rest as usize;
+        let batch = start..batch.end + rest;
         let requested = self.store.request(&pieces, Interest::Counted);
         if requested.began_fetch {
             self.ahead.was_too_early(batch.end);

@@ -1,16 +1,19 @@
 //! Accepts connections on one address, and speaks HTTP/1.1 on them, which is all that clients use.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::http::{HeaderValue, Request};
+use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -24,6 +27,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Closing an idle connection can race with a request that an old client will not repeat, so it is
 /// done rarely.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+
+/// What one connection may have waiting to be sent, here and again in the kernel. The defaults come
+/// to 4 MiB, for which every slow reader would have chunks fetched, decoded and held.
+const UNSENT_BYTES: u32 = 128 << 10;
 
 pub(super) struct Listener {
     socket: TcpListener,
@@ -49,17 +56,23 @@ impl Listener {
     }
 
     /// Serves until `stop`, and returns once the requests in progress then have ended.
-    pub(super) async fn serve(self, router: Router, stop: CancellationToken) {
-        let connections = TaskTracker::new();
-        while let Some(accepted) = stop.run_until_cancelled(self.socket.accept()).await {
+    ///
+    /// Connections beyond `most_connections` wait in the kernel, where they cost almost nothing.
+    pub(super) async fn serve(
+        self,
+        router: Router,
+        most_connections: u32,
+        stop: CancellationToken,
+    ) {
+        let (connections, places) =
+            (TaskTracker::new(), Arc::new(Semaphore::new(most_connections as usize)));
+        let accept = async || (places.clone().acquire_owned().await, self.socket.accept().await);
+        while let Some((place, accepted)) = stop.run_until_cancelled(accept()).await {
             match accepted {
                 Ok((stream, _)) => {
-                    connections.spawn(greet(
-                        stream,
-                        self.tls.clone(),
-                        router.clone(),
-                        stop.child_token(),
-                    ));
+                    let served =
+                        greet(stream, self.tls.clone(), router.clone(), stop.child_token());
+                    connections.spawn(served.map(|()| drop(place)));
                 }
                 Err(error) => {
                     // Usually this means too many open files, which time may cure.
@@ -76,6 +89,8 @@ impl Listener {
 
 async fn greet(stream: TcpStream, tls: Option<Tls>, router: Router, stop: CancellationToken) {
     let _ = stream.set_nodelay(true);
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES);
     let Some(tls) = tls else { return converse(stream, false, router, stop).await };
     match timeout(HANDSHAKE_TIMEOUT, tls.acceptor().accept(stream)).await {
         Ok(Ok(stream)) => converse(stream, true, router, stop).await,
@@ -99,6 +114,7 @@ async fn converse(
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
+        .max_buf_size(UNSENT_BYTES as usize)
         .header_read_timeout(IDLE_TIMEOUT)
         .serve_connection(TokioIo::new(stream), service);
     let mut connection = std::pin::pin!(connection);

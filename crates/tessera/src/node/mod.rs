@@ -51,11 +51,12 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
 
     let mut signals = StopSignals::new()?;
     let stop = CancellationToken::new();
+    let most_connections = settings.limits.max_connections;
     let mut background = JoinSet::new();
     background.spawn(admin.clone().beat());
     // Operators can watch a node until it has drained, so their address is not told to stop.
-    background.spawn(operators.serve(admin.router(), CancellationToken::new()));
-    let serving = tokio::spawn(clients.serve(gateway, stop.clone()));
+    background.spawn(operators.serve(admin.router(), most_connections, CancellationToken::new()));
+    let serving = tokio::spawn(clients.serve(gateway, most_connections, stop.clone()));
 
     tracing::info!(name, url, admin_url, "ready");
     let text = format!("listening on {url}\noperators and the dashboard on {admin_url}");

@@ -73,18 +73,12 @@ impl Assembly {
         let gateway = if settings.roles.contains(&Role::Gateway) {
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
-            tessera_gateway::router(
-                hub.clone(),
-                GatewayConfig {
-                    public_url,
-                    redirect_to: (settings.network.affinity == "redirect").then(|| peers.clone()),
-                },
-            )
+            tessera_gateway::router(hub.clone(), GatewayConfig { public_url })
         } else {
             Router::new()
         };
 
-        if engines.has_cells() && settings.network.affinity == "peer" {
+        if engines.has_cells() {
             store.blocks().share_with(peers.clone());
         }
         let services = Services { hub, store, accounts, catalog, collector, collection, migration };

@@ -73,9 +73,6 @@ pub(crate) struct Network {
     /// with the host's name if that is 0.0.0.0]
     #[arg(long, env = "TESSERA_NODE_URL", value_name = "URL")]
     pub(crate) node_url: Option<reqwest::Url>,
-    /// How caches add up: `peer`, `redirect` or `none`
-    #[arg(long, env = "TESSERA_AFFINITY", default_value = "peer")]
-    pub(crate) affinity: String,
     /// How long a signed URL works. Most clients never renew one, so it must outlast a download
     #[arg(long, env = "TESSERA_URL_LIFETIME", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = parse_duration)]
@@ -124,6 +121,10 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE", default_value = "512MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) read_memory: u64,
+    /// The most connections that are served at once. A stalled download holds about 400 KiB
+    #[arg(long, env = "TESSERA_MAX_CONNECTIONS", value_name = "COUNT", default_value = "50000")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) max_connections: u32,
     /// Memory for all uploads together. Those that do not fit wait their turn
     #[arg(long, env = "TESSERA_UPLOAD_MEMORY", value_name = "SIZE", default_value = "4GiB")]
     #[arg(value_parser = parse_bytes)]

@@ -4,6 +4,7 @@ mod archivers;
 mod client;
 mod codec;
 mod collection;
+mod crowd;
 mod dashboard;
 mod dedup;
 mod etcd_group;
@@ -12,9 +13,11 @@ mod large_file;
 mod long_manifest;
 mod many_repositories;
 mod migration_dedup;
+mod open_streams;
 mod programs;
 mod switch;
 mod table;
+mod warm_reads;
 
 use lab_cluster::Node;
 use lab_driver::{Client, Repository};
@@ -42,6 +45,8 @@ enum Benchmark {
     Codec(codec::Args),
     /// The space that collection gives back, and the cost of a mark.
     Collection(collection::Args),
+    /// A thousand clients on one cold file.
+    Crowd(crowd::Args),
     /// The dashboard's requests, with 400,000 repositories.
     Dashboard(dashboard::Args),
     /// What chains of checkpoints take, against exact deduplication.
@@ -58,18 +63,24 @@ enum Benchmark {
     ManyRepositories(many_repositories::Args),
     /// What a migrated estate takes, against exact deduplication, with many workers.
     MigrationDedup(migration_dedup::Args),
+    /// The node's memory with ten thousand downloads open, most of them slow.
+    OpenStreams(open_streams::Args),
     /// How long a switch delays requests.
     Switch(switch::Args),
+    /// Bytes served from memory for each processor second, against nginx and others.
+    WarmReads(warm_reads::Args),
 }
 
 /// Runs one benchmark. Missing a target is a result, not an error.
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    crate::processes::allow_many_connections()?;
     args.tessera.as_deref().map(lab_cluster::choose_tessera).transpose()?;
     let table = match args.benchmark {
         Benchmark::Archivers(args) => archivers::run(args).await?,
         Benchmark::Client(args) => client::run(args).await?,
         Benchmark::Codec(args) => codec::run(args)?,
         Benchmark::Collection(args) => collection::run(args).await?,
+        Benchmark::Crowd(args) => crowd::run(args).await?,
         Benchmark::Dashboard(args) => dashboard::run(args).await?,
         Benchmark::Dedup(args) => dedup::run(args).await?,
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
@@ -78,7 +89,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
         Benchmark::MigrationDedup(args) => migration_dedup::run(args).await?,
+        Benchmark::OpenStreams(args) => open_streams::run(args).await?,
         Benchmark::Switch(args) => switch::run(args).await?,
+        Benchmark::WarmReads(args) => warm_reads::run(args).await?,
     };
     crate::print(&table, args.json)
 }

@@ -1,0 +1,161 @@
+//! What downloads remember for a second, so that each step of one need not ask metadata again.
+//!
+//! A download has resolved its path with a linearizable read, and from then on names content, which
+//! never changes. So no promise rests on anything here: it is rechecked only to notice deletions.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use quick_cache::sync::Cache;
+use tessera_accounts::TokenId;
+use tessera_catalog::{CommitId, Repository};
+use tessera_chunking::{Hash, Sha256};
+use tessera_store::{FileId, RepositoryId, Retired, Root};
+use tokio::time::{Instant, timeout};
+
+use crate::{Hub, Result, hold};
+
+/// For how long a URL or a pass may go on working after another node has deleted or hidden a file.
+const DELETION_DELAY: Duration = Duration::from_secs(1);
+/// While metadata takes longer than this to answer, downloads go on with what they knew.
+const RECHECK_PATIENCE: Duration = Duration::from_millis(100);
+const SERVED_FILES: usize = 50_000;
+
+pub(crate) struct Served {
+    roots: Cache<FileId, (Arc<Root>, Sighting)>,
+    /// Who has been let into which incarnation.
+    admissions: Cache<(TokenId, RepositoryId), (Repository, Sighting)>,
+    /// The incarnation in which a path was resolved at a commit.
+    commits: Cache<CommitId, RepositoryId>,
+    /// A file hash means the same bytes for ever.
+    aliases: Cache<(RepositoryId, Hash), Sha256>,
+    deletions: AtomicU64,
+}
+
+/// The moment before a read of metadata began.
+#[derive(Clone, Copy)]
+pub(crate) struct Sighting {
+    at: Instant,
+    deletions: u64,
+}
+
+impl Default for Served {
+    fn default() -> Self {
+        Self {
+            roots: Cache::new(SERVED_FILES),
+            admissions: Cache::new(SERVED_FILES),
+            commits: Cache::new(SERVED_FILES),
+            aliases: Cache::new(SERVED_FILES),
+            deletions: AtomicU64::new(0),
+        }
+    }
+}
+
+impl Served {
+    /// Makes a deletion, or a change of visibility, through this node take effect here at once.
+    pub(crate) fn forget(&self, repository: RepositoryId) {
+        self.deletions.fetch_add(1, Ordering::SeqCst);
+        self.roots.retain(|file, _| file.repository != repository);
+    }
+
+    pub(crate) fn now(&self) -> Sighting {
+        Sighting { at: Instant::now(), deletions: self.deletions.load(Ordering::SeqCst) }
+    }
+
+    fn is_recent(&self, sighting: Sighting) -> bool {
+        sighting.at.elapsed() < DELETION_DELAY
+            && sighting.deletions == self.deletions.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn admit(&self, token: TokenId, repository: &Repository, sighting: Sighting) {
+        self.admissions.insert((token, repository.id), (repository.clone(), sighting));
+    }
+
+    /// An incarnation, if this token was let into it a moment ago.
+    pub(crate) fn admitted(&self, token: TokenId, id: RepositoryId) -> Option<Repository> {
+        let (repository, sighting) = self.admissions.get(&(token, id))?;
+        self.is_recent(sighting).then_some(repository)
+    }
+
+    pub(crate) fn saw_commit(&self, commit: CommitId, repository: RepositoryId) {
+        self.commits.insert(commit, repository);
+    }
+
+    /// The same for the incarnation that has a commit. Its name alone might mean a later one.
+    pub(crate) fn admitted_at(&self, token: TokenId, revision: &str) -> Option<Repository> {
+        self.admitted(token, self.commits.get(&revision.parse::<CommitId>().ok()?)?)
+    }
+}
+
+impl Hub {
+    /// Notes that a path has just been resolved to a file with a root, whose download will follow.
+    pub(crate) fn expect_download(
+        &self,
+        file: FileId,
+        file_hash: Option<Hash>,
+        sighting: Sighting,
+    ) {
+        if let Some(file_hash) = file_hash {
+            self.served.aliases.insert((file.repository, file_hash), file.sha256);
+        }
+        match self.served.roots.get(&file) {
+            Some((root, _)) => self.served.roots.insert(file, (root, sighting)),
+            None => {
+                let hub = self.clone();
+                tokio::spawn(async move {
+                    let root = hub.check_root(file).await.ok()??;
+                    hub.store.expect_read(&root, 0..root.size).await.ok()
+                });
+            }
+        }
+    }
+
+    /// The SHA-256 of the file that a Xet client knows by this hash, which may be that SHA-256.
+    pub(crate) async fn served_sha256(
+        &self,
+        repository: RepositoryId,
+        hash: Hash,
+    ) -> Result<Sha256> {
+        if let Some(sha256) = self.served.aliases.get(&(repository, hash)) {
+            return Ok(sha256);
+        }
+        let found = self.store.sha256_of(repository, &hash).await?;
+        Ok(found
+            .inspect(|sha256| self.served.aliases.insert((repository, hash), *sha256))
+            .unwrap_or(hash.into()))
+    }
+
+    /// A file's root, unless it is known to have been deleted.
+    pub(crate) async fn served_root(
+        &self,
+        repository: RepositoryId,
+        sha256: Sha256,
+    ) -> Result<Option<Arc<Root>>> {
+        let file = FileId { repository, sha256 };
+        match self.served.roots.get(&file) {
+            Some((root, sighting)) if self.served.is_recent(sighting) => Ok(Some(root)),
+            Some((root, _)) => match timeout(RECHECK_PATIENCE, self.check_root(file)).await {
+                Ok(Ok(checked)) => Ok(checked),
+                Ok(Err(_)) | Err(_) => Ok(Some(root)),
+            },
+            None => hold(|| self.check_root(file)).await,
+        }
+    }
+
+    /// A file's root as it is now.
+    pub(crate) async fn check_root(
+        &self,
+        file: FileId,
+    ) -> Result<Option<Arc<Root>>, tessera_store::Error> {
+        let sighting = self.served.now();
+        let keys = (&Root::key(file.repository, &file.sha256), &file.repository.key::<Retired>());
+        let (root, retired) = self.store.metadata().get_together(keys).await?;
+        let root = root.filter(|_| retired.is_none()).map(|root| Arc::new(root.value));
+        match &root {
+            Some(root) => self.served.roots.insert(file, (root.clone(), sighting)),
+            None => drop(self.served.roots.remove(&file)),
+        }
+        Ok(root)
+    }
+}
