@@ -82,7 +82,7 @@ impl Site {
         let accounts = Accounts::new(store.metadata().clone(), ["operator"]);
         let signer = Signer::open(store.metadata()).await.unwrap();
         let hub = Hub::new(store, accounts, signer, HubConfig { url_lifetime: LONGEST_REQUEST });
-        let config = GatewayConfig { public_url: Some("/".into()), ..GatewayConfig::default() };
+        let config = GatewayConfig { public_url: Some("/".into()) };
         let weights: Vec<_> = (0..2_500_u32).flat_map(u32::to_le_bytes).collect();
         let mut site = Self { routes: router(hub, config), weights, content: String::new() };
 

@@ -11,6 +11,7 @@ pub(crate) mod load;
 pub(crate) mod operate;
 pub(crate) mod record;
 mod report;
+mod saturate;
 pub(crate) mod schedule;
 mod search;
 mod steps;

@@ -14,6 +14,7 @@ use super::load::{Share, play};
 use super::operate::{operate, prepare, watch};
 use super::record::Record;
 use super::report::Report;
+use super::saturate::saturate;
 use super::workload::Workload;
 use crate::processes::Processes;
 
@@ -64,6 +65,19 @@ pub(crate) enum Step {
         /// Prints the result as JSON.
         #[arg(long)]
         json: bool,
+    },
+    /// In place of 3 and 4, on each load machine: pulls as fast as it can, and prints how fast.
+    Saturate {
+        #[command(flatten)]
+        run: Run,
+        #[command(flatten)]
+        share: Share,
+        /// Every gateway.
+        #[arg(long, value_name = "URL,...", value_delimiter = ',', required = true)]
+        gateways: Vec<String>,
+        /// How many pulls this machine keeps running.
+        #[arg(long, default_value_t = 8)]
+        streams: usize,
     },
 }
 
@@ -129,6 +143,11 @@ impl Step {
             }
             Self::Watch { run } => {
                 watch(run.workload, &Processes::on_this_machine()?, run.start()?).await
+            }
+            Self::Saturate { run, share, gateways, streams } => {
+                let delivered =
+                    saturate(run.workload, &gateways, share, streams, run.start()?).await?;
+                return crate::print(&json!(delivered), true);
             }
             Self::Report { records, json } => return report(&records, json),
         };
