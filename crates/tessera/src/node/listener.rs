@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::http::{HeaderValue, Request};
-use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -72,7 +71,7 @@ impl Listener {
                 Ok((stream, _)) => {
                     let served =
                         greet(stream, self.tls.clone(), router.clone(), stop.child_token());
-                    connections.spawn(served.map(|()| drop(place)));
+                    connections.spawn(async move { (served.await, place) });
                 }
                 Err(error) => {
                     // Usually this means too many open files, which time may cure.
