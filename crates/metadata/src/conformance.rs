@@ -15,6 +15,9 @@ use crate::{
 /// The number of partitions that the suite opens its store with.
 pub const PARTITIONS: u16 = 16;
 
+/// The table in which it keeps all but its largest records.
+pub const TABLE: &str = "number";
+
 /// Checks the contract, and panics where it is broken. `one` and `other` are two clients of the
 /// same empty store, as two nodes would have.
 pub async fn run(one: Arc<dyn Engine>, other: Arc<dyn Engine>) {
@@ -33,7 +36,7 @@ pub async fn run(one: Arc<dyn Engine>, other: Arc<dyn Engine>) {
 struct Number(u64);
 
 impl Record for Number {
-    const TABLE: &'static str = "number";
+    const TABLE: &'static str = TABLE;
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

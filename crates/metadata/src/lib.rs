@@ -24,6 +24,7 @@
 //! # Ok(()) }
 //! ```
 
+mod bucketed;
 mod commit;
 mod error;
 mod etcd;
@@ -40,6 +41,7 @@ pub mod conformance;
 pub mod engine;
 pub mod guard;
 
+pub use bucketed::BucketedEngine;
 pub use commit::Outcome;
 pub use engine::{MAX_BYTES, MAX_OPERATIONS, Partition, Version};
 pub use error::{Error, Result};

@@ -64,12 +64,10 @@ impl Group {
                 .await?
                 .unwrap_or(proposed),
         };
-        match label.split_once(',') {
+        match label.rsplit_once(',') {
             Some((labelled, _)) if labelled == place => Ok(Self { label: label.into(), ..group }),
             _ => Err(Error::Misconfigured {
-                cause: format!(
-                    "{place} calls itself \"{label}\"; list the groups as they first were"
-                ),
+                cause: format!("{place} calls itself \"{label}\"; restore the first settings"),
             }),
         }
     }

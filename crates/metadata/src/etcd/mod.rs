@@ -29,7 +29,7 @@ pub use self::member::EtcdTls;
 use self::member::Member;
 use self::metrics::Metrics;
 use crate::engine::{Change, Engine, Entry, Verdict};
-use crate::{Error, Partition, Result};
+use crate::{BucketedEngine, Error, Partition, Result};
 
 /// How long a group may take: many elections, or a restart of all its members.
 const DEADLINE: Duration = Duration::from_secs(20);
@@ -43,6 +43,9 @@ const CALL_DEADLINE: Duration = Duration::from_secs(22);
 pub struct EtcdConfig {
     /// The client URLs of each group's members. The number and order of groups never change.
     pub groups: Vec<Vec<String>>,
+    /// Tables to keep [several records to a key](BucketedEngine). The list never changes.
+    #[serde(default)]
+    pub bucketed_tables: Vec<String>,
     /// Needed for `https://` URLs.
     pub tls: Option<EtcdTls>,
 }
@@ -61,18 +64,20 @@ struct Lanes {
 }
 
 impl EtcdEngine {
-    /// Reaches every group, and checks that each is in the place that it had at first.
-    pub async fn connect(config: EtcdConfig) -> Result<Self> {
+    /// Reaches every group, and checks that each has the place and the format that it had at first.
+    pub async fn connect(config: EtcdConfig) -> Result<Arc<dyn Engine>> {
         if config.groups.is_empty() || config.groups.iter().any(Vec::is_empty) {
             let cause = "name at least one etcd group, and a member of each".into();
             return Err(Error::Misconfigured { cause });
         }
         let metrics = Metrics::default();
+        let bucketing: String =
+            config.bucketed_tables.iter().map(|table| format!(" bucketing {table}")).collect();
         let join = async |number: usize| {
             let members =
                 config.groups[number].iter().map(|url| Member::new(url, config.tls.as_ref()));
             let members = members.collect::<Result<_>>()?;
-            let place = format!("etcd group {} of {}", number + 1, config.groups.len());
+            let place = format!("etcd group {} of {}{bucketing}", number + 1, config.groups.len());
             let group = Arc::new(Group::join(members, place, DEADLINE, metrics.clone()).await?);
             Result::Ok(Lanes {
                 gets: Lane::new(group.clone(), metrics.gets.clone()),
@@ -81,7 +86,10 @@ impl EtcdEngine {
             })
         };
         let groups = future::try_join_all((0..config.groups.len()).map(join)).await?;
-        Ok(Self { groups, metrics })
+        Ok(Arc::new(BucketedEngine::new(
+            Arc::new(Self { groups, metrics }),
+            &config.bucketed_tables,
+        )))
     }
 
     fn lanes(&self, partition: Partition) -> &Lanes {

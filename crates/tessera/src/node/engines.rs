@@ -54,7 +54,7 @@ impl Engines {
     /// The metadata engine, whatever it holds.
     pub(crate) async fn metadata_engine(&self) -> Result<Arc<dyn Engine>, ApiError> {
         Ok(match &self.etcd {
-            Some(etcd) => Arc::new(EtcdEngine::connect(etcd.clone()).await?),
+            Some(etcd) => EtcdEngine::connect(etcd.clone()).await?,
             None => Arc::new(SqliteEngine::open(self.data.join("metadata.sqlite"))?),
         })
     }

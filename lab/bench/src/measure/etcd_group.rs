@@ -1,17 +1,14 @@
 //! One etcd group, loaded with its share of the full-size estate's pack records and hints.
 //!
-//! With `--per-key` above one, records are bucketed: a read fetches a whole bucket, and a write
-//! swaps one. That is the other side of the trade-off in `journal/records-per-key.md`.
+//! `journal/metadata-size.md` compares runs with and without `--bucketed`.
 
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use lab_cluster::{Cluster, Options, Shape};
-use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
 use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Record, Transaction};
@@ -40,38 +37,27 @@ pub(super) struct Args {
     /// Pack records and hints, half of each. The default is 200 million over 32 groups.
     #[arg(long, default_value_t = 6_250_000)]
     records: u64,
-    /// How many records share a key.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=100))]
-    per_key: u64,
+    /// Keeps them several to a key.
+    #[arg(long)]
+    bucketed: bool,
     /// How long the steady load lasts. etcd compacts every five minutes.
     #[arg(long, default_value_t = 330)]
     seconds: u64,
 }
 
-/// What lies under one key: records, each with its own key if it has to share.
-#[derive(Serialize, Deserialize)]
-enum Slot {
-    Packs(Vec<(Option<Hash>, PackRecord)>),
-    Hints(Vec<(Option<[u8; 16]>, Hint)>),
-}
-
-impl Record for Slot {
-    const TABLE: &'static str = "slot";
-}
-
 #[derive(Clone)]
 struct Estate {
     metadata: Metadata,
-    keys: u64,
-    per_key: u64,
+    /// How many records each table has in each partition.
+    places: u64,
 }
 
-pub(super) async fn run(Args { records, per_key, seconds }: Args) -> Result<Table> {
-    let shape = Shape { nodes: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
-    let cluster = Cluster::temporary(shape, Options::default()).await?;
-    let engine = Arc::new(EtcdEngine::connect(cluster.etcd_config()).await?);
-    let estate =
-        Estate { metadata: Metadata::new(engine, PARTITIONS), keys: records / per_key, per_key };
+pub(super) async fn run(Args { records, bucketed, seconds }: Args) -> Result<Table> {
+    let shape = Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
+    let cluster = Cluster::temporary(shape, Options { bucketed, ..Options::default() }).await?;
+    let engine = EtcdEngine::connect(cluster.etcd_config()).await?;
+    let places = records.div_ceil(2 * u64::from(PARTITIONS));
+    let estate = Estate { metadata: Metadata::new(engine, PARTITIONS), places };
     let members = cluster.describe().processes;
     let processes =
         Processes(members.iter().filter_map(|m| Some((m.name.clone(), m.pid?))).collect());
@@ -79,7 +65,8 @@ pub(super) async fn run(Args { records, per_key, seconds }: Args) -> Result<Tabl
     let mut table = Table::default();
 
     let began = Instant::now();
-    estate.load().await?;
+    estate.load(pack_record).await?;
+    estate.load(hint).await?;
     table.add("loading", "records a second", records as f64 / began.elapsed().as_secs_f64());
 
     let (waits, used) = processes.meter(estate.steady(Duration::from_secs(seconds))).await;
@@ -99,13 +86,15 @@ pub(super) async fn run(Args { records, per_key, seconds }: Args) -> Result<Tabl
     }
 
     let began = Instant::now();
-    let scanned =
-        estate.metadata.scan_all(Key::<Slot>::new(Partition(0))).try_collect::<Vec<_>>().await?;
-    let scanned = scanned.len() as u64 * per_key;
+    let scanned = estate
+        .metadata
+        .scan_all(Key::<PackRecord>::new(Partition(0)))
+        .try_collect::<Vec<_>>()
+        .await?;
     table.add(
         "scanning a partition",
         "records a second",
-        scanned as f64 / began.elapsed().as_secs_f64(),
+        scanned.len() as f64 / began.elapsed().as_secs_f64(),
     );
 
     let peaks =
@@ -140,48 +129,40 @@ pub(super) async fn run(Args { records, per_key, seconds }: Args) -> Result<Tabl
 }
 
 impl Estate {
-    fn key(&self, number: u64) -> Key<Slot> {
-        let (hash, partition) =
-            (Hash::of_chunk(&number.to_le_bytes()), number / 2 % u64::from(PARTITIONS));
-        let length = if number.is_multiple_of(2) { 32 } else { 16 };
-        Key::new(Partition(partition as u16)).with(&hash.as_bytes()[..length])
+    /// Hashes rise with `place`, so that loading writes each bucket about once.
+    fn key<R: Record>(&self, partition: u16, place: u64) -> Key<R> {
+        let (front, rest) = (u64::MAX / self.places * place, Hash::of_chunk(&place.to_le_bytes()));
+        let length = if R::TABLE == Hint::TABLE { 8 } else { 24 };
+        Key::new(Partition(partition)).with(front.to_be_bytes()).with(&rest.as_bytes()[..length])
     }
 
-    fn slot(&self, number: u64) -> Slot {
-        let (records, shared) = (0..self.per_key, self.per_key > 1);
-        let hash = || Hash::of_chunk(&rand::random::<[u8; 8]>());
-        if number.is_multiple_of(2) {
-            Slot::Packs(records.map(|_| (shared.then(hash), pack_record(hash()))).collect())
-        } else {
-            let file = || FileId {
-                repository: RepositoryId::from_bytes(rand::random()),
-                sha256: Sha256::from(hash()),
-            };
-            let hint = || Hint { places: vec![(file(), rand::random_range(0..1 << 35))] };
-            Slot::Hints(records.map(|_| (shared.then(rand::random), hint())).collect())
-        }
-    }
-
-    async fn load(&self) -> Result<()> {
-        const KEYS_PER_TRANSACTION: u64 = 50;
-        let stride = 2 * u64::from(PARTITIONS);
-        let rounds = (0..self.keys).step_by((stride * KEYS_PER_TRANSACTION) as usize);
-        let firsts = rounds.flat_map(|round| round..round + stride);
-        let commits = stream::iter(firsts).map(|first| {
-            let mut transaction = Transaction::new(self.key(first).partition());
-            for number in
-                (first..self.keys).step_by(stride as usize).take(KEYS_PER_TRANSACTION as usize)
-            {
-                transaction.put(&self.key(number), &self.slot(number));
+    async fn load<R: Record>(&self, record: fn() -> R) -> Result<()> {
+        const RECORDS_PER_TRANSACTION: usize = 250;
+        let fill = async |partition| {
+            for first in (0..self.places).step_by(RECORDS_PER_TRANSACTION) {
+                let mut transaction = Transaction::new(Partition(partition));
+                for place in (first..self.places).take(RECORDS_PER_TRANSACTION) {
+                    transaction.put(&self.key(partition, place), &record());
+                }
+                self.metadata.commit(transaction).await.map(drop)?;
             }
-            self.metadata.commit(transaction)
-        });
-        Ok(commits.buffer_unordered(32).map_ok(drop).try_collect().await?)
+            Ok(())
+        };
+        stream::iter(0..PARTITIONS).map(fill).buffer_unordered(8).try_collect().await
     }
 
     /// Reads a random record, and perhaps replaces it on condition of what was read.
     async fn call(&self, write: bool) -> Result<()> {
-        let key = self.key(rand::random_range(0..self.keys));
+        if rand::random() {
+            self.call_on::<PackRecord>(write).await
+        } else {
+            self.call_on::<Hint>(write).await
+        }
+    }
+
+    async fn call_on<R: Record>(&self, write: bool) -> Result<()> {
+        let key =
+            self.key::<R>(rand::random_range(0..PARTITIONS), rand::random_range(0..self.places));
         let found = self.metadata.get(&key).await?.context("a record is missing")?;
         if write {
             let mut transaction = Transaction::new(key.partition());
@@ -227,8 +208,20 @@ impl Estate {
     }
 }
 
-fn pack_record(pack: Hash) -> PackRecord {
-    let text = pack.to_string();
+fn random_hash() -> Hash {
+    Hash::of_chunk(&rand::random::<[u8; 8]>())
+}
+
+fn hint() -> Hint {
+    let file = FileId {
+        repository: RepositoryId::from_bytes(rand::random()),
+        sha256: Sha256::from(random_hash()),
+    };
+    Hint { places: vec![(file, rand::random_range(0..1 << 35))] }
+}
+
+fn pack_record() -> PackRecord {
+    let text = random_hash().to_string();
     PackRecord {
         object: ObjectKey {
             cell: Cell(3),

@@ -46,6 +46,9 @@ struct Up {
     /// Tessera nodes
     #[arg(long, default_value_t = Shape::default().nodes)]
     nodes: usize,
+    /// More nodes, which are only workers
+    #[arg(long, default_value_t = Shape::default().workers)]
+    workers: usize,
     /// Groups of three etcd members
     #[arg(long, default_value_t = Shape::default().etcd_groups)]
     etcd_groups: usize,
@@ -106,6 +109,9 @@ struct Common {
     /// Partitions of the metadata store
     #[arg(long, default_value_t = Options::default().partitions)]
     partitions: u16,
+    /// Keep pack records and hints several to a key, as a store of full size does
+    #[arg(long, env = "TESSERA_LAB_BUCKETED")]
+    bucketed: bool,
     /// The size of each storage daemon's sparse file
     #[arg(long, default_value_t = Options::default().osd_gib)]
     osd_gib: u64,
@@ -116,13 +122,14 @@ struct Common {
 
 impl Common {
     fn options(self, tls: bool) -> Options {
-        let Self { legacy, partitions, osd_gib, osd_grace_seconds } = self;
+        let Self { legacy, partitions, bucketed, osd_gib, osd_grace_seconds } = self;
         let text = |text: std::ffi::OsString| text.into_string().ok();
         let variables = std::env::vars_os().filter_map(|(name, value)| text(name).zip(text(value)));
         let environment = variables.filter(|(name, _)| name.starts_with("TESSERA_")).collect();
         Options {
             legacy,
             partitions,
+            bucketed,
             osd_gib,
             osd_grace_seconds,
             tls,
@@ -165,7 +172,7 @@ pub(crate) async fn run(Args { verb, dir, json }: Args) -> Result<()> {
 }
 
 async fn run_up(dir: &Path, up: Up) -> Result<Cluster> {
-    let Up { nodes, etcd_groups, cells, monitors, osds, tls, common } = up;
+    let Up { nodes, workers, etcd_groups, cells, monitors, osds, tls, common } = up;
     let options = common.options(tls);
     if let Some(existing) = Cluster::open(dir, Lifetime::ItsOwn)? {
         let mut plan = existing.plan().clone();
@@ -174,7 +181,10 @@ async fn run_up(dir: &Path, up: Up) -> Result<Cluster> {
         let cluster = Cluster::lay_out(dir, plan, Lifetime::ItsOwn)?;
         return cluster.up().await.map(|()| cluster);
     }
-    let plan = Plan::on_this_machine(Shape { nodes, etcd_groups, cells, monitors, osds }, options)?;
+    let plan = Plan::on_this_machine(
+        Shape { nodes, workers, etcd_groups, cells, monitors, osds },
+        options,
+    )?;
     let cluster = Cluster::lay_out(dir, plan, Lifetime::ItsOwn)?;
     cluster.found_etcd_groups()?;
     if let Err(error) = cluster.up().await {

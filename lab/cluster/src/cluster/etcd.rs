@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tessera_metadata::EtcdConfig;
 use tessera_metadata::guard::Disk;
 
@@ -15,7 +15,25 @@ impl Cluster {
     pub fn etcd_config(&self) -> EtcdConfig {
         let urls =
             |members: Vec<&Daemon>| members.iter().map(|m| self.plan.url(m, m.address)).collect();
-        EtcdConfig { groups: self.plan.etcd_groups().map(urls).collect(), tls: self.tls() }
+        let bucketed_tables =
+            if self.plan.options.bucketed { vec!["pack".into(), "hint".into()] } else { vec![] };
+        EtcdConfig {
+            bucketed_tables,
+            groups: self.plan.etcd_groups().map(urls).collect(),
+            tls: self.tls(),
+        }
+    }
+
+    /// The name of a group's leader.
+    pub async fn etcd_leader(&self, group: usize) -> Result<String> {
+        let http = reqwest::Client::builder().no_proxy().build()?;
+        for member in self.plan.with_role(Role::Etcd { group }) {
+            let metrics = http.get(self.plan.url(member, member.address) + "/metrics").send();
+            if metrics.await?.text().await?.contains("\netcd_server_is_leader 1") {
+                return Ok(member.name.clone());
+            }
+        }
+        bail!("etcd group {group} has no leader")
     }
 
     /// Says that the etcd groups have never run. Saying it of a group that has, on a machine with

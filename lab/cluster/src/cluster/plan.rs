@@ -23,6 +23,8 @@ const DEALT_PORTS: u16 = 200;
 pub struct Shape {
     /// Tessera nodes, each a gateway and a worker.
     pub nodes: usize,
+    /// More nodes, which are only workers.
+    pub workers: usize,
     /// Groups of three etcd members.
     pub etcd_groups: usize,
     /// Independent Ceph clusters.
@@ -36,7 +38,7 @@ pub struct Shape {
 impl Default for Shape {
     /// The least that can lose any one disk and heal, with more than one etcd group to route to.
     fn default() -> Self {
-        Self { nodes: 3, etcd_groups: 2, cells: 1, monitors: 3, osds: 4 }
+        Self { nodes: 3, workers: 0, etcd_groups: 2, cells: 1, monitors: 3, osds: 4 }
     }
 }
 
@@ -72,6 +74,8 @@ pub struct Options {
     pub osd_grace_seconds: u64,
     /// Whether nodes reach both engines over TLS. For one machine only.
     pub tls: bool,
+    /// Whether pack records and hints lie several to a key, as in a store of full size.
+    pub bucketed: bool,
     /// More flags for etcd.
     pub etcd_flags: Vec<String>,
     /// Variables for the nodes and guards, kept so that a restart has them too.
@@ -87,6 +91,7 @@ impl Default for Options {
             osd_gib: 16,
             osd_grace_seconds: 5,
             tls: false,
+            bucketed: false,
             etcd_flags: Vec::new(),
             environment,
         }
@@ -150,6 +155,7 @@ impl Plan {
         let here = |count| vec![LOOPBACK.to_owned(); count];
         let machines = Machines {
             nodes: here(shape.nodes),
+            workers: here(shape.workers),
             etcd: here(3 * shape.etcd_groups),
             monitors: here(shape.cells * shape.monitors),
             osds: here(shape.cells * shape.osds),

@@ -95,12 +95,15 @@ async fn a_restore_finds_packs_that_moved_and_keeps_what_it_never_knew() -> Resu
 }
 
 #[tokio::test]
-async fn a_backup_under_load_is_restored_into_another_number_of_groups_on_the_cluster() -> Result<()>
+async fn a_backup_under_load_is_restored_into_more_groups_with_buckets_on_the_cluster() -> Result<()>
 {
-    let shape = Shape { nodes: 0, etcd_groups: 1, cells: 1, monitors: 1, osds: 3 };
+    let shape = Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 1, monitors: 1, osds: 3 };
     let (old, new) = tokio::try_join!(
         Cluster::temporary(shape, Options::default()),
-        Cluster::temporary(Shape { etcd_groups: 2, cells: 0, ..shape }, Options::default()),
+        Cluster::temporary(
+            Shape { etcd_groups: 2, cells: 0, ..shape },
+            Options { bucketed: true, ..Options::default() }
+        ),
     )?;
     let old_node = join(&old, 1, &[]).await?;
     let model = new_model(&old_node).await?;

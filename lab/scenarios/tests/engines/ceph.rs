@@ -12,7 +12,8 @@ use tessera_objects::{Bucket, Error, S3Bucket, S3Config, conformance};
 
 use crate::copy_disk;
 
-const ONE_CELL: Shape = Shape { nodes: 0, etcd_groups: 0, cells: 1, monitors: 1, osds: 3 };
+const ONE_CELL: Shape =
+    Shape { nodes: 0, workers: 0, etcd_groups: 0, cells: 1, monitors: 1, osds: 3 };
 
 #[tokio::test]
 async fn ceph_conforms_over_tls_and_wrong_settings_are_not_taken_for_absence() -> Result<()> {

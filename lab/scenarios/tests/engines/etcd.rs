@@ -1,7 +1,5 @@
 //! The etcd engine, as a client of real groups.
 
-use std::sync::Arc;
-
 use anyhow::Result;
 use futures::future;
 use lab_cluster::{Cluster, Options, Shape};
@@ -15,14 +13,31 @@ async fn three_groups_conform_and_know_their_places() -> Result<()> {
         Cluster::temporary(Shape { etcd_groups: 3, ..ONE_ETCD_GROUP }, Options::default()).await?;
     let connect = || EtcdEngine::connect(cluster.etcd_config());
     let (one, other) = tokio::try_join!(connect(), connect())?;
-    conformance::run(Arc::new(one), Arc::new(other)).await;
+    conformance::run(one, other).await;
 
     let groups = cluster.etcd_config().groups;
     for order in [&[1, 0, 2][..], &[0, 1]] {
         let groups = order.iter().map(|&group| groups[group].clone()).collect();
-        let refused = EtcdEngine::connect(EtcdConfig { groups, tls: None }).await;
+        let refused = EtcdEngine::connect(EtcdConfig { groups, ..EtcdConfig::default() }).await;
         assert!(matches!(refused, Err(Error::Misconfigured { .. })));
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_bucketed_group_conforms_and_refuses_a_client_that_does_not_bucket() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let config =
+        EtcdConfig { bucketed_tables: vec![conformance::TABLE.into()], ..cluster.etcd_config() };
+    conformance::run(
+        EtcdEngine::connect(config.clone()).await?,
+        EtcdEngine::connect(config).await?,
+    )
+    .await;
+    assert!(matches!(
+        EtcdEngine::connect(cluster.etcd_config()).await,
+        Err(Error::Misconfigured { .. })
+    ));
     Ok(())
 }
 

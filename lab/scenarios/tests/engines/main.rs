@@ -8,14 +8,14 @@ mod nodes;
 
 use std::path::Path;
 use std::process::Command;
-use std::sync::Arc;
 
 use anyhow::Result;
 use lab_cluster::{Cluster, Shape};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Record, Transaction};
 
-const ONE_ETCD_GROUP: Shape = Shape { nodes: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
+const ONE_ETCD_GROUP: Shape =
+    Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
 const MEMBERS: [&str; 3] = ["etcd-0", "etcd-1", "etcd-2"];
 
 #[derive(Serialize, Deserialize)]
@@ -30,7 +30,7 @@ struct Notebook(Metadata);
 
 impl Notebook {
     async fn open(cluster: &Cluster) -> Result<Self> {
-        Ok(Self(Metadata::new(Arc::new(EtcdEngine::connect(cluster.etcd_config()).await?), 1)))
+        Ok(Self(Metadata::new(EtcdEngine::connect(cluster.etcd_config()).await?, 1)))
     }
 
     async fn write(&self, name: &str) -> Result<()> {

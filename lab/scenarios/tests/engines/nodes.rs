@@ -79,7 +79,7 @@ async fn nodes_come_and_go_and_uploads_change_gateway_on_the_cluster() -> Result
 
 #[tokio::test]
 async fn a_cell_is_added_and_then_avoided_while_it_stalls_on_the_cluster() -> Result<()> {
-    let shape = Shape { nodes: 0, etcd_groups: 1, cells: 2, monitors: 1, osds: 3 };
+    let shape = Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 2, monitors: 1, osds: 3 };
     let cluster = Cluster::temporary(shape, Options::default()).await?;
     let new_cell = S3Bucket::new(cluster.s3_config(1))?;
     let packs_in_new_cell = async || {
