@@ -38,22 +38,18 @@ enum Store {
 impl Site {
     pub(crate) async fn start(estate: &Estate, options: &SiteOptions) -> Result<Self> {
         options.tessera.as_deref().map(lab_cluster::choose_tessera).transpose()?;
-        let mut legacy = LegacyHub::start().await?;
-        legacy.process.kill();
-        estate.seed(&legacy.data())?;
-        let users = ["--users-file".into(), legacy.data().join(USERS_FILE).into()];
-        legacy.process.launch.arguments.extend(users);
-        legacy.process.restart().await?;
-
-        if !options.cluster {
-            let node = Node::options().legacy(&legacy.url);
-            let node =
-                node.env(CACHE_SETTING, &format!("{}B", estate.cache_bytes())).start().await?;
-            let (gateways, operators) = (vec![node.url.clone()], vec![node.operator.clone()]);
-            return Ok(Self { gateways, operators, legacy, store: Store::Embedded(node.into()) });
+        if options.cluster {
+            return Self::start_cluster(estate, Shape::default()).await;
         }
+        let legacy = seeded_legacy_hub(estate).await?;
+        let node = Node::options().legacy(&legacy.url);
+        let node = node.env(CACHE_SETTING, &format!("{}B", estate.cache_bytes())).start().await?;
+        let (gateways, operators) = (vec![node.url.clone()], vec![node.operator.clone()]);
+        Ok(Self { gateways, operators, legacy, store: Store::Embedded(node.into()) })
+    }
 
-        let shape = Shape::default();
+    pub(crate) async fn start_cluster(estate: &Estate, shape: Shape) -> Result<Self> {
+        let legacy = seeded_legacy_hub(estate).await?;
         let cache_bytes = estate.cache_bytes() / shape.nodes as u64;
         let options = Options {
             legacy: Some(legacy.url.clone()),
@@ -67,6 +63,10 @@ impl Site {
             legacy,
             store: Store::Cluster(cluster.into()),
         })
+    }
+
+    pub(crate) fn cluster(&self) -> Option<&Cluster> {
+        if let Store::Cluster(cluster) = &self.store { Some(cluster) } else { None }
     }
 
     /// Empties the nodes' caches, and the kernel's of their files. Ceph's own are left as they are.
@@ -110,6 +110,16 @@ pub(crate) async fn restart_nodes(cluster: &Cluster) -> Result<()> {
         cluster.empty_disk(&node.name)?;
     }
     cluster.up().await
+}
+
+async fn seeded_legacy_hub(estate: &Estate) -> Result<LegacyHub> {
+    let mut legacy = LegacyHub::start().await?;
+    legacy.process.kill();
+    estate.seed(&legacy.data())?;
+    let users = ["--users-file".into(), legacy.data().join(USERS_FILE).into()];
+    legacy.process.launch.arguments.extend(users);
+    legacy.process.restart().await?;
+    Ok(legacy)
 }
 
 impl SiteOptions {

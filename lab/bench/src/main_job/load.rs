@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::estate::{Estate, TOKEN, path};
 use super::record::{Class, Outcome, Record, Sample};
+use super::retry;
 use super::schedule::{Kind, Transfer, schedule};
 use super::workload::Workload;
 use crate::processes::{LOAD, Processes};
@@ -23,6 +24,7 @@ use crate::processes::{LOAD, Processes};
 const PATIENCE: Duration = Duration::from_secs(10);
 const READ_BACK_PATIENCE: Duration = Duration::from_secs(60);
 const READ_BACKS_IN_FLIGHT: usize = 8;
+const GATEWAYS_TRIED: usize = 3;
 
 /// Which part of the schedule this machine plays.
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -33,10 +35,13 @@ pub(crate) struct Share {
     /// How many load machines there are.
     #[arg(long, default_value_t = 1)]
     pub(crate) count: usize,
+    /// Repeats a pull that fails at the next gateway. For runs with faults: the main job has none.
+    #[arg(long)]
+    pub(crate) retries: bool,
 }
 
 impl Share {
-    pub(crate) const ALL: Self = Self { index: 0, count: 1 };
+    pub(crate) const ALL: Self = Self { index: 0, count: 1, retries: false };
 }
 
 /// Plays the schedule from `start`, and then reads back what it pushed.
@@ -50,9 +55,12 @@ pub(crate) async fn play(
     let client = Client::new(&gateways[0]).token(TOKEN);
     let mine = schedule(&workload, estate).into_iter().skip(share.index).step_by(share.count);
     // Clients know nothing of where data lives, so gateways simply take turns.
-    let jobs = mine.zip(gateways.iter().cycle().skip(share.index));
-    let jobs: Vec<Job> =
-        jobs.map(|(transfer, url)| Job::new(transfer, estate, &client.at(url))).collect();
+    let job = |(transfer, turn)| {
+        let urls = gateways.iter().cycle().skip(turn % gateways.len());
+        let urls = urls.take(if share.retries { GATEWAYS_TRIED } else { 1 });
+        Job::new(transfer, estate, urls.map(|url| client.at(url)).collect())
+    };
+    let jobs: Vec<Job> = mine.zip(share.index..).map(job).collect();
 
     sleep_until(start).await;
     let mut running = JoinSet::new();
@@ -79,18 +87,21 @@ pub(crate) async fn play(
 struct Job {
     transfer: Transfer,
     repository: Repository,
+    /// More than one if pulls are retried.
+    gateways: Vec<Client>,
     checkpoint: Arc<Checkpoint>,
     in_backlog: bool,
 }
 
 impl Job {
-    fn new(transfer: Transfer, estate: &Estate, client: &Client) -> Self {
+    fn new(transfer: Transfer, estate: &Estate, gateways: Vec<Client>) -> Self {
         let model = &estate.0[transfer.model];
         let checkpoint = model.versions.get(transfer.version).cloned();
         let new = || Arc::new(model.chain.version(transfer.version as u32).build());
         Self {
             checkpoint: checkpoint.unwrap_or_else(new),
-            repository: client.model(&model.id),
+            repository: gateways[0].model(&model.id),
+            gateways,
             in_backlog: model.in_backlog,
             transfer,
         }
@@ -102,7 +113,7 @@ impl Job {
         let lag_seconds = due.elapsed().as_secs_f64();
         let (class, bytes, outcome) = match kind {
             Kind::Pull(range) => {
-                let pull = pull(&self.repository, protocol, &path, &self.checkpoint, range.clone());
+                let pull = self.pull(protocol, range.clone());
                 let class = if *range == (0..size) { Class::File } else { Class::Range };
                 (class, range.end - range.start, until(due + PATIENCE, pull).await)
             }
@@ -130,9 +141,20 @@ impl Job {
     /// An acknowledged push must be **saved**, for the other kind of client too.
     async fn read_back(&self) -> Outcome {
         let other = Protocol::BOTH[usize::from(self.transfer.protocol == Protocol::BOTH[0])];
-        let (path, whole) = (path(self.transfer.version), 0..self.checkpoint.size());
-        let pull = pull(&self.repository, other, &path, &self.checkpoint, whole);
-        until(Instant::now() + READ_BACK_PATIENCE, pull).await
+        until(Instant::now() + READ_BACK_PATIENCE, self.pull(other, 0..self.checkpoint.size()))
+            .await
+    }
+
+    async fn pull(&self, protocol: Protocol, range: Range<u64>) -> lab_driver::Result<Outcome> {
+        let path = &path(self.transfer.version);
+        let attempt = |gateway: &Client| {
+            let (repository, range) = (gateway.model(self.repository.id()), range.clone());
+            async move { pull(&repository, protocol, path, &self.checkpoint, range).await }
+        };
+        match &self.gateways[..] {
+            [only] => attempt(only).await,
+            several => Ok(retry::at_each(several, attempt).await),
+        }
     }
 }
 

@@ -12,6 +12,7 @@ pub(crate) mod operate;
 pub(crate) mod record;
 mod report;
 mod saturate;
+mod retry;
 pub(crate) mod schedule;
 mod search;
 mod steps;

@@ -15,6 +15,7 @@ mod many_repositories;
 mod migration_dedup;
 mod open_streams;
 mod programs;
+mod outage;
 mod switch;
 mod table;
 mod warm_reads;
@@ -65,6 +66,8 @@ enum Benchmark {
     MigrationDedup(migration_dedup::Args),
     /// The node's memory with ten thousand downloads open, most of them slow.
     OpenStreams(open_streams::Args),
+    /// The main job on a cluster, while one process is frozen or dead.
+    Outage(outage::Args),
     /// How long a switch delays requests.
     Switch(switch::Args),
     /// Bytes served from memory for each processor second, against nginx and others.
@@ -90,6 +93,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
         Benchmark::MigrationDedup(args) => migration_dedup::run(args).await?,
         Benchmark::OpenStreams(args) => open_streams::run(args).await?,
+        Benchmark::Outage(args) => outage::run(args).await?,
         Benchmark::Switch(args) => switch::run(args).await?,
         Benchmark::WarmReads(args) => warm_reads::run(args).await?,
     };
