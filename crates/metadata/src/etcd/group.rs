@@ -1,7 +1,7 @@
 //! Gets a request through an etcd group's log, whichever of its members is dead or frozen.
 //!
-//! Invariant (fresh): reads go through the log like writes. etcd's ordinary linearizable reads
-//! can be stale after a process is paused (etcd issue 20418).
+//! Invariant (fresh): a read that is not [unanimous](super::unanimous) goes through the log like a
+//! write. etcd's own linearizable reads can be stale after a process is paused (etcd issue 20418).
 //!
 //! Invariant (reachable): every request is conditional on the group's label, so a group that was
 //! wiped or swapped under a running node gives errors, and never "no such record".
@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::member::{Failure, Member};
 use super::metrics::Metrics;
+use super::unanimous::UnanimousReads;
 use super::wire::{Compare, Relation, RequestOp, ResponseOp, TxnRequest, TxnResponse};
 use crate::{Error, Result};
 
@@ -34,6 +35,7 @@ const PAUSE: Duration = Duration::from_millis(15);
 
 pub(super) struct Group {
     members: Vec<Member>,
+    unanimous: UnanimousReads,
     /// The member that last answered first.
     preferred: AtomicUsize,
     /// A moving average of the time to pass through the log.
@@ -53,8 +55,9 @@ impl Group {
     ) -> Result<Self> {
         let preferred = AtomicUsize::new(tessera_runtime::random::<u16>().into());
         let latency_micros = AtomicU64::new(0);
+        let (unanimous, label) = Default::default();
         let group =
-            Self { members, preferred, latency_micros, deadline, label: Bytes::new(), metrics };
+            Self { members, unanimous, preferred, latency_micros, deadline, label, metrics };
         let proposed = format!("{place}, {:032x}", tessera_runtime::random::<u128>());
         // A group that is full refuses any request with a put in it, so the first has none.
         let label = match group.label_or(RequestOp::delete(NEVER_KEY)).await? {
@@ -91,6 +94,10 @@ impl Group {
         patience: Duration,
     ) -> Result<Vec<ResponseOp>> {
         let count = reads.len();
+        if let Some(response) = self.unanimous.read(&self.members, self.is_ours(), &reads).await {
+            return unwrap(response, count);
+        }
+        self.metrics.logged_reads.inc();
         unwrap(self.hedge(&self.wrap(reads), patience).await?, count)
     }
 
@@ -127,7 +134,7 @@ impl Group {
     /// or too long for a frozen member.
     async fn overtaken(&self) {
         sleep(self.patience(PATIENCE)).await;
-        if self.read(Vec::new(), PATIENCE).await.is_ok() {
+        if self.hedge(&self.wrap(Vec::new()), PATIENCE).await.is_ok() {
             sleep(self.patience(PATIENCE)).await;
         }
     }
@@ -183,9 +190,13 @@ impl Group {
         &self.members[number % self.members.len()]
     }
 
+    fn is_ours(&self) -> Compare {
+        Compare::value(LABEL_KEY, Relation::Equal, self.label.clone())
+    }
+
     fn wrap(&self, operations: Vec<RequestOp>) -> TxnRequest {
         TxnRequest {
-            compare: vec![Compare::value(LABEL_KEY, Relation::Equal, self.label.clone())],
+            compare: vec![self.is_ours()],
             success: operations,
             // A write in either branch, even of nothing, is what sends a request through the log.
             failure: vec![RequestOp::delete(NEVER_KEY)],

@@ -12,6 +12,7 @@ pub(super) struct Metrics {
     pub(super) scans: LaneMetrics,
     pub(super) commits: LaneMetrics,
     pub(super) hedges: Counter,
+    pub(super) logged_reads: Counter,
 }
 
 #[derive(Clone)]
@@ -28,6 +29,7 @@ impl Metrics {
             "Reads repeated because a member was slow",
             self.hedges.clone(),
         );
+        registry.register("logged_reads", "Batches of reads that went through the log, because members differed or one was missing", self.logged_reads.clone());
         for (name, lane) in [("get", &self.gets), ("scan", &self.scans), ("commit", &self.commits)]
         {
             let registry = registry.sub_registry_with_prefix(name);

@@ -1,14 +1,15 @@
 //! The engine for clusters: partitions dealt out over independent etcd groups.
 //!
 //! A call waits in a [`lane`], travels in one of the [`batches`], and is steered by its [`group`]
-//! to a [`member`] that answers. All of this is safe only if every start of a member passes the
-//! [guard](crate::guard).
+//! to a [`member`] that answers; most reads are [`unanimous`] instead. All of this is safe only if
+//! every start of a member passes the [guard](crate::guard).
 
 pub(crate) mod batches;
 mod group;
 mod lane;
 pub(crate) mod member;
 mod metrics;
+mod unanimous;
 mod wire;
 
 use std::ops::Range;

@@ -15,12 +15,20 @@ pub(crate) struct TxnRequest {
     pub(crate) failure: Vec<RequestOp>,
 }
 
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub(crate) struct TxnResponse {
+    #[prost(message, optional, tag = "1")]
+    pub(crate) header: Option<ResponseHeader>,
     #[prost(bool, tag = "2")]
     pub(crate) succeeded: bool,
     #[prost(message, repeated, tag = "3")]
     pub(crate) responses: Vec<ResponseOp>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct ResponseHeader {
+    #[prost(uint64, tag = "2")]
+    pub(crate) member_id: u64,
 }
 
 #[derive(Clone, Message)]
@@ -93,6 +101,8 @@ struct RangeRequest {
     range_end: Bytes,
     #[prost(int64, tag = "3")]
     limit: i64,
+    #[prost(bool, tag = "7")]
+    serializable: bool,
 }
 
 #[derive(Clone, Message)]
@@ -109,7 +119,22 @@ impl RequestOp {
     }
 
     pub(crate) fn range(key: Bytes, range_end: Bytes, limit: i64) -> Self {
-        Self { request: Some(Request::Range(RangeRequest { key, range_end, limit })) }
+        Self {
+            request: Some(Request::Range(RangeRequest {
+                key,
+                range_end,
+                limit,
+                serializable: false,
+            })),
+        }
+    }
+
+    /// The same read, to be answered by a member alone, however stale its copy.
+    pub(crate) fn of_own_copy(mut self) -> Self {
+        if let Some(Request::Range(range)) = &mut self.request {
+            range.serializable = true;
+        }
+        self
     }
 
     pub(crate) fn put(key: Bytes, value: Bytes) -> Self {
@@ -125,7 +150,7 @@ impl RequestOp {
     }
 }
 
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub(crate) struct ResponseOp {
     #[prost(message, optional, tag = "1")]
     pub(crate) range: Option<RangeResponse>,
@@ -133,13 +158,13 @@ pub(crate) struct ResponseOp {
     pub(crate) txn: Option<TxnResponse>,
 }
 
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub(crate) struct RangeResponse {
     #[prost(message, repeated, tag = "2")]
     pub(crate) kvs: Vec<KeyValue>,
 }
 
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub(crate) struct KeyValue {
     // Vectors, because a slice of the reply would keep the whole batch alive.
     #[prost(bytes = "vec", tag = "1")]

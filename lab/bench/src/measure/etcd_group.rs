@@ -43,6 +43,9 @@ pub(super) struct Args {
     /// How long the steady load lasts. etcd compacts every five minutes.
     #[arg(long, default_value_t = 330)]
     seconds: u64,
+    /// Flags for etcd, which override the guard's.
+    #[arg(last = true)]
+    etcd_flags: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -52,9 +55,10 @@ struct Estate {
     places: u64,
 }
 
-pub(super) async fn run(Args { records, bucketed, seconds }: Args) -> Result<Table> {
+pub(super) async fn run(Args { records, bucketed, seconds, etcd_flags }: Args) -> Result<Table> {
     let shape = Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
-    let cluster = Cluster::temporary(shape, Options { bucketed, ..Options::default() }).await?;
+    let cluster =
+        Cluster::temporary(shape, Options { bucketed, etcd_flags, ..Options::default() }).await?;
     let engine = EtcdEngine::connect(cluster.etcd_config()).await?;
     let places = records.div_ceil(2 * u64::from(PARTITIONS));
     let estate = Estate { metadata: Metadata::new(engine, PARTITIONS), places };

@@ -150,6 +150,8 @@ pub(crate) async fn run(Args { verb, dir, json }: Args) -> Result<()> {
         Verb::Share(share) => run_share(&dir, share).await?,
         Verb::Start { name } => {
             let cluster = existing()?;
+            // It may be only frozen. If it is not running at all, there is nothing to wake.
+            let _ = cluster.resume(&name);
             cluster.start(&name).await?;
             cluster
         }

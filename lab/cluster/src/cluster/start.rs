@@ -17,6 +17,10 @@ const PATIENCE: Duration = Duration::from_secs(240);
 /// How long to see whether someone is also starting the daemons that one depends on.
 const COMPANY_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A daemon that was signalled a moment ago still looks well, so one that we did not launch is
+/// watched for this long.
+const TIME_TO_DIE: Duration = Duration::from_secs(1);
+
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_LAUNCHES: usize = 5;
 const LOG_LINES_SHOWN: usize = 20;
@@ -80,7 +84,9 @@ impl Cluster {
                     self.launch(daemon, &launch)?;
                     launches += 1;
                 }
-            } else if (alone && began.elapsed() >= COMPANY_PATIENCE) || self.serves(daemon).await {
+            } else if (launches > 0 || began.elapsed() >= TIME_TO_DIE)
+                && ((alone && began.elapsed() >= COMPANY_PATIENCE) || self.serves(daemon).await)
+            {
                 return Ok(());
             }
             sleep(POLL_INTERVAL).await;

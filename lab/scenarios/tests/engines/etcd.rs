@@ -64,6 +64,44 @@ async fn tls_is_demanded_of_both_sides() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_member_that_wakes_far_behind_makes_no_read_stale() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let writer = Notebook::open(&cluster).await?;
+    for (member, is_restarted) in [false, true].into_iter().flat_map(|it| MEMBERS.map(|m| (m, it)))
+    {
+        let (reader, name) = (Notebook::open(&cluster).await?, format!("{member} {is_restarted}"));
+        assert!(!reader.has(&name).await?);
+        cluster.pause(member)?;
+        for number in 0..100 {
+            writer.write(&format!("{name} {number}")).await?;
+        }
+        writer.write(&name).await?;
+        let read_on = async {
+            loop {
+                if !reader.has(&name).await? {
+                    anyhow::bail!("{name} is missing");
+                }
+            }
+        };
+        let wake = async {
+            if is_restarted {
+                cluster.kill(member).await?;
+                cluster.start(member).await?;
+            } else {
+                cluster.resume(member)?;
+            }
+            writer.write(&format!("{name} awake")).await
+        };
+        tokio::select! {
+            biased;
+            failed = read_on => return failed,
+            woken = wake => woken?,
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn no_call_fails_while_any_one_member_is_frozen_or_dead() -> Result<()> {
     let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
     let notebook = Notebook::open(&cluster).await?;

@@ -1,0 +1,101 @@
+//! Reads that skip the log: every member is asked for its own copy, and all must give one answer.
+//!
+//! Invariant (fresh): whatever was acknowledged or read before this read began had been applied by
+//! the member that said so. A member applies only what is committed, and after a restart it answers
+//! nothing until it has caught up. So the member that is furthest ahead gives a fresh answer, and
+//! if all agree then that is the one returned. `models/reads.pml` checks this.
+//!
+//! No leader, term or clock comes into it. The timers only decide when to use the log instead.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+use super::member::Member;
+use super::wire::{Compare, RequestOp, TxnRequest, TxnResponse};
+
+/// The guard runs groups of no other size.
+const GROUP_SIZE: usize = 3;
+
+/// If nobody has answered by now, the log will not either, but it can say why.
+const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(4);
+
+/// The others get twice as long as the first took, and this much more.
+const GRACE: Duration = Duration::from_millis(25);
+
+/// For how long reads go straight to the log once a member has failed to answer.
+const SUSPENSION: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct UnanimousReads {
+    suspended_until: Mutex<Option<Instant>>,
+}
+
+impl UnanimousReads {
+    /// `None` if the members differ, or if any is missing.
+    pub(super) async fn read(
+        &self,
+        members: &[Member],
+        condition: Compare,
+        reads: &[RequestOp],
+    ) -> Option<TxnResponse> {
+        if self.suspended_until.lock().is_some_and(|until| Instant::now() < until) {
+            return None;
+        }
+        let success = reads.iter().cloned().map(RequestOp::of_own_copy).collect();
+        let request = TxnRequest { compare: vec![condition], success, failure: Vec::new() };
+        let Some(answers) = ask_all(members, &request).await else {
+            *self.suspended_until.lock() = Some(Instant::now() + SUSPENSION);
+            return None;
+        };
+        agreed(answers)
+    }
+}
+
+async fn ask_all(members: &[Member], request: &TxnRequest) -> Option<Vec<TxnResponse>> {
+    let mut calls: FuturesUnordered<_> =
+        members.iter().map(|member| member.txn(request.clone())).collect();
+    let (began, mut answers) = (Instant::now(), Vec::new());
+    let mut deadline = began + FIRST_ANSWER_WITHIN;
+    while let Some(answer) = timeout_at(deadline, calls.next()).await.ok()? {
+        answers.push(answer.ok()?);
+        deadline = deadline.min(began + 2 * began.elapsed() + GRACE);
+    }
+    Some(answers)
+}
+
+/// Members are counted by the ids that they give, because two URLs may lead to the same one.
+fn agreed(mut answers: Vec<TxnResponse>) -> Option<TxnResponse> {
+    let voices: BTreeSet<_> =
+        answers.iter_mut().filter_map(|answer| Some(answer.header.take()?.member_id)).collect();
+    let answer = answers.pop()?;
+    let is_unanimous = voices.len() == GROUP_SIZE && answers.iter().all(|other| *other == answer);
+    is_unanimous.then_some(answer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::wire::{KeyValue, RangeResponse, ResponseHeader, ResponseOp};
+    use super::*;
+
+    fn is_agreed(members_and_values: &[(u64, u8)]) -> bool {
+        let answer = |&(member_id, value): &(u64, u8)| {
+            let kvs = vec![KeyValue { key: vec![0], value: vec![value] }];
+            let responses = vec![ResponseOp { range: Some(RangeResponse { kvs }), txn: None }];
+            TxnResponse { header: Some(ResponseHeader { member_id }), succeeded: true, responses }
+        };
+        agreed(members_and_values.iter().map(answer).collect()).is_some()
+    }
+
+    #[test]
+    fn only_three_different_members_with_one_answer_are_believed() {
+        assert!(is_agreed(&[(1, 7), (2, 7), (3, 7)]));
+        assert!(!is_agreed(&[(1, 8), (2, 7), (3, 7)]));
+        assert!(!is_agreed(&[(1, 7), (2, 7)]));
+        assert!(!is_agreed(&[(1, 7), (2, 7), (2, 7)]));
+    }
+}
