@@ -7,6 +7,7 @@ mod collection;
 mod crowd;
 mod dashboard;
 mod dedup;
+mod engine_calls;
 mod etcd_group;
 mod fragmentation;
 mod large_file;
@@ -16,6 +17,7 @@ mod migration_dedup;
 mod open_streams;
 mod programs;
 mod outage;
+mod programs;
 mod switch;
 mod table;
 mod warm_reads;
@@ -52,6 +54,8 @@ enum Benchmark {
     Dashboard(dashboard::Args),
     /// What chains of checkpoints take, against exact deduplication.
     Dedup(dedup::Args),
+    /// What one call to etcd or to Ceph costs.
+    EngineCalls(engine_calls::Args),
     /// One etcd group with its share of the full-size estate.
     EtcdGroup(etcd_group::Args),
     /// Cold reads of the last checkpoint of a long chain, against those of the first.
@@ -86,6 +90,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Crowd(args) => crowd::run(args).await?,
         Benchmark::Dashboard(args) => dashboard::run(args).await?,
         Benchmark::Dedup(args) => dedup::run(args).await?,
+        Benchmark::EngineCalls(args) => engine_calls::run(args).await?,
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
         Benchmark::LargeFile(args) => large_file::run(args).await?,
