@@ -87,10 +87,13 @@ impl Cell<'_> {
     }
 
     async fn furnish(self) -> Result<()> {
-        // About thirty placement groups for each storage daemon, counting copies.
-        let groups = (8 * self.osd_count()).next_power_of_two();
+        // A read goes to its placement group's first daemon, so with few groups to a daemon the
+        // busiest of many gets twice its share. The smallest cells would sooner start quickly.
+        let osds = self.osd_count();
+        let groups = (osds * if osds > 4 { 24 } else { 8 }).next_power_of_two();
+        let index_groups = (2 * osds).next_power_of_two();
         let small =
-            SMALL_POOLS.map(|pool| (pool, if pool.ends_with("index") { groups / 4 } else { 2 }));
+            SMALL_POOLS.map(|pool| (pool, if pool.ends_with("index") { index_groups } else { 2 }));
         let create = async |(pool, groups): (&str, usize)| {
             self.ceph(&["osd", "pool", "create", pool, &groups.to_string(), &groups.to_string()])
                 .await

@@ -117,6 +117,8 @@ impl Cell<'_> {
             format!("osd_class_dir = {libraries}/rados-classes"),
             format!("bluestore_block_size = {}G", plan.options.osd_gib),
             format!("osd_heartbeat_grace = {}", plan.options.osd_grace_seconds),
+            // Every PUT writes its shard of the bucket's index twice.
+            format!("rgw_override_bucket_index_max_shards = {}", 3 * self.osd_count() - 1),
             QUIETENED.map(|part| format!("debug_{part} = 0/0")).join("\n"),
             SETTINGS.to_owned(),
         ];
