@@ -17,7 +17,6 @@ mod migration_dedup;
 mod open_streams;
 mod outage;
 mod programs;
-mod programs;
 mod switch;
 mod table;
 mod warm_reads;
