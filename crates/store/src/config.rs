@@ -23,6 +23,8 @@ pub struct Config {
     pub pack_bytes: u64,
     /// The fragmentation cap: how many earlier packs 8 MiB of a new file may draw on.
     pub packs_per_window: usize,
+    /// How much of its predecessors one dedup answer describes to a client that sends chunks.
+    pub instalment_bytes: u64,
     /// How long a step is repeated while an engine is unavailable, before the caller is told.
     pub patience: Duration,
 }
@@ -37,6 +39,7 @@ impl Default for Config {
             upload_memory_bytes: 4096 * MIB,
             pack_bytes: 64 * MIB,
             packs_per_window: 24,
+            instalment_bytes: 4096 * MIB,
             patience: Duration::from_secs(120),
         }
     }

@@ -2,25 +2,24 @@
 //!
 //! Like hints, these records only guide deduplication, and failing to read or write them is fine.
 
-use std::cmp::Reverse;
-use std::time::Duration;
-
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tessera_chunking::Sha256;
+use tessera_chunking::Hash;
 use tessera_metadata::{Key, Record, Transaction};
-use tessera_runtime::Timestamp;
 
+use crate::hint::Samples;
 use crate::{FileId, RepositoryId, Store};
 
 /// Enough for the shards of a large checkpoint.
 const FILES_PER_REPOSITORY: usize = 128;
 const FILES_PER_ACCOUNT: usize = 16;
-const MOST_EXPECTED: usize = 64;
 /// Smaller files have too few chunks to be worth looking for.
-const SMALLEST_FILE_BYTES: u64 = 256 << 10;
-/// Announcements this close together are taken for one push.
-const SAME_PUSH: Duration = Duration::from_secs(2);
-const EXPECTED_FOR: Duration = Duration::from_secs(3600);
+pub(crate) const SMALLEST_FILE_BYTES: u64 = 256 << 10;
+/// Every push is offered a repository's own relatives, but only its first is offered others'.
+const OWN_RELATIVES: usize = 8;
+const FOREIGN_RELATIVES: usize = 32;
+/// How many repositories are tried from the account, and how many more from everywhere.
+const RELATED_REPOSITORIES: usize = 3;
 const ATTEMPTS: usize = 4;
 
 /// The latest files of a repository, or of an account.
@@ -32,17 +31,6 @@ pub struct Recent {
 
 impl Record for Recent {
     const TABLE: &'static str = "recent";
-}
-
-/// The likely predecessors of files that a client has announced, and is about to send as chunks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Expected {
-    predecessors: Vec<FileId>,
-    since: Timestamp,
-}
-
-impl Record for Expected {
-    const TABLE: &'static str = "expected";
 }
 
 impl Store {
@@ -72,11 +60,17 @@ impl Store {
         };
         // A busy account's record is contended, and what won the race is recent too.
         let account = note(self.account_key(file.repository), FILES_PER_ACCOUNT, 1);
-        futures::join!(note(file.repository.key(), FILES_PER_REPOSITORY, ATTEMPTS), account);
+        let mut by_size = Samples::default();
+        by_size.consider(&size_mark(size_class(size)), 0);
+        futures::join!(
+            note(file.repository.key(), FILES_PER_REPOSITORY, ATTEMPTS),
+            account,
+            self.write_hints(file, by_size)
+        );
     }
 
     /// The repository's latest files, or if it has none, its account's.
-    async fn recent(&self, repository: RepositoryId) -> Vec<(FileId, u64)> {
+    pub(crate) async fn recent(&self, repository: RepositoryId) -> Vec<(FileId, u64)> {
         for key in [repository.key(), self.account_key(repository)] {
             if let Ok(Some(recent)) = self.metadata().get(&key).await {
                 return recent.value.files;
@@ -100,60 +94,66 @@ impl Store {
         recent.into_iter().take(count).map(|(file, _)| file).collect()
     }
 
-    /// Notes that files of these sizes are about to be sent, each with what is now at its path.
-    pub async fn expect(&self, repository: RepositoryId, files: &[(u64, Option<Sha256>)]) {
-        let mut files: Vec<_> =
-            files.iter().filter(|(size, _)| *size >= SMALLEST_FILE_BYTES).collect();
-        if files.is_empty() {
-            return;
+    /// Files of about this size, from any of which a new one may have branched; the likeliest first.
+    ///
+    /// They are the repository's own if it has any. Otherwise it is probably a fork, and they come
+    /// from the repositories that last got such a file and that its uploader `may_read`.
+    pub(crate) async fn relatives<F: Future<Output = bool>>(
+        &self,
+        repository: RepositoryId,
+        size: u64,
+        may_read: impl Fn(RepositoryId) -> F,
+    ) -> Vec<FileId> {
+        let mut own = self.of_like_size(repository.key(), size).await;
+        if !own.is_empty() || size < SMALLEST_FILE_BYTES {
+            own.truncate(OWN_RELATIVES);
+            return own;
         }
-        files.sort_by_key(|(size, _)| Reverse(*size));
-        let key = repository.key::<Expected>();
-        let (mut recent, earlier) =
-            futures::join!(self.recent(repository), self.metadata().get(&key));
-        let mut predecessors = Vec::new();
-        for &&(size, replaced) in files.iter().take(MOST_EXPECTED) {
-            let nearest = (0..recent.len()).min_by_key(|&at| distance(size, recent[at].1));
-            predecessors.extend(match replaced {
-                Some(sha256) => Some(FileId { repository, sha256 }),
-                None => nearest.map(|at| recent.remove(at).0),
-            });
-        }
-        if predecessors.is_empty() {
-            return;
-        }
-        if let Ok(Some(earlier)) = earlier
-            && earlier.value.since.age() < SAME_PUSH
-        {
-            let others =
-                earlier.value.predecessors.into_iter().filter(|file| !predecessors.contains(file));
-            predecessors.extend(others.take(predecessors.len().max(8)).collect::<Vec<_>>());
-            predecessors.truncate(MOST_EXPECTED);
-        }
-        let mut transaction = Transaction::new(key.partition());
-        transaction.put(&key, &Expected { predecessors, since: Timestamp::now() });
-        self.commit(transaction).await.ok();
-    }
-
-    /// What a client who has said nothing more is probably about to send a new version of.
-    pub(crate) async fn expected(&self, repository: RepositoryId) -> Vec<FileId> {
-        let key = repository.key::<Expected>();
-        let (recent, expected) = futures::join!(self.recent(repository), self.metadata().get(&key));
-        let expected =
-            expected.ok().flatten().filter(|found| found.value.since.age() < EXPECTED_FOR);
-        let mut files = expected.map(|found| found.value.predecessors).unwrap_or_default();
-        let newest = if files.is_empty() { 3 } else { 1 };
-        for (file, _) in recent.into_iter().take(newest) {
-            if !files.contains(&file) {
-                files.push(file);
+        let class = size_class(size);
+        let marks = [class, class - 1, class + 1].map(size_mark);
+        let (in_account, hints) = futures::join!(
+            self.of_like_size(self.account_key(repository), size),
+            self.hints(&marks)
+        );
+        let anywhere = hints.into_iter().flat_map(|hint| hint.places).map(|(file, _)| file);
+        let (mut tried, mut lists) = (vec![repository], Vec::new());
+        for files in [in_account, anywhere.collect()] {
+            let enough = lists.len() + RELATED_REPOSITORIES;
+            for FileId { repository: other, .. } in files {
+                if lists.len() < enough && !tried.contains(&other) {
+                    tried.push(other);
+                    if may_read(other).await {
+                        lists.push(self.of_like_size(other.key(), size));
+                    }
+                }
             }
         }
-        files
+        let lists = join_all(lists).await;
+        let in_turn = (0..FOREIGN_RELATIVES)
+            .flat_map(|age| lists.iter().filter_map(move |files| files.get(age)));
+        in_turn.take(FOREIGN_RELATIVES).copied().collect()
+    }
+
+    async fn of_like_size(&self, key: Key<Recent>, size: u64) -> Vec<FileId> {
+        let recent = self.metadata().get(&key).await.ok().flatten();
+        let files = recent.into_iter().flat_map(|recent| recent.value.files);
+        files.filter(|&(_, other)| distance(size, other) <= 2).map(|(file, _)| file).collect()
     }
 }
 
+/// Numbers sizes in steps of about one percent.
+fn size_class(size: u64) -> u64 {
+    let doublings = size.ilog2().saturating_sub(6);
+    (u64::from(doublings) << 6) + (size >> doublings)
+}
+
+/// Stands for a chunk that all files of a size class share, so that a hint leads to the latest.
+fn size_mark(class: u64) -> Hash {
+    Hash::of_chunk(format!("files of size class {class}").as_bytes())
+}
+
 /// How unlike two sizes are, in steps so coarse that a changed header makes no difference.
-fn distance(size: u64, other: u64) -> u64 {
+pub(crate) fn distance(size: u64, other: u64) -> u64 {
     (size.abs_diff(other) / (size / 64).max(1))
         .checked_ilog2()
         .map_or(0, |steps| u64::from(steps) + 1)

@@ -5,7 +5,9 @@
 //! joins them is in metadata: pins keep what was promised, and grants say what may be named.
 
 mod accept;
+mod expected;
 mod grant;
+mod guess;
 mod offer;
 mod receive;
 
@@ -17,6 +19,7 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, Record};
 
 pub use self::accept::{StatedFile, Term};
+pub use self::expected::Expected;
 pub use self::grant::{Grant, Grantee};
 pub use self::offer::OfferedPack;
 use crate::{Pin, Pinned, RepositoryId, Result, Store, UploadId};

@@ -3,28 +3,23 @@
 //! The answer is a promise, so its packs are pinned and checked first. It need not hold the chunk
 //! that was asked about: a new checkpoint's first chunk is usually new, and the rest is not.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::Range;
-use std::time::Duration;
 
-use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
 
 use super::Upload;
+use super::guess::Stretch;
 use crate::manifest::chunks_of;
 use crate::{FileId, Pinned, RepositoryId, Result, Store};
 
-/// How much of earlier files one answer describes, at 48 bytes a chunk.
-const OFFERED_BYTES: u64 = 16 << 30;
-const MOST_LISTED_CHUNKS: usize = 512 << 10;
-const MOST_PACKS_PER_FILE: usize = 4096;
-/// Of a file that a hint leads to, this much before the chunk is offered as well.
-const LOOK_BACK_BYTES: u64 = 1 << 30;
-/// A client asks about many files at once. After this long it has loaded the first answer.
-const ANSWER_LOADED: Duration = Duration::from_secs(5);
-const TABLES_AT_ONCE: usize = 32;
+/// Each takes 48 bytes of the answer.
+const MOST_LISTED_CHUNKS: u32 = 512 << 10;
+/// They must fit in one pin.
+const MOST_PACKS: usize = 8192;
+const LOADS_AT_ONCE: usize = 32;
 
 /// A pack, as far as a client may know it.
 #[derive(Clone, Debug)]
@@ -35,98 +30,70 @@ pub struct OfferedPack {
     pub chunks: Vec<Option<(Hash, u32)>>,
 }
 
-struct Stretch {
-    file: FileId,
-    range: Range<u64>,
-    /// Whether the client asked for it, as opposed to our guessing that it would help.
-    asked: bool,
-}
-
 impl Store {
-    /// Promises an upload the chunks around `chunk`, and those of its likely predecessors.
+    /// Promises an upload the chunks around `chunk`, and those of files that it probably resembles.
     ///
     /// `may_read` says whether the uploader may read another repository.
-    pub async fn offer<F>(
+    pub async fn offer<F: Future<Output = bool>>(
         &self,
         upload: &Upload,
         chunk: &Hash,
         may_read: impl Fn(RepositoryId) -> F,
-    ) -> Result<Vec<OfferedPack>>
-    where
-        F: Future<Output = bool>,
-    {
-        let (mut hints, expected) = futures::join!(
-            self.hints(std::slice::from_ref(chunk)),
-            self.expected(upload.repository)
+    ) -> Result<Vec<OfferedPack>> {
+        let (asked, guess) = futures::try_join!(
+            self.around(upload, chunk, &may_read),
+            self.guess(upload, &may_read)
+        )?;
+        let wanted = self.choose(asked.into_iter().chain(guess.stretches).collect()).await?;
+        if wanted.is_empty() {
+            return self.note_offered(guess.instalment).await.map(|()| Vec::new());
+        }
+        let packs: Vec<_> = wanted.keys().copied().collect();
+        // A pin is named for what it holds, so that asking again never takes a promise back.
+        let label = Sha256::of(&packs.iter().flat_map(|pack| pack.0).collect::<Vec<_>>());
+        self.pin(&upload.pin_key(label.as_bytes()), Pinned::Packs(packs.clone())).await?;
+        let usable = self.usable(&packs).await?.into_iter();
+        let promised = usable.map(|(pack, usable)| (pack, usable.intersection(&wanted[&pack])));
+        let promised = promised.filter(|(_, chunks)| !chunks.is_empty()).collect();
+        let (granted, noted, offered) = futures::join!(
+            self.grant(upload.grantee, &promised),
+            self.note_offered(guess.instalment),
+            self.describe(&promised)
         );
-        let readable = async |file: FileId| {
-            file.repository == upload.repository || may_read(file.repository).await
-        };
-        let mut stretches = Vec::new();
-        for (file, offset) in hints.remove(0).places {
-            if readable(file).await && self.root(file.repository, &file.sha256).await?.is_some() {
-                let start = offset.saturating_sub(LOOK_BACK_BYTES);
-                stretches.push(Stretch { file, range: start..start + OFFERED_BYTES, asked: true });
-                break;
-            }
-        }
-        let share = OFFERED_BYTES / expected.len().max(1) as u64;
-        for file in expected {
-            if stretches.iter().all(|stretch| stretch.file != file) && readable(file).await {
-                stretches.push(Stretch { file, range: 0..share, asked: false });
-            }
-        }
-
-        let mut wanted: BTreeMap<Hash, ChunkSet> = BTreeMap::new();
-        for pinned in
-            try_join_all(stretches.iter().map(|stretch| self.pin_stretch(upload, stretch))).await?
-        {
-            for (pack, chunks) in pinned {
-                let all = wanted.entry(pack).or_default();
-                *all = all.union(&chunks);
-            }
-        }
-        let mut promised = BTreeMap::new();
-        let mut listed = 0;
-        for (pack, usable) in self.usable(&wanted.keys().copied().collect::<Vec<_>>()).await? {
-            let chunks = usable.intersection(&wanted[&pack]);
-            listed += chunks.ranges().last().map_or(0, |last| last.end as usize);
-            if !chunks.is_empty() && listed <= MOST_LISTED_CHUNKS {
-                promised.insert(pack, chunks);
-            }
-        }
-        let (granted, offered) =
-            futures::join!(self.grant(upload.grantee, &promised), self.describe(&promised));
-        granted.map(|()| offered)
+        granted.and(noted).map(|()| offered)
     }
 
-    /// Pins the packs of part of a file, and returns that part's chunks.
-    async fn pin_stretch(
-        &self,
-        upload: &Upload,
-        stretch: &Stretch,
-    ) -> Result<BTreeMap<Hash, ChunkSet>> {
-        let mut chunks = BTreeMap::new();
-        let Some(root) = self.root(stretch.file.repository, &stretch.file.sha256).await? else {
-            return Ok(chunks);
-        };
-        let Ok(runs) = self.runs(&root.manifest, stretch.range.clone()).await else {
-            return Ok(chunks);
-        };
-        chunks_of(&runs, &mut chunks);
-        let chunks: BTreeMap<_, _> = chunks.into_iter().take(MOST_PACKS_PER_FILE).collect();
-        if chunks.is_empty() {
-            return Ok(chunks);
-        }
-        // A pin is named for what it holds, so that asking again never takes a promise back.
-        let label = Sha256::of(&chunks.keys().flat_map(|pack| pack.0).collect::<Vec<_>>());
-        let key = upload.pin_key(label.as_bytes());
-        match self.metadata().get(&key).await? {
-            Some(pin) if !stretch.asked && pin.value.since.age() > ANSWER_LOADED => {
-                return Ok(BTreeMap::new());
+    /// The chunks of as many of `stretches`, in order, as one answer can list.
+    async fn choose(&self, stretches: Vec<Stretch>) -> Result<BTreeMap<Hash, ChunkSet>> {
+        // A pack is listed from its first chunk to the last that is offered.
+        let listed = |chunks: &ChunkSet| chunks.ranges().last().map_or(0, |last| last.end);
+        let loads: Vec<_> = stretches.into_iter().map(|stretch| self.chunks_in(stretch)).collect();
+        let mut loaded = stream::iter(loads).buffered(LOADS_AT_ONCE);
+        let (mut chosen, mut room) = (BTreeMap::<_, ChunkSet>::new(), MOST_LISTED_CHUNKS);
+        while let Some(packs) = loaded.try_next().await? {
+            // A long chain leaves a few chunks each in many old packs, which are the first to go.
+            let mut packs: Vec<_> = packs.into_iter().collect();
+            packs.sort_by_cached_key(|(_, it)| Reverse(1024 * it.len() as u32 / listed(it)));
+            for (pack, chunks) in packs {
+                let earlier = chosen.get(&pack);
+                let cost = listed(&chunks).saturating_sub(earlier.map_or(0, listed));
+                if cost <= room && (earlier.is_some() || chosen.len() < MOST_PACKS) {
+                    room -= cost;
+                    let all = chosen.entry(pack).or_default();
+                    *all = all.union(&chunks);
+                }
             }
-            Some(_) => {}
-            None => drop(self.pin(&key, Pinned::Packs(chunks.keys().copied().collect())).await?),
+        }
+        Ok(chosen)
+    }
+
+    /// A file that has gone, or cannot be read, has none.
+    async fn chunks_in(&self, stretch: Stretch) -> Result<BTreeMap<Hash, ChunkSet>> {
+        let (FileId { repository, sha256 }, mut chunks) = (stretch.file, BTreeMap::new());
+        if let Some(root) = self.root(repository, &sha256).await?
+            && let Ok(runs) = self.runs(&root.manifest, stretch.range).await
+        {
+            chunks_of(&runs, &mut chunks);
         }
         Ok(chunks)
     }
@@ -143,7 +110,7 @@ impl Store {
                 Some(OfferedPack { hash, chunks: chunks.collect() })
             });
         }
-        let packs: Vec<_> = stream::iter(packs).buffered(TABLES_AT_ONCE).collect().await;
+        let packs: Vec<_> = stream::iter(packs).buffered(LOADS_AT_ONCE).collect().await;
         packs.into_iter().flatten().collect()
     }
 }

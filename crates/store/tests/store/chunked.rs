@@ -6,12 +6,12 @@ use bytes::Bytes;
 use futures::stream;
 use tessera_chunking::{Chunker, Hash, Sha256, TreeHasher, verification_hash};
 use tessera_store::{
-    Error, Grantee, Pin, RepositoryId, Root, StatedFile, Store, Term, Upload, UploadId,
+    Config, Error, Grantee, Pin, RepositoryId, Root, StatedFile, Store, Term, Upload, UploadId,
     WriteOptions,
 };
 
 use crate::fixture::{
-    MIB, assert_reads, claim, edited, noise, records, repository, store, write, write_as,
+    MIB, assert_reads, claim, edited, noise, records, repository, store, store_with, write, write_as,
 };
 
 fn upload(repository: RepositoryId, user: u8) -> Upload {
@@ -146,4 +146,46 @@ async fn an_inline_file_sent_again_in_other_chunks_is_found_by_the_hash_that_it_
         store.accept(&upload, &[stated(pack, 0, &chunks)]).await.unwrap().remove(0);
     let found = store.sha256_of(upload.repository, &root.xet_hash(sha256)).await.unwrap();
     assert_eq!(found, Some(sha256));
+}
+
+/// The share of a file's chunks that one more question gets offered.
+async fn offered_share(store: &Store, upload: &Upload, file: &[u8], is_public: bool) -> f64 {
+    let offer = store.offer(upload, &Hash::of_chunk(b"a new header"), async |_| is_public).await;
+    let offered: Vec<_> = offer.unwrap().into_iter().flat_map(|pack| pack.chunks).collect();
+    let is_offered =
+        |chunk: &&Bytes| offered.contains(&Some((Hash::of_chunk(chunk), chunk.len() as u32)));
+    chunks(file).iter().filter(is_offered).count() as f64 / chunks(file).len() as f64
+}
+
+#[tokio::test]
+async fn an_older_checkpoint_is_offered_to_whoever_may_read_it() {
+    let (store, chain, old) = (store(), repository("a"), noise(0, 2 * MIB));
+    write(&store, chain, &old).await;
+    for seed in 1..6 {
+        write(&store, chain, &noise(seed, 2 * MIB)).await;
+    }
+    for (target, is_public, share) in [
+        (chain, false, 1.0),
+        (repository("a"), true, 1.0),
+        (repository("b"), true, 1.0),
+        (repository("a"), false, 0.0),
+        (repository("b"), false, 0.0),
+    ] {
+        store.expect(target, &[(old.len() as u64 + 24, None)]).await;
+        assert_eq!(offered_share(&store, &upload(target, 1), &old, is_public).await, share);
+    }
+}
+
+#[tokio::test]
+async fn each_question_is_answered_with_more_of_a_long_predecessor() {
+    let (pack_bytes, instalment_bytes) = (MIB as u64, 2 * MIB as u64);
+    let store = store_with(Config { pack_bytes, instalment_bytes, ..Config::default() });
+    let (upload, old) = (upload(repository("a"), 1), noise(0, 8 * MIB));
+    write(&store, upload.repository, &old).await;
+    store.expect(upload.repository, &[(old.len() as u64, None)]).await;
+    // The chunks at a part's ends are not those of the whole file.
+    for part in old.chunks(2 * MIB) {
+        assert!(offered_share(&store, &upload, part, false).await > 0.7);
+    }
+    assert_eq!(offered_share(&store, &upload, &old[4 * MIB..], false).await, 0.0);
 }
