@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tessera_cache::DiskCache;
 
+use crate::Cap;
+
 const MIB: u64 = 1 << 20;
 
 /// Limits on memory, fragmentation and waiting.
@@ -21,8 +23,8 @@ pub struct Config {
     pub upload_memory_bytes: u64,
     /// A pack is closed once its chunks hold this much, before compression.
     pub pack_bytes: u64,
-    /// The fragmentation cap: how many earlier packs 8 MiB of a new file may draw on.
-    pub packs_per_window: usize,
+    /// Which chunks of a whole file are stored again, so that it can be read in fewer requests.
+    pub fragmentation_cap: Cap,
     /// How much of its predecessors one dedup answer describes to a client that sends chunks.
     pub instalment_bytes: u64,
     /// How long a step is repeated while an engine is unavailable, before the caller is told.
@@ -38,7 +40,7 @@ impl Default for Config {
             read_memory_bytes: 512 * MIB,
             upload_memory_bytes: 4096 * MIB,
             pack_bytes: 64 * MIB,
-            packs_per_window: 24,
+            fragmentation_cap: Cap::Packs(24),
             instalment_bytes: 4096 * MIB,
             patience: Duration::from_secs(120),
         }

@@ -51,7 +51,7 @@ pub use recent::Recent;
 pub use rely::Origin;
 pub use repository::{RepositoryId, Retired};
 pub use root::Root;
-pub use write::{Claim, Importing, WriteOptions};
+pub use write::{Cap, Claim, Importing, WriteOptions};
 
 /// A handle to the chunk store. It holds only caches, so any number may share the same engines.
 #[derive(Clone)]

@@ -4,17 +4,19 @@
 //! and as the new file goes by it learns the packs around the matching offset of each. Sources come
 //! from the caller, from hints, and from the repository's recent files.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
+use tessera_formats::ChunkSet;
 
 use super::known::Known;
 use super::rivals::{Ended, Rivals};
 use super::{Chunk, WINDOW_BYTES};
 use crate::hint::is_sampled;
+use crate::manifest::chunks_of;
 use crate::pin::Pins;
 use crate::{Error, FileId, Pinned, Result, Root, Store};
 
@@ -164,7 +166,9 @@ impl<'a> Finder<'a> {
             let (file, root, range) = (source.file, source.root.clone(), source.learned.clone());
             let whole = match self.store.runs(&root.manifest, range).await {
                 Ok(runs) => {
-                    self.learn(runs.iter().map(|placed| placed.run.pack).collect(), known).await?
+                    let mut in_use = BTreeMap::new();
+                    chunks_of(&runs, &mut in_use);
+                    self.learn(&in_use, known).await?
                 }
                 Err(error) if error.is_engine() => return Err(error),
                 Err(_) => false,
@@ -180,9 +184,13 @@ impl<'a> Finder<'a> {
     }
 
     /// Pins packs, then checks them, and then lets the write use them. False if any is damaged.
-    async fn learn(&mut self, packs: BTreeSet<Hash>, known: &mut Known) -> Result<bool> {
+    async fn learn(
+        &mut self,
+        in_use: &BTreeMap<Hash, ChunkSet>,
+        known: &mut Known,
+    ) -> Result<bool> {
         let store = self.store;
-        let packs = packs.into_iter().filter(|pack| !known.has_pack(pack));
+        let packs = in_use.keys().copied().filter(|pack| !known.has_pack(pack));
         let packs: Vec<_> = packs.take(MOST_PACKS_PER_STEP).collect();
         let unpinned: Vec<_> =
             packs.iter().filter(|pack| !self.pinned.contains(pack)).copied().collect();
@@ -202,6 +210,7 @@ impl<'a> Finder<'a> {
             known.learn(
                 pack.hash,
                 chunks.iter().map(|number| (entries[number as usize].hash, number)),
+                &in_use[&pack.hash],
             );
         }
         Ok(whole)

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use tessera_chunking::Hash;
+use tessera_formats::ChunkSet;
 
 /// Chunks to a generation: 16 GiB of file, in some 20 MiB.
 const GENERATION_CHUNKS: usize = 256 << 10;
@@ -11,7 +12,7 @@ const GENERATION_CHUNKS: usize = 256 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Slot(u32);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
     pub(super) pack: Slot,
     pub(super) number: u32,
@@ -27,13 +28,14 @@ pub(super) struct Known {
 
 #[derive(Default)]
 struct Generation {
-    chunks: HashMap<Hash, Place>,
+    /// Each with whether a file that this one resembles uses that very copy.
+    chunks: HashMap<Hash, (Place, bool)>,
     packs: HashMap<Hash, Slot>,
 }
 
 impl Known {
     pub(super) fn place_of(&self, chunk: &Hash) -> Option<Place> {
-        self.young.chunks.get(chunk).or_else(|| self.old.chunks.get(chunk)).copied()
+        self.young.chunks.get(chunk).or_else(|| self.old.chunks.get(chunk)).map(|found| found.0)
     }
 
     /// Whether a pack was learned recently enough to be remembered for a good while yet.
@@ -41,20 +43,30 @@ impl Known {
         self.young.packs.contains_key(pack)
     }
 
-    /// Learns the usable chunks of an earlier pack.
-    pub(super) fn learn(&mut self, pack: Hash, chunks: impl Iterator<Item = (Hash, u32)>) {
+    /// Learns the usable chunks of an earlier pack. Of two copies, one that is `in_use` wins: the
+    /// other was left behind by the fragmentation cap.
+    pub(super) fn learn(
+        &mut self,
+        pack: Hash,
+        chunks: impl Iterator<Item = (Hash, u32)>,
+        in_use: &ChunkSet,
+    ) {
         self.make_room();
         let slot = self.old.packs.get(&pack).copied().unwrap_or_else(|| self.new_slot());
         self.name(slot, pack);
         for (chunk, number) in chunks {
-            self.young.chunks.entry(chunk).or_insert(Place { pack: slot, number });
+            let copy = (Place { pack: slot, number }, in_use.contains(number));
+            let known = self.young.chunks.entry(chunk).or_insert(copy);
+            if copy.1 && !known.1 {
+                *known = copy;
+            }
         }
     }
 
     /// Notes where a chunk has just been put.
     pub(super) fn put(&mut self, chunk: Hash, place: Place) {
         self.make_room();
-        self.young.chunks.insert(chunk, place);
+        self.young.chunks.insert(chunk, (place, true));
     }
 
     pub(super) fn new_slot(&mut self) -> Slot {

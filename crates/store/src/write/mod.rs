@@ -11,6 +11,7 @@
 //!           (cut.rs)        (finder.rs)            (packer.rs)      (rely.rs)
 //! ```
 
+mod cap;
 mod cut;
 mod finder;
 mod known;
@@ -24,6 +25,7 @@ use tessera_chunking::{Hash, Sha256, TreeHasher};
 use tessera_runtime::Timestamp;
 use tokio::sync::mpsc;
 
+pub use self::cap::Cap;
 pub(crate) use self::cut::Chunk;
 use self::finder::Finder;
 use self::known::Known;

@@ -1,6 +1,5 @@
 //! Puts a file's new chunks into packs, and lists all its chunks in a manifest.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use futures::future::join_all;
@@ -10,6 +9,7 @@ use tessera_runtime::compute;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Chunk;
+use super::cap::Capper;
 use super::known::{Known, Place, Slot};
 use super::memory::Reservation;
 use crate::pin::Pins;
@@ -25,6 +25,7 @@ const MOST_UNLISTED: usize = 512 << 10;
 pub(super) struct Packer<'a> {
     store: &'a Store,
     pins: &'a Pins,
+    capper: Capper,
     open: Option<NewPack>,
     /// Chunks, with their lengths, that wait for the open pack's hash before they can be listed.
     unlisted: Vec<(Place, u32)>,
@@ -41,13 +42,22 @@ struct NewPack {
 impl<'a> Packer<'a> {
     pub(super) fn new(store: &'a Store, pins: &'a Pins) -> Self {
         let runs = ManifestBuilder::new();
-        Self { store, pins, open: None, unlisted: Vec::new(), runs, storing: VecDeque::new() }
+        let capper = Capper::new(store.0.config.fragmentation_cap);
+        Self {
+            store,
+            pins,
+            capper,
+            open: None,
+            unlisted: Vec::new(),
+            runs,
+            storing: VecDeque::new(),
+        }
     }
 
     /// Lists a window's chunks, packing those that have no place yet.
     pub(super) async fn place(&mut self, window: Vec<Chunk>, known: &mut Known) -> Result<()> {
         let mut places: Vec<_> = window.iter().map(|chunk| known.place_of(&chunk.hash)).collect();
-        cap_fragmentation(&mut places, self.store.0.config.packs_per_window);
+        self.capper.apply(&window, &mut places);
         let new = window.iter().zip(&places).filter(|(_, place)| place.is_none());
         let mut encoded = encode_all(new.map(|(chunk, _)| chunk)).await;
 
@@ -141,25 +151,6 @@ impl<'a> Packer<'a> {
             oldest.await.expect("storing a pack does not panic")?;
         }
         Ok(())
-    }
-}
-
-/// Forgets the places in all but the `limit` packs that hold most of a window.
-///
-/// Each pack costs a reader a request, so a few stray chunks are better stored again.
-fn cap_fragmentation(places: &mut [Option<Place>], limit: usize) {
-    let mut shares: BTreeMap<Slot, usize> = BTreeMap::new();
-    for place in places.iter().flatten() {
-        *shares.entry(place.pack).or_default() += 1;
-    }
-    if shares.len() <= limit {
-        return;
-    }
-    let mut kept: Vec<_> = shares.keys().copied().collect();
-    kept.sort_by_key(|pack| Reverse(shares[pack]));
-    kept.truncate(limit);
-    for place in places {
-        place.take_if(|place| !kept.contains(&place.pack));
     }
 }
 

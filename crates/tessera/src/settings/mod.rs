@@ -129,6 +129,10 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_UPLOAD_MEMORY", value_name = "SIZE", default_value = "4GiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) upload_memory: u64,
+    /// Which chunks are stored again for the sake of readers: none, packs:COUNT or short-runs:PERCENT
+    #[arg(long, env = "TESSERA_FRAGMENTATION_CAP", value_name = "CAP", default_value = "packs:24")]
+    #[arg(hide = true)]
+    pub(crate) fragmentation_cap: tessera_store::Cap,
     /// How long one step of a read or write is repeated while an engine is unavailable
     #[arg(long, env = "TESSERA_PATIENCE", value_name = "TIME", default_value = "2m")]
     #[arg(value_parser = parse_duration)]
