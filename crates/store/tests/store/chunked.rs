@@ -11,7 +11,8 @@ use tessera_store::{
 };
 
 use crate::fixture::{
-    MIB, assert_reads, claim, edited, noise, records, repository, store, store_with, write, write_as,
+    MIB, assert_reads, claim, edited, noise, records, repository, store, store_with, write,
+    write_as,
 };
 
 fn upload(repository: RepositoryId, user: u8) -> Upload {

@@ -39,13 +39,15 @@ pub(crate) async fn each_kind_of_client_deduplicates_against_the_other(
     let repository = user.create_repository("chain").await?;
     let mut bytes = noise(30, CHECKPOINT_BYTES);
     RealClient::new(Kind::OLD, &user)?.upload(&repository, &[("step-0.bin", &bytes)]).await?;
+    let branched = next_checkpoint(&bytes, 50);
     let [a, b, c, d] = [XET_1_1_10, XET_1_2, XET_1_4, XET_1_5].map(Kind::Python);
     for (step, kind) in (1..).zip([Kind::NEW, Kind::GitLfs, a, b, Kind::OLD, c, d]) {
         bytes = next_checkpoint(&bytes, 30 + step as u64);
         let (user, path) = (user.through(on.gateway(step)), format!("step-{step}.bin"));
         upload_next(on, (&user, kind), (&repository, &path), &bytes).await?;
     }
-    Ok(())
+    let fork = user.create_repository("fork-of-the-oldest").await?;
+    upload_next(on, (&user, Kind::NEW), (&fork, "model.bin"), &branched).await
 }
 
 pub(crate) async fn a_copy_in_another_repository_is_stored_once(on: &Deployment) -> Result<()> {
