@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const MIB: u64 = 1 << 20;
-const LEAST_WINDOW_BYTES: u64 = 128 << 10;
+const LEAST_WINDOW_BYTES: u64 = 32 << 10;
 const FIRST_WINDOW_BYTES: u64 = 8 * MIB;
 const LARGEST_WINDOW_BYTES: u64 = 32 * MIB;
 /// Object stores are cheapest per byte at about this size, and larger fetches only add latency.
