@@ -16,3 +16,4 @@ test that would now fail without it. Add new ones at the end.
 | Ranges of a legacy file were still relayed after a worker had seen it fail its hash. | Review | The worker leaves a mark, and gateways refuse. | `no_range_is_relayed_of_a_file_that_is_known_to_fail_its_hash` |
 | A read-only legacy token could purge at once, and write after the switch. | The second legacy hub | If `whoami` gives the token's role, it is kept. A hub that does not say still leaves this open. | `a_token_that_the_legacy_hub_calls_read_only_gains_no_right_to_write` |
 | `tessera pull` of a damaged file tried for 56 s, and then exited with the code for "try again". | Trying the commands by hand | The gateway names damage in `X-Error-Code`, and the client believes it. | `a_pull_of_a_damaged_file_exits_with_the_code_for_damage` |
+| **`migrate verify` read files back through the node's cache.** With our only copy deleted from the disk, it said that the legacy hub could be turned off. | Deleting a pack by hand, after a pull | It reads through a handle with empty caches, and copies a lost large file again. | `verify_is_not_fooled_by_a_cache_and_copies_a_lost_file_again` |

@@ -53,6 +53,9 @@ pub use repository::{RepositoryId, Retired};
 pub use root::Root;
 pub use write::{Cap, Claim, Importing, WriteOptions};
 
+/// Enough for a few streams to read ahead.
+const COLD_CACHE_BYTES: u64 = 64 << 20;
+
 /// A handle to the chunk store. It holds only caches, so any number may share the same engines.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
@@ -83,6 +86,15 @@ impl Store {
             objects,
             config,
         }))
+    }
+
+    /// Another handle, with small and empty caches and no peers, so that what it reads is really
+    /// in the object store.
+    #[must_use]
+    pub fn cold(&self) -> Self {
+        let (cache_bytes, patience) = (COLD_CACHE_BYTES, self.0.config.patience);
+        let config = Config { cache_bytes, patience, ..Config::default() };
+        Self::new(self.metadata().clone(), self.objects().clone(), config)
     }
 
     /// Where the records are.

@@ -1,7 +1,8 @@
 //! Verifies one repository: takes in what reached the legacy hub late, then compares everything.
 //!
 //! Invariant (kept): a repository passes only if every commit that a legacy ref reaches is here
-//! with the same tree, and every legacy file, unless it was purged, was read back with its hash.
+//! with the same tree, and every legacy file, unless it was purged, was read back with its hash,
+//! from the object store and not from a cache.
 //!
 //! Trees are listed by another route than the import uses, so that the two check each other.
 
@@ -14,7 +15,7 @@ use tessera_catalog::{
 use tessera_chunking::{Sha256, Sha256Hasher};
 use tessera_legacy::{self as legacy, Credential, Object, all_pages};
 use tessera_runtime::{ErrorKind, compute};
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Store};
 
 use super::verify::Verdict;
 use crate::import::{Import, Occasion, Wanted};
@@ -33,7 +34,8 @@ impl Migration {
             return Ok(());
         };
         if !ours.authority.is_switched() {
-            verdict.problems.push(format!("is not switched: see `tessera migrate status {name}`"));
+            let waiting_for = self.repository_status(name).await?.waiting_for.join("; ");
+            verdict.problems.push(format!("is not switched, and waits for: {waiting_for}"));
             return Ok(());
         }
         let Some(progress) = self.progress(name).await?.filter(|it| it.legacy_id == theirs.id)
@@ -69,9 +71,9 @@ impl Migration {
                 .entry(sha256)
                 .or_insert(("an uncommitted object".to_owned(), File::lfs(sha256, size)));
         }
-        let id = ours.id;
+        let (id, cold) = (ours.id, &self.store.cold());
         let checks = stream::iter(contents.into_values()).map(|(path, file)| async move {
-            let fault = self.read_back(id, file).await?;
+            let fault = self.read_back(cold, id, file).await?;
             // A purge may come at any time, so it is looked for last.
             let purged = fault.is_some() && self.store.purged(id, &[file.sha256]).await?[0];
             Ok::<_, Error>((path, file, fault, purged))
@@ -83,7 +85,12 @@ impl Migration {
                     (verdict.files, verdict.bytes) = (verdict.files + 1, verdict.bytes + file.size)
                 }
                 Some(_) if purged => {}
-                Some(fault) => {
+                Some(mut fault) => {
+                    let object = Object { sha256: file.sha256, size: file.size };
+                    let wanted = Wanted { object, path: path.clone(), like: Vec::new() };
+                    if file.lfs && self.copy_large(name, id, &wanted).await.is_ok() {
+                        fault += "; it has now been copied again, so the next round may pass";
+                    }
                     verdict.problems.push(format!("{path} (SHA-256 {}): {fault}", file.sha256))
                 }
             }
@@ -222,11 +229,16 @@ impl Migration {
     }
 
     /// What is wrong with our copy of a file, if anything.
-    async fn read_back(&self, repository: RepositoryId, file: File) -> Result<Option<String>> {
+    async fn read_back(
+        &self,
+        cold: &Store,
+        repository: RepositoryId,
+        file: File,
+    ) -> Result<Option<String>> {
         let Some(root) = self.store.root(repository, &file.sha256).await? else {
             return Ok(Some("it has not been copied".to_owned()));
         };
-        let (mut blocks, mut hasher) = (self.store.read(&root, 0..root.size), Sha256Hasher::new());
+        let (mut blocks, mut hasher) = (cold.read(&root, 0..root.size), Sha256Hasher::new());
         let mut inline = Vec::new();
         loop {
             let _turn = self.courtesy.turn().await;

@@ -1,6 +1,7 @@
 //! Legacy hubs and operators that do not behave as ours usually do.
 
 use anyhow::{Result, ensure};
+use lab_cluster::{LegacyHub, Node};
 use lab_driver::{Client, Edit, Protocol};
 use lab_scenarios::eventually;
 
@@ -92,6 +93,33 @@ async fn no_range_is_relayed_of_a_file_that_is_known_to_fail_its_hash() -> Resul
             == weights(0)[100..200]
     );
     Ok(())
+}
+
+#[tokio::test]
+async fn verify_is_not_fooled_by_a_cache_and_copies_a_lost_file_again() -> Result<()> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
+    let mut node = Node::options().legacy(&legacy.url).start().await?;
+    let (direct, model) =
+        [&legacy.url, &node.url].map(|url| Client::new(url).token(ADA).model(ID)).into();
+    direct.create(false).await?;
+    direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+    node.operator.json(&["migrate", "start"]).await?;
+    node.operator.json(&["migrate", "wait"]).await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await?;
+    // Packs lie in folders named for the first two digits of their hashes.
+    for folder in std::fs::read_dir(node.data().join("objects"))?.flatten() {
+        if folder.file_name().len() == 2 {
+            for pack in std::fs::read_dir(folder.path())?.flatten() {
+                std::fs::remove_file(pack.path())?;
+            }
+        }
+    }
+
+    ensure!(node.operator.json(&["migrate", "verify"]).await.is_err(), "the only copy is gone");
+    node.operator.json(&["migrate", "verify"]).await?;
+    drop(legacy);
+    node.process.restart().await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
 }
 
 #[tokio::test]

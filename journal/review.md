@@ -1,0 +1,74 @@
+# Review: a second legacy hub, and a hostile reading
+
+## The problem
+
+Our tests run against our own stand-in for the legacy hub. The same people wrote both sides, so
+both can share a habit that the real hub does not have, and no test would show it.
+
+## A hub written from the text
+
+Someone who had read neither the product nor the stand-in wrote another hub, in Python, from the
+list of routes alone. It takes every liberty that the list leaves:
+
+- Pages of none to three items, trees in hash order, and links that name another host.
+- Chunked bodies, and storage on another host that refuses tokens and HEADs and whose URLs last 2 s.
+- Uploads in parts, which count only once they are verified. Batches answered in any order.
+- 429s, 5xx, resets, bodies cut short, and writes whose answer is lost.
+- One first commit id in many repositories; repositories with an empty tree, and with no commit.
+- 36 awkward paths and 12 awkward branch names; a branch and a tag of one name; a tag that no branch
+  reaches; an empty large file; the same bytes inline and large; a file that becomes a folder.
+
+A script compared every ref, history, tree, ETag, file and object through a gateway with the hub's
+own: before the migration, and after it with the hub off. It killed the node in between. Eight
+versions of `huggingface_hub` wrote and read on both sides of the switch, and so did git-lfs. The
+same was done once on the local cluster, while an etcd member, an OSD, an S3 gateway and a node were
+killed and came back with empty disks.
+
+| Run | Result |
+|---|---|
+| All the liberties, with and without faults | One difference: the repository with no commit |
+| Six writers and three readers through the switch, with four kills and 3% errors | 313 commits acknowledged, none lost, no stale read |
+| The same without faults, at 250 ms a request | 684 commits, no error; the slowest read took 1.4 s |
+| 100 MB at `--rate 10MB/s` | 10.8 s |
+
+The guess was that the client of the legacy hub would be full of the stand-in's habits. That was
+wrong: it had one. The second hub is not kept here, since a second stand-in would soon learn our
+habits too. Its two quirks that mattered are now options of the first (`--born-empty`, `--readers`).
+
+## What was found
+
+[The list of bugs](bugs.md) has each with its test. None was in the order of steps in the switch or
+the collector, which have models. They were all at the edges that no model covers:
+
+- **What a check really reads.** `migrate verify` read files back through the cache. After one pull,
+  we deleted the pack from the disk, and it still said that the legacy hub could be turned off. This
+  was the worst, and reading the code twice had not shown it. Deleting a file did, in a minute.
+- **What is copied once and then changes.** A repository's visibility, and a token's right to write.
+- **An operator who skips a step.** With the hub off and `verify` not run, some requests hung.
+- **One file under two forms**, inline and large, which left a Xet hash that led nowhere.
+
+## Two limits, and why they stay
+
+**A range of a file that has not been copied yet cannot be verified.** The legacy hub has only the
+whole file's hash.
+
+| Option | Why not, or why |
+|---|---|
+| Copy the file first, and serve the range from the store | The first reader of a 200 GB file would wait for minutes, and clients wait 10 s. |
+| Refuse ranges until the file has been copied | Every Xet download and every resumed one is a range. |
+| Relay them, unless a worker has seen that file fail its hash | **Chosen.** It is never worse than the legacy hub itself, and it stops once we know better. |
+
+**A grant outlives the right that earned it.** Someone who was offered a file's chunks can name them
+after losing access. Checking the source again at each use would cost a read for each pack of every
+upload, and it would protect nothing: while they had access, one call to `duplicate` would have given
+them the whole repository for good.
+
+## What a gateway cannot know
+
+- A legacy token is kept only as a hash. One that is revoked there, and not shown again before the
+  hub goes off, stays valid here until `tessera token revoke`.
+- A read-only legacy token can write here, unless the hub's `whoami` says that it is read-only.
+- If `TESSERA_LEGACY_TOKEN` is an ordinary user's, other people's private repositories seem not to
+  exist, and `verify` passes without them. Compare `migrate plan` with the hub's own count.
+- The hub must put its own address in the URLs that it hands out, and not the name that the gateways
+  have taken over. Only the links between pages are corrected.
