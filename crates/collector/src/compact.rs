@@ -37,7 +37,7 @@ impl Run<'_> {
             return Ok(self.store.report_damage(&pack, &record.object).await?);
         };
 
-        self.throttle.admit(compacted.object.len() as u64).await;
+        self.throttle.admit(compacted.table.object_bytes()).await;
         let staged = match self.store.stage(&compacted).await {
             // A full store needs the other sweeps all the more.
             Err(error) if error.kind() == ErrorKind::Full => return Ok(()),

@@ -11,9 +11,9 @@
 //! let number = builder.push(Hash::of_chunk(b"weights"), b"weights");
 //! let pack = builder.finish();
 //!
-//! let table = Table::parse(&pack.object)?;
+//! let table = Table::parse(&pack.object())?;
 //! let entry = &table.entries()[number as usize];
-//! assert_eq!(entry.decode(pack.object.slice(entry.span()))?, "weights");
+//! assert_eq!(entry.decode(pack.object().slice(entry.span()))?, "weights");
 //! # Ok::<(), tessera_formats::Error>(())
 //! ```
 

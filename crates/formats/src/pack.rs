@@ -23,8 +23,8 @@ pub struct Pack {
     pub table: Table,
     /// How much of the object's front is the table.
     pub table_bytes: u32,
-    /// The table and then the stored chunks.
-    pub object: Bytes,
+    /// Its object: the table, and then each stored chunk. Joining them would double the memory.
+    pub parts: Vec<Bytes>,
 }
 
 impl Pack {
@@ -53,23 +53,29 @@ impl Pack {
             entry.stored = 0..chunk.len() as u64;
             chunks.push(chunk);
         }
-        Ok(Self::assemble(entries, &chunks))
+        Ok(Self::assemble(entries, chunks))
     }
 
-    fn assemble(entries: Vec<Entry>, chunks: &[Bytes]) -> Self {
+    /// Its object, in one piece.
+    pub fn object(&self) -> Bytes {
+        self.parts.concat().into()
+    }
+
+    fn assemble(entries: Vec<Entry>, chunks: Vec<Bytes>) -> Self {
+        let lengths = entries.iter().map(|entry| entry.span().len());
+        assert!(lengths.eq(chunks.iter().map(Bytes::len)), "every chunk is at hand");
         let table = Table::lay_out(entries);
-        let mut object = Vec::with_capacity(table.object_bytes() as usize);
-        table.write(&mut object);
-        chunks.iter().for_each(|chunk| object.extend_from_slice(chunk));
-        assert_eq!(object.len() as u64, table.object_bytes());
-        let (hash, table_bytes) = (table.pack_hash(), table.table_bytes());
-        Self { hash, table, table_bytes, object: object.into() }
+        let mut front = Vec::with_capacity(table.table_bytes() as usize);
+        table.write(&mut front);
+        let stored = chunks.into_iter().filter(|chunk| !chunk.is_empty());
+        let parts = std::iter::once(front.into()).chain(stored).collect();
+        Self { hash: table.pack_hash(), table_bytes: table.table_bytes(), table, parts }
     }
 }
 
 impl std::fmt::Debug for Pack {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "Pack({}, {} bytes)", self.hash, self.object.len())
+        write!(formatter, "Pack({}, {} bytes)", self.hash, self.table.object_bytes())
     }
 }
 
@@ -114,6 +120,16 @@ impl PackBuilder {
         self.push_encoded(hash, nothing)
     }
 
+    /// Gives up the stored bytes of the chunks so far, for the caller to keep somewhere else.
+    pub fn take_stored(&mut self) -> Vec<Bytes> {
+        std::mem::take(&mut self.chunks)
+    }
+
+    /// Takes back all that [`Self::take_stored`] has given, in order.
+    pub fn put_back(&mut self, stored: Vec<Bytes>) {
+        self.chunks.splice(..0, stored);
+    }
+
     /// The number of chunks so far.
     pub fn len(&self) -> usize {
         self.entries.len()
@@ -131,6 +147,6 @@ impl PackBuilder {
 
     /// Names the pack and lays out its object.
     pub fn finish(self) -> Pack {
-        Pack::assemble(self.entries, &self.chunks)
+        Pack::assemble(self.entries, self.chunks)
     }
 }

@@ -151,16 +151,12 @@ impl Hub {
         &self,
         pass: &Pass,
         pack: Hash,
-        wire_bytes: u64,
         batches: impl Stream<Item = Result<Vec<Bytes>, E>> + Send,
     ) -> Result<()>
     where
         E: std::error::Error + Send + Sync + 'static,
     {
-        Ok(self
-            .store
-            .receive_pack(&self.admit_upload(pass).await?, pack, wire_bytes, batches)
-            .await?)
+        Ok(self.store.receive_pack(&self.admit_upload(pass).await?, pack, batches).await?)
     }
 
     /// Makes roots of the files of a shard. Success is the acknowledgement.

@@ -11,6 +11,9 @@ use futures::stream::BoxStream;
 
 use crate::{Error, Result};
 
+/// The bytes of an object, in any number of parts.
+pub type Payload = object_store::PutPayload;
+
 /// A flat set of named objects.
 ///
 /// A name is a relative path whose parts are letters, digits, `-`, `_` and `.`, and do not start
@@ -19,7 +22,7 @@ use crate::{Error, Result};
 #[async_trait]
 pub trait Bucket: Send + Sync + 'static {
     /// Stores an object. Repeating the call with the same bytes is harmless.
-    async fn put(&self, name: &str, bytes: Bytes) -> Result<()>;
+    async fn put(&self, name: &str, payload: Payload) -> Result<()>;
 
     /// As much of a range, which is not empty, as lies within the object.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes>;

@@ -35,10 +35,10 @@ async fn only_the_owner_may_list_or_change_the_bucket(bucket: &Arc<dyn Bucket>) 
     let (owner, stranger, restored) = (store(1, 0), store(2, 0), store(1, 1));
     let key = ObjectKey { cell: Cell(0), name: "owned".into() };
 
-    owner.put(&key, content(3)).await.unwrap();
+    owner.put(&key, content(3).into()).await.unwrap();
     assert!(matches!(list(&stranger).await, Err(Error::NotOurs { .. })));
     assert!(matches!(stranger.delete(&key).await, Err(Error::NotOurs { .. })));
-    assert!(matches!(stranger.put(&key, content(1)).await, Err(Error::NotOurs { .. })));
+    assert!(matches!(stranger.put(&key, content(1).into()).await, Err(Error::NotOurs { .. })));
     assert_eq!(list(&owner).await.unwrap(), [(key.clone(), 3)]);
 
     assert_eq!(list(&restored).await.unwrap(), [(key, 3)]);
@@ -48,8 +48,10 @@ async fn only_the_owner_may_list_or_change_the_bucket(bucket: &Arc<dyn Bucket>) 
 async fn any_range_reads_back(writer: &dyn Bucket, reader: &dyn Bucket) {
     for size in [0, 1, 1000, 9 << 20] {
         let (name, bytes) = (format!("ranges/{size}"), content(size as usize));
-        writer.put(&name, bytes.clone()).await.unwrap();
-        writer.put(&name, bytes.clone()).await.unwrap();
+        writer.put(&name, bytes.clone().into()).await.unwrap();
+        // More parts than one system call takes, and an empty one.
+        let parts = bytes.chunks(5000).map(|part| bytes.slice_ref(part)).chain([Bytes::new()]);
+        writer.put(&name, parts.collect()).await.unwrap();
         let ranges = [0..1, 0..u64::MAX, 1..u64::MAX, size / 3..size / 2 + 1, size / 2..size + 9];
         for range in ranges.into_iter().chain([size..size + 1, size + 5..size + 9]) {
             let expected =
@@ -68,7 +70,7 @@ async fn a_deleted_object_is_gone_and_deleting_again_is_harmless(
 ) {
     assert!(matches!(one.get("never/stored", 0..1).await, Err(Error::NotFound { .. })));
     one.delete("never/stored").await.unwrap();
-    one.put("brief/life", content(5)).await.unwrap();
+    one.put("brief/life", content(5).into()).await.unwrap();
     other.delete("brief/life").await.unwrap();
     other.delete("brief/life").await.unwrap();
     assert!(matches!(one.get("brief/life", 0..1).await, Err(Error::NotFound { .. })));
@@ -79,9 +81,9 @@ async fn a_listing_is_complete_and_keeps_to_its_prefix(writer: &dyn Bucket, read
     // More than one page of S3's.
     let object = |number: u64| (format!("many/{}/{number:04}", number / 500), number % 7);
     let objects: Vec<_> = (0..1100).map(object).collect();
-    let puts = objects.iter().map(|(name, size)| writer.put(name, content(*size as usize)));
+    let puts = objects.iter().map(|(name, size)| writer.put(name, content(*size as usize).into()));
     stream::iter(puts).buffer_unordered(32).try_collect::<()>().await.unwrap();
-    writer.put("many-more", content(1)).await.unwrap();
+    writer.put("many-more", content(1).into()).await.unwrap();
 
     assert_eq!(listed(reader, "many/").await, objects);
     assert_eq!(listed(reader, "many/1").await, objects[500..1000]);
@@ -94,7 +96,7 @@ async fn a_listing_is_complete_and_keeps_to_its_prefix(writer: &dyn Bucket, read
 async fn nobody_sees_part_of_an_object(writer: &dyn Bucket, reader: &dyn Bucket) {
     let (bytes, stored) = (content(24 << 20), AtomicBool::new(false));
     let write = async {
-        writer.put("whole/object", bytes.clone()).await.unwrap();
+        writer.put("whole/object", bytes.clone().into()).await.unwrap();
         stored.store(true, SeqCst);
     };
     let read = async {
@@ -114,6 +116,9 @@ async fn nobody_sees_part_of_an_object(writer: &dyn Bucket, reader: &dyn Bucket)
 
 async fn a_name_cannot_leave_the_bucket(bucket: &dyn Bucket) {
     for name in ["../outside", "/outside", "a//b", "a/", "", ".staging/a", "a b"] {
-        assert!(matches!(bucket.put(name, content(1)).await, Err(Error::BadName { .. })), "{name}");
+        assert!(
+            matches!(bucket.put(name, content(1).into()).await, Err(Error::BadName { .. })),
+            "{name}"
+        );
     }
 }

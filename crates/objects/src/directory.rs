@@ -8,7 +8,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tessera_runtime::{compute, fault, random};
 
 use crate::bucket::check_name;
-use crate::{Bucket, Error, Result};
+use crate::{Bucket, Error, Payload, Result};
 
 const STAGING: &str = ".staging";
 
@@ -62,8 +62,8 @@ impl DirectoryBucket {
 
 #[async_trait]
 impl Bucket for DirectoryBucket {
-    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.with_file(name, move |directory, path| directory.put(path, &bytes)).await
+    async fn put(&self, name: &str, payload: Payload) -> Result<()> {
+        self.with_file(name, move |directory, path| directory.put(path, &payload)).await
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
@@ -115,13 +115,13 @@ impl Directory {
         Ok(Self { root, staging, _staging_lock: lock, durable_folders })
     }
 
-    fn put(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    fn put(&self, path: &Path, payload: &Payload) -> io::Result<()> {
         let folder = path.parent().expect("objects lie within the root");
         self.make_folder(folder)?;
         let aside = self.staging.join(format!("{:032x}", random::<u128>()));
         let durably = !fault::planted("BUG_SKIP_FSYNC");
         let stored = File::create_new(&aside).and_then(|mut file| {
-            file.write_all(bytes)?;
+            write_parts(&mut file, payload)?;
             if durably {
                 file.sync_data()?;
             }
@@ -142,6 +142,19 @@ impl Directory {
         }
         Ok(())
     }
+}
+
+fn write_parts(file: &mut File, payload: &Payload) -> io::Result<()> {
+    let parts = payload.iter().filter(|part| !part.is_empty());
+    let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        match file.write_vectored(rest)? {
+            0 => return Err(ErrorKind::WriteZero.into()),
+            written => IoSlice::advance_slices(&mut rest, written),
+        }
+    }
+    Ok(())
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {

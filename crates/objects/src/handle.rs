@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::health::Health;
 use crate::metrics::Metrics;
 use crate::owner::CLAIMS;
-use crate::{Bucket, Error, MemoryBucket, Owner, Result};
+use crate::{Bucket, Error, MemoryBucket, Owner, Payload, Result};
 
 /// Longer than it takes for a cell to count as stalled, so that a second try goes elsewhere.
 const OUTRUN_AFTER: Duration = Duration::from_secs(4);
@@ -130,12 +130,13 @@ impl Objects {
     }
 
     /// Stores an object, durably by the time that it returns.
-    pub async fn put(&self, key: &ObjectKey, bytes: Bytes) -> Result<()> {
+    pub async fn put(&self, key: &ObjectKey, payload: Payload) -> Result<()> {
         assert!(!key.name.starts_with(CLAIMS), "{key} is reserved");
-        let (state, began, size) = (self.state(key.cell)?, Instant::now(), bytes.len());
+        let (state, began, size) =
+            (self.state(key.cell)?, Instant::now(), payload.content_length());
         let watched = state.health.watch_write();
         let result =
-            self.claim_once(key.cell).and_then(|()| state.bucket.put(&key.name, bytes)).await;
+            self.claim_once(key.cell).and_then(|()| state.bucket.put(&key.name, payload)).await;
         watched.finish(result.is_ok());
         self.metrics.record(
             key.cell,

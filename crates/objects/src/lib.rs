@@ -16,7 +16,7 @@ mod s3;
 
 pub mod conformance;
 
-pub use bucket::Bucket;
+pub use bucket::{Bucket, Payload};
 pub use directory::DirectoryBucket;
 pub use error::{Error, Result};
 pub use handle::{Cell, ObjectKey, Objects};

@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 
 use crate::bucket::check_name;
-use crate::{Bucket, Error, Result};
+use crate::{Bucket, Error, Payload, Result};
 
 /// A map behind a lock. Its calls never wait.
 #[derive(Debug, Default)]
@@ -20,9 +20,9 @@ pub struct MemoryBucket {
 
 #[async_trait]
 impl Bucket for MemoryBucket {
-    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+    async fn put(&self, name: &str, payload: Payload) -> Result<()> {
         check_name(name)?;
-        self.objects.lock().insert(name.into(), bytes);
+        self.objects.lock().insert(name.into(), payload.into());
         Ok(())
     }
 

@@ -7,10 +7,9 @@
 //! of two stores that race for a new bucket at least one sees the other. A restored store claims
 //! with a later generation, which dispossesses the store that it replaces.
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 
-use crate::{Bucket, Cell, Error, Result};
+use crate::{Bucket, Cell, Error, Payload, Result};
 
 /// Where claims are kept. No caller's object has a name that starts like this.
 pub(crate) const CLAIMS: &str = "owner/";
@@ -52,7 +51,7 @@ impl Owner {
             if claims.contains(&ours) {
                 return Ok(());
             }
-            bucket.put(&ours, Bytes::new()).await?;
+            bucket.put(&ours, Payload::new()).await?;
         }
         refuse("does not list what was just written to it")
     }

@@ -26,7 +26,7 @@ use tokio::sync::Semaphore;
 
 use crate::bucket::check_name;
 use crate::failover::Failover;
-use crate::{Bucket, Error, Result};
+use crate::{Bucket, Error, Payload, Result};
 
 /// Ceph takes several seconds to route around a frozen node, and a second request would wait for
 /// the same node. So one request is given long, and a call gives up only after another.
@@ -162,10 +162,10 @@ impl S3Bucket {
 
 #[async_trait]
 impl Bucket for S3Bucket {
-    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let bytes = &bytes;
+    async fn put(&self, name: &str, payload: Payload) -> Result<()> {
+        let payload = &payload;
         self.call(&self.writes, name, |client, path| async move {
-            client.put(&path, bytes.clone().into()).await.map(drop)
+            client.put(&path, payload.clone()).await.map(drop)
         })
         .await
     }

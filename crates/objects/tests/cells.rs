@@ -8,7 +8,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use tessera_objects::{Bucket, Cell, Error, MemoryBucket, ObjectKey, Objects, Owner, Result};
+use tessera_objects::{
+    Bucket, Cell, Error, MemoryBucket, ObjectKey, Objects, Owner, Payload, Result,
+};
 use tokio::sync::RwLock;
 
 /// A bucket whose writes hang while someone holds `stall`.
@@ -20,9 +22,9 @@ struct Stalling {
 
 #[async_trait]
 impl Bucket for Stalling {
-    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+    async fn put(&self, name: &str, payload: Payload) -> Result<()> {
         let _flowing = self.stall.read().await;
-        self.bucket.put(name, bytes).await
+        self.bucket.put(name, payload).await
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {

@@ -30,7 +30,7 @@ fn span(object: u8, range: Range<u64>) -> Span {
 async fn gateways(strangers: &[String]) -> (Objects, Vec<BlockCache>) {
     let objects = Objects::in_memory();
     for object in 0..OBJECTS {
-        objects.put(&span(object, 0..0).object, content(object)).await.unwrap();
+        objects.put(&span(object, 0..0).object, content(object).into()).await.unwrap();
     }
     let signer = Signer::open(&Metadata::in_memory(1)).await.unwrap();
     let (mut caches, mut urls) = (Vec::new(), strangers.to_vec());

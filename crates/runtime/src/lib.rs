@@ -7,6 +7,7 @@ mod clock;
 mod error;
 mod patience;
 mod pool;
+mod threads;
 mod throttle;
 
 pub mod fault;
@@ -16,6 +17,7 @@ pub use clock::Timestamp;
 pub use error::ErrorKind;
 pub use patience::patiently;
 pub use pool::{Pool, Share};
+pub use threads::{background, compute, set_background_niceness};
 pub use throttle::Throttle;
 
 use rand::Rng;
@@ -27,17 +29,4 @@ where
     StandardUniform: Distribution<T>,
 {
     simulation::with(|world| world.random.random()).unwrap_or_else(rand::random)
-}
-
-/// Runs `work` where it cannot delay other requests. A simulation runs it in place.
-pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if simulation::is_active() {
-        return work();
-    }
-    match tokio::task::spawn_blocking(work).await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop this task too.
-        Err(_) => std::future::pending().await,
-    }
 }

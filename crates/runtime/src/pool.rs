@@ -8,7 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Hands out units in order of arrival, but keeps an eighth from any one holder.
 ///
-/// An upload holds its memory for as long as its sender likes. With a plain semaphore, one account
+/// A request holds its memory for as long as its sender likes. With a plain semaphore, one account
 /// could stop everyone's by opening a few dozen and sending nothing.
 #[derive(Debug)]
 pub struct Pool {
@@ -28,9 +28,14 @@ pub struct Share {
 impl Pool {
     /// A pool of this many units.
     pub fn new(units: u32) -> Self {
+        Self::with_most_for_one(units, units - units / 8)
+    }
+
+    /// The same, with another limit on what one holder may have.
+    pub fn with_most_for_one(units: u32, most_for_one: u32) -> Self {
         Self {
             units: Arc::new(Semaphore::new(units as usize)),
-            most_for_one: units - units / 8,
+            most_for_one: most_for_one.min(units),
             allowances: Mutex::default(),
         }
     }

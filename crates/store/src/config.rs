@@ -1,5 +1,6 @@
 //! What can be tuned. No promise depends on any of it.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tessera_cache::DiskCache;
@@ -19,8 +20,10 @@ pub struct Config {
     pub disk_cache: Option<DiskCache>,
     /// Memory for chunks that are being fetched and decoded.
     pub read_memory_bytes: u64,
-    /// Memory for all uploads together. Uploads that do not fit wait their turn.
+    /// Memory for all uploads together.
     pub upload_memory_bytes: u64,
+    /// Where packs fill when that is short.
+    pub spool_directory: PathBuf,
     /// A pack is closed once its chunks hold this much, before compression.
     pub pack_bytes: u64,
     /// Which chunks of a whole file are stored again, so that it can be read in fewer requests.
@@ -39,6 +42,7 @@ impl Default for Config {
             disk_cache: None,
             read_memory_bytes: 512 * MIB,
             upload_memory_bytes: 4096 * MIB,
+            spool_directory: std::env::temp_dir(),
             pack_bytes: 64 * MIB,
             fragmentation_cap: Cap::Packs(24),
             instalment_bytes: 4096 * MIB,

@@ -1,5 +1,6 @@
 //! What can go wrong in the store.
 
+use std::io;
 use std::sync::Arc;
 
 use tessera_chunking::{Hash, Sha256};
@@ -18,6 +19,8 @@ pub enum Error {
     Objects(Arc<tessera_objects::Error>),
     #[error("the upload's body is malformed or broke off: {0}")]
     Body(Arc<dyn std::error::Error + Send + Sync>),
+    #[error("the upload could not wait in this node's data directory: {0}")]
+    Spool(Arc<io::Error>),
     #[error("the upload was declared as {declared} bytes, but {received} arrived")]
     WrongSize { declared: u64, received: u64 },
     #[error("the upload was declared as SHA-256 {declared}, but its bytes have {actual}")]
@@ -67,7 +70,8 @@ impl Error {
             | Self::NotGranted { .. }
             | Self::TooFragmented(_) => ErrorKind::Invalid,
             Self::NoRoot { .. } | Self::Purged { .. } | Self::Retired => ErrorKind::NotFound,
-            Self::UploadEnded | Self::Gone { .. } => ErrorKind::Retry,
+            Self::Spool(error) if error.kind() == io::ErrorKind::StorageFull => ErrorKind::Full,
+            Self::Spool(_) | Self::UploadEnded | Self::Gone { .. } => ErrorKind::Retry,
             Self::Damaged { .. } => ErrorKind::Corrupt,
         }
     }

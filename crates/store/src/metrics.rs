@@ -15,6 +15,7 @@ pub(crate) struct Metrics {
     pub(crate) manifest_pages: Counter,
     pub(crate) written_bytes: Counter,
     pub(crate) new_bytes: Counter,
+    pub(crate) spooled_bytes: Counter,
     pub(crate) stored_bytes: Counter,
     pub(crate) cached_bytes: Gauge,
 }
@@ -50,6 +51,11 @@ impl Store {
                 "new_bytes",
                 "Bytes of chunks put into new packs, before compression",
                 &metrics.new_bytes,
+            ),
+            (
+                "spooled_bytes",
+                "Bytes of packs that filled on disk, for want of memory",
+                &metrics.spooled_bytes,
             ),
             ("stored_bytes", "Bytes of packs written to the object store", &metrics.stored_bytes),
         ] {

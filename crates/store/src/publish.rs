@@ -95,15 +95,15 @@ impl Store {
         let intent = self.commit(transaction).await?.expect("it has no conditions");
 
         fault::gate("before-put").await;
-        self.objects().put(&object, pack.object.clone()).await?;
-        self.0.metrics.stored_bytes.inc_by(pack.object.len() as u64);
+        self.objects().put(&object, pack.parts.iter().cloned().collect()).await?;
+        self.0.metrics.stored_bytes.inc_by(pack.table.object_bytes());
         fault::gate("after-put").await;
 
         let present = pack.table.present();
         let entries = pack.table.entries();
         let record = PackRecord {
             object,
-            object_bytes: pack.object.len() as u64,
+            object_bytes: pack.table.object_bytes(),
             table_bytes: pack.table_bytes,
             plain_bytes: present.iter().map(|n| u64::from(entries[n as usize].plain_bytes)).sum(),
             present,

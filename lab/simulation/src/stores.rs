@@ -57,9 +57,9 @@ impl Engine for Link {
 
 #[async_trait]
 impl Bucket for Link {
-    async fn put(&self, name: &str, bytes: Bytes) -> objects::Result<()> {
+    async fn put(&self, name: &str, payload: objects::Payload) -> objects::Result<()> {
         let (bucket, owned) = (self.world.bucket.clone(), name.to_owned());
-        let effect = async move { bucket.put(&owned, bytes).await };
+        let effect = async move { bucket.put(&owned, payload).await };
         self.call(Kind::Write("put", b""), || format!("PUT {name}"), effect)
             .await
             .map_err(no_objects)?

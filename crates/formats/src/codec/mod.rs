@@ -64,8 +64,8 @@ pub fn encode(plain: &[u8]) -> Encoded {
         }
     };
     let (codec, bytes) = if codec != Codec::Raw && is_worthwhile(stored.len(), plain.len()) {
-        stored.shrink_to_fit();
-        (codec, stored.into())
+        // Shrinking in place would give no memory back, and a pack holds its chunks for long.
+        (codec, Bytes::copy_from_slice(&stored))
     } else {
         (Codec::Raw, Bytes::copy_from_slice(plain))
     };

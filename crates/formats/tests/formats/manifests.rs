@@ -25,7 +25,7 @@ fn build(chunks: impl IntoIterator<Item = Chunk>) -> Result<Built, Error> {
 
 fn plain_chunk(pack: &Pack, number: u32) -> Bytes {
     let entry = &pack.table.entries()[number as usize];
-    entry.decode(pack.object.slice(entry.span())).unwrap()
+    entry.decode(pack.parts[1 + number as usize].clone()).unwrap()
 }
 
 /// Reads every page, checking the index on the way.

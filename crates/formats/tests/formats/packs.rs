@@ -20,7 +20,7 @@ fn pack_of(chunks: &[impl AsRef<[u8]>]) -> Pack {
 fn every_flipped_bit_of_a_table_is_noticed() {
     let pack = pack_of(&["one", "two", "three"]);
     for bit in 0..pack.table_bytes as usize * 8 {
-        let mut object = pack.object.to_vec();
+        let mut object = pack.object().to_vec();
         object[bit / 8] ^= 1 << (bit % 8);
         assert!(matches!(Table::parse(&object), Err(Error::Damaged(_))), "bit {bit}");
     }
@@ -33,7 +33,7 @@ fn a_pack_fills_by_count_or_by_bytes() {
         while builder.fits(chunk.len()) {
             builder.push(Hash::default(), chunk);
         }
-        assert_eq!(Table::parse(&builder.finish().object).unwrap().entries().len(), capacity);
+        assert_eq!(Table::parse(&builder.finish().object()).unwrap().entries().len(), capacity);
     }
 }
 
@@ -43,7 +43,7 @@ fn compaction_refuses_damaged_and_missing_survivors() {
     assert!(Pack::compact(&pack.table, &ChunkSet::all(1), |_| Bytes::from("eno")).is_err());
     let half = Pack::compact(&pack.table, &ChunkSet::all(1), |_| Bytes::from("one")).unwrap();
     assert!(
-        Pack::compact(&half.table, &ChunkSet::all(2), |e| half.object.slice(e.span())).is_err()
+        Pack::compact(&half.table, &ChunkSet::all(2), |e| half.object().slice(e.span())).is_err()
     );
 }
 
@@ -58,14 +58,14 @@ proptest! {
         let pack = pack_of(&chunks);
         let tree: TreeHasher = chunks.iter().map(|c| (Hash::of_chunk(c), c.len() as u64)).collect();
         assert_eq!(pack.hash, tree.pack_hash());
-        assert_eq!(Table::parse(&pack.object[..pack.table_bytes as usize]).unwrap(), pack.table);
+        assert_eq!(Table::parse(&pack.object()[..pack.table_bytes as usize]).unwrap(), pack.table);
 
         let survivors = (0..chunks.len() as u32).filter(|&n| survives[n as usize]).collect();
-        let small = Pack::compact(&pack.table, &survivors, |e| pack.object.slice(e.span())).unwrap();
-        let table = Table::parse(&small.object).unwrap();
+        let small = Pack::compact(&pack.table, &survivors, |e| pack.object().slice(e.span())).unwrap();
+        let table = Table::parse(&small.object()).unwrap();
         assert_eq!((table.pack_hash(), table.present()), (pack.hash, survivors));
         for ((entry, chunk), survives) in table.entries().iter().zip(chunks).zip(survives) {
-            let decoded = entry.decode(small.object.slice(entry.span()));
+            let decoded = entry.decode(small.object().slice(entry.span()));
             assert!(decoded.ok() == survives.then_some(chunk.into()));
         }
     }
@@ -76,10 +76,10 @@ proptest! {
     ) {
         let pack = pack_of(&[&b"one"[..], &[0; 5_000], b"three"]);
         for damage in damages {
-            let mut object = damage.apply(&pack.object[..pack.table_bytes as usize - 4]);
+            let mut object = damage.apply(&pack.object()[..pack.table_bytes as usize - 4]);
             object.extend(checksum(&object).to_le_bytes());
             for entry in Table::parse(&object).iter().flat_map(Table::entries) {
-                let _ = entry.decode(pack.object.slice(pack.table_bytes as usize..));
+                let _ = entry.decode(pack.object().slice(pack.table_bytes as usize..));
             }
         }
     }

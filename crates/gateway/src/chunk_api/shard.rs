@@ -10,7 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::stream;
 use serde_json::{Value, json};
-use tessera_runtime::compute;
+use tessera_runtime::background;
 use tessera_store::{StatedFile, Term};
 use tessera_xet::{ListedFile, Shard};
 use tokio::task::JoinHandle;
@@ -92,7 +92,7 @@ async fn files(body: &mut Incoming) -> Result<Vec<StatedFile>> {
         }
         whole.extend_from_slice(&piece);
     }
-    let shard = compute(move || Shard::parse(&whole)).await.map_err(ApiError::invalid)?;
+    let shard = background(move || Shard::parse(&whole)).await.map_err(ApiError::invalid)?;
     Ok(shard.files.into_iter().map(stated).collect())
 }
 

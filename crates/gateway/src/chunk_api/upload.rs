@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::{Stream, stream};
 use serde_json::{Value, json};
 use tessera_chunking::Hash;
-use tessera_runtime::{ErrorKind, Timestamp, compute};
+use tessera_runtime::{ErrorKind, Timestamp, background};
 use tessera_store::OfferedPack;
-use tessera_xet::xorb::{MAX_BODY_BYTES, Parser, WireChunk};
+use tessera_xet::xorb::{Parser, WireChunk};
 use tessera_xet::{DedupAnswer, ListedChunk, ListedPack};
 
 use super::Named;
@@ -27,7 +27,7 @@ const QUERY_PATIENCE: Duration = Duration::from_secs(30);
 /// For how long a client may reuse an answer. It is well inside the collector's default grace.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// How much of a pack is decoded at a time.
-const BATCH_BYTES: usize = 1 << 20;
+const BATCH_BYTES: usize = 512 << 10;
 
 pub(super) async fn query(
     State(gateway): State<Shared>,
@@ -48,7 +48,7 @@ pub(super) async fn query(
         ));
     }
     let key = gateway.hub.signer().derive_key("dedup answers");
-    Ok(compute(move || answer(key, offered)).await)
+    Ok(background(move || answer(key, offered)).await)
 }
 
 fn answer(key: [u8; 32], offered: Vec<OfferedPack>) -> Vec<u8> {
@@ -72,12 +72,9 @@ pub(super) async fn pack(
     Path(Named { hash }): Path<Named>,
     body: Body,
 ) -> Result<Json<Value>> {
-    let wire_bytes = body.size_hint().exact().unwrap_or(MAX_BODY_BYTES as u64);
     let mut body = Incoming::new(body);
     let received = async {
-        Ok::<_, ApiError>(
-            gateway.hub.receive_pack(&pass?.0, hash, wire_bytes, decoded(&mut body)).await?,
-        )
+        Ok::<_, ApiError>(gateway.hub.receive_pack(&pass?.0, hash, decoded(&mut body)).await?)
     }
     .await;
     body.drain().await;
@@ -112,7 +109,7 @@ fn decoded(body: &mut Incoming) -> impl Stream<Item = std::io::Result<Vec<Bytes>
         }
         let batch: Vec<_> = parsed.drain(..batch_length).collect();
         let plain =
-            compute(move || batch.iter().map(decode_owned).collect::<Result<Vec<_>, _>>()).await;
+            background(move || batch.iter().map(decode_owned).collect::<Result<Vec<_>, _>>()).await;
         Ok(Some((plain.map_err(std::io::Error::other)?, (body, parser, parsed))))
     })
 }

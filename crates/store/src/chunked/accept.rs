@@ -9,7 +9,7 @@ use std::ops::Range;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, Sha256, Sha256Hasher, TreeHasher, verification_hash};
 use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS, ManifestBuilder};
-use tessera_runtime::compute;
+use tessera_runtime::background;
 
 use super::Upload;
 use crate::hint::Samples;
@@ -152,7 +152,7 @@ impl Store {
         let mut steps = self.read(root, 0..root.size).try_chunks(CHUNKS_PER_DIGEST_STEP);
         let mut hasher = Sha256Hasher::new();
         while let Some(chunks) = steps.try_next().await.map_err(|failed| failed.1)? {
-            hasher = compute(move || {
+            hasher = background(move || {
                 chunks.iter().for_each(|chunk| hasher.update(chunk));
                 hasher
             })

@@ -2,23 +2,22 @@
 //!
 //! SHA-256 cannot be split, so it sets the speed of one stream. Nothing else shares its thread.
 
-use std::pin::pin;
+use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
-use futures::{Stream, TryStreamExt};
+use bytes::Bytes;
+use futures::Stream;
 use tessera_chunking::{Chunker, Hash, Sha256, Sha256Hasher};
-use tessera_runtime::compute;
+use tessera_runtime::background;
 use tokio::sync::mpsc;
 
-use crate::{Error, Result};
+use super::body::{Block, Room, gather};
+use super::memory::Memory;
+use crate::Result;
 
-/// The unit that passes between stages: large enough to be worth a change of thread.
-const BLOCK_BYTES: usize = 1 << 20;
-pub(super) const QUEUE_BLOCKS: usize = 4;
-/// Smaller parts are joined, so that a body sent byte by byte costs no more memory than another.
-const SMALL_PART_BYTES: usize = 4 << 10;
-
-type Block = Vec<Bytes>;
+/// A window's worth, so that the body keeps coming while one is placed.
+pub(super) const QUEUE_BLOCKS: usize = 8;
+/// A stage that has fallen behind takes several blocks to each change of thread.
+const BLOCKS_AT_ONCE: usize = 4;
 
 pub(crate) struct Chunk {
     pub(crate) hash: Hash,
@@ -31,16 +30,20 @@ impl Chunk {
     }
 }
 
+/// The chunks that end in one block, and that block's memory.
+pub(super) type Cut = (Vec<Chunk>, Arc<Room>);
+
 /// Sends the chunks of a body that must be exactly `size` long, and returns its SHA-256.
 pub(super) async fn cut(
     body: impl Stream<Item = Result<Bytes>>,
     size: u64,
-    chunks: mpsc::Sender<Vec<Chunk>>,
+    memory: &Memory,
+    chunks: mpsc::Sender<Cut>,
 ) -> Result<Sha256> {
     let (to_digest, for_digest) = mpsc::channel(QUEUE_BLOCKS);
     let (to_chunker, for_chunker) = mpsc::channel(QUEUE_BLOCKS);
     let ((), sha256, ()) = futures::try_join!(
-        gather(body, size, [to_digest, to_chunker]),
+        gather(body, size, memory, [to_digest, to_chunker]),
         async { Ok(digest(for_digest).await) },
         async {
             chunk(for_chunker, chunks).await;
@@ -50,66 +53,16 @@ pub(super) async fn cut(
     Ok(sha256)
 }
 
-/// The whole of a short body that must be exactly `size` long.
-pub(super) async fn collect(body: impl Stream<Item = Result<Bytes>>, size: u64) -> Result<Bytes> {
-    let (mut body, mut bytes) = (pin!(body), BytesMut::new());
-    while let Some(part) = body.try_next().await? {
-        check_size((bytes.len() + part.len()) as u64, size, false)?;
-        bytes.extend_from_slice(&part);
-    }
-    check_size(bytes.len() as u64, size, true)?;
-    Ok(bytes.freeze())
-}
-
-fn check_size(received: u64, declared: u64, ended: bool) -> Result<()> {
-    if received > declared || (ended && received < declared) {
-        return Err(Error::WrongSize { declared, received });
-    }
-    Ok(())
-}
-
-async fn gather(
-    body: impl Stream<Item = Result<Bytes>>,
-    size: u64,
-    stages: [mpsc::Sender<Block>; 2],
-) -> Result<()> {
-    let send = async |block: Block| {
-        for stage in &stages {
-            // A stage ends early only with an error, which the caller is about to see.
-            stage.send(block.clone()).await.ok();
-        }
-    };
-    let (mut body, mut received) = (pin!(body), 0);
-    let (mut block, mut block_bytes, mut small) = (Block::new(), 0, BytesMut::new());
-    while let Some(mut part) = body.try_next().await? {
-        received += part.len() as u64;
-        check_size(received, size, false)?;
-        while !part.is_empty() {
-            let piece = part.split_to(part.len().min(BLOCK_BYTES - block_bytes));
-            block_bytes += piece.len();
-            if piece.len() < SMALL_PART_BYTES && block_bytes < BLOCK_BYTES {
-                small.extend_from_slice(&piece);
-                continue;
-            }
-            block.extend([small.split().freeze(), piece]);
-            if block_bytes == BLOCK_BYTES {
-                send(std::mem::take(&mut block)).await;
-                block_bytes = 0;
-            }
-        }
-    }
-    check_size(received, size, true)?;
-    block.push(small.freeze());
-    send(block).await;
-    Ok(())
+async fn next_blocks(queue: &mut mpsc::Receiver<Block>) -> Option<Vec<Block>> {
+    let mut blocks = Vec::new();
+    (queue.recv_many(&mut blocks, BLOCKS_AT_ONCE).await > 0).then_some(blocks)
 }
 
 async fn digest(mut queue: mpsc::Receiver<Block>) -> Sha256 {
-    let (mut hasher, mut blocks) = (Sha256Hasher::new(), Vec::new());
-    while queue.recv_many(&mut blocks, QUEUE_BLOCKS).await > 0 {
-        let blocks = std::mem::take(&mut blocks);
-        hasher = compute(move || {
-            blocks.iter().flatten().for_each(|part| hasher.update(part));
+    let mut hasher = Sha256Hasher::new();
+    while let Some(blocks) = next_blocks(&mut queue).await {
+        hasher = background(move || {
+            blocks.iter().flat_map(|block| &block.pieces).for_each(|piece| hasher.update(piece));
             hasher
         })
         .await;
@@ -117,17 +70,28 @@ async fn digest(mut queue: mpsc::Receiver<Block>) -> Sha256 {
     hasher.finish()
 }
 
-async fn chunk(mut queue: mpsc::Receiver<Block>, out: mpsc::Sender<Vec<Chunk>>) {
+async fn chunk(mut queue: mpsc::Receiver<Block>, out: mpsc::Sender<Cut>) {
     let mut chunker = Chunker::new();
-    while let Some(block) = queue.recv().await {
-        let chunks;
-        (chunker, chunks) = compute(move || {
-            let mut plains = Vec::new();
-            block.into_iter().for_each(|part| chunker.push(part, &mut plains));
-            (chunker, plains.into_iter().map(Chunk::new).collect())
+    while let Some(blocks) = next_blocks(&mut queue).await {
+        let cuts: Vec<_>;
+        (cuts, chunker) = background(move || {
+            (blocks.into_iter().map(|block| cut_block(&mut chunker, block)).collect(), chunker)
         })
         .await;
-        out.send(chunks).await.ok();
+        for cut in cuts {
+            out.send(cut).await.ok();
+        }
     }
-    out.send(chunker.finish().map(Chunk::new).into_iter().collect()).await.ok();
+    let last = chunker.finish().map(Chunk::new);
+    out.send((last.into_iter().collect(), Arc::default())).await.ok();
+}
+
+fn cut_block(chunker: &mut Chunker, Block { pieces, room }: Block) -> Cut {
+    let (mut plains, mut chunks) = (Vec::new(), Vec::new());
+    for piece in pieces {
+        chunker.push(piece, &mut plains);
+        // They are hashed while they are still in the processor's cache.
+        chunks.extend(plains.drain(..).map(Chunk::new));
+    }
+    (chunks, room)
 }

@@ -1,47 +1,88 @@
 //! The memory that uploads share.
 //!
-//! An upload waits for the least that it can work with. Beyond that it takes only what is free, and
-//! otherwise makes smaller packs, so no upload that has begun ever waits for another.
+//! Invariant: nobody waits for memory that someone else keeps while waiting for a sender. So no
+//! number of slow or silent uploads can hold up another. There are three kinds:
+//!
+//! | Kind | Holds | Without it, an upload |
+//! |---|---|---|
+//! | spare | windows and packs that are filling, for as long as the sender takes | does with the other two, and the disk |
+//! | passing | one piece of a body, until it is in a pack | waits, and so does its sender |
+//! | loading | a pack that filled on disk, until it is stored | waits |
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessera_runtime::{Pool, Share};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
-use crate::RepositoryId;
+use crate::UploadId;
 
-/// A window, the queues around it, and the smallest pack.
-const PER_FILE_BYTES: u64 = 36 << 20;
+/// Stock clients send up to 64 packs at once, which would be 4 GiB for one upload.
+const PACKS_PER_UPLOAD: u32 = 4;
+const LOADING_KIB_PER_UPLOAD: u32 = 96 << 10;
+/// Far inside the two minutes of silence after which some clients give up on a pack.
+const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(10);
+const SLOW_BYTES_PER_SECOND: usize = 1 << 20;
 
 /// Memory that is given back when this is dropped.
 pub(crate) type Reservation = OwnedSemaphorePermit;
 
 pub(crate) struct Memory {
-    working_kib: Pool,
-    spare_kib: Arc<Semaphore>,
+    spare: Arc<Semaphore>,
+    spare_bytes: usize,
+    passing: Arc<Semaphore>,
+    passing_bytes: usize,
+    loading_kib: Pool,
+    incoming_packs: Pool,
 }
 
 impl Memory {
     pub(crate) fn new(bytes: u64) -> Self {
-        let (working, spare) = (kib(bytes / 3 * 2), kib(bytes / 3));
-        let spare_kib = Arc::new(Semaphore::new(spare as usize));
-        Self { working_kib: Pool::new(working as u32), spare_kib }
+        let eighth = (bytes as usize / 8).max(1);
+        let loading_kib = (2 * eighth).div_ceil(1024) as u32;
+        Self {
+            spare: Arc::new(Semaphore::new(5 * eighth)),
+            spare_bytes: 5 * eighth,
+            passing: Arc::new(Semaphore::new(eighth)),
+            passing_bytes: eighth,
+            loading_kib: Pool::with_most_for_one(loading_kib, LOADING_KIB_PER_UPLOAD),
+            incoming_packs: Pool::with_most_for_one(u32::MAX, PACKS_PER_UPLOAD),
+        }
     }
 
-    pub(super) async fn reserve_for_file(&self, repository: RepositoryId, size: u64) -> Share {
-        self.reserve(repository, PER_FILE_BYTES.min(size.saturating_mul(3))).await
+    /// Adds spare memory to `held`, if there is so much.
+    pub(super) fn take_spare(&self, bytes: usize, held: &mut Option<Reservation>) -> bool {
+        let Ok(more) = self.spare.clone().try_acquire_many_owned(bytes as u32) else {
+            return false;
+        };
+        match held {
+            Some(held) => held.merge(more),
+            None => *held = Some(more),
+        }
+        true
     }
 
-    /// Waits its turn. No one account gets all that there is, however much it asks for.
-    pub(crate) async fn reserve(&self, repository: RepositoryId, bytes: u64) -> Share {
-        self.working_kib.take(repository.account(), kib(bytes) as u32).await
+    /// Whether something that has gathered only `bytes` in all this time should give its spare
+    /// memory to those who are quicker. On a quiet node, nothing depends on a sender's speed.
+    pub(super) fn is_wanted_back(&self, bytes: usize, since: Instant) -> bool {
+        since.elapsed().as_secs() as usize > bytes / SLOW_BYTES_PER_SECOND
+            && self.spare.available_permits() < self.spare_bytes - self.spare_bytes / 8
     }
 
-    pub(super) fn take_spare(&self, bytes: u64) -> Option<Reservation> {
-        self.spare_kib.clone().try_acquire_many_owned(kib(bytes) as u32).ok()
+    pub(super) async fn wait_for_passing(&self, bytes: usize) -> Reservation {
+        let bytes = bytes.min(self.passing_bytes) as u32;
+        self.passing.clone().acquire_many_owned(bytes).await.expect("never closed")
     }
-}
 
-fn kib(bytes: u64) -> u64 {
-    bytes.div_ceil(1024).clamp(1, u32::MAX.into())
+    pub(super) async fn wait_for_loading(&self, upload: UploadId, bytes: usize) -> Share {
+        self.loading_kib.take(&upload.0, bytes.div_ceil(1024) as u32).await
+    }
+
+    /// The right to fill a client's pack in memory, unless the upload's other packs keep it long.
+    pub(crate) async fn turn(&self, upload: UploadId) -> Option<Share> {
+        tokio::time::timeout(LONGEST_WAIT_FOR_TURN, self.incoming_packs.take(&upload.0, 1))
+            .await
+            .ok()
+    }
 }

@@ -6,18 +6,21 @@
 //! The stages run at once, joined by short queues, so memory is bounded whatever the file's size:
 //!
 //! ```text
-//! body -+-> SHA-256
-//!       +-> cut and hash -> find earlier copies -> pack the rest -> secure, make the root
-//!           (cut.rs)        (finder.rs)            (packer.rs)      (rely.rs)
+//! blocks ----+-> SHA-256
+//! (body.rs)  +-> cut and hash -> find earlier copies -> pack the rest -> secure, make the root
+//!                (cut.rs)        (finder.rs)            (packer.rs)      (rely.rs)
 //! ```
 
+mod body;
 mod cap;
 mod cut;
+mod filling;
 mod finder;
 mod known;
 mod memory;
 mod packer;
 mod rivals;
+mod spool;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -27,6 +30,8 @@ use tokio::sync::mpsc;
 
 pub use self::cap::Cap;
 pub(crate) use self::cut::Chunk;
+use self::cut::Cut;
+pub(crate) use self::filling::Filling;
 use self::finder::Finder;
 use self::known::Known;
 pub(crate) use self::memory::Memory;
@@ -87,7 +92,6 @@ impl Store {
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
-        let _memory = self.0.memory.reserve_for_file(repository, claim.size).await;
         let pins = Pins::new(repository);
         let body = body.map_err(|error| Error::Body(error.into().into()));
         let written = if claim.size <= EMBEDDED_BYTES {
@@ -124,12 +128,15 @@ impl Store {
             offset: 0,
         };
         let (chunks, cut) = mpsc::channel(cut::QUEUE_BLOCKS);
-        let (sha256, ()) =
-            futures::try_join!(cut::cut(body, claim.size, chunks), writer.place_all(cut))?;
+        let (sha256, ()) = futures::try_join!(
+            cut::cut(body, claim.size, &self.0.memory, chunks),
+            writer.place_all(cut)
+        )?;
         claim.check_sha256(sha256)?;
 
         let Writer { mut known, finder, packer, tree, samples, .. } = writer;
-        let (runs, last_pack, _memory) = packer.finish(&mut known).await?;
+        let (runs, last) = packer.finish(&mut known).await?;
+        let (last_pack, _memory) = last.unzip();
         let draft =
             Draft { last_pack, ..Draft::new(runs, claim.size, tree.file_hash(), options.inline)? };
         let file = FileId { repository: pins.repository, sha256 };
@@ -152,7 +159,7 @@ impl Store {
         options: WriteOptions,
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<(Sha256, Root)> {
-        let bytes = cut::collect(body, claim.size).await?;
+        let bytes = body::collect(body, claim.size).await?;
         let sha256 = Sha256::of(&bytes);
         claim.check_sha256(sha256)?;
         let only_chunk = (!bytes.is_empty()).then(|| (Hash::of_chunk(&bytes), claim.size));
@@ -184,13 +191,14 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    async fn place_all(&mut self, mut cut: mpsc::Receiver<Vec<Chunk>>) -> Result<()> {
-        let (mut window, mut window_bytes) = (Vec::new(), 0);
-        while let Some(chunks) = cut.recv().await {
+    async fn place_all(&mut self, mut cut: mpsc::Receiver<Cut>) -> Result<()> {
+        let (mut window, mut rooms, mut window_bytes) = (Vec::new(), Vec::new(), 0);
+        while let Some((chunks, room)) = cut.recv().await {
             window_bytes += chunks.iter().map(|chunk| chunk.plain.len()).sum::<usize>();
             window.extend(chunks);
-            if window_bytes >= WINDOW_BYTES {
+            if rooms.push_mut(room).is_wanted_back || window_bytes >= WINDOW_BYTES {
                 self.place(std::mem::take(&mut window)).await?;
+                rooms.clear();
                 window_bytes = 0;
             }
         }

@@ -4,21 +4,19 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use futures::future::join_all;
 use tessera_chunking::Hash;
-use tessera_formats::{Encoded, ManifestBuilder, Pack, PackBuilder, encode};
-use tessera_runtime::compute;
+use tessera_formats::{Encoded, ManifestBuilder, Pack, encode};
+use tessera_runtime::background;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Chunk;
 use super::cap::Capper;
+use super::filling::{Filling, Held};
 use super::known::{Known, Place, Slot};
-use super::memory::Reservation;
 use crate::pin::Pins;
 use crate::{Pinned, Result, Store};
 
-/// A pack may grow this far on the upload's own memory, and then takes spare memory in such steps.
-const STEP_BYTES: usize = 4 << 20;
 const PACKS_IN_FLIGHT: usize = 3;
-const CHUNKS_PER_THREAD: usize = 24;
+const CHUNKS_PER_THREAD: usize = 48;
 /// A file with few new chunks closes its pack early, so that this list stays short.
 const MOST_UNLISTED: usize = 512 << 10;
 
@@ -26,17 +24,11 @@ pub(super) struct Packer<'a> {
     store: &'a Store,
     pins: &'a Pins,
     capper: Capper,
-    open: Option<NewPack>,
+    open: Option<(Slot, Filling)>,
     /// Chunks, with their lengths, that wait for the open pack's hash before they can be listed.
     unlisted: Vec<(Place, u32)>,
     runs: ManifestBuilder,
     storing: VecDeque<AbortOnDropHandle<Result<()>>>,
-}
-
-struct NewPack {
-    slot: Slot,
-    builder: PackBuilder,
-    spare: Vec<Reservation>,
 }
 
 impl<'a> Packer<'a> {
@@ -69,59 +61,46 @@ impl<'a> Packer<'a> {
             };
             self.unlisted.push((place, chunk.plain.len() as u32));
         }
-        if self.open.is_none() || self.unlisted.len() > MOST_UNLISTED {
-            self.flush(known).await?;
+        match &mut self.open {
+            Some((_, filling)) if self.unlisted.len() <= MOST_UNLISTED => filling.settle().await,
+            _ => self.flush(known).await,
         }
-        Ok(())
     }
 
-    /// The runs, once every pack but the last is stored; that pack; and the memory it takes.
+    /// The runs, once every pack but the last is stored; and that pack.
     pub(super) async fn finish(
         mut self,
         known: &mut Known,
-    ) -> Result<(ManifestBuilder, Option<Pack>, Vec<Reservation>)> {
-        let (last_pack, memory) = self.close(known).await.unzip();
+    ) -> Result<(ManifestBuilder, Option<(Pack, Held)>)> {
+        let last = self.close(known).await?;
         self.wait_until_storing(0).await?;
-        Ok((self.runs, last_pack, memory.unwrap_or_default()))
+        Ok((self.runs, last))
     }
 
     async fn pack(&mut self, chunk: &Chunk, encoded: Encoded, known: &mut Known) -> Result<Place> {
-        if !self.make_room(chunk.plain.len()) {
+        if !self.has_room(chunk.plain.len()) {
             self.flush(known).await?;
         }
-        let open = self.open.get_or_insert_with(|| NewPack {
-            slot: known.new_slot(),
-            builder: PackBuilder::new(),
-            spare: Vec::new(),
-        });
-        let place =
-            Place { pack: open.slot, number: open.builder.push_encoded(chunk.hash, encoded) };
+        let (slot, filling) =
+            self.open.get_or_insert_with(|| (known.new_slot(), Filling::new(self.store)));
+        let place = Place { pack: *slot, number: filling.push(chunk.hash, encoded) };
         known.put(chunk.hash, place);
         self.store.0.metrics.new_bytes.inc_by(chunk.plain.len() as u64);
         Ok(place)
     }
 
     /// Whether the open pack can take one more chunk.
-    fn make_room(&mut self, plain_bytes: usize) -> bool {
-        let Some(open) = &mut self.open else { return true };
-        let grown = open.builder.plain_bytes() + plain_bytes;
-        if !open.builder.fits(plain_bytes) || grown as u64 > self.store.0.config.pack_bytes {
-            return false;
-        }
-        if grown > STEP_BYTES * (1 + open.spare.len()) {
-            let Some(step) = self.store.0.memory.take_spare(STEP_BYTES as u64) else {
-                return false;
-            };
-            open.spare.push(step);
-        }
-        true
+    fn has_room(&self, plain_bytes: usize) -> bool {
+        self.open.as_ref().is_none_or(|(_, filling)| {
+            let grown = filling.chunks().plain_bytes() + plain_bytes;
+            filling.chunks().fits(plain_bytes) && grown as u64 <= self.store.0.config.pack_bytes
+        })
     }
 
-    /// Closes the open pack, if there is one, and stores it in the background.
+    /// Closes the open pack, if there is one, and stores it in a task of its own.
     async fn flush(&mut self, known: &mut Known) -> Result<()> {
-        let Some((pack, memory)) = self.close(known).await else { return Ok(()) };
-        // The upload's own memory covers one pack in flight, and no more.
-        self.wait_until_storing(if memory.is_empty() { 0 } else { PACKS_IN_FLIGHT - 1 }).await?;
+        let Some((pack, memory)) = self.close(known).await? else { return Ok(()) };
+        self.wait_until_storing(PACKS_IN_FLIGHT - 1).await?;
         let (store, pin) = (self.store.clone(), self.pins.next());
         self.storing.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
             let _memory = memory;
@@ -131,18 +110,17 @@ impl<'a> Packer<'a> {
         Ok(())
     }
 
-    async fn close(&mut self, known: &mut Known) -> Option<(Pack, Vec<Reservation>)> {
+    async fn close(&mut self, known: &mut Known) -> Result<Option<(Pack, Held)>> {
         let mut closed = None;
-        if let Some(NewPack { slot, builder, spare }) = self.open.take() {
-            let pack = compute(|| builder.finish()).await;
+        if let Some((slot, filling)) = self.open.take() {
+            let (pack, _) = closed.insert(filling.finish(self.pins.upload).await?);
             known.name(slot, pack.hash);
-            closed = Some((pack, spare));
         }
         for (place, plain_bytes) in self.unlisted.drain(..) {
             let pack = known.hash_of(place.pack).expect("no pack is open");
             self.runs.push(pack, place.number, plain_bytes);
         }
-        closed
+        Ok(closed)
     }
 
     async fn wait_until_storing(&mut self, at_most: usize) -> Result<()> {
@@ -160,7 +138,7 @@ async fn encode_all(chunks: impl Iterator<Item = &Chunk>) -> HashMap<Hash, Encod
     let distinct: Vec<_> = distinct.into_iter().collect();
     let shares = distinct.chunks(CHUNKS_PER_THREAD).map(<[_]>::to_vec).collect::<Vec<_>>();
     let encode_share = |share: Vec<(Hash, bytes::Bytes)>| {
-        compute(move || {
+        background(move || {
             share.iter().map(|(hash, plain)| (*hash, encode(plain))).collect::<Vec<_>>()
         })
     };

@@ -47,9 +47,7 @@ fn stated(pack: Hash, first: u32, chunks: &[Bytes]) -> StatedFile {
 }
 
 async fn send(store: &Store, upload: &Upload, name: Hash, chunks: &[Bytes]) -> Result<(), Error> {
-    store
-        .receive_pack(upload, name, 1 << 20, stream::iter([Ok::<_, Infallible>(chunks.to_vec())]))
-        .await
+    store.receive_pack(upload, name, stream::iter([Ok::<_, Infallible>(chunks.to_vec())])).await
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! The store's behaviour, on engines in memory.
 
 mod chunked;
+mod crowding;
 mod damage;
 mod deduplication;
 mod fixture;

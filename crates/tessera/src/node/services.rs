@@ -104,6 +104,7 @@ fn store_config(settings: &Settings, engines: &Engines) -> Result<tessera_store:
         read_memory_bytes: limits.read_memory,
         upload_memory_bytes: limits.upload_memory,
         fragmentation_cap: limits.fragmentation_cap,
+        spool_directory: settings.data.clone(),
         patience: limits.patience,
         ..tessera_store::Config::default()
     })

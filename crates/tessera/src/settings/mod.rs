@@ -125,7 +125,7 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_MAX_CONNECTIONS", value_name = "COUNT", default_value = "50000")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) max_connections: u32,
-    /// Memory for all uploads together. Those that do not fit wait their turn
+    /// Memory for all uploads together. Beyond it, packs fill in the node's directory
     #[arg(long, env = "TESSERA_UPLOAD_MEMORY", value_name = "SIZE", default_value = "4GiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) upload_memory: u64,
@@ -133,6 +133,10 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_FRAGMENTATION_CAP", value_name = "CAP", default_value = "packs:24")]
     #[arg(hide = true)]
     pub(crate) fragmentation_cap: tessera_store::Cap,
+    /// How far the work of uploads and migration gives way to pulls, from 0 to 19 as for `nice`
+    #[arg(long, env = "TESSERA_UPLOAD_NICENESS", value_name = "N", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u8).range(..=19))]
+    pub(crate) upload_niceness: u8,
     /// How long one step of a read or write is repeated while an engine is unavailable
     #[arg(long, env = "TESSERA_PATIENCE", value_name = "TIME", default_value = "2m")]
     #[arg(value_parser = parse_duration)]

@@ -84,7 +84,7 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
     Ok(table)
 }
 
-fn compare(path: &Path, checkpoint: &Checkpoint) -> Result<()> {
+pub(super) fn compare(path: &Path, checkpoint: &Checkpoint) -> Result<()> {
     let (mut file, mut block, mut offset) = (File::open(path)?, vec![0; 1 << 20], 0);
     while let length @ 1.. = file.read(&mut block)? {
         ensure!(checkpoint.matches(offset, &block[..length]), "{} is wrong", path.display());

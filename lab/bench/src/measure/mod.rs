@@ -17,6 +17,8 @@ mod migration_dedup;
 mod open_streams;
 mod outage;
 mod programs;
+mod slow_uploads;
+mod stream;
 mod switch;
 mod table;
 mod warm_reads;
@@ -71,6 +73,10 @@ enum Benchmark {
     OpenStreams(open_streams::Args),
     /// The main job on a cluster, while one process is frozen or dead.
     Outage(outage::Args),
+    /// The node's memory, and one quick upload's speed, among many slow uploads.
+    SlowUploads(slow_uploads::Args),
+    /// The speed and cost of one pushed or migrated file, against one core's SHA-256.
+    Stream(stream::Args),
     /// How long a switch delays requests.
     Switch(switch::Args),
     /// Bytes served from memory for each processor second, against nginx and others.
@@ -98,6 +104,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::MigrationDedup(args) => migration_dedup::run(args).await?,
         Benchmark::OpenStreams(args) => open_streams::run(args).await?,
         Benchmark::Outage(args) => outage::run(args).await?,
+        Benchmark::SlowUploads(args) => slow_uploads::run(args).await?,
+        Benchmark::Stream(args) => stream::run(args).await?,
         Benchmark::Switch(args) => switch::run(args).await?,
         Benchmark::WarmReads(args) => warm_reads::run(args).await?,
     };

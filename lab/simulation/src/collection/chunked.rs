@@ -29,7 +29,7 @@ pub(super) async fn upload(node: &Node, repository: RepositoryId, file: &Content
         let lengths = new.iter().map(|(chunk, plain)| (*chunk, plain.len() as u64));
         let pack = lengths.collect::<TreeHasher>().pack_hash();
         let body = stream::iter([Ok::<_, Infallible>(new.values().cloned().collect())]);
-        node.store.receive_pack(&upload, pack, file.size(), body).await?;
+        node.store.receive_pack(&upload, pack, body).await?;
         places.extend((0..).zip(new.keys()).map(|(number, chunk)| (*chunk, (pack, number))));
     }
 

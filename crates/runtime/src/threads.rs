@@ -1,0 +1,71 @@
+//! Where work runs that would hold up the threads that serve requests.
+//!
+//! A reader is waiting for each piece of its work, and an upload only for the last. So work for
+//! uploads has threads of its own, one for each core, which the kernel runs after all others.
+
+use std::num::NonZero;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU8, Ordering};
+
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinHandle;
+
+use crate::simulation;
+
+static NICENESS: AtomicU8 = AtomicU8::new(0);
+
+/// Only its pool of blocking threads is used.
+static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread()
+        .max_blocking_threads(std::thread::available_parallelism().map_or(1, NonZero::get))
+        .thread_name("background")
+        .on_thread_start(lower_priority)
+        .build()
+        .expect("a runtime with no drivers needs nothing from the system")
+});
+
+/// Runs `work`, which may block, where it cannot delay other requests. A simulation runs it in
+/// place.
+pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    if simulation::is_active() { work() } else { join(tokio::task::spawn_blocking(work)).await }
+}
+
+/// Like [`compute`], but gives way to it. The work must not block, and should take no lock that a
+/// reader takes, since it may be kept waiting with the lock in hand.
+pub async fn background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    if simulation::is_active() { work() } else { join(BACKGROUND.spawn_blocking(work)).await }
+}
+
+/// Says how far [`background`] work gives way, from 0 to 19 as for `nice`. Call it before any.
+pub fn set_background_niceness(niceness: u8) {
+    NICENESS.store(niceness, Ordering::Relaxed);
+}
+
+/// Only on Linux does a thread have a niceness of its own. A refusal costs only the priority.
+fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(NICENESS.load(Ordering::Relaxed).into()).ok();
+}
+
+async fn join<T>(task: JoinHandle<T>) -> T {
+    match task.await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::{background, compute, set_background_niceness};
+
+    #[tokio::test]
+    async fn only_background_work_gives_way() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let ours = niceness();
+        set_background_niceness(3);
+        assert_eq!(background(niceness).await, (ours + 3).min(19));
+        assert_eq!((compute(niceness).await, niceness()), (ours, ours));
+    }
+}

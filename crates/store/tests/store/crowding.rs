@@ -1,0 +1,103 @@
+//! Uploads that share too little memory.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use tessera_chunking::{Hash, TreeHasher};
+use tessera_runtime::{ErrorKind, random};
+use tessera_store::{Config, Grantee, PackRecord, Store, Upload, UploadId, WriteOptions};
+use tokio::sync::oneshot;
+
+use crate::fixture::{
+    MIB, assert_reads, claim, counter, noise, records, repository, store_with, write, write_as,
+};
+
+fn store_with_mib(mib: u64) -> Store {
+    store_with(Config { upload_memory_bytes: mib << 20, ..Config::default() })
+}
+
+/// A body that sends `first` and then nothing, and word that `first` has been taken.
+fn stalling<T>(first: T) -> (impl Stream<Item = Result<T, Infallible>>, oneshot::Receiver<()>) {
+    let (stalling, stalled) = oneshot::channel();
+    let silence = async {
+        stalling.send(()).unwrap();
+        std::future::pending().await
+    };
+    (stream::iter([Ok(first)]).chain(stream::once(silence)), stalled)
+}
+
+fn chunks(seed: u64, mib: usize) -> (Hash, Vec<Bytes>) {
+    let chunks: Vec<_> =
+        noise(seed, mib * MIB).chunks(MIB / 16).map(Bytes::copy_from_slice).collect();
+    let named = chunks.iter().map(|chunk| (Hash::of_chunk(chunk), chunk.len() as u64));
+    (named.collect::<TreeHasher>().pack_hash(), chunks)
+}
+
+fn upload() -> Upload {
+    Upload { repository: repository("a"), id: UploadId::random(), grantee: Grantee(random()) }
+}
+
+async fn stall_a_pack(store: &Store, upload: Upload, mib: usize) {
+    let (store, (name, chunks)) = (store.clone(), chunks(1, mib));
+    let (body, stalled) = stalling(chunks);
+    tokio::spawn(async move { store.receive_pack(&upload, name, body).await });
+    stalled.await.unwrap();
+}
+
+#[tokio::test]
+async fn an_upload_passes_any_number_of_stalled_ones_and_still_fills_its_pack() {
+    let (store, file) = (store_with_mib(16), Bytes::from(noise(1, 8 * MIB)));
+    for number in 0..20 {
+        let (store, claim) = (store.clone(), claim(&file));
+        stall_a_pack(&store, upload(), 1).await;
+        let (body, stalled) = stalling(file.slice(..2 * MIB + number));
+        let repository = repository(&format!("slow-{number}"));
+        tokio::spawn(
+            async move { store.write(repository, claim, WriteOptions::default(), body).await },
+        );
+        stalled.await.unwrap();
+    }
+    let file = noise(2, 24 * MIB + 5);
+    assert_reads(&store, &write(&store, repository("quick"), &file).await, &file).await;
+    assert_eq!(records::<PackRecord>(&store).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_that_gets_no_turn_fills_on_disk() {
+    let (store, upload) = (store_with_mib(1024), upload());
+    for _ in 0..4 {
+        stall_a_pack(&store, upload, 1).await;
+    }
+    assert_eq!(counter(&store, "spooled_bytes"), 0);
+    let (name, chunks) = chunks(2, 2);
+    store.receive_pack(&upload, name, stream::iter([Ok::<_, Infallible>(chunks)])).await.unwrap();
+    assert_eq!(counter(&store, "spooled_bytes"), 2 * MIB);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_sender_gives_up_its_memory_only_on_a_crowded_node() {
+    let store = store_with_mib(64);
+    let spooled_after_a_slow_pack = async |seed| {
+        let (name, chunks) = chunks(seed, 1);
+        let slowly = stream::iter(chunks).then(|chunk| async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            Ok::<_, Infallible>(vec![chunk])
+        });
+        store.receive_pack(&upload(), name, slowly).await.unwrap();
+        counter(&store, "spooled_bytes")
+    };
+    assert_eq!(spooled_after_a_slow_pack(2).await, 0);
+    stall_a_pack(&store, upload(), 8).await;
+    assert_eq!(spooled_after_a_slow_pack(3).await, MIB);
+}
+
+#[tokio::test]
+async fn with_neither_memory_nor_disk_an_upload_is_told_to_try_again() {
+    let spool_directory = "/no/such/directory".into();
+    let store = store_with(Config { upload_memory_bytes: 1, spool_directory, ..Config::default() });
+    let file = noise(1, MIB);
+    let written = write_as(&store, repository("a"), claim(&file), WriteOptions::default(), &file);
+    assert_eq!(written.await.unwrap_err().kind(), ErrorKind::Retry);
+}
