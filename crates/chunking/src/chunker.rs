@@ -3,6 +3,7 @@
 //! Invariant: boundaries depend on the bytes alone, never on how they were split into inputs.
 
 use bytes::{Bytes, BytesMut};
+use gearhash::Hasher;
 
 /// No chunk is shorter, except the last of a file.
 pub const MIN_CHUNK_BYTES: usize = 8 * 1024;
@@ -11,20 +12,18 @@ pub const MIN_CHUNK_BYTES: usize = 8 * 1024;
 pub const MAX_CHUNK_BYTES: usize = 128 * 1024;
 
 /// Each step shifts the 64-bit hash by one, so older bytes have no effect on it.
-const WINDOW_BYTES: usize = 64;
+pub(crate) const WINDOW_BYTES: usize = 64;
 
 /// A chunk ends where the top 16 bits of the hash are zero.
-const CUT_BELOW: u64 = 1 << 48;
-
-const LANES: usize = 4;
-const LANE_BYTES: usize = 1024;
+pub(crate) const CUT_BELOW: u64 = 1 << 48;
+const CUT_MASK: u64 = !(CUT_BELOW - 1);
 
 /// Cuts a stream into chunks. One that lies within a single input shares that input's memory.
 #[derive(Debug, Default)]
 pub struct Chunker {
     /// The start of the current chunk, from earlier inputs.
     carried: BytesMut,
-    hash: u64,
+    hash: Hasher<'static>,
 }
 
 impl Chunker {
@@ -64,52 +63,45 @@ impl Chunker {
         let first = position(MIN_CHUNK_BYTES - 1);
         let end = position(MAX_CHUNK_BYTES);
 
-        self.hash = input[window..first].iter().fold(self.hash, |hash, &byte| roll(hash, byte));
+        self.hash.update(&input[window..first]);
         scan(&mut self.hash, &input[first..end])
             .map(|scanned| first + scanned)
             .or((carried + end == MAX_CHUNK_BYTES).then_some(end))
     }
 }
 
-#[inline(always)]
-fn roll(hash: u64, byte: u8) -> u64 {
-    (hash << 1).wrapping_add(gearhash::DEFAULT_TABLE[usize::from(byte)])
-}
-
 /// Rolls `hash` over `bytes` up to the first boundary, and says how many bytes that took.
-fn scan(hash: &mut u64, bytes: &[u8]) -> Option<usize> {
-    let mut skipped = 0;
-    for block in bytes.as_chunks().0.as_chunks().0 {
-        let Some(after) = roll_unless_cut(*hash, block) else { break };
-        (*hash, skipped) = (after, skipped + LANES * LANE_BYTES);
+fn scan(hash: &mut Hasher, bytes: &[u8]) -> Option<usize> {
+    #[cfg(target_arch = "x86_64")]
+    if let clear @ WINDOW_BYTES.. = crate::wide::skip(bytes) {
+        return hash.next_match(&bytes[..WINDOW_BYTES], CUT_MASK).or_else(|| {
+            hash.update(&bytes[clear - WINDOW_BYTES..clear]);
+            Some(clear + hash.next_match(&bytes[clear..], CUT_MASK)?)
+        });
     }
-    let is_cut = |&byte: &u8| {
-        *hash = roll(*hash, byte);
-        *hash < CUT_BELOW
-    };
-    bytes[skipped..].iter().position(is_cut).map(|position| skipped + position + 1)
+    hash.next_match(bytes, CUT_MASK)
 }
 
-/// The hash after a block, unless the block has a boundary.
-///
-/// Each step needs the one before, which leaves a processor mostly idle. But the hash can be
-/// rebuilt anywhere from the last window, so several stretches are rolled side by side.
-fn roll_unless_cut(hash: u64, block: &[[u8; LANE_BYTES]; LANES]) -> Option<u64> {
-    let mut hashes = [hash; LANES];
-    for position in LANE_BYTES - WINDOW_BYTES..LANE_BYTES {
-        for (hash, lane_before) in hashes[1..].iter_mut().zip(block) {
-            *hash = roll(*hash, lane_before[position]);
-        }
-    }
-    for word in 0..LANE_BYTES / 4 {
-        for (hash, lane) in hashes.iter_mut().zip(block) {
-            for byte in lane.as_chunks::<4>().0[word] {
-                *hash = roll(*hash, byte);
-                if *hash < CUT_BELOW {
-                    return None;
-                }
+#[cfg(test)]
+mod tests {
+    use super::{CUT_MASK, Hasher, WINDOW_BYTES, scan};
+
+    /// Random files would seldom put one just where two lanes, or two inputs, meet.
+    #[test]
+    fn a_boundary_is_found_wherever_it_lies() {
+        let mut noise = vec![0; 1 << 20];
+        blake3::Hasher::new().finalize_xof().fill(&mut noise);
+        let end = Hasher::default().next_match(&noise, CUT_MASK).unwrap();
+        assert!(end > 20_000);
+        for before in WINDOW_BYTES..20_000 {
+            let (mut at_start, start) = (Hasher::default(), end - before);
+            at_start.update(&noise[start - WINDOW_BYTES..start]);
+            for after in [0, 1, 9000] {
+                assert_eq!(scan(&mut at_start.clone(), &noise[start..end + after]), Some(before));
             }
+            let (mut hash, split) = (at_start, end - 1 - before % WINDOW_BYTES);
+            assert_eq!(scan(&mut hash, &noise[start..split]), None);
+            assert_eq!(scan(&mut hash, &noise[split..]), Some(end - split));
         }
     }
-    Some(hashes[LANES - 1])
 }

@@ -22,6 +22,8 @@ mod digest;
 mod hash;
 mod sha256;
 mod tree;
+#[cfg(target_arch = "x86_64")]
+mod wide;
 
 pub use chunker::{Chunker, MAX_CHUNK_BYTES, MIN_CHUNK_BYTES};
 pub use digest::ParseHashError;
