@@ -44,10 +44,16 @@ impl Store {
         if pack.hash != declared {
             return Err(Error::WrongPackHash { declared, actual: pack.hash });
         }
-        self.pin(&upload.pin_key(pack.hash.as_bytes()), Pinned::Packs(vec![pack.hash])).await?;
-        self.store_pinned(&pack).await?;
+        let store = async {
+            self.pin(&upload.pin_key(pack.hash.as_bytes()), Pinned::Packs(vec![pack.hash])).await?;
+            self.store_pinned(&pack).await
+        };
+        // The sender has shown the bytes, which is all that a grant says.
+        let sent = BTreeMap::from([(pack.hash, pack.table.present())]);
+        let (stored, granted) = futures::join!(store, self.grant(upload.grantee, &sent));
+        stored.and(granted)?;
         self.0.metrics.new_bytes.inc_by(plain_bytes);
-        self.grant(upload.grantee, &BTreeMap::from([(pack.hash, pack.table.present())])).await
+        Ok(())
     }
 
     async fn add_chunks(&self, filling: &mut Filling, batch: Vec<Bytes>) -> Result<()> {

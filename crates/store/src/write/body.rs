@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::memory::{Memory, Reservation};
-use crate::{Error, Result};
+use crate::{Error, Origin, Result};
 
 /// Large enough to be worth a change of thread.
 const BLOCK_BYTES: usize = 1 << 20;
@@ -17,6 +17,9 @@ const BLOCK_BYTES: usize = 1 << 20;
 const SMALL_PIECE_BYTES: usize = 4 << 10;
 /// A byte may be in memory as it arrived, in a chunk that spans two pieces, and encoded.
 const COPIES: usize = 3;
+
+/// Whose memory blocks take, and on whose behalf.
+pub(super) type Payer<'a> = (&'a Memory, Origin);
 
 /// The unit that passes between stages.
 #[derive(Clone)]
@@ -38,7 +41,7 @@ pub(super) struct Room {
 pub(super) async fn gather(
     body: impl Stream<Item = Result<Bytes>>,
     size: u64,
-    memory: &Memory,
+    payer: Payer<'_>,
     stages: [mpsc::Sender<Block>; 2],
 ) -> Result<()> {
     let send = async |block: Block| {
@@ -52,7 +55,7 @@ pub(super) async fn gather(
         received += rest.len() as u64;
         check_size(received, size, false)?;
         while !rest.is_empty() {
-            open.add(rest.split_to(rest.len().min(BLOCK_BYTES - open.bytes)), memory).await;
+            open.add(rest.split_to(rest.len().min(BLOCK_BYTES - open.bytes)), payer).await;
             if open.bytes == BLOCK_BYTES || open.room.is_wanted_back {
                 send(open.close()).await;
                 open = OpenBlock::new();
@@ -96,11 +99,15 @@ impl OpenBlock {
         Self { pieces: Vec::new(), small, bytes: 0, began: Instant::now(), room }
     }
 
-    async fn add(&mut self, piece: Bytes, memory: &Memory) {
+    async fn add(&mut self, piece: Bytes, (memory, origin): Payer<'_>) {
         if memory.take_spare(COPIES * piece.len(), &mut self.room.spare) {
             self.room.is_wanted_back = memory.is_wanted_back(self.bytes, self.began);
         } else {
-            self.room._passing = Some(memory.wait_for_passing(COPIES * piece.len()).await);
+            // An import may wait for a rival, and so must keep nothing that the rival could need.
+            // There are few of them, and their queues are short.
+            if origin == Origin::User {
+                self.room._passing = Some(memory.wait_for_passing(COPIES * piece.len()).await);
+            }
             self.room.is_wanted_back = true;
         }
         self.bytes += piece.len();

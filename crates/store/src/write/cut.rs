@@ -10,8 +10,7 @@ use tessera_chunking::{Chunker, Hash, Sha256, Sha256Hasher};
 use tessera_runtime::background;
 use tokio::sync::mpsc;
 
-use super::body::{Block, Room, gather};
-use super::memory::Memory;
+use super::body::{Block, Payer, Room, gather};
 use crate::Result;
 
 /// A window's worth, so that the body keeps coming while one is placed.
@@ -37,13 +36,13 @@ pub(super) type Cut = (Vec<Chunk>, Arc<Room>);
 pub(super) async fn cut(
     body: impl Stream<Item = Result<Bytes>>,
     size: u64,
-    memory: &Memory,
+    payer: Payer<'_>,
     chunks: mpsc::Sender<Cut>,
 ) -> Result<Sha256> {
     let (to_digest, for_digest) = mpsc::channel(QUEUE_BLOCKS);
     let (to_chunker, for_chunker) = mpsc::channel(QUEUE_BLOCKS);
     let ((), sha256, ()) = futures::try_join!(
-        gather(body, size, memory, [to_digest, to_chunker]),
+        gather(body, size, payer, [to_digest, to_chunker]),
         async { Ok(digest(for_digest).await) },
         async {
             chunk(for_chunker, chunks).await;

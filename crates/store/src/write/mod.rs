@@ -129,7 +129,7 @@ impl Store {
         };
         let (chunks, cut) = mpsc::channel(cut::QUEUE_BLOCKS);
         let (sha256, ()) = futures::try_join!(
-            cut::cut(body, claim.size, &self.0.memory, chunks),
+            cut::cut(body, claim.size, (&self.0.memory, options.origin), chunks),
             writer.place_all(cut)
         )?;
         claim.check_sha256(sha256)?;
