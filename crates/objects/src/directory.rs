@@ -24,6 +24,8 @@ use crate::bucket::check_name;
 use crate::{Bucket, Error, Payload, Result};
 
 const STAGING: &str = ".staging";
+/// A longer range may only mean "to the end".
+const USUAL_READ_BYTES: u64 = 8 << 20;
 
 /// A [`Bucket`] in a local folder.
 pub struct DirectoryBucket(Arc<Directory>);
@@ -67,8 +69,12 @@ impl Bucket for DirectoryBucket {
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        let read = self.with_file(name, |_, path| unless_missing(read_range(path, range))).await?;
-        read.ok_or_else(|| Error::NotFound { name: name.into() })
+        // Each of the many threads that block would otherwise keep half-empty pages of its own.
+        let wanted = range.end - range.start;
+        let buffer =
+            Vec::with_capacity(if wanted <= USUAL_READ_BYTES { wanted as usize } else { 0 });
+        let read = self.with_file(name, |_, path| unless_missing(read_range(path, range, buffer)));
+        read.await?.ok_or_else(|| Error::NotFound { name: name.into() })
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
@@ -161,11 +167,11 @@ fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-fn read_range(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+fn read_range(path: &Path, range: Range<u64>, mut bytes: Vec<u8>) -> io::Result<Bytes> {
     let mut file = File::open(path)?;
     let size = file.metadata()?.len();
     let (start, end) = (range.start.min(size), range.end.min(size));
-    let mut bytes = Vec::with_capacity((end - start) as usize);
+    bytes.reserve_exact((end - start) as usize);
     file.seek(SeekFrom::Start(start))?;
     file.take(end - start).read_to_end(&mut bytes)?;
     Ok(bytes.into())

@@ -150,13 +150,13 @@ impl Store {
             return Ok(sha256);
         }
         let mut steps = self.read(root, 0..root.size).try_chunks(CHUNKS_PER_DIGEST_STEP);
-        let mut hasher = Sha256Hasher::new();
-        while let Some(chunks) = steps.try_next().await.map_err(|failed| failed.1)? {
-            hasher = background(move || {
+        let (mut hasher, mut next) = (Sha256Hasher::new(), steps.try_next().await);
+        while let Some(chunks) = next.map_err(|failed| failed.1)? {
+            let hashing = background(move || {
                 chunks.iter().for_each(|chunk| hasher.update(chunk));
                 hasher
-            })
-            .await;
+            });
+            (hasher, next) = futures::join!(hashing, steps.try_next());
         }
         Ok(hasher.finish())
     }

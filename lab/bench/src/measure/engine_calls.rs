@@ -92,7 +92,7 @@ async fn ceph(cluster: &Cluster, meter: &mut Meter) -> Result<()> {
     {
         let put = async |number| {
             for number in (number..OBJECTS).step_by(CALLERS) {
-                bucket.put(&format!("{length}-{number}"), bytes.slice(..length)).await?;
+                bucket.put(&format!("{length}-{number}"), bytes.slice(..length).into()).await?;
             }
             anyhow::Ok(())
         };
