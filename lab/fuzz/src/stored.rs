@@ -21,7 +21,7 @@ fn packs() -> Vec<Vec<u8>> {
     for plain in samples() {
         builder.push(Hash::of_chunk(&plain), &plain);
     }
-    vec![builder.finish().object.to_vec()]
+    vec![builder.finish().object().to_vec()]
 }
 
 fn read_pack(input: &[u8]) -> bool {
@@ -35,7 +35,7 @@ fn read_pack(input: &[u8]) -> bool {
     let survivors = readable.map(|(number, _)| number).collect();
     let compacted = Pack::compact(&table, &survivors, |entry| stored(entry).unwrap()).unwrap();
     assert_eq!(compacted.hash, table.pack_hash());
-    assert_eq!(Table::parse(&compacted.object).unwrap().present(), survivors);
+    assert_eq!(Table::parse(&compacted.object()).unwrap().present(), survivors);
     survivors == table.present()
 }
 
@@ -87,7 +87,8 @@ fn pages() -> Vec<Vec<u8>> {
         (0..runs).for_each(|run| builder.push(Hash([run as u8 % 3; 32]), run, 60_000 + run));
         match builder.finish().unwrap() {
             Built::Inline(page) => vec![page.encode()],
-            Built::Paged(Pack { table, object, .. }) => {
+            Built::Paged(pack) => {
+                let (table, object) = (&pack.table, pack.object());
                 let plain = |entry: &Entry| entry.decode(object.slice(entry.span())).unwrap();
                 table.entries().iter().map(|entry| plain(entry).to_vec()).collect()
             }
