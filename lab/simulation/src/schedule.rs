@@ -14,7 +14,7 @@ use crate::{Promise, Violation, collection, migration};
 /// In virtual time. A story that is still going by then is waiting for something that never comes.
 const LONGEST_STORY: Duration = Duration::from_secs(60 * 24 * 3600);
 
-/// Every bug that `models/` names, with the story that exposes it soonest.
+/// Every bug of the models of collection and migration, with the story that exposes it soonest.
 pub const BUGS: &[(&str, Story)] = &[
     ("BUG_CHECK_BEFORE_PIN", Story::Collection),
     ("BUG_COMMIT_UNFENCED", Story::Collection),
