@@ -15,7 +15,7 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::{
-    Error as StoreError, Grantee, OfferedPack, RepositoryId, StatedFile, Upload, UploadId,
+    Error as StoreError, FileId, Grantee, OfferedPack, RepositoryId, StatedFile, Upload, UploadId,
 };
 
 use crate::{ContentTicket, Hub, HubError, Result, hold};
@@ -132,7 +132,9 @@ impl Hub {
         offset: u64,
         bytes: u64,
     ) -> Result<(u64, Vec<(Hash, u32)>)> {
-        let root = self.served_root(ticket.repository, ticket.sha256).await?;
+        // A remembered root may be of the file's earlier life, whose packs have been swept.
+        let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
+        let root = hold(|| self.check_root(file)).await?;
         let root = root.ok_or(HubError::ObjectNotFound(ticket.sha256))?;
         let range = offset.min(root.size)..offset.saturating_add(bytes).min(root.size);
         Ok(self.store.list_chunks(&root, range).await?)
