@@ -1,5 +1,8 @@
 //! What collection leaves after most of a chain is purged, and what a mark costs.
 
+use std::collections::BTreeMap;
+use std::fs;
+
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -33,13 +36,13 @@ const MARKS: usize = 5;
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
     /// The size of each checkpoint.
-    #[arg(long, default_value = "200MB", value_parser = parse_bytes)]
+    #[arg(long, default_value = "100MB", value_parser = parse_bytes)]
     size: u64,
     /// The length of each chain. Every tenth version is kept.
     #[arg(long, value_name = "N", default_value_t = 30)]
     versions: u32,
     /// The manifests of the first mark. They are then doubled, three times.
-    #[arg(long, value_name = "N", default_value_t = 200)]
+    #[arg(long, value_name = "N", default_value_t = 100)]
     manifests: usize,
 }
 
@@ -74,7 +77,9 @@ async fn measure_space(table: &mut Table, case: &str, chain: Recipe, versions: u
 
     let stored = async |node: &Node| figure(&node.operator.status().await?, "stored_bytes");
     let (before, least) = (stored(&used).await?, stored(&fresh).await?);
+    let sizes_before = pack_sizes(&used)?;
     let report = used.operator.json(&["gc", "run", "--grace", "0s"]).await?;
+    let uncompacted: u64 = pack_sizes(&used)?.keys().map(|pack| sizes_before[pack]).sum();
     for (path, checkpoint) in &kept {
         let whole = 0..checkpoint.size();
         let outcome = pull(&model, Protocol::WholeFile, path, checkpoint, whole).await?;
@@ -82,10 +87,24 @@ async fn measure_space(table: &mut Table, case: &str, chain: Recipe, versions: u
     }
     table.add(case, "stored before / a fresh store", before / least);
     table.add(case, "stored after / a fresh store", stored(&used).await? / least).at_most(1.15);
+    table.add(case, "the same, were no pack compacted", uncompacted as f64 / least);
     let rewritten = figure(&report, "rewritten_bytes")? / figure(&report, "freed_bytes")?;
     table.add(case, "bytes rewritten / bytes freed", rewritten);
     table.add(case, "seconds", figure(&report, "seconds")?);
     Ok(())
+}
+
+/// The size of each pack's object, whose name is the pack's and then a nonce.
+fn pack_sizes(node: &Node) -> Result<BTreeMap<String, u64>> {
+    let mut sizes = BTreeMap::new();
+    for folder in (0..=u8::MAX).map(|first| node.data().join(format!("objects/{first:02x}"))) {
+        for object in fs::read_dir(folder).into_iter().flatten() {
+            let (object, hash_digits) = (object?, 64);
+            let pack = object.file_name().to_string_lossy()[..hash_digits].to_owned();
+            sizes.insert(pack, object.metadata()?.len());
+        }
+    }
+    Ok(sizes)
 }
 
 async fn measure_marks(table: &mut Table, fewest: usize) -> Result<()> {
