@@ -20,6 +20,9 @@ pub(crate) struct SiteOptions {
     /// The `tessera` to run, instead of the one beside this program.
     #[arg(long, value_name = "PATH")]
     tessera: Option<PathBuf>,
+    /// Passed to the legacy hub, as in `--legacy-option=--total-rate=300MB`. Repeat for more.
+    #[arg(long, value_name = "OPTION")]
+    legacy_option: Vec<String>,
 }
 
 pub(crate) struct Site {
@@ -38,10 +41,10 @@ enum Store {
 impl Site {
     pub(crate) async fn start(estate: &Estate, options: &SiteOptions) -> Result<Self> {
         options.tessera.as_deref().map(lab_cluster::choose_tessera).transpose()?;
+        let legacy = seeded_legacy_hub(estate, &options.legacy_option).await?;
         if options.cluster {
-            return Self::start_cluster(estate, Shape::default()).await;
+            return Self::cluster_before(legacy, estate, Shape::default()).await;
         }
-        let legacy = seeded_legacy_hub(estate).await?;
         let node = Node::options().legacy(&legacy.url);
         let node = node.env(CACHE_SETTING, &format!("{}B", estate.cache_bytes())).start().await?;
         let (gateways, operators) = (vec![node.url.clone()], vec![node.operator.clone()]);
@@ -49,7 +52,10 @@ impl Site {
     }
 
     pub(crate) async fn start_cluster(estate: &Estate, shape: Shape) -> Result<Self> {
-        let legacy = seeded_legacy_hub(estate).await?;
+        Self::cluster_before(seeded_legacy_hub(estate, &[]).await?, estate, shape).await
+    }
+
+    async fn cluster_before(legacy: LegacyHub, estate: &Estate, shape: Shape) -> Result<Self> {
         let cache_bytes = estate.cache_bytes() / shape.nodes as u64;
         let options = Options {
             legacy: Some(legacy.url.clone()),
@@ -112,12 +118,13 @@ pub(crate) async fn restart_nodes(cluster: &Cluster) -> Result<()> {
     cluster.up().await
 }
 
-async fn seeded_legacy_hub(estate: &Estate) -> Result<LegacyHub> {
+async fn seeded_legacy_hub(estate: &Estate, options: &[String]) -> Result<LegacyHub> {
     let mut legacy = LegacyHub::start().await?;
     legacy.process.kill();
     estate.seed(&legacy.data())?;
     let users = ["--users-file".into(), legacy.data().join(USERS_FILE).into()];
     legacy.process.launch.arguments.extend(users);
+    legacy.process.launch.arguments.extend(options.iter().map(Into::into));
     legacy.process.restart().await?;
     Ok(legacy)
 }

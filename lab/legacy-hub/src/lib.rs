@@ -84,6 +84,7 @@ struct Hub {
     estate: RwLock<Estate>,
     /// Writers take turns by this lock, so readers never wait for the disk.
     journal: Mutex<Journal>,
+    link: trouble::Link,
 }
 
 impl Hub {
@@ -95,6 +96,7 @@ impl Hub {
             objects: Objects::open(&options.data)?,
             estate: RwLock::new(estate),
             journal: Mutex::new(journal),
+            link: trouble::Link::default(),
             options,
         })
     }

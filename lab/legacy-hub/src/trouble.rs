@@ -10,6 +10,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use lab_data::parse_bytes;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::refusal::Refusal;
@@ -25,6 +26,9 @@ pub struct Trouble {
     /// The most bytes a second in each request's body and each reply's.
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     pub link_rate: Option<u64>,
+    /// The most bytes a second in all replies together.
+    #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
+    pub total_rate: Option<u64>,
     /// The share of requests that get a 503 and have no effect.
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     pub error_rate: f64,
@@ -40,7 +44,12 @@ pub(crate) async fn answer(State(hub): State<Arc<Hub>>, request: Request) -> Res
     let trouble = hub.options.trouble;
     let happens = |share| rand::random::<f64>() < share;
     let slow = |body| match trouble.link_rate {
-        Some(bytes_per_second) => pace(body, bytes_per_second),
+        Some(bytes_per_second) => pace(body, bytes_per_second, Link::default()),
+        None => body,
+    };
+    let link = hub.link.clone();
+    let shared = |body| match trouble.total_rate {
+        Some(bytes_per_second) => pace(body, bytes_per_second, link),
         None => body,
     };
     if happens(trouble.error_rate) {
@@ -56,13 +65,20 @@ pub(crate) async fn answer(State(hub): State<Arc<Hub>>, request: Request) -> Res
     });
     match handling.await {
         Ok(response) if !happens(trouble.lost_reply_rate) => {
-            if happens(trouble.cut_rate) { response.map(cut) } else { response }.map(slow)
+            if happens(trouble.cut_rate) { response.map(cut) } else { response }
+                .map(slow)
+                .map(shared)
         }
         _ => Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, "The reply was lost").into_response(),
     }
 }
 
-fn pace(body: Body, bytes_per_second: u64) -> Body {
+/// Until when a link is taken.
+pub(crate) type Link = Arc<Mutex<Option<Instant>>>;
+
+fn pace(body: Body, bytes_per_second: u64, link: Link) -> Body {
+    /// Timers are coarse, so a link may make up for this much time in which it was not used.
+    const SLACK: Duration = Duration::from_millis(4);
     const PIECE_BYTES: usize = 16 << 10;
     let pieces = body.into_data_stream().flat_map(|block| {
         stream::iter(match block {
@@ -70,12 +86,16 @@ fn pace(body: Body, bytes_per_second: u64) -> Body {
             Err(error) => vec![Err(error)],
         })
     });
-    let mut due = Instant::now();
     Body::from_stream(pieces.then(move |piece| {
         let length = piece.as_ref().map_or(0, |piece| piece.len());
-        due += Duration::from_secs_f64(length as f64 / bytes_per_second.max(1) as f64);
+        let (mut until, now) = (link.lock(), Instant::now());
+        let due = until.map_or(now, |until| until.max(now - SLACK))
+            + Duration::from_secs_f64(length as f64 / bytes_per_second.max(1) as f64);
+        *until = Some(due);
         async move {
-            tokio::time::sleep_until(due).await;
+            if due > now {
+                tokio::time::sleep_until(due).await;
+            }
             piece
         }
     }))

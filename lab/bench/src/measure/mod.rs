@@ -13,6 +13,7 @@ mod fragmentation;
 mod large_file;
 mod long_manifest;
 mod many_repositories;
+mod migration_cost;
 mod migration_dedup;
 mod open_streams;
 mod outage;
@@ -67,6 +68,8 @@ enum Benchmark {
     LongManifest(long_manifest::Args),
     /// The cost and memory of migrating 400,000 small repositories.
     ManyRepositories(many_repositories::Args),
+    /// Pulls at p99 with migration running, against without.
+    MigrationCost(migration_cost::Args),
     /// What a migrated estate takes, against exact deduplication, with many workers.
     MigrationDedup(migration_dedup::Args),
     /// The node's memory with ten thousand downloads open, most of them slow.
@@ -101,6 +104,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::LargeFile(args) => large_file::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
+        Benchmark::MigrationCost(args) => migration_cost::run(args).await?,
         Benchmark::MigrationDedup(args) => migration_dedup::run(args).await?,
         Benchmark::OpenStreams(args) => open_streams::run(args).await?,
         Benchmark::Outage(args) => outage::run(args).await?,
