@@ -142,10 +142,13 @@ impl Admin {
         Node { seen_at: Timestamp::now(), ..self.0.presence.0.lock().clone() }
     }
 
-    /// The name and URL of each gateway that is at work, and that others can reach.
-    pub async fn live_gateways(&self) -> Result<Vec<(String, String)>> {
-        let gateways = self.nodes().await?.into_iter().filter(|node| node.is_live(Role::Gateway));
-        Ok(gateways.filter_map(|node| Some((node.name, node.url?))).collect())
+    /// The name and URL of each gateway that is at work and that others can reach, and how many
+    /// workers there are.
+    pub async fn live_nodes(&self) -> Result<(Vec<(String, String)>, usize)> {
+        let nodes = self.nodes().await?;
+        let workers = nodes.iter().filter(|node| node.is_live(Role::Worker)).count();
+        let gateways = nodes.into_iter().filter(|node| node.is_live(Role::Gateway));
+        Ok((gateways.filter_map(|node| Some((node.name, node.url?))).collect(), workers))
     }
 
     /// Every node that has been heard from lately, by name.

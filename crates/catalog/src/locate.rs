@@ -17,7 +17,7 @@ use crate::{
 pub struct Located {
     /// The record, **which may be a tombstone**.
     pub repository: Repository,
-    /// `None` if there is no such revision here.
+    /// `None` if there is no such revision here. Until the repository has switched it means nothing.
     pub snapshot: Option<Snapshot>,
 }
 
@@ -48,7 +48,8 @@ impl Catalog {
         for _ in 0..MAX_ATTEMPTS {
             let Some(id) = guess.filter(|_| first.fits_a_key()) else {
                 let Some(repository) = self.lookup(name).await? else { return Ok(None) };
-                if repository.deleted || !first.fits_a_key() {
+                if repository.deleted || !repository.authority.is_switched() || !first.fits_a_key()
+                {
                     return Ok(Some(Located { repository, snapshot: None }));
                 }
                 guess = Some(self.remember(&repository));

@@ -117,6 +117,9 @@ impl Catalog {
     /// A name's record, **which may be a tombstone**, by a linearizable read.
     pub async fn lookup(&self, name: &RepositoryName) -> Result<Option<Repository>> {
         let found = self.metadata.get(&self.name_key(name)).await?;
+        if let Some(record) = found.as_ref().filter(|record| !record.value.deleted) {
+            self.memory.names.insert(record.value.id, name.clone());
+        }
         Ok(found.map(|found| Repository::read(name, found)))
     }
 

@@ -2,8 +2,10 @@
 //!
 //! To someone who may not read it, a repository looks exactly as if it did not exist.
 
+use std::future::ready;
+
 use tessera_accounts::{Access, Caller, TokenId};
-use tessera_catalog::{CatalogError, Repository, RepositoryName, Snapshot};
+use tessera_catalog::{CatalogError, Located, Repository, RepositoryName, Snapshot};
 use tessera_store::RepositoryId;
 
 use crate::forwarded::{Side, There};
@@ -31,7 +33,7 @@ impl Hub {
     ) -> Result<Repository> {
         let mut found = hold(|| self.catalog.lookup(name)).await?;
         if let Some(forwarding) = self.forwarding_for(found.as_ref())? {
-            found = hold(|| forwarding.migration.confirm(name)).await?;
+            found = hold(|| forwarding.migration.confirm(name, found.clone())).await?;
         }
         admit(caller, name, found, access)
     }
@@ -86,12 +88,31 @@ impl Hub {
         access: Access,
         question: impl Fn(There<'a>) -> F,
     ) -> Result<Side<T, (Repository, Snapshot)>> {
-        let mut located = hold(|| self.catalog.locate(name, revision)).await?;
+        self.open_at_and(caller, (name, revision), access, question, ready).await
+    }
+
+    /// The same, for an answer that `complete` must add to. That costs it no time.
+    pub(crate) async fn open_at_and<'a, A, T, F, G>(
+        &'a self,
+        caller: &Caller,
+        (name, revision): (&RepositoryName, &str),
+        access: Access,
+        question: impl Fn(There<'a>) -> F,
+        complete: impl Fn(Result<A>) -> G,
+    ) -> Result<Side<T, (Repository, Snapshot)>>
+    where
+        F: Future<Output = Result<A>>,
+        G: Future<Output = Result<T>>,
+    {
+        let mut located = match self.migration().and_then(|it| it.likely_legacy(name)) {
+            Some(repository) => Some(Located { repository, snapshot: None }),
+            None => hold(|| self.catalog.locate(name, revision)).await?,
+        };
         let seen = located.as_ref().map(|located| &located.repository);
         if let Some(forwarding) = self.forwarding_for(seen)? {
             let seen = (name, seen.cloned());
             if let Some(answer) =
-                Box::pin(self.ask(forwarding, caller, seen, access, question)).await?
+                Box::pin(self.ask(forwarding, caller, seen, access, (question, complete))).await?
             {
                 return Ok(Side::There(answer));
             }
@@ -116,7 +137,7 @@ impl Hub {
         let mut found = Some(self.open(caller, name, Access::Read).await?);
         if let Some(forwarding) = self.forwarding_for(found.as_ref())? {
             if let Some(answer) =
-                self.ask(forwarding, caller, (name, found), Access::Read, question).await?
+                self.ask(forwarding, caller, (name, found), Access::Read, (question, ready)).await?
             {
                 return Ok(Side::There(answer));
             }

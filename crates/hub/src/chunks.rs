@@ -18,6 +18,7 @@ use tessera_store::{
     Error as StoreError, FileId, Grantee, OfferedPack, RepositoryId, StatedFile, Upload, UploadId,
 };
 
+use crate::served::Standing;
 use crate::{ContentTicket, Hub, HubError, Result, hold};
 
 const PURPOSE: &str = "chunk API";
@@ -114,9 +115,10 @@ impl Hub {
             self.reopen_to_download(pass.token, repository),
             self.served_sha256(repository, *hash)
         )?;
-        let size = match self.served_root(repository, sha256).await? {
-            Some(root) => Some(root.size),
-            None => {
+        let size = match self.standing(repository, sha256).await? {
+            Standing::Rooted(root) => Some(root.size),
+            Standing::Deleted => None,
+            Standing::Rootless { .. } => {
                 let files = [sha256];
                 hold(|| self.rootless_sizes(&open, &files)).await?[0]
             }

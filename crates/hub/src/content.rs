@@ -7,6 +7,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tessera_store::{Error as StoreError, FileId, Manifest};
 
+use crate::served::Standing;
 use crate::{ContentTicket, Hub, HubError, Result, hold};
 
 impl Hub {
@@ -16,12 +17,13 @@ impl Hub {
         ticket: &ContentTicket,
         range: Range<u64>,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let Some(root) = self.served_root(ticket.repository, ticket.sha256).await? else {
-            return Box::pin(self.read_rootless(ticket, range)).await;
+        let root = match self.standing(ticket.repository, ticket.sha256).await? {
+            Standing::Rooted(root) if root.size == ticket.size => root,
+            Standing::Rootless { failed_hash } => {
+                return Box::pin(self.read_rootless(ticket, range, failed_hash)).await;
+            }
+            _ => return Err(HubError::ObjectNotFound(ticket.sha256)),
         };
-        if root.size != ticket.size {
-            return Err(HubError::ObjectNotFound(ticket.sha256));
-        }
         let download = Download {
             hub: self.clone(),
             file: FileId { repository: ticket.repository, sha256: ticket.sha256 },
@@ -62,7 +64,7 @@ impl Download {
     async fn move_to_new_root(&mut self, error: StoreError) -> Result<()> {
         let (hub, file) = (&self.hub, self.file);
         let root =
-            hold(|| hub.check_root(file)).await?.ok_or(HubError::ObjectNotFound(file.sha256))?;
+            hold(|| hub.check(file)).await?.root().ok_or(HubError::ObjectNotFound(file.sha256))?;
         if root.manifest == self.manifest {
             return Err(error.into());
         }

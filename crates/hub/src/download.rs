@@ -71,17 +71,18 @@ impl Hub {
             self.served.admit(caller.token_id(), repository, sighting);
             self.served.saw_commit(commit, repository.id);
         };
-        let question = |there| async move {
-            Ok((There::repository(&there).clone(), There::resolve(there, revision, path).await?))
+        let question = |there| There::resolve(there, revision, path);
+        let complete = |named| self.complete(named, path, sighting);
+        let (repository, snapshot) = match self
+            .open_at_and(caller, (name, revision), Access::Read, question, complete)
+            .await?
+        {
+            Side::There((repository, answer)) => {
+                expect_pass(&repository, answer.commit);
+                return Ok(answer);
+            }
+            Side::Here(opened) => opened,
         };
-        let (repository, snapshot) =
-            match self.open_at(caller, (name, revision), Access::Read, question).await? {
-                Side::There((repository, answer)) => {
-                    expect_pass(&repository, answer.commit);
-                    return Ok(answer);
-                }
-                Side::Here(opened) => opened,
-            };
         let commit = snapshot.head.commit;
         expect_pass(&repository, commit);
         let Some((file, info)) = self.files_at(&snapshot, &[path]).await?.pop().flatten() else {
@@ -115,7 +116,12 @@ impl Hub {
         let roots = self.store.roots(repository.id, files).await?;
         let rootless = files.iter().zip(&roots).filter(|(_, root)| root.is_none());
         let rootless: Vec<_> = rootless.map(|(sha256, _)| *sha256).collect();
-        let mut sizes = self.rootless_sizes(&repository, &rootless).await?.into_iter();
+        let (sizes, purged) = futures::join!(
+            self.rootless_sizes(&repository, &rootless),
+            self.store.purged(repository.id, &rootless)
+        );
+        let mut sizes =
+            sizes?.into_iter().zip(purged?).map(|(size, purged)| size.filter(|_| !purged));
         let offers = files.iter().zip(roots).map(|(&sha256, root)| {
             let size = root.map(|root| root.size).or_else(|| sizes.next()?)?;
             Some((size, self.sign_content(&ContentTicket::by_hash(repository.id, sha256, size))))

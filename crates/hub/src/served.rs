@@ -11,7 +11,8 @@ use quick_cache::sync::Cache;
 use tessera_accounts::TokenId;
 use tessera_catalog::{CommitId, Repository};
 use tessera_chunking::{Hash, Sha256};
-use tessera_store::{FileId, RepositoryId, Retired, Root};
+use tessera_migration::FailedHash;
+use tessera_store::{FileId, Purged, RepositoryId, Retired, Root};
 use tokio::time::{Instant, timeout};
 
 use crate::{Hub, Result, hold};
@@ -22,8 +23,27 @@ const DELETION_DELAY: Duration = Duration::from_secs(1);
 const RECHECK_PATIENCE: Duration = Duration::from_millis(100);
 const SERVED_FILES: usize = 50_000;
 
+/// Where a file's bytes are.
+pub(crate) enum Standing {
+    Rooted(Arc<Root>),
+    /// On the legacy hub, if anywhere. A worker may have seen them fail their hash there.
+    Rootless {
+        failed_hash: bool,
+    },
+    /// It was purged, or its repository deleted, so the legacy hub's copy must not be served.
+    Deleted,
+}
+
+impl Standing {
+    pub(crate) fn root(self) -> Option<Arc<Root>> {
+        if let Self::Rooted(root) = self { Some(root) } else { None }
+    }
+}
+
 pub(crate) struct Served {
     roots: Cache<FileId, (Arc<Root>, Sighting)>,
+    /// Files that the legacy hub has just named, and whether each has failed its hash.
+    rootless: Cache<FileId, (bool, Sighting)>,
     /// Who has been let into which incarnation.
     admissions: Cache<(TokenId, RepositoryId), (Repository, Sighting)>,
     /// The incarnation in which a path was resolved at a commit.
@@ -44,6 +64,7 @@ impl Default for Served {
     fn default() -> Self {
         Self {
             roots: Cache::new(SERVED_FILES),
+            rootless: Cache::new(SERVED_FILES),
             admissions: Cache::new(SERVED_FILES),
             commits: Cache::new(SERVED_FILES),
             aliases: Cache::new(SERVED_FILES),
@@ -99,12 +120,13 @@ impl Hub {
         if let Some(file_hash) = file_hash {
             self.served.aliases.insert((file.repository, file_hash), file.sha256);
         }
+        self.served.rootless.remove(&file);
         match self.served.roots.get(&file) {
             Some((root, _)) => self.served.roots.insert(file, (root, sighting)),
             None => {
                 let hub = self.clone();
                 tokio::spawn(async move {
-                    let root = hub.check_root(file).await.ok()??;
+                    let root = hub.check(file).await.ok()?.root()?;
                     hub.store.expect_read(&root, 0..root.size).await.ok()
                 });
             }
@@ -126,36 +148,81 @@ impl Hub {
             .unwrap_or(hash.into()))
     }
 
+    /// Notes that the legacy hub has just resolved a path to a file, whose download will follow.
+    /// Returns the hash by which Xet clients are to ask for it, unless it has been deleted.
+    pub(crate) async fn expect_legacy_download(
+        &self,
+        file: FileId,
+        sighting: Sighting,
+    ) -> Result<Option<Hash>> {
+        let hash = match self.check(file).await? {
+            Standing::Rooted(root) => root.xet_hash(file.sha256),
+            Standing::Rootless { failed_hash } => {
+                self.served.rootless.insert(file, (failed_hash, sighting));
+                file.sha256.into()
+            }
+            Standing::Deleted => return Ok(None),
+        };
+        self.served.aliases.insert((file.repository, hash), file.sha256);
+        Ok(Some(hash))
+    }
+
+    /// Where to get a file's bytes. One that the legacy hub has may have got a root in the last second.
+    pub(crate) async fn standing(
+        &self,
+        repository: RepositoryId,
+        sha256: Sha256,
+    ) -> Result<Standing> {
+        let file = FileId { repository, sha256 };
+        match self.served.rootless.get(&file) {
+            Some((failed_hash, sighting)) if self.served.is_recent(sighting) => {
+                Ok(Standing::Rootless { failed_hash })
+            }
+            _ => self.check_unless_rooted(file).await,
+        }
+    }
+
     /// A file's root, unless it is known to have been deleted.
     pub(crate) async fn served_root(
         &self,
         repository: RepositoryId,
         sha256: Sha256,
     ) -> Result<Option<Arc<Root>>> {
-        let file = FileId { repository, sha256 };
+        Ok(self.check_unless_rooted(FileId { repository, sha256 }).await?.root())
+    }
+
+    async fn check_unless_rooted(&self, file: FileId) -> Result<Standing> {
         match self.served.roots.get(&file) {
-            Some((root, sighting)) if self.served.is_recent(sighting) => Ok(Some(root)),
-            Some((root, _)) => match timeout(RECHECK_PATIENCE, self.check_root(file)).await {
+            Some((root, sighting)) if self.served.is_recent(sighting) => Ok(Standing::Rooted(root)),
+            Some((root, _)) => match timeout(RECHECK_PATIENCE, self.check(file)).await {
                 Ok(Ok(checked)) => Ok(checked),
-                Ok(Err(_)) | Err(_) => Ok(Some(root)),
+                Ok(Err(_)) | Err(_) => Ok(Standing::Rooted(root)),
             },
-            None => hold(|| self.check_root(file)).await,
+            None => hold(|| self.check(file)).await,
         }
     }
 
-    /// A file's root as it is now.
-    pub(crate) async fn check_root(
-        &self,
-        file: FileId,
-    ) -> Result<Option<Arc<Root>>, tessera_store::Error> {
-        let sighting = self.served.now();
-        let keys = (&Root::key(file.repository, &file.sha256), &file.repository.key::<Retired>());
-        let (root, retired) = self.store.metadata().get_together(keys).await?;
-        let root = root.filter(|_| retired.is_none()).map(|root| Arc::new(root.value));
-        match &root {
-            Some(root) => self.served.roots.insert(file, (root.clone(), sighting)),
-            None => drop(self.served.roots.remove(&file)),
+    /// A file's standing as it is now.
+    pub(crate) async fn check(&self, file: FileId) -> Result<Standing, tessera_store::Error> {
+        let (FileId { repository, sha256 }, sighting) = (file, self.served.now());
+        let keys = (
+            &Root::key(repository, &sha256),
+            &repository.key::<Retired>(),
+            &Purged::key(repository, &sha256),
+            &FailedHash::key(repository, sha256),
+        );
+        let standing = match self.store.metadata().get_together(keys).await? {
+            (Some(root), None, _, _) => Standing::Rooted(Arc::new(root.value)),
+            (None, None, None, failed) => Standing::Rootless { failed_hash: failed.is_some() },
+            _ => Standing::Deleted,
+        };
+        match &standing {
+            Standing::Rooted(root) => self.served.roots.insert(file, (root.clone(), sighting)),
+            _ => drop(self.served.roots.remove(&file)),
         }
-        Ok(root)
+        if !matches!(standing, Standing::Rootless { .. }) {
+            self.served.rootless.remove(&file);
+        }
+        Ok(standing)
     }
 }

@@ -24,17 +24,21 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Migration {
     /// A name's record, which may be a tombstone, with its incarnation and visibility confirmed.
+    /// `seen` is what a read since the request began has found.
     ///
     /// Until the start, a repository may be deleted and made again behind our back, so this costs
     /// a round trip. After it, that is paid once on each node.
-    pub async fn confirm(&self, name: &RepositoryName) -> Result<Option<Repository>> {
-        let seen = self.catalog.lookup(name).await?;
+    pub async fn confirm(
+        &self,
+        name: &RepositoryName,
+        seen: Option<Repository>,
+    ) -> Result<Option<Repository>> {
         if is_switched(&seen) {
             return Ok(seen);
         }
         if let Some(repository) = seen.as_ref().filter(|seen| is_legacy(seen)) {
             let vouched_for = self.vouched_for.get(&repository.id).is_some();
-            return if vouched_for { Ok(seen) } else { self.reconcile(name).await };
+            return if vouched_for { Ok(seen) } else { self.reconcile_from(name, seen).await };
         }
         let control = self.recent_control().await?;
         if control.verified.is_some() {
@@ -58,10 +62,10 @@ impl Migration {
             return Ok(false);
         }
         if self.current_control().await?.started.is_some() {
-            match seen.filter(is_legacy) {
+            match seen.as_ref().is_some_and(is_legacy) {
                 // A gateway may have died between deleting it there and noting that here.
-                Some(_) => self.reconcile(name).await?,
-                None => self.confirm(name).await?,
+                true => self.reconcile_from(name, seen).await?,
+                false => self.confirm(name, seen).await?,
             };
             return Ok(false);
         }
@@ -78,13 +82,21 @@ impl Migration {
 
     /// Asks the legacy hub about a name that is not switched, and makes the record agree.
     pub(crate) async fn reconcile(&self, name: &RepositoryName) -> Result<Option<Repository>> {
+        self.reconcile_from(name, self.catalog.lookup(name).await?).await
+    }
+
+    async fn reconcile_from(
+        &self,
+        name: &RepositoryName,
+        mut seen: Option<Repository>,
+    ) -> Result<Option<Repository>> {
         let started = self.recent_control().await?.started.is_some();
         for _ in 0..MAX_ATTEMPTS {
-            let seen = self.catalog.lookup(name).await?;
             if is_switched(&seen) {
                 return Ok(seen);
             }
             let ours = seen.as_ref().filter(|seen| !seen.deleted);
+            let version = seen.as_ref().map(|seen| seen.version);
             let agreed = match (ours, self.incarnation_there(name).await?) {
                 (None, None) => return Ok(seen),
                 (Some(ours), Some(theirs)) if ours.authority.legacy_id() == Some(&theirs.id) => {
@@ -107,11 +119,15 @@ impl Migration {
                 }
             };
             if let Some(agreed) = agreed {
+                if !agreed.deleted && Some(agreed.version) != version {
+                    self.announce([self.partition_of(name)].into()).await?;
+                }
                 if started {
                     self.vouched_for.insert(agreed.id, ());
                 }
                 return Ok(Some(agreed));
             }
+            seen = self.catalog.lookup(name).await?;
         }
         Err(Error::Contended)
     }

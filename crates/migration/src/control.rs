@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::RepositoryName;
 use tessera_metadata::{Key, Partition, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tokio::time::Instant;
 
-use crate::work::{Purpose, Task};
+use crate::work::{Purpose, QUEUED_AT_ONCE, Task};
 use crate::{Error, MAX_ATTEMPTS, Migration, Result};
 
 /// Where the few records that belong to no repository are kept.
@@ -46,6 +47,10 @@ impl Record for Control {
 }
 
 impl Control {
+    pub(crate) fn is_working(&self) -> bool {
+        self.started.is_some() && !self.paused
+    }
+
     /// Whether every repository made before the start, or through a gateway, has a record.
     pub(crate) fn estate_is_known(&self) -> bool {
         self.listings_done > 0
@@ -138,10 +143,11 @@ impl Migration {
             }
         })
         .await?;
-        for name in &selection.repositories {
-            self.look_again(name).await?;
-        }
-        Ok(())
+        let tasks = selection.repositories.iter().cloned().map(Task::Repository);
+        let queueing = stream::iter(tasks.collect::<Vec<_>>()).map(|task| self.submit(task));
+        queueing.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
+        let partitions = selection.repositories.iter().map(|name| self.partition_of(name));
+        self.announce(partitions.collect()).await
     }
 
     /// Stops or resumes all copying and switching. Clients are served as before.

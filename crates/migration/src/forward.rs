@@ -17,6 +17,8 @@ use tokio::time::{Instant, sleep};
 use crate::authority::{is_legacy, is_switched};
 use crate::{Error, MAX_ATTEMPTS, Migration, Result};
 
+/// How long a read waits for the legacy hub before it checks that it need do so.
+const SECOND_THOUGHT: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Longer than an election in the metadata store.
 const LONGEST_RETRYING: Duration = Duration::from_secs(60);
@@ -43,37 +45,66 @@ impl Migration {
         })
     }
 
+    /// The record under which this node last forwarded a read of this name. It is only a guess at
+    /// whom to ask first, and spares [`Self::read`] the round trip that would come before it.
+    pub fn likely_legacy(&self, name: &RepositoryName) -> Option<Repository> {
+        self.lately_forwarded.get(name)
+    }
+
     /// Lets `ask` put a question to the legacy hub, and returns its answer if that may be used.
+    /// `complete` adds to the answer while that is being found out, and must not ask again.
     ///
-    /// `seen` is the name's record, from any time since the request began. `None` means that the
+    /// `seen` is the name's record, of any age if it is not a tombstone. `None` means that the
     /// catalog has the answer: the name is switched, or stands for nothing on either side.
-    pub async fn read<T, F: Future<Output = T>>(
+    pub async fn read<A, T, F: Future<Output = A>, G: Future<Output = T>>(
         &self,
         name: &RepositoryName,
         mut seen: Option<Repository>,
         ask: impl Fn(Repository) -> F,
+        complete: impl Fn(A) -> G,
     ) -> Result<Option<T>> {
         if let Some(seen) = seen.clone().filter(|_| fault::planted("BUG_CACHED_AUTHORITY")) {
-            return Ok(Some(ask(seen).await));
+            return Ok(Some(complete(ask(seen).await).await));
         }
         for _ in 0..MAX_ATTEMPTS {
             if !is_switched(&seen) && !seen.as_ref().is_some_and(is_legacy) {
-                seen = self.confirm(name).await?;
+                seen = self.confirm(name, seen).await?;
             }
-            let Some(repository) = seen.filter(is_legacy) else { return Ok(None) };
+            let Some(repository) = seen.filter(is_legacy) else {
+                self.lately_forwarded.remove(name);
+                return Ok(None);
+            };
             let asked = repository.id;
-            let answer = ask(repository).await;
+            let answer = tokio::select! {
+                biased;
+                answer = ask(repository) => answer,
+                switched = self.found_switched(name) => {
+                    seen = switched;
+                    continue;
+                }
+            };
             fault::gate("read-after-forward").await;
             if fault::planted("BUG_READ_UNCHECKED") {
-                return Ok(Some(answer));
+                return Ok(Some(complete(answer).await));
             }
-            seen = self.settled(name).await?;
-            if seen.as_ref().is_some_and(|now| is_legacy(now) && now.id == asked) {
+            let (answer, after) = tokio::join!(biased; complete(answer), self.settled(name));
+            seen = after?;
+            if let Some(now) = seen.take_if(|now| is_legacy(now) && now.id == asked) {
                 self.metrics.forwarded_reads.inc();
+                self.lately_forwarded.insert(name.clone(), now);
                 return Ok(Some(answer));
             }
         }
         Err(Error::Contended)
+    }
+
+    /// Frees a read that was sent on an old guess, to a hub that may have been turned off since.
+    async fn found_switched(&self, name: &RepositoryName) -> Option<Repository> {
+        sleep(SECOND_THOUGHT).await;
+        match self.catalog.lookup(name).await {
+            Ok(record) if is_switched(&record) => record,
+            Ok(_) | Err(_) => std::future::pending().await,
+        }
     }
 
     /// Sends an authorised write to the legacy hub, unless the name is switched.

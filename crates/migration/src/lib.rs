@@ -31,12 +31,13 @@ mod work;
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Accounts, TokenId};
-use tessera_catalog::{Catalog, RepositoryName};
+use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_legacy::LegacyHub;
 use tessera_metadata::{Metadata, Partition};
 use tessera_store::{RepositoryId, Store};
@@ -105,9 +106,15 @@ pub struct Shared {
     vouched_for: Cache<RepositoryId, ()>,
     /// Whether this node has seen that no repository is left to switch.
     all_switched: tokio::sync::Mutex<bool>,
+    /// Never a reason to answer: see [`Migration::likely_legacy`].
+    lately_forwarded: Cache<RepositoryName, Repository>,
     /// When this node last asked the legacy hub about a token.
     tokens_asked: Cache<TokenId, Instant>,
-    credit: tokio::sync::Mutex<work::Credit>,
+    /// When this node last said that a repository is in demand.
+    demanded: Cache<RepositoryName, Instant>,
+    workers: AtomicU32,
+    /// One for each [`work::Haste`], so that an urgent copy never queues behind another's wait.
+    credit: [tokio::sync::Mutex<work::Credit>; 2],
     courtesy: work::Courtesy,
     census: Mutex<Option<report::Census>>,
     census_turn: Arc<tokio::sync::Mutex<()>>,
@@ -142,8 +149,11 @@ impl Migration {
             control: Mutex::new(None),
             vouched_for: Cache::new(CACHED_ITEMS),
             all_switched: tokio::sync::Mutex::default(),
+            lately_forwarded: Cache::new(CACHED_ITEMS),
             tokens_asked: Cache::new(CACHED_ITEMS),
-            credit: tokio::sync::Mutex::default(),
+            demanded: Cache::new(CACHED_ITEMS),
+            workers: AtomicU32::new(1),
+            credit: Default::default(),
             courtesy: work::Courtesy::new(settings.jobs.max(1)),
             census: Mutex::new(None),
             census_turn: Arc::default(),

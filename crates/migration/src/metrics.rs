@@ -8,6 +8,7 @@ use crate::Migration;
 
 pub(crate) struct Metrics {
     pub(crate) copied_bytes: Counter,
+    pub(crate) relayed_bytes: Counter,
     pub(crate) imported_commits: Counter,
     pub(crate) switches: Counter,
     pub(crate) broken_seals: Counter,
@@ -22,6 +23,7 @@ impl Default for Metrics {
     fn default() -> Self {
         Self {
             copied_bytes: Counter::default(),
+            relayed_bytes: Counter::default(),
             imported_commits: Counter::default(),
             switches: Counter::default(),
             broken_seals: Counter::default(),
@@ -40,6 +42,7 @@ impl Migration {
         let (registry, metrics) = (registry.sub_registry_with_prefix("migration"), &self.metrics);
         for (name, help, counter) in [
             ("copied_bytes", "Bytes that workers read from the legacy hub", &metrics.copied_bytes),
+            ("relayed_bytes", "Bytes passed on from it to users", &metrics.relayed_bytes),
             ("imported_commits", "Commits imported", &metrics.imported_commits),
             ("switches", "Repositories switched", &metrics.switches),
             ("broken_seals", "Seals broken by someone kept waiting", &metrics.broken_seals),

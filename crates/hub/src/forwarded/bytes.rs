@@ -11,12 +11,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use tessera_catalog::{BlobId, CommitId, Repository};
+use futures::{StreamExt, TryStreamExt};
+use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::{Sha256, Sha256Hasher};
 use tessera_legacy::Object;
-use tessera_migration::FailedHash;
-use tessera_store::{FileId, Purged, RepositoryId};
+use tessera_store::{FileId, RepositoryId};
 
 use super::Forwarding;
 use crate::{ContentTicket, Hub, HubError, Result, hold};
@@ -24,48 +23,40 @@ use crate::{ContentTicket, Hub, HubError, Result, hold};
 type Body = BoxStream<'static, Result<Bytes>>;
 
 impl Hub {
-    /// What [`Self::read`] does for a ticket whose SHA-256 has no root.
+    /// What [`Self::read`] does for a ticket whose SHA-256 has no root and no tombstone.
     pub(crate) async fn read_rootless(
         &self,
         ticket: &ContentTicket,
         range: Range<u64>,
+        failed_hash: bool,
     ) -> Result<Body> {
         let missing = || HubError::ObjectNotFound(ticket.sha256);
-        let repository = hold(|| self.catalog.find(ticket.repository)).await?;
-        let repository =
-            repository.filter(|it| it.authority.legacy_id().is_some()).ok_or_else(missing)?;
         let forwarding = self.forwarding.as_ref().ok_or_else(missing)?;
+        let repository = ticket.repository;
+        let name = hold(|| self.catalog.name_of(repository)).await?.ok_or_else(missing)?;
         if let (Some(path), Some(commit), Some(blob)) =
             (&ticket.unhashed_path, ticket.commit, ticket.blob)
         {
             return hold(|| {
-                self.read_inline(forwarding, &repository, (commit, path), blob, range.clone())
+                self.read_inline(
+                    forwarding,
+                    (repository, &name),
+                    (commit, path),
+                    blob,
+                    range.clone(),
+                )
             })
             .await;
         }
         let object = Object { sha256: ticket.sha256, size: ticket.size };
         let is_whole = range == (0..object.size);
-        let keys = (
-            &Purged::key(repository.id, &object.sha256),
-            &FailedHash::key(repository.id, object.sha256),
-        );
-        let read = || self.store.metadata().get_together(keys).err_into::<tessera_store::Error>();
-        match hold(read).await? {
-            (Some(_), _) => return Err(missing()),
-            (_, Some(_)) if !is_whole && !range.is_empty() => {
-                return Err(HubError::DamagedOnLegacy(object.sha256.to_string()));
-            }
-            _ => {}
+        if failed_hash && !is_whole && !range.is_empty() {
+            return Err(HubError::DamagedOnLegacy(object.sha256.to_string()));
         }
         let mut relay = Relay {
             hub: self.clone(),
-            file: FileId { repository: repository.id, sha256: object.sha256 },
-            source: forwarding
-                .migration
-                .legacy()
-                .download(&repository.name, object, range.clone())
-                .err_into()
-                .boxed(),
+            file: FileId { repository, sha256: object.sha256 },
+            source: forwarding.migration.relay(&name, object, range.clone()).err_into().boxed(),
             hasher: is_whole.then(Sha256Hasher::new),
             left: range,
         };
@@ -80,7 +71,7 @@ impl Hub {
     async fn read_inline(
         &self,
         forwarding: &Forwarding,
-        repository: &Repository,
+        (repository, name): (RepositoryId, &RepositoryName),
         (commit, path): (CommitId, &str),
         blob: BlobId,
         range: Range<u64>,
@@ -88,57 +79,48 @@ impl Hub {
         if range.is_empty() {
             return Ok(stream::empty().boxed());
         }
-        if let Some(imported) = self.catalog.commit_by_id(repository.id, commit).await?
-            && let Some(file) = self.catalog.tree(repository.id, imported.tree).get(path).await?
+        if let Some(imported) = self.catalog.commit_by_id(repository, commit).await?
+            && let Some(file) = self.catalog.tree(repository, imported.tree).get(path).await?
         {
-            let root = self.served_root(repository.id, file.sha256).await?;
+            let root = self.served_root(repository, file.sha256).await?;
             let root = root.filter(|root| file.blob == blob && range.end <= root.size);
             let root = root.ok_or(HubError::ObjectNotFound(file.sha256))?;
             return Ok(self.store.read(&root, range).err_into().boxed());
         }
-        let content =
-            forwarding.migration.legacy().read_inline(&repository.name, commit, path).await?;
+        let content = forwarding.migration.legacy().read_inline(name, commit, path).await?;
         if BlobId::of(&content) != blob || range.end > content.len() as u64 {
             return Err(HubError::DamagedOnLegacy(path.to_owned()));
         }
         let sha256 = Sha256::of(&content);
-        if self.is_purged(repository.id, sha256).await? {
+        if self.is_purged(repository, sha256).await? {
             return Err(HubError::ObjectNotFound(sha256));
         }
         Ok(stream::iter([Ok(content.slice(range.start as usize..range.end as usize))]).boxed())
     }
 
-    /// The size of each of these files, if the legacy hub has it for this very incarnation and it
-    /// has not been purged. The caller must have been admitted already.
+    /// The size of each of these files, purged or not, if the legacy hub has it for this very
+    /// incarnation. The caller must just have been admitted to it.
     pub(crate) async fn rootless_sizes(
         &self,
         repository: &Repository,
         files: &[Sha256],
     ) -> Result<Vec<Option<u64>>> {
-        let mut sizes = vec![None; files.len()];
         let forwarding = self.forwarding_for(Some(repository))?.filter(|_| !files.is_empty());
-        let Some(forwarding) = forwarding else { return Ok(sizes) };
+        let Some(Forwarding { migration, sizes: known }) = forwarding else {
+            return Ok(vec![None; files.len()]);
+        };
         // They were admitted to this incarnation, and not to one that has taken its name.
-        if forwarding
-            .migration
-            .confirm(&repository.name)
-            .await?
-            .is_none_or(|now| now.id != repository.id)
-        {
-            return Ok(sizes);
+        let now = migration.confirm(&repository.name, Some(repository.clone())).await?;
+        if now.is_none_or(|now| now.id != repository.id) {
+            return Ok(vec![None; files.len()]);
         }
         let id_of = |index: usize| FileId { repository: repository.id, sha256: files[index] };
-        let mut unknown = Vec::new();
-        for (index, purged) in
-            self.store.purged(repository.id, files).await?.into_iter().enumerate()
-        {
-            sizes[index] = forwarding.sizes.get(&id_of(index)).filter(|_| !purged);
-            unknown.extend((sizes[index].is_none() && !purged).then_some(index));
-        }
+        let mut sizes: Vec<_> = (0..files.len()).map(|index| known.get(&id_of(index))).collect();
+        let unknown: Vec<_> = (0..files.len()).filter(|index| sizes[*index].is_none()).collect();
         let hashes: Vec<_> = unknown.iter().map(|index| files[*index]).collect();
-        let found = forwarding.migration.legacy().sizes(&repository.name, &hashes).await?;
+        let found = migration.legacy().sizes(&repository.name, &hashes).await?;
         for (index, size) in unknown.into_iter().zip(found) {
-            sizes[index] = size.inspect(|size| forwarding.sizes.insert(id_of(index), *size));
+            sizes[index] = size.inspect(|size| known.insert(id_of(index), *size));
         }
         Ok(sizes)
     }

@@ -93,13 +93,13 @@ impl Hub {
     }
 
     /// Puts a question to the legacy hub. `None` means that the catalog has the answer after all.
-    pub(crate) async fn ask<'a, T, F: Future<Output = Result<T>>>(
+    pub(crate) async fn ask<'a, A, T, F: Future<Output = A>, G: Future<Output = Result<T>>>(
         &'a self,
         forwarding: &'a Forwarding,
         caller: &Caller,
         (name, seen): (&RepositoryName, Option<Repository>),
         access: Access,
-        question: impl Fn(There<'a>) -> F,
+        (question, complete): (impl Fn(There<'a>) -> F, impl Fn(A) -> G),
     ) -> Result<Option<T>> {
         if access == Access::Write {
             self.open(caller, name, access).await?;
@@ -109,7 +109,7 @@ impl Hub {
         let ask = |repository| {
             question(There { hub: self, forwarding, repository, credential: credential.clone() })
         };
-        let answer = hold(|| forwarding.migration.read(name, seen.clone(), ask)).await?;
+        let answer = hold(|| forwarding.migration.read(name, seen.clone(), ask, &complete)).await?;
         answer.transpose().map_err(|error| conceal(caller, name, error))
     }
 }

@@ -9,43 +9,44 @@ use futures::{StreamExt, TryStreamExt};
 use tessera_catalog::{BlobId, CommitId, RefName, Repository};
 use tessera_chunking::{Hash, Sha256};
 use tessera_legacy::{self as legacy, Content, all_pages};
-use tessera_store::{FileId, Purged, RepositoryId, Root};
+use tessera_store::{FileId, RepositoryId};
 use tokio::time::Instant;
 
 use super::There;
+use crate::served::Sighting;
 use crate::{
-    ContentTicket, FileInfo, HubError, Info, Item, LfsFile, LogEntry, Page, Resolved, Result,
+    ContentTicket, FileInfo, Hub, HubError, Info, Item, LfsFile, LogEntry, Page, Resolved, Result,
     Summary, TreeEntry,
 };
 
-impl There<'_> {
-    pub(crate) fn repository(&self) -> &Repository {
-        &self.repository
-    }
+/// What the legacy hub says of a path.
+pub(crate) struct Named {
+    repository: Repository,
+    resolved: legacy::Resolved,
+}
 
-    pub(crate) async fn resolve(self, revision: &str, path: &str) -> Result<Resolved> {
-        let (repository, began) = (self.repository.id, Instant::now());
-        let resolved =
-            self.legacy().resolve(&self.credential, &self.repository.name, revision, path).await?;
-        self.forwarding.migration.note_round_trip(began.elapsed());
-        let commit = resolved.commit;
+impl Hub {
+    /// Adds what only we know: whether the file was purged, and its root if it has one.
+    pub(crate) async fn complete(
+        &self,
+        named: Result<Named>,
+        path: &str,
+        sighting: Sighting,
+    ) -> Result<(Repository, Resolved)> {
+        let Named { repository, resolved: legacy::Resolved { commit, content } } = named?;
         let missing =
             || HubError::EntryNotFound { path: path.chars().take(1024).collect(), commit };
-        let file = match resolved.content.ok_or_else(missing)? {
+        let file = match content.ok_or_else(missing)? {
             Content::Inline { blob, size } => FileInfo { size, blob, lfs: None, xet_hash: None },
             Content::Large(legacy::Object { sha256, size }) => {
-                let keys = (&Root::key(repository, &sha256), &Purged::key(repository, &sha256));
-                let found = self.hub.store.metadata().get_together(keys).await;
-                let (root, None) = found.map_err(tessera_store::Error::from)? else {
-                    return Err(missing());
-                };
-                self.forwarding.sizes.insert(FileId { repository, sha256 }, size);
-                let xet_hash = root.map_or(Hash::from(sha256), |root| root.value.xet_hash(sha256));
+                let file = FileId { repository: repository.id, sha256 };
+                let xet_hash = self.expect_legacy_download(file, sighting).await?;
+                let xet_hash = xet_hash.ok_or_else(missing)?;
                 FileInfo::new(tessera_catalog::File::lfs(sha256, size), Some(xet_hash))
             }
         };
-        let ticket = self.hub.sign_content(&ContentTicket {
-            repository,
+        let ticket = self.sign_content(&ContentTicket {
+            repository: repository.id,
             sha256: file.lfs.unwrap_or_default(),
             size: file.size,
             file_name: path.rsplit('/').next().unwrap_or(path).to_owned(),
@@ -53,7 +54,20 @@ impl There<'_> {
             blob: file.lfs.is_none().then_some(file.blob),
             unhashed_path: file.lfs.is_none().then(|| path.to_owned()),
         });
-        Ok(Resolved { commit, file, ticket })
+        Ok((repository, Resolved { commit, file, ticket }))
+    }
+}
+
+impl There<'_> {
+    pub(crate) async fn resolve(self, revision: &str, path: &str) -> Result<Named> {
+        let (repository, began) = (self.repository.id, Instant::now());
+        let resolved =
+            self.legacy().resolve(&self.credential, &self.repository.name, revision, path).await?;
+        self.forwarding.migration.note_round_trip(began.elapsed());
+        if let Some(Content::Large(legacy::Object { sha256, size })) = resolved.content {
+            self.forwarding.sizes.insert(FileId { repository, sha256 }, size);
+        }
+        Ok(Named { repository: self.repository, resolved })
     }
 
     pub(crate) async fn info(self, revision: &str, with_files: bool) -> Result<Info> {

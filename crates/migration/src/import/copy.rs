@@ -14,7 +14,8 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::fault;
 use tessera_store::{self as store, Claim, Origin, RepositoryId, WriteOptions};
 
-use super::Wanted;
+use super::{REQUESTS_AT_ONCE, Wanted};
+use crate::work::Haste;
 use crate::{Error, Migration, Result};
 
 /// How many bad files one attempt names before it gives up on the rest.
@@ -37,16 +38,22 @@ impl FailedHash {
 }
 
 impl Migration {
-    /// Copies files in order, going on past those that are bad.
+    /// Copies small files side by side and then the rest in order, going on past those that are bad.
     pub(crate) async fn copy_files(
         &self,
         name: &RepositoryName,
         repository: RepositoryId,
-        files: &[Wanted],
+        files: Vec<Wanted>,
     ) -> Result<()> {
-        let mut bad = Vec::new();
-        for file in files {
-            match self.copy_large(name, repository, file).await {
+        let copy = |file: Wanted| async move {
+            self.copy_large(name, repository, &file, &|| Haste::Ordinary).await
+        };
+        let (small, rest): (Vec<_>, Vec<_>) = files.into_iter().partition(Wanted::is_small);
+        let small = stream::iter(small).map(copy).buffered(REQUESTS_AT_ONCE);
+        let (mut copies, mut bad) =
+            (small.chain(stream::iter(rest).then(copy)).boxed(), Vec::new());
+        while let Some(copied) = copies.next().await {
+            match copied {
                 Err(Error::BadFiles(named)) if bad.len() < MAX_NAMED => bad.extend(named),
                 Err(Error::BadFiles(_)) => break,
                 copied => copied?,
@@ -60,6 +67,7 @@ impl Migration {
         name: &RepositoryName,
         repository: RepositoryId,
         file: &Wanted,
+        haste: &(dyn Fn() -> Haste + Sync),
     ) -> Result<()> {
         let legacy::Object { sha256, size } = file.object;
         fault::gate("worker-before-copy").await;
@@ -71,7 +79,7 @@ impl Migration {
                 drop(turn);
                 let Some(piece) = piece else { return Ok(None) };
                 migration.metrics.copied_bytes.inc_by(piece.len() as u64);
-                migration.pace(piece.len() as u64).await;
+                migration.pace(piece.len() as u64, haste()).await;
                 fault::gate("worker-mid-copy").await;
                 Ok::<_, Error>(Some((piece, (migration, download))))
             });

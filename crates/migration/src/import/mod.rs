@@ -22,7 +22,7 @@ use tessera_metadata::Transaction;
 use tessera_store::RepositoryId;
 
 pub use copy::FailedHash;
-pub(crate) use strand::{Strand, StrandId, Wanted};
+pub(crate) use strand::{Course, Strand, StrandId, Wanted};
 
 use crate::work::Task;
 use crate::{Error, Migration, Result};
@@ -95,7 +95,10 @@ impl<'a> Import<'a> {
         let late = self.occasion == Occasion::Late;
         let secure = |strand: Strand| async move {
             if on_the_spot {
-                match migration.copy_files(&repository.name, repository.id, &strand.files).await {
+                match migration
+                    .copy_files(&repository.name, repository.id, strand.files.clone())
+                    .await
+                {
                     // As a job of its own it is retried, and reported, without holding up the rest.
                     Err(Error::BadFiles(_)) if !late => {}
                     copied => return copied,
@@ -156,8 +159,9 @@ impl Migration {
             &mut transaction,
             Task::Strand { name, repository: repository.id, strand, bytes_left },
         );
-        let stored = self.metadata.commit(transaction).await?.is_committed();
-        self.news.notify_one();
-        stored.then_some(()).ok_or(Error::Overtaken)
+        if !self.metadata.commit(transaction).await?.is_committed() {
+            return Err(Error::Overtaken);
+        }
+        self.announce([repository.id.partition()].into()).await
     }
 }

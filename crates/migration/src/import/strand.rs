@@ -1,10 +1,10 @@
 //! Divides a repository's files among workers without hurting deduplication.
 //!
 //! Two versions of a checkpoint that are copied at the same time cannot find each other's chunks.
-//! So files that are probably alike form a *strand*, which one worker copies in history order.
+//! So files that are probably alike form a *strand*, which one worker copies one at a time.
 //! Different strands, such as the shards of one model, are copied side by side.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Sha256, Sha256Hasher};
@@ -28,7 +28,14 @@ pub(crate) struct Wanted {
     pub(crate) like: Vec<Sha256>,
 }
 
-/// Files that must have roots before their repository can switch, in the order to copy them.
+impl Wanted {
+    /// A file of a chunk or two costs round trips rather than bytes, and has little to share.
+    pub(crate) fn is_small(&self) -> bool {
+        self.object.size <= 128 << 10
+    }
+}
+
+/// Files that must have roots before their repository can switch, in history order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Strand {
     pub(crate) files: Vec<Wanted>,
@@ -81,6 +88,42 @@ impl Strand {
     }
 }
 
+/// The order in which a strand is copied: what users are pulling, or else the newest file, which
+/// they are likeliest to. A chunk lasts for a stretch of versions, so whatever the order, a chunk that
+/// has been stored already is in the nearest stored version on one side or the other.
+pub(crate) struct Course<'a> {
+    files: &'a [Wanted],
+    /// The places of those that have yet to be tried.
+    left: BTreeSet<usize>,
+}
+
+impl<'a> Course<'a> {
+    pub(crate) fn new(strand: &'a Strand, lacking: Vec<Wanted>) -> Self {
+        let lacking: BTreeSet<_> = lacking.iter().map(|file| file.object.sha256).collect();
+        let files = &strand.files;
+        let left = (0..files.len()).filter(|at| lacking.contains(&files[*at].object.sha256));
+        Self { files, left: left.collect() }
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.left.iter().map(|at| self.files[*at].object.size).sum()
+    }
+
+    pub(crate) fn next(&mut self, in_demand: Option<Sha256>) -> Option<Wanted> {
+        let sha256 = |at: usize| self.files[at].object.sha256;
+        let demanded = self.left.iter().find(|at| Some(sha256(**at)) == in_demand);
+        let at = *demanded.or(self.left.last())?;
+        self.left.remove(&at);
+        let is_stored = |at: &usize| !self.left.contains(at);
+        let sides = [(at + 1..self.files.len()).find(is_stored), (0..at).rfind(is_stored)];
+        let mut file = self.files[at].clone();
+        let mut like: Vec<_> = sides.into_iter().flatten().map(sha256).collect();
+        file.like.retain(|it| !like.contains(it) && self.left.iter().all(|at| sha256(*at) != *it));
+        like.append(&mut file.like);
+        Some(Wanted { like, ..file })
+    }
+}
+
 /// A file's name without its folder, and without any number but that of a shard. The others count
 /// steps, epochs and dates, which is how versions differ.
 fn family_of(path: &str) -> String {
@@ -121,6 +164,23 @@ mod tests {
             .collect();
         assert_eq!(found, [vec![paths[2], paths[4]], vec![paths[0], paths[3]], vec![paths[1]]]);
         assert_eq!(strands[0].files[1].like, [strands[0].files[0].object.sha256]);
+    }
+
+    #[test]
+    fn a_file_in_demand_goes_first_and_each_is_compared_with_its_stored_neighbours() {
+        let strand = spin(&["a"; 5], 1 << 30).remove(0);
+        let sha256 = |at: usize| strand.files[at].object.sha256;
+        let mut course = Course::new(&strand, strand.files.clone());
+        for (demand, at, like) in [
+            (None, 4, vec![]),
+            (Some(1), 1, vec![4]),
+            (Some(1), 3, vec![4, 1]),
+            (None, 2, vec![3, 1]),
+        ] {
+            let file = course.next(demand.map(sha256)).unwrap();
+            let like: Vec<_> = like.into_iter().map(sha256).collect();
+            assert_eq!((file.object.sha256, file.like), (sha256(at), like));
+        }
     }
 
     #[test]

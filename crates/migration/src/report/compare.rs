@@ -88,7 +88,7 @@ impl Migration {
                 Some(mut fault) => {
                     let object = Object { sha256: file.sha256, size: file.size };
                     let wanted = Wanted { object, path: path.clone(), like: Vec::new() };
-                    if file.lfs && self.copy_large(name, id, &wanted).await.is_ok() {
+                    if file.lfs && self.copy_files(name, id, vec![wanted]).await.is_ok() {
                         fault += "; it has now been copied again, so the next round may pass";
                     }
                     verdict.problems.push(format!("{path} (SHA-256 {}): {fault}", file.sha256))

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Authority, CatalogError, Kind, RepositoryName, RepositoryRecord};
 use tessera_legacy::{Listed, all_pages};
@@ -30,6 +31,7 @@ const REST_FACTOR: u32 = 10;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 /// The rate is taken over at least this long.
 const RATE_WINDOW: Duration = Duration::from_secs(5);
+const MOST_QUEUES_AT_ONCE: usize = 64;
 const ACCOUNTS_SHOWN: usize = 50;
 const BLOCKED_SHOWN: usize = 100;
 
@@ -128,11 +130,17 @@ impl Migration {
         queues: Vec<Key<Job>>,
         wanted: fn(&Task) -> bool,
     ) -> Result<bool> {
-        for queue in queues {
-            let jobs = self.metadata.scan_all(queue);
-            if jobs.try_any(|(_, job)| std::future::ready(wanted(&job.value.task))).await? {
+        // While there is work the first few answer, so the batches start small.
+        let (mut queues, mut at_once) = (queues.into_iter().peekable(), 1);
+        while queues.peek().is_some() {
+            let looks = queues.by_ref().take(at_once).map(|queue| {
+                let jobs = self.metadata.scan_all(queue);
+                jobs.try_any(move |(_, job)| std::future::ready(wanted(&job.value.task)))
+            });
+            if try_join_all(looks).await?.contains(&true) {
                 return Ok(true);
             }
+            at_once = MOST_QUEUES_AT_ONCE.min(at_once * 2);
         }
         Ok(false)
     }
@@ -177,9 +185,9 @@ impl Migration {
 
     /// Who has authority over one repository, and what blocks its switch.
     pub async fn repository_status(&self, name: &RepositoryName) -> Result<RepositoryStatus> {
-        let record = match self.catalog.lookup(name).await?.filter(|record| !record.deleted) {
-            Some(record) => Some(record),
-            None => self.confirm(name).await?.filter(|record| !record.deleted),
+        let record = match self.catalog.lookup(name).await? {
+            Some(record) if !record.deleted => Some(record),
+            seen => self.confirm(name, seen).await?.filter(|record| !record.deleted),
         };
         let record = record.ok_or_else(|| CatalogError::RepositoryNotFound(name.clone()))?;
         let (authority, progress) = (Some(record.record.authority), self.progress(name).await?);

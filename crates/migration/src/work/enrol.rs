@@ -5,10 +5,8 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::Kind;
 use tessera_legacy::{Cursor, Listed, Repository};
 
-use super::{Job, Lease, Next, Task};
+use super::{Job, Lease, Next, QUEUED_AT_ONCE, Task};
 use crate::{Migration, Result, Selection};
-
-const REPOSITORIES_AT_ONCE: usize = 64;
 
 /// What a listing is for. Each asking has a number, so that an old one cannot pass for a new one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,8 +27,15 @@ impl Migration {
         self.current_control().await?;
         loop {
             let page = self.legacy.repositories(kind, None, cursor).await?;
+            let partitions = (page.items.iter())
+                .filter_map(|listed| match listed {
+                    Listed::Repository(theirs) => Some(self.partition_of(&theirs.name)),
+                    Listed::Misnamed(_) => None,
+                })
+                .collect();
             let enrolments = stream::iter(page.items).map(|listed| self.enrol_one(purpose, listed));
-            enrolments.buffered(REPOSITORIES_AT_ONCE).boxed().try_collect::<()>().await?;
+            enrolments.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
+            self.announce(partitions).await?;
             cursor = page.next;
             if cursor.is_none() {
                 match Kind::ALL.into_iter().find(|next| *next > kind) {
@@ -85,11 +90,10 @@ impl Migration {
             Some(ours) if ours.authority.is_switched() => {}
             Some(ours) if ours.deleted => drop(self.reconcile(name).await?),
             Some(_) if self.recent_control().await?.goals.of(name).is_some() => {
-                self.look_again(name).await?
+                self.submit(Task::Repository(name.clone())).await?
             }
             Some(_) => {}
         }
-        self.news.notify_one();
         Ok(())
     }
 }

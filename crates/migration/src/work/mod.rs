@@ -3,7 +3,9 @@
 //! Any number of nodes may run one, and any may vanish at any moment. Nothing that a job has
 //! stored is done again by whoever takes it next.
 
+mod board;
 mod courtesy;
+mod demand;
 mod enrol;
 mod pace;
 mod queue;
@@ -15,21 +17,24 @@ use std::time::Duration;
 
 use tessera_runtime::{ErrorKind, Timestamp, random, simulation};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use courtesy::Courtesy;
 pub(crate) use enrol::Purpose;
-pub(crate) use pace::Credit;
+pub(crate) use pace::{Credit, Haste};
 pub(crate) use queue::{Job, Lease, Task};
 
 use crate::switch::Left;
 use crate::{Error, Migration, Result};
+use board::Notice;
 use queue::LONGEST_DELAY;
-use search::Search;
+use search::{Room, Search};
 
-/// An idle worker looks for a job this often, at first and at last.
-const SHORTEST_IDLE: Duration = Duration::from_millis(5);
-const LONGEST_IDLE: Duration = Duration::from_millis(500);
+/// How many repositories are queued side by side.
+pub(crate) const QUEUED_AT_ONCE: usize = 64;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
+/// For so many ordinary jobs, a worker has room for one more that is in demand.
+const JOBS_PER_SPARE: usize = 4;
 /// A failed job is put off for this long, doubled with each failure in a row.
 const FIRST_DELAY: Duration = Duration::from_millis(250);
 /// The most that a passing fault puts a job off, so that an outage does not outlast its cause.
@@ -52,40 +57,53 @@ impl Migration {
             biased;
             _ = self.courtesy.govern() => {}
             _ = self.dispatch() => {}
+            _ = self.patrol() => {}
         }
     }
 
     async fn dispatch(&self) -> ! {
-        let mut search = Search::new(self.metadata.clone());
+        let mut search = Search::new(self);
         let mut jobs = JoinSet::new();
-        let mut accounts = BTreeMap::<tokio::task::Id, String>::new();
-        let mut idle = SHORTEST_IDLE;
+        let mut tasks = BTreeMap::<tokio::task::Id, Task>::new();
+        // Strands are long and use a core, so a worker adds one only when the others have had time to.
+        let mut next_strand_at = Instant::now();
         loop {
-            let working =
-                self.recent_control().await.is_ok_and(|it| it.started.is_some() && !it.paused);
-            let running = |account: &str| accounts.values().filter(|it| *it == account).count();
-            if working
-                && jobs.len() < self.settings.jobs
-                && let Some((key, seen)) = search.next(running).await
+            let room = Room {
+                for_any: jobs.len() < self.settings.jobs,
+                for_strands: next_strand_at <= Instant::now(),
+            };
+            let running =
+                |account: &str| tasks.values().filter(|it| it.account() == account).count();
+            if jobs.len() < self.settings.jobs + self.settings.jobs.div_ceil(JOBS_PER_SPARE)
+                && let Some((key, seen)) = search.next(room, running).await
             {
-                let (migration, account) = (self.clone(), seen.value.task.account().to_owned());
+                let (migration, task) = (self.clone(), seen.value.task.clone());
                 let job = jobs.spawn(async move {
                     if let Ok(Some(lease)) = migration.take(key, seen).await {
                         migration.run(lease).await;
                     }
                 });
-                accounts.insert(job.id(), account);
-                idle = SHORTEST_IDLE;
+                if task.is_strand() {
+                    next_strand_at = Instant::now() + self.round();
+                }
+                tasks.insert(job.id(), task);
                 continue;
             }
+            let pause = match search.is_making_way && room.for_any {
+                true => SHORTEST_PAUSE,
+                false => self.poll_interval().mul_f64(0.75 + random::<f64>() / 2.0),
+            };
             tokio::select! {
                 biased;
                 Some(ended) = jobs.join_next_with_id() => {
-                    accounts.remove(&ended.map_or_else(survive, |(id, ())| id));
-                    idle = SHORTEST_IDLE;
+                    let task = tasks.remove(&ended.map_or_else(survive, |(id, ())| id));
+                    if task.is_some_and(|task| task.is_strand()) {
+                        next_strand_at = Instant::now();
+                    }
                 }
-                () = self.news.notified() => idle = SHORTEST_IDLE,
-                () = sleep(idle) => idle = (idle * 2).min(LONGEST_IDLE),
+                () = self.news.notified() => {}
+                () = sleep_until(next_strand_at), if !room.for_strands => {}
+                () = sleep(pause) => {}
             }
         }
     }
@@ -106,12 +124,15 @@ impl Migration {
                 (failures, Some(delay), problems)
             }
         };
+        let due = delay.map(|delay| Timestamp::now() + delay);
         let put_back = |job| {
-            let due = Timestamp::now() + delay?;
-            Some(Job { due, holder: None, failures, problems: problems.clone(), ..job })
+            Some(Job { due: due?, holder: None, failures, problems: problems.clone(), ..job })
         };
         if let Err(error) = self.amend(&lease, put_back).await {
             tracing::debug!(%error, "a job was left as it is");
+        } else if let Some(due) = due.filter(|_| delay < Some(self.settings.lease)) {
+            // Its queue's notice may have been put off until the end of the lease.
+            self.post(&[Notice::at(due, lease.key.partition())]).await.ok();
         }
     }
 
@@ -121,7 +142,11 @@ impl Migration {
                 self.enrol(lease, purpose, *kind, cursor.clone()).await
             }
             Task::Strand { name, repository, strand, .. } => {
-                self.copy_strand(lease, name, *repository, *strand).await
+                tokio::select! {
+                    biased;
+                    next = self.copy_strand(lease, name, *repository, *strand) => next,
+                    never = self.watch_demand(lease) => never,
+                }
             }
             Task::Verify { name, round } => {
                 self.verify_repository(name, *round, lease.job.failures).await.map(|()| Next::Done)

@@ -1,8 +1,9 @@
 //! The rate limit, shared by all nodes.
 //!
-//! One record says until when the link is booked. A node books the next tenth of a second, and may
-//! then read what the rate allows in that time. So the record is written ten times a second however
-//! many nodes there are, and one busy node can use the share of any number of idle ones.
+//! The rate is divided into lanes, and a record for each says until when it is booked. A node books
+//! the next tenth of a second of a lane, and may then read what the lane allows in that time. So one
+//! busy node can use the share of any number of idle ones, no record is written more than ten times
+//! a second, and no booking lets a node copy for so long that its users would notice.
 
 use std::time::Duration;
 
@@ -11,14 +12,26 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::{Timestamp, random};
 use tokio::time::sleep;
 
-use crate::control::HOME;
 use crate::{Migration, Result};
 
 const SLOT: Duration = Duration::from_millis(100);
+const LANE_BYTES_PER_SECOND: u64 = 200_000_000;
+const MOST_LANES: u64 = 1024;
+/// A node books the emptiest of this many lanes.
+const LANES_COMPARED: u64 = 4;
 /// Time that nobody booked can be made up for this long afterwards.
 const CATCH_UP: Duration = Duration::from_millis(300);
+/// An urgent copy may use a slot this long before it begins. Others then find it taken.
+const HEAD_START: Duration = Duration::from_secs(1);
 /// A booking further ahead than this was made by a node with a wrong clock.
 const HORIZON: Duration = Duration::from_secs(300);
+
+/// Whether users are waiting for a copy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Haste {
+    Ordinary,
+    Urgent,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Bookings {
@@ -40,16 +53,17 @@ pub(crate) struct Credit {
 
 impl Migration {
     /// Waits until the migration is not paused, and `bytes` more fit within its rate.
-    pub(crate) async fn pace(&self, bytes: u64) {
+    pub(crate) async fn pace(&self, bytes: u64, haste: Haste) {
         // A copy may be hours old, and must not be lost to a hiccup of the metadata store.
-        while let Err(error) = self.try_to_pace(bytes).await {
+        while let Err(error) = self.try_to_pace(bytes, haste).await {
             tracing::debug!(%error, "the rate limit cannot be read");
             sleep(SLOT).await;
         }
     }
 
-    async fn try_to_pace(&self, bytes: u64) -> Result<()> {
-        let mut credit = self.credit.lock().await;
+    async fn try_to_pace(&self, bytes: u64, haste: Haste) -> Result<()> {
+        let mut credit = self.credit[haste as usize].lock().await;
+        let head_start = if haste == Haste::Urgent { HEAD_START } else { Duration::ZERO };
         loop {
             let Some(rate) = self.allowed_rate().await? else { return Ok(()) };
             if rate == 0 {
@@ -61,12 +75,14 @@ impl Migration {
                 return Ok(());
             } else if let Some(slot) = self.book(rate).await? {
                 // Counted down, so that a clock which jumps back cannot prolong the wait.
-                let mut left = Duration::from_millis(slot.0.saturating_sub(Timestamp::now().0));
+                let mut left =
+                    Duration::from_millis(slot.0.saturating_sub((Timestamp::now() + head_start).0));
                 while !left.is_zero() && self.allowed_rate().await? == Some(rate) {
                     sleep(left.min(SLOT)).await;
                     left = left.saturating_sub(SLOT);
                 }
-                credit.bytes += (rate as f64 * SLOT.as_secs_f64()).ceil() as u64;
+                credit.bytes +=
+                    (rate as f64 / lanes(rate) as f64 * SLOT.as_secs_f64()).ceil() as u64;
             } else {
                 sleep(SLOT.mul_f64(random::<f64>() / 4.0)).await;
             }
@@ -80,16 +96,29 @@ impl Migration {
 
     /// When the slot that was booked begins. `None` if another node took it.
     async fn book(&self, bytes_per_second: u64) -> Result<Option<Timestamp>> {
-        let key = Key::<Bookings>::new(HOME);
-        let seen = self.metadata.get(&key).await?;
+        let lanes = lanes(bytes_per_second);
+        let first = random::<u64>() % lanes;
+        let keys: Vec<Key<Bookings>> = (first..first + lanes.min(LANES_COMPARED))
+            .map(|lane| (lane % lanes).to_be_bytes())
+            .map(|lane| Key::new(self.metadata.partition_of(&lane)).with(lane))
+            .collect();
+        let seen = self.metadata.get_many(&keys).await?;
         let now = Timestamp::now();
         let earliest = Timestamp(now.0.saturating_sub(CATCH_UP.as_millis() as u64));
-        let slot = (seen.as_ref().map(|seen| &seen.value))
-            .filter(|seen| seen.bytes_per_second == bytes_per_second && seen.until < now + HORIZON)
-            .map_or(now, |seen| seen.until.max(earliest));
-        let mut transaction = Transaction::new(HOME);
-        transaction.require(&key, seen.map(|seen| seen.version));
-        transaction.put(&key, &Bookings { bytes_per_second, until: slot + SLOT });
+        let offers = keys.iter().zip(seen).map(|(key, seen)| {
+            let slot = (seen.as_ref().map(|seen| &seen.value))
+                .filter(|it| it.bytes_per_second == bytes_per_second && it.until < now + HORIZON)
+                .map_or(now, |seen| seen.until.max(earliest));
+            (slot, key, seen.map(|seen| seen.version))
+        });
+        let (slot, key, version) = offers.min_by_key(|offer| offer.0).expect("there is a lane");
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(key, version);
+        transaction.put(key, &Bookings { bytes_per_second, until: slot + SLOT });
         Ok(self.metadata.commit(transaction).await?.is_committed().then_some(slot))
     }
+}
+
+fn lanes(bytes_per_second: u64) -> u64 {
+    bytes_per_second.div_ceil(LANE_BYTES_PER_SECOND).min(MOST_LANES)
 }

@@ -7,14 +7,18 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Kind, RepositoryName};
+use tessera_chunking::Sha256;
 use tessera_legacy::Cursor;
 use tessera_metadata::{Key, Record, Transaction, Versioned};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::RepositoryId;
 
 use super::Purpose;
+use super::board::Notice;
+use super::demand::Demand;
 use crate::control::HOME;
 use crate::import::StrandId;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result};
@@ -49,6 +53,10 @@ impl Task {
         }
     }
 
+    pub(super) fn is_strand(&self) -> bool {
+        matches!(self, Self::Strand { .. })
+    }
+
     /// Among whom work is shared fairly.
     pub(super) fn account(&self) -> &str {
         self.name().map_or("", RepositoryName::owner)
@@ -67,6 +75,7 @@ pub(crate) struct Job {
     pub(crate) failures: u32,
     /// What an operator should know of the last of them.
     pub(crate) problems: Vec<String>,
+    pub(super) demand: Option<Demand>,
 }
 
 impl Record for Job {
@@ -82,13 +91,30 @@ impl Job {
     pub(crate) fn is_running(&self) -> bool {
         self.holder.is_some() && !self.is_due()
     }
+
+    /// The file that users are pulling from its repository, if they are.
+    pub(super) fn demand(&self) -> Option<Sha256> {
+        self.demand?.file()
+    }
 }
 
 /// One worker's hold on one job.
 pub(crate) struct Lease {
-    key: Key<Job>,
+    pub(super) key: Key<Job>,
     /// The job as it was when taken.
     pub(crate) job: Job,
+    /// Its mark as last seen.
+    demand: Mutex<Option<Demand>>,
+}
+
+impl Lease {
+    pub(super) fn note(&self, job: &Job) {
+        *self.demand.lock() = job.demand;
+    }
+
+    pub(super) fn demand(&self) -> Option<Sha256> {
+        (*self.demand.lock())?.file()
+    }
 }
 
 impl Migration {
@@ -104,6 +130,8 @@ impl Migration {
 
     /// Makes `transaction` queue a task afresh. Whoever holds it loses their lease, and so cannot
     /// strike it off on the strength of what they saw before this.
+    ///
+    /// A repository's task must be [announced](Self::announce) afterwards.
     pub(crate) fn enqueue(&self, transaction: &mut Transaction, task: Task) {
         let key = match &task {
             Task::Enrol { purpose: Purpose::Migrate { .. }, .. } => {
@@ -114,23 +142,26 @@ impl Migration {
             Task::Repository(name) => self.jobs_of(name),
             Task::Strand { name, strand, .. } => self.jobs_of(name).with(strand),
         };
-        let due = Timestamp(0);
-        let job = Job { task, due, holder: None, turns: 0, failures: 0, problems: Vec::new() };
+        if task.name().is_none() {
+            Notice::at(Notice::AT_ONCE, HOME).post_in(transaction);
+        }
+        let (due, problems) = (Timestamp(0), Vec::new());
+        let job = Job { task, due, holder: None, turns: 0, failures: 0, problems, demand: None };
         transaction.put(&key, &job);
     }
 
     /// Has a worker look at a repository now, and retry whatever blocks it.
     pub async fn look_again(&self, name: &RepositoryName) -> Result<()> {
-        self.submit(Task::Repository(name.clone())).await
+        self.submit(Task::Repository(name.clone())).await?;
+        self.announce([self.partition_of(name)].into()).await
     }
 
     /// Queues a task afresh, in a transaction of its own.
-    pub(super) async fn submit(&self, task: Task) -> Result<()> {
+    pub(crate) async fn submit(&self, task: Task) -> Result<()> {
         let mut transaction =
             Transaction::new(task.name().map_or(HOME, |name| self.partition_of(name)));
         self.enqueue(&mut transaction, task);
         let _unconditional = self.metadata.commit(transaction).await?;
-        self.news.notify_one();
         Ok(())
     }
 
@@ -145,7 +176,8 @@ impl Migration {
         let mut transaction = Transaction::new(key.partition());
         transaction.require(&key, Some(seen.version));
         transaction.put(&key, &job);
-        Ok(self.metadata.commit(transaction).await?.is_committed().then_some(Lease { key, job }))
+        let lease = Lease { key, demand: Mutex::new(job.demand), job };
+        Ok(self.metadata.commit(transaction).await?.is_committed().then_some(lease))
     }
 
     /// Replaces a held job with what `change` makes of it, or with nothing.
@@ -158,6 +190,7 @@ impl Migration {
             let seen = self.metadata.get(&lease.key).await?;
             let seen = seen.filter(|seen| seen.value.holder == lease.job.holder);
             let Versioned { value, version } = seen.ok_or(Error::LeaseLost)?;
+            lease.note(&value);
             let mut transaction = Transaction::new(lease.key.partition());
             transaction.require(&lease.key, Some(version));
             match change(value) {

@@ -1,20 +1,25 @@
 //! Finds the next job at a cost that does not grow with the queue, and shares work between accounts.
 //!
-//! A sweep reads one page of the queue in each of a few partitions. It keeps a few jobs of every
-//! account that it meets and leaps over the rest, so an account with one job is found as soon as one
-//! with a million. Of what it kept, the account with the fewest jobs running here goes first.
+//! A sweep takes a few notices from the board, in rotation, and reads one page of each one's queue.
+//! It keeps a few jobs of every account that it meets and leaps over the rest, so an account with
+//! one job is found as soon as one with a million. Of what it kept, a job in demand goes first, and
+//! then the account with the fewest jobs running here.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tessera_metadata::{Key, Metadata, Partition, Versioned};
-use tessera_runtime::random;
+use tessera_catalog::RepositoryName;
+use tessera_metadata::{Key, Partition, Versioned};
+use tessera_runtime::{Timestamp, random};
 use tokio::time::Instant;
 
 use super::Job;
+use super::board::Notice;
+use crate::control::HOME;
+use crate::{Migration, Result};
 
-const PARTITIONS_PER_SWEEP: usize = 16;
+const PAGE_NOTICES: usize = 16;
 const PAGE_JOBS: usize = 64;
 /// How many of one account's jobs are kept from one page.
 const JOBS_PER_ACCOUNT: usize = 16;
@@ -22,65 +27,147 @@ const JOBS_PER_ACCOUNT: usize = 16;
 const SWEEP_LIFETIME: Duration = Duration::from_secs(1);
 
 type Found = (Key<Job>, Versioned<Job>);
+/// A partition's jobs, or those of one repository in it.
+type Queue = (Partition, Option<RepositoryName>);
 
-pub(super) struct Search {
-    metadata: Metadata,
-    /// For each partition, the key after which its next page starts.
-    cursors: Vec<Option<Key<Job>>>,
-    next_partition: usize,
-    candidates: BTreeMap<String, Vec<Found>>,
-    swept_at: Instant,
+/// What a worker could take on now.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    /// If not, it takes only jobs in demand.
+    pub(super) for_any: bool,
+    pub(super) for_strands: bool,
 }
 
-impl Search {
-    pub(super) fn new(metadata: Metadata) -> Self {
-        let partitions = metadata.partitions().len();
+pub(super) struct Search<'a> {
+    migration: &'a Migration,
+    /// The notice after which the next page starts, when more are due than fit in one.
+    board_cursor: Option<Key<Notice>>,
+    /// For each queue that is longer than a page, the key after which its next page starts.
+    cursors: BTreeMap<Queue, Key<Job>>,
+    candidates: Vec<Found>,
+    swept_at: Instant,
+    /// Whether the last sweep cleared notices away, behind which there may be others.
+    pub(super) is_making_way: bool,
+}
+
+impl<'a> Search<'a> {
+    pub(super) fn new(migration: &'a Migration) -> Self {
+        // Nodes start in different places, so that they seldom reach for the same job.
+        let start = Partition(random::<u16>() % migration.metadata.partitions().len() as u16);
         Self {
-            metadata,
-            cursors: vec![None; partitions],
-            // Nodes start in different places, so that they seldom reach for the same job.
-            next_partition: below(partitions),
-            candidates: BTreeMap::new(),
+            migration,
+            board_cursor: Some(Notice::at(Notice::AT_ONCE, start).key()),
+            cursors: BTreeMap::new(),
+            candidates: Vec::new(),
             swept_at: Instant::now(),
+            is_making_way: false,
         }
     }
 
     /// A job that was due a moment ago. `None` means only that this sweep met none.
-    pub(super) async fn next(&mut self, running: impl Fn(&str) -> usize) -> Option<Found> {
-        if self.candidates.is_empty() || self.swept_at.elapsed() > SWEEP_LIFETIME {
-            self.sweep().await;
+    pub(super) async fn next(
+        &mut self,
+        room: Room,
+        running: impl Fn(&str) -> usize,
+    ) -> Option<Found> {
+        let fits = |job: &Job| {
+            (room.for_any || job.demand().is_some()) && (room.for_strands || !job.task.is_strand())
+        };
+        let age = self.swept_at.elapsed();
+        // A full worker looks only for demand, and no more often than an idle one.
+        let is_spent = match room.for_any {
+            true => !self.candidates.iter().any(|(_, job)| fits(&job.value)),
+            false => age >= self.migration.poll_interval(),
+        };
+        self.is_making_way = false;
+        if is_spent || age > SWEEP_LIFETIME.max(self.migration.poll_interval()) {
+            if let Err(error) = self.sweep(room).await {
+                tracing::debug!(%error, "cannot read the board");
+            }
+            self.swept_at = Instant::now();
         }
-        let by_need = |account: &&String| (running(account), random::<u32>());
-        let account = self.candidates.keys().min_by_key(by_need)?.clone();
-        let mut jobs = self.candidates.remove(&account)?;
-        let found = jobs.swap_remove(below(jobs.len()));
-        if !jobs.is_empty() {
-            self.candidates.insert(account, jobs);
-        }
-        Some(found)
+        let mut needs = BTreeMap::new();
+        let jobs = self.candidates.iter().map(|(_, job)| &job.value).enumerate();
+        let (index, _) = jobs.filter(|(_, job)| fits(job)).min_by_key(|(_, job)| {
+            let account = job.task.account();
+            let need = *needs.entry(account).or_insert_with(|| (running(account), random::<u32>()));
+            (job.demand().is_none(), need, random::<u32>())
+        })?;
+        Some(self.candidates.swap_remove(index))
     }
 
-    async fn sweep(&mut self) {
-        let count = self.cursors.len();
-        let chosen: Vec<usize> = (0..count.min(PARTITIONS_PER_SWEEP))
-            .map(|step| (self.next_partition + step) % count)
-            .collect();
-        self.next_partition = (self.next_partition + chosen.len()) % count;
-        let (metadata, cursors) = (&self.metadata, &self.cursors);
-        let pages = join_all(chosen.iter().map(|&index| async move {
-            let queue = Key::<Job>::new(Partition(index as u16));
-            metadata.scan(&queue, cursors[index].as_ref(), PAGE_JOBS).await
+    async fn sweep(&mut self, room: Room) -> Result<()> {
+        self.candidates.clear();
+        let migration = self.migration;
+        let notices = self.next_notices(room).await?;
+        if notices.is_empty() || !migration.recent_control().await?.is_working() {
+            return Ok(());
+        }
+        let mut queues = BTreeMap::<Queue, Vec<_>>::new();
+        for notice in notices {
+            let queue = (Partition(notice.value.partition), notice.value.in_demand.clone());
+            queues.entry(queue).or_default().push(notice);
+        }
+        let cursors = &self.cursors;
+        let pages = join_all(queues.keys().map(|queue| async move {
+            let prefix = queue.1.as_ref().map_or(Key::new(queue.0), |it| migration.jobs_of(it));
+            migration.metadata.scan(&prefix, cursors.get(queue), PAGE_JOBS).await
         }))
         .await;
-        self.candidates.clear();
-        for (index, page) in chosen.into_iter().zip(pages) {
-            match page {
-                Ok(page) => self.cursors[index] = self.keep_from(page),
-                // The other partitions' work can go on.
-                Err(error) => tracing::debug!(%error, partition = index, "cannot read the queue"),
+
+        let mut moves = Vec::new();
+        for ((queue, notices), page) in queues.into_iter().zip(pages) {
+            // The other partitions' work can go on.
+            let Ok(page) = page else { continue };
+            let is_whole = self.cursors.remove(&queue).is_none() && page.len() < PAGE_JOBS;
+            let mut jobs = page.iter().map(|(_, job)| &job.value);
+            let due = match queue.1 {
+                Some(_) if jobs.any(|job| job.is_due() && job.demand().is_some()) => {
+                    Some(notices[0].value.due)
+                }
+                Some(_) => None,
+                None if is_whole => {
+                    jobs.map(|job| if job.is_due() { Notice::AT_ONCE } else { job.due }).min()
+                }
+                None => Some(Notice::AT_ONCE),
+            };
+            moves.extend(
+                notices.into_iter().filter(|it| Some(it.value.due) != due).map(|it| (it, due)),
+            );
+            if let Some(cursor) = self.keep_from(page).filter(|_| queue.1.is_none()) {
+                self.cursors.insert(queue, cursor);
             }
         }
-        self.swept_at = Instant::now();
+        let moved =
+            join_all(moves.iter().map(|(notice, due)| migration.refile(notice, *due))).await;
+        self.is_making_way = moved.contains(&true);
+        Ok(())
+    }
+
+    /// The first notices of demand, and the next of the others that are due.
+    async fn next_notices(&mut self, room: Room) -> Result<Vec<Versioned<Notice>>> {
+        let is_of_demand = |notice: &Versioned<Notice>| notice.value.in_demand.is_some();
+        let mut notices = self.due_notices(None).await?;
+        if !room.for_any {
+            notices.retain(is_of_demand);
+        } else if notices.len() == PAGE_NOTICES {
+            let next = match self.board_cursor.take() {
+                Some(cursor) => self.due_notices(Some(&cursor)).await?,
+                None => Vec::new(),
+            };
+            if !next.is_empty() {
+                notices.retain(is_of_demand);
+                notices.extend(next);
+            }
+            self.board_cursor = notices.last().map(|last| last.value.key());
+        }
+        Ok(notices)
+    }
+
+    async fn due_notices(&self, after: Option<&Key<Notice>>) -> Result<Vec<Versioned<Notice>>> {
+        let page = self.migration.metadata.scan(&Key::new(HOME), after, PAGE_NOTICES).await?;
+        let now = Timestamp::now();
+        Ok(page.into_iter().map(|(_, notice)| notice).filter(|it| it.value.due <= now).collect())
     }
 
     /// Returns where the next page should start.
@@ -90,21 +177,15 @@ impl Search {
             left.value.task.account() == right.value.task.account()
         }) {
             let (last_key, last) = jobs.last().expect("a group is never empty");
-            let account = last.value.task.account();
-            let due = jobs.iter().filter(|(_, job)| job.value.is_due()).take(JOBS_PER_ACCOUNT);
-            let due: Vec<Found> = due.cloned().collect();
-            cursor = Some(if due.is_empty() {
-                last_key.clone()
-            } else {
-                self.candidates.entry(account.to_owned()).or_default().extend(due);
+            let before = self.candidates.len();
+            let due = jobs.iter().filter(|(_, job)| job.value.is_due());
+            self.candidates.extend(due.take(JOBS_PER_ACCOUNT).cloned());
+            cursor = Some(match self.candidates.len() == before {
+                true => last_key.clone(),
                 // The account's keys go on with a zero byte, so this is past them all.
-                Key::new(last_key.partition()).with(account).with([1])
+                false => Key::new(last_key.partition()).with(last.value.task.account()).with([1]),
             });
         }
         cursor.filter(|_| page.len() == PAGE_JOBS)
     }
-}
-
-fn below(bound: usize) -> usize {
-    (random::<u64>() % bound as u64) as usize
 }

@@ -1,5 +1,6 @@
 //! The job of copying one strand.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -8,8 +9,8 @@ use tessera_metadata::Transaction;
 use tessera_store::RepositoryId;
 use tokio::time::Instant;
 
-use super::{Job, Lease, Next, Task};
-use crate::import::{Strand, StrandId};
+use super::{Haste, Job, Lease, Next, Task};
+use crate::import::{Course, Strand, StrandId, Wanted};
 use crate::{Error, Migration, Result};
 
 /// After this long a strand goes back into the queue, between two files, so that others get a turn.
@@ -54,14 +55,26 @@ impl Migration {
         strand: Strand,
     ) -> Result<Next> {
         let began = Instant::now();
-        let lacking = Strand { files: self.lacking(repository, strand.files).await? };
-        let (mut left, mut bad) = (lacking.bytes(), Vec::new());
-        for file in &lacking.files {
+        let lacking = self.lacking(repository, strand.files.clone()).await?;
+        let (small, rest) = lacking.into_iter().partition(Wanted::is_small);
+        let mut bad = match self.copy_files(name, repository, small).await {
+            Err(Error::BadFiles(named)) => named,
+            copied => copied.map(|()| Vec::new())?,
+        };
+        let mut course = Course::new(&strand, rest);
+        let mut left = course.bytes();
+        while let Some(file) = course.next(lease.demand()) {
             // A turn that has met a bad file goes on, or it would meet only that one every time.
             if began.elapsed() > QUANTUM && bad.is_empty() {
                 return Ok(Next::After(Duration::ZERO));
             }
-            match self.copy_large(name, repository, file).await {
+            // A pull may last far longer than its mark, so haste lasts to the end of the file.
+            let is_urgent = AtomicBool::new(false);
+            let haste = || {
+                is_urgent.fetch_or(lease.demand().is_some(), Ordering::Relaxed);
+                if is_urgent.load(Ordering::Relaxed) { Haste::Urgent } else { Haste::Ordinary }
+            };
+            match self.copy_large(name, repository, &file, &haste).await {
                 Err(Error::BadFiles(named)) => bad.extend(named),
                 copied => left -= copied.map(|()| file.object.size)?,
             }
@@ -84,7 +97,9 @@ impl Migration {
                 let mut transaction = Transaction::new(key.partition());
                 transaction.require(&key, Some(seen.version));
                 self.enqueue(&mut transaction, seen.value.task);
-                let _someone_else_has_it = self.metadata.commit(transaction).await?;
+                if self.metadata.commit(transaction).await?.is_committed() {
+                    self.announce([key.partition()].into()).await?;
+                }
             }
         }
         Ok(())

@@ -81,9 +81,17 @@ impl Assembly {
         if engines.has_cells() {
             store.blocks().share_with(peers.clone());
         }
-        let services = Services { hub, store, accounts, catalog, collector, collection, migration };
+        let services = Services {
+            hub,
+            store,
+            accounts,
+            catalog,
+            collector,
+            collection,
+            migration: migration.clone(),
+        };
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
-        workers.spawn(super::peers::follow(admin.clone(), peers));
+        workers.spawn(super::peers::follow(admin.clone(), peers, migration));
         let gateway = admin.observe(gateway).merge(for_peers);
         Ok(Self { gateway, admin, workers })
     }

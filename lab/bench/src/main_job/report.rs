@@ -29,6 +29,8 @@ pub(crate) struct Report {
     transfers: Vec<Row>,
     push_gbps: f64,
     migration_gbps: f64,
+    /// What gateways passed on from the legacy hub to users.
+    relayed_gbps: f64,
     logical_bytes: u64,
     stored_bytes: u64,
     /// Stored bytes fetched, for each byte that the store served and each that missed the cache.
@@ -107,6 +109,7 @@ impl Report {
             transfers: rows(samples),
             push_gbps: gigabits(pushed.sum::<u64>() as f64) / seconds,
             migration_gbps: gigabits(counted(MIGRATED_BYTES)) / seconds,
+            relayed_gbps: gigabits(counted("migration_relayed_bytes")) / seconds,
             logical_bytes: operated(|seen| seen.logical_bytes),
             stored_bytes: operated(|seen| seen.stored_bytes),
             fetched_per_byte_served: fetched_per("store_read_bytes"),
@@ -184,7 +187,11 @@ impl fmt::Display for Report {
             write!(out, "  {name:18}{count:7}{:8.1}%{errors:8}", 100.0 * row.on_time_share)?;
             writeln!(out, "{p50_ms:9.1}{p99_ms:9.1}{most_ms:9.1}{p99_of_allowance:13.2}")?;
         }
-        for (name, rate) in [("pushes", self.push_gbps), ("migration", self.migration_gbps)] {
+        for (name, rate) in [
+            ("pushes", self.push_gbps),
+            ("migration", self.migration_gbps),
+            ("relayed", self.relayed_gbps),
+        ] {
             writeln!(out, "  {name:12}{rate:.2} Gb/s, {:.1}% of the reads", 100.0 * rate / gbps)?;
         }
         let [estate, cache, logical, stored] =

@@ -224,6 +224,41 @@ async fn a_small_account_does_not_wait_for_a_large_one() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_file_that_is_being_pulled_moves_first_even_when_every_worker_is_busy() -> Result<()> {
+    let world = World::with(Setup { nodes: &["--migration-jobs=1"], ..Setup::default() }).await?;
+    for id in ["ada/busy", "ada/hot"] {
+        world.direct(id).create(false).await?;
+    }
+    world
+        .direct("ada/busy")
+        .push(Protocol::WholeFile, "main", WEIGHTS, noise(9, 100 * MIB))
+        .await?;
+    let (hot, oldest) = (world.model("ada/hot"), noise(1, 4 * MIB));
+    world.direct("ada/hot").push(Protocol::WholeFile, "main", "step-0.bin", &oldest[..]).await?;
+    push_chain(&world, "ada/hot", "step-1.bin", 2, 3).await?;
+    world.migrate(&["start", "--rate=1MB/s", "--repository=ada/busy"]).await?;
+    eventually(
+        "the worker is busy",
+        async || Ok(counted(&world.worker, "copied_bytes").await? > 0),
+    )
+    .await?;
+
+    // The first version is the last that its strand would come to.
+    world.migrate(&["start", "--repository=ada/hot"]).await?;
+    eventually("a pull spares the legacy hub", async || {
+        let before = counted(&world.gateway, "relayed_bytes").await?;
+        ensure_file(&hot, "main", "step-0.bin", &oldest).await?;
+        Ok(counted(&world.gateway, "relayed_bytes").await? == before)
+    })
+    .await?;
+    for id in ["ada/busy", "ada/hot"] {
+        let status = world.migrate(&["status", id]).await?;
+        ensure!(status["left_bytes"].as_u64() >= Some(16 * MIB as u64), "{status}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_plan_foresees_the_saving_and_changes_nothing() -> Result<()> {
     let world = World::start().await?;
     world.direct("ada/model").create(false).await?;

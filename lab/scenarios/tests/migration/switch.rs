@@ -51,6 +51,18 @@ async fn let_it_act() {
 }
 
 #[tokio::test]
+async fn a_gateway_that_last_saw_a_repository_unswitched_does_not_wait_for_a_frozen_hub()
+-> Result<()> {
+    let setup = Setup { nodes: &["--legacy-timeout=10m"], ..Setup::default() };
+    let mut world = World::with(setup).await?;
+    let model = world.old_model(ID).await?;
+    let commit = model.resolve("main", NOTE).await?.commit;
+    world.switch_all().await?;
+    world.legacy.process.pause()?;
+    tokio::time::timeout(Duration::from_secs(60), ensure_head(&model, &commit, "first")).await?
+}
+
+#[tokio::test]
 async fn an_overwrite_during_the_copy_is_what_the_switch_lands_on() -> Result<()> {
     let mut world = World::start().await?;
     let model = world.old_model(ID).await?;

@@ -1,0 +1,109 @@
+//! Moves first what users are pulling, so that it crosses the legacy hub's link once and not once
+//! for each of them.
+//!
+//! A gateway that relays a file marks its repository's jobs. For a few seconds such a job is taken
+//! before others, even by a full worker, begins with that file, and goes first within the rate limit.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use tessera_catalog::RepositoryName;
+use tessera_chunking::Sha256;
+use tessera_legacy::{Body, Object};
+use tessera_metadata::Transaction;
+use tessera_runtime::Timestamp;
+use tokio::time::{Instant, sleep};
+
+use super::board::Notice;
+use super::{Job, Lease, Task};
+use crate::{Migration, Result};
+
+const LIFETIME: Duration = Duration::from_secs(3);
+/// A job's mark is renewed at most this often, however many gateways there are.
+const RENEWAL: Duration = Duration::from_secs(1);
+/// A gateway looks at a repository's jobs at most this often, however many pull from it.
+const LOOKING: Duration = Duration::from_millis(500);
+const MOST_JOBS_MARKED: usize = 32;
+
+/// A pull that had to be relayed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Demand {
+    file: Sha256,
+    at: Timestamp,
+}
+
+impl Demand {
+    /// The file, unless that was long ago.
+    pub(super) fn file(self) -> Option<Sha256> {
+        (self.at.age() < LIFETIME).then_some(self.file)
+    }
+}
+
+impl Migration {
+    /// Part of a large file from the legacy hub, for a user.
+    pub fn relay(&self, name: &RepositoryName, object: Object, range: Range<u64>) -> Body {
+        self.note_demand(name, object.sha256);
+        let relayed = self.metrics.relayed_bytes.clone();
+        let body = self.legacy.download(name, object, range);
+        body.inspect_ok(move |piece| _ = relayed.inc_by(piece.len() as u64)).boxed()
+    }
+
+    fn note_demand(&self, name: &RepositoryName, file: Sha256) {
+        if self.demanded.get(name).is_some_and(|noted| noted.elapsed() < LOOKING) {
+            return;
+        }
+        self.demanded.insert(name.clone(), Instant::now());
+        let (migration, name) = (self.clone(), name.clone());
+        tokio::spawn(async move {
+            if let Err(error) = migration.mark(name, file).await {
+                tracing::debug!(%error, "a repository in demand keeps its place in the queue");
+            }
+        });
+    }
+
+    async fn mark(&self, name: RepositoryName, file: Sha256) -> Result<()> {
+        if !self.recent_control().await?.is_working() {
+            return Ok(());
+        }
+        let partition = self.partition_of(&name);
+        let (mut transaction, mut marked) = (Transaction::new(partition), Vec::new());
+        for (key, seen) in self.metadata.scan(&self.jobs_of(&name), None, MOST_JOBS_MARKED).await? {
+            let job = seen.value;
+            let can_hurry = match job.task {
+                Task::Strand { .. } => job.is_due() || job.is_running(),
+                Task::Repository(_) => job.is_due(),
+                Task::Enrol { .. } | Task::Verify { .. } => false,
+            };
+            if can_hurry && job.demand.is_none_or(|demand| demand.at.age() >= RENEWAL) {
+                let job = Job { demand: Some(Demand { file, at: Timestamp::now() }), ..job };
+                transaction.require(&key, Some(seen.version));
+                transaction.put(&key, &job);
+                marked.push(job);
+            }
+        }
+        if !marked.is_empty()
+            && self.metadata.commit(transaction).await?.is_committed()
+            && marked.iter().any(Job::is_due)
+        {
+            self.post(&[Notice::of_demand(partition, name)]).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps a lease abreast of its job's mark: closely at first, and later only when it is renewed.
+    pub(super) async fn watch_demand(&self, lease: &Lease) -> ! {
+        let mut pause = LOOKING / 2;
+        while pause < RENEWAL * 3 {
+            sleep(pause).await;
+            pause += pause / 4;
+            if let Ok(Some(job)) = self.metadata.get(&lease.key).await {
+                lease.note(&job.value);
+            }
+        }
+        loop {
+            std::future::pending::<()>().await;
+        }
+    }
+}
