@@ -61,9 +61,8 @@ failed. But it did turn one route into another, so such revisions are now refuse
 
 ## What remains open
 
-- There are no quotas or rate limits. Two accounts together can still take all upload memory, and
-  one can fill the disk, or state a file of 2 TiB in a small shard and have us hash it.
-- A pack's memory is reserved by its size on the wire, and it may be larger in our own encoding.
+- There are no quotas or rate limits. One account
+  can fill the disk, or state a file of 2 TiB in a small shard and have us hash it.
 - An upload of bytes that someone else has stored finishes sooner, which tells a patient attacker
   that those bytes exist. It is the price of deduplicating across tenants.
 - A grant outlives the right that earned it. Someone who was offered chunks while they could read

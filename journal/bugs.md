@@ -17,3 +17,5 @@ test that would now fail without it. Add new ones at the end.
 | A read-only legacy token could purge at once, and write after the switch. | The second legacy hub | If `whoami` gives the token's role, it is kept. A hub that does not say still leaves this open. | `a_token_that_the_legacy_hub_calls_read_only_gains_no_right_to_write` |
 | `tessera pull` of a damaged file tried for 56 s, and then exited with the code for "try again". | Trying the commands by hand | The gateway names damage in `X-Error-Code`, and the client believes it. | `a_pull_of_a_damaged_file_exits_with_the_code_for_damage` |
 | **`migrate verify` read files back through the node's cache.** With our only copy deleted from the disk, it said that the legacy hub could be turned off. | Deleting a pack by hand, after a pull | It reads through a handle with empty caches, and copies a lost large file again. | `verify_is_not_fooled_by_a_cache_and_copies_a_lost_file_again` |
+| With a full disk, the last frame of `/v2/shards` told the client not to try again, while every other route said 507, which clients retry. | The torture run | The frame says `retryable`. | `a_frame_invites_another_try_only_if_the_shard_was_not_at_fault` |
+| Each upload kept 36 MiB for as long as its sender liked, so 76 slow ones from two accounts stopped all other uploads and the migration. | `measure slow-uploads` | Nobody waits for memory that a sender can keep ([writing](writing.md)). | `an_upload_passes_any_number_of_stalled_ones_and_still_fills_its_pack` |

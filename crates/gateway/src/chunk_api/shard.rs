@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::stream;
@@ -50,15 +51,18 @@ pub(super) async fn answer_as_it_goes(
             Err(_) => (json!({ "type": "validating", "verified": 0, "total": 1 }), Some(task)),
             Ok(outcome) => match outcome.expect("a shard does not panic") {
                 Ok(()) => (json!({ "type": "result" }), None),
-                Err(ApiError { status, message, .. }) => {
-                    let retryable = status == axum::http::StatusCode::SERVICE_UNAVAILABLE;
-                    (json!({ "type": "error", "message": message, "retryable": retryable }), None)
-                }
+                Err(error) => (error_frame(error), None),
             },
         };
         Some((Ok::<_, Infallible>(format!("{frame}\n")), task))
     });
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(frames)).into_response())
+}
+
+fn error_frame(ApiError { status, message, .. }: ApiError) -> Value {
+    let retryable =
+        matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::INSUFFICIENT_STORAGE);
+    json!({ "type": "error", "message": message, "retryable": retryable })
 }
 
 /// Reads a shard, and starts to accept it in a task that outlives the connection.
@@ -104,4 +108,18 @@ fn stated(ListedFile { hash, terms, sha256 }: ListedFile) -> StatedFile {
         verification,
     };
     StatedFile { file_hash: hash, sha256, terms: terms.into_iter().map(term).collect() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{ApiError, StatusCode, error_frame};
+
+    #[test]
+    fn a_frame_invites_another_try_only_if_the_shard_was_not_at_fault() {
+        let retryable = |status| {
+            let error = ApiError::new(StatusCode::from_u16(status).unwrap(), "no");
+            error_frame(error)["retryable"] == true
+        };
+        assert_eq!([503, 507, 400, 403].map(retryable), [true, true, false, false]);
+    }
 }

@@ -1,4 +1,4 @@
-//! What a node asks of its operating system: logs, open files and signals.
+//! What a node asks of its operating system: logs, open files, pages and signals.
 
 use std::io::IsTerminal;
 
@@ -32,6 +32,15 @@ pub(crate) fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// The allocator gives each thread a stretch of memory for each size. With huge pages, one chunk
+/// makes a whole stretch resident, and a node takes up to three times what it holds.
+pub(crate) fn decline_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!(%error, "cannot decline huge pages, so memory may exceed its limits");
     }
 }
 
