@@ -136,7 +136,7 @@ impl Hub {
     ) -> Result<(u64, Vec<(Hash, u32)>)> {
         // A remembered root may be of the file's earlier life, whose packs have been swept.
         let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
-        let root = hold(|| self.check_root(file)).await?;
+        let root = hold(|| self.check(file)).await?.root();
         let root = root.ok_or(HubError::ObjectNotFound(ticket.sha256))?;
         let range = offset.min(root.size)..offset.saturating_add(bytes).min(root.size);
         Ok(self.store.list_chunks(&root, range).await?)
