@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use tessera_cache::DiskCache;
 
-use crate::Cap;
-
 const MIB: u64 = 1 << 20;
 
 /// Limits on memory, fragmentation and waiting.
@@ -26,8 +24,8 @@ pub struct Config {
     pub spool_directory: PathBuf,
     /// A pack is closed once its chunks hold this much, before compression.
     pub pack_bytes: u64,
-    /// Which chunks of a whole file are stored again, so that it can be read in fewer requests.
-    pub fragmentation_cap: Cap,
+    /// The fragmentation cap may store chunks again, up to this share of a whole file's new bytes.
+    pub rewrite_percent: u8,
     /// How much of its predecessors one dedup answer describes to a client that sends chunks.
     pub instalment_bytes: u64,
     /// How long a step is repeated while an engine is unavailable, before the caller is told.
@@ -44,7 +42,7 @@ impl Default for Config {
             upload_memory_bytes: 4096 * MIB,
             spool_directory: std::env::temp_dir(),
             pack_bytes: 64 * MIB,
-            fragmentation_cap: Cap::Packs(24),
+            rewrite_percent: 3,
             instalment_bytes: 4096 * MIB,
             patience: Duration::from_secs(120),
         }

@@ -51,7 +51,7 @@ pub use recent::Recent;
 pub use rely::Origin;
 pub use repository::{RepositoryId, Retired};
 pub use root::Root;
-pub use write::{Cap, Claim, Importing, WriteOptions};
+pub use write::{Claim, Importing, WriteOptions};
 
 /// Enough for a few streams to read ahead.
 const COLD_CACHE_BYTES: u64 = 64 << 20;

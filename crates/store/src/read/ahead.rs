@@ -65,6 +65,11 @@ impl ReadAhead {
         Some(range)
     }
 
+    /// The last range was stretched this far.
+    pub(super) fn skip_to(&mut self, offset: u64) {
+        self.unasked.start = offset;
+    }
+
     /// The bytes just before `position` were fetched and evicted before they were read.
     pub(super) fn was_too_early(&mut self, position: u64) {
         self.resize(self.window_bytes / 2, position);

@@ -138,7 +138,9 @@ impl Reader {
         if start == end {
             return Ok(None);
         }
-        while let Some(range) = self.ahead.next(start) {
+        while let Some(step) = self.ahead.next(start) {
+            let range = step.start..self.end_of_short_run(step).await;
+            self.ahead.skip_to(range.end);
             let prefetch = self.prefetch(range.clone());
             self.planning.extend(prefetch.map(|task| (range.start, task)));
         }
@@ -165,6 +167,17 @@ impl Reader {
         self.store.0.metrics.read_bytes.inc_by(batch.end - batch.start);
         self.remaining.start = batch.end;
         Ok(Some((bytes, self)))
+    }
+
+    /// Where a step had better end: cutting a run in two would cost another request.
+    async fn end_of_short_run(&self, step: Range<u64>) -> u64 {
+        let furthest = self.remaining.end.min(step.end + (step.end - step.start) / 2);
+        if furthest == step.end {
+            return step.end;
+        }
+        let runs = self.store.runs(&self.manifest, step.end - 1..step.end).await;
+        let end = runs.ok().and_then(|runs| Some(runs.last()?.end()));
+        end.filter(|end| *end <= furthest).unwrap_or(step.end)
     }
 
     /// Starts to bring a range into the cache. Any error is met again by the batch that needs it.

@@ -28,7 +28,6 @@ use tessera_chunking::{Hash, Sha256, TreeHasher};
 use tessera_runtime::Timestamp;
 use tokio::sync::mpsc;
 
-pub use self::cap::Cap;
 pub(crate) use self::cut::Chunk;
 use self::cut::Cut;
 pub(crate) use self::filling::Filling;

@@ -9,7 +9,7 @@ use tessera_runtime::background;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Chunk;
-use super::cap::Capper;
+use super::cap::Cap;
 use super::filling::{Filling, Held};
 use super::known::{Known, Place, Slot};
 use crate::pin::Pins;
@@ -23,7 +23,7 @@ const MOST_UNLISTED: usize = 512 << 10;
 pub(super) struct Packer<'a> {
     store: &'a Store,
     pins: &'a Pins,
-    capper: Capper,
+    cap: Cap,
     open: Option<(Slot, Filling)>,
     /// Chunks, with their lengths, that wait for the open pack's hash before they can be listed.
     unlisted: Vec<(Place, u32)>,
@@ -34,22 +34,14 @@ pub(super) struct Packer<'a> {
 impl<'a> Packer<'a> {
     pub(super) fn new(store: &'a Store, pins: &'a Pins) -> Self {
         let runs = ManifestBuilder::new();
-        let capper = Capper::new(store.0.config.fragmentation_cap);
-        Self {
-            store,
-            pins,
-            capper,
-            open: None,
-            unlisted: Vec::new(),
-            runs,
-            storing: VecDeque::new(),
-        }
+        let cap = Cap::new(store.0.config.rewrite_percent);
+        Self { store, pins, cap, open: None, unlisted: Vec::new(), runs, storing: VecDeque::new() }
     }
 
     /// Lists a window's chunks, packing those that have no place yet.
     pub(super) async fn place(&mut self, window: Vec<Chunk>, known: &mut Known) -> Result<()> {
         let mut places: Vec<_> = window.iter().map(|chunk| known.place_of(&chunk.hash)).collect();
-        self.capper.apply(&window, &mut places);
+        self.cap.apply(&window, &mut places);
         let new = window.iter().zip(&places).filter(|(_, place)| place.is_none());
         let mut encoded = encode_all(new.map(|(chunk, _)| chunk)).await;
 

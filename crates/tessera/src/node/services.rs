@@ -111,7 +111,7 @@ fn store_config(settings: &Settings, engines: &Engines) -> Result<tessera_store:
         disk_cache: disk.transpose().context("cannot make the disk cache; try --cache-disk 0")?,
         read_memory_bytes: limits.read_memory,
         upload_memory_bytes: limits.upload_memory,
-        fragmentation_cap: limits.fragmentation_cap,
+        rewrite_percent: limits.rewrite_percent,
         spool_directory: settings.data.clone(),
         patience: limits.patience,
         ..tessera_store::Config::default()

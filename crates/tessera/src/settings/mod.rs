@@ -129,10 +129,10 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_UPLOAD_MEMORY", value_name = "SIZE", default_value = "4GiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) upload_memory: u64,
-    /// Which chunks are stored again for the sake of readers: none, packs:COUNT or short-runs:PERCENT
-    #[arg(long, env = "TESSERA_FRAGMENTATION_CAP", value_name = "CAP", default_value = "packs:24")]
-    #[arg(hide = true)]
-    pub(crate) fragmentation_cap: tessera_store::Cap,
+    /// How much a whole-file upload may add to its new bytes by storing scattered chunks again, so
+    /// that it is read in fewer requests
+    #[arg(long, env = "TESSERA_REWRITE_PERCENT", value_name = "PERCENT", default_value = "3")]
+    pub(crate) rewrite_percent: u8,
     /// How far the work of uploads and migration gives way to pulls, from 0 to 19 as for `nice`
     #[arg(long, env = "TESSERA_UPLOAD_NICENESS", value_name = "N", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u8).range(..=19))]

@@ -8,7 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use lab_data::{Precision, Recipe};
 use tessera_chunking::{Chunker, Hash, Sha256};
-use tessera_formats::{Encoded, Entry, encode};
+use tessera_formats::{Encoded, Entry, checksum, encode};
 use tessera_xet::xorb::{self, Scheme};
 
 use super::table::Table;
@@ -75,6 +75,9 @@ fn measure(case: &str, file: Bytes, table: &mut Table) -> Result<()> {
     time("encode, MB/s", &|| chunks.iter().try_for_each(|it| keep(encode(it))))?;
     time("decode and verify, MB/s", &|| stored.iter().try_for_each(decode))?;
     time("encode with Xet's codec, MB/s", &|| chunks.iter().try_for_each(|it| keep(body(it))))?;
+    time("only verify Xet's codec, as stored, MB/s", &|| {
+        on_the_wire.iter().try_for_each(|it| keep(checksum(it)))
+    })?;
     time("decode Xet's codec, MB/s", &|| {
         on_the_wire.iter().try_for_each(|it| keep(xorb::decode(it.clone())?))
     })
