@@ -118,13 +118,16 @@ impl Session<'_> {
         if entry.size < SMALLEST_CHUNKED_BYTES {
             return whole::pull(&source, &target).await;
         }
+        let mut namesake = self.nearby.namesake(entry).await;
+        let like = namesake.iter().cloned().chain(self.nearby.like(entry)).collect();
+        *namesake = Some(target.clone());
         let _turn = self.large_files.acquire().await;
         // A file that has not been converted has no chunks yet, and its SHA-256 for a file hash.
         let sha256 = entry.large.map(|large| large.sha256.into());
         if let Some(file_hash) = entry.file_hash.filter(|&hash| Some(hash) != sha256)
             && let Some(chunks) = chunked::list(self.chunk_api().await?, &source, file_hash).await?
         {
-            return chunked::pull(&source, chunks, &target, self.nearby.like(entry)).await;
+            return chunked::pull(&source, chunks, &target, like).await;
         }
         whole::pull(&source, &target).await
     }

@@ -3,11 +3,12 @@
 //! A wrong guess costs the time to read one file, and nothing else.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use tessera_runtime::compute;
+use tokio::sync::{Mutex, MutexGuard};
 use walkdir::WalkDir;
 
 use super::{Pull, SMALLEST_CHUNKED_BYTES};
@@ -23,18 +24,21 @@ struct Candidate {
     modified: Option<SystemTime>,
 }
 
-/// The large files that were on disk when the pull began.
+/// The large files that were on disk when the pull began, and those that it has brought since.
 #[derive(Debug)]
 pub(super) struct Nearby {
     destination: PathBuf,
     in_destination: Vec<Candidate>,
     /// For each path that the user named, the files at or under it.
     named: Vec<Vec<Candidate>>,
+    /// The latest file to be pulled of each [`family`].
+    pulled: HashMap<(String, u64), Mutex<Option<PathBuf>>>,
 }
 
 impl Nearby {
     pub(super) async fn survey(pull: &Pull, files: &[Entry]) -> Result<Self> {
         let large = files.iter().filter(|file| file.size >= SMALLEST_CHUNKED_BYTES);
+        let pulled = large.clone().map(|file| (family(file), Mutex::default())).collect();
         let depths: BTreeSet<usize> = large.map(|file| file.path.split('/').count()).collect();
         let Pull { destination, like, .. } = pull.clone();
         compute(move || {
@@ -44,9 +48,14 @@ impl Nearby {
                 named.push(candidates(path, usize::MAX));
             }
             let in_destination = candidates(&destination, depths.last().copied().unwrap_or(0));
-            Ok(Self { destination, in_destination, named })
+            Ok(Self { destination, in_destination, named, pulled })
         })
         .await
+    }
+
+    /// Waits for the turn of a large file. Its namesakes go one at a time, each building on the last.
+    pub(super) async fn namesake(&self, entry: &Entry) -> MutexGuard<'_, Option<PathBuf>> {
+        self.pulled[&family(entry)].lock().await
     }
 
     /// The files to search: the one being replaced or else the most alike in the destination, and
@@ -65,6 +74,11 @@ impl Nearby {
             .chain(self.named.iter().filter_map(|files| most_alike(files.iter(), entry)))
             .collect()
     }
+}
+
+/// Checkpoints of one run have the same name in different folders, and all but the same size.
+fn family(entry: &Entry) -> (String, u64) {
+    (entry.path.rsplit('/').next().unwrap_or_default().to_owned(), entry.size >> 20)
 }
 
 /// Prefers the same name, as in `step-100/model.bin`; then about the same size; then the newest.

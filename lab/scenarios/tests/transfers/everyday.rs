@@ -85,6 +85,10 @@ async fn only_the_changes_of_the_next_checkpoint_move_either_way() -> Result<()>
         assert!(changed.contains(&received), "{folder}: {received}");
         desk.holds(&format!("{folder}/step-2/model.bin"), &second)?;
     }
+    // Or the two come in one pull.
+    let received = desk.run("pull --to together").await?.received;
+    assert!(changed.contains(&(received - first.len())), "together: {received}");
+    desk.holds("together/step-2/model.bin", &second)?;
     desk.holds("beside/step-1/model.bin", &first)
 }
 
