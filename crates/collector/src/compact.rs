@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Entry, Pack, Table};
 use tessera_metadata::Versioned;
-use tessera_runtime::{ErrorKind, compute, fault};
+use tessera_runtime::{ErrorKind, background, fault};
 use tessera_store::{PackRecord, Published};
 
 use crate::Result;
@@ -32,7 +32,7 @@ impl Run<'_> {
             Err(error) => return Err(error.into()),
         };
         let survivors = record.present.difference(&dead);
-        let Some(compacted) = compute(move || rewrite(pack, &object, &survivors)).await else {
+        let Some(compacted) = background(move || rewrite(pack, &object, &survivors)).await else {
             // This does nothing if another collector merely got here first.
             return Ok(self.store.report_damage(&pack, &record.object).await?);
         };

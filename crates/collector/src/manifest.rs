@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Index, Page, Table};
-use tessera_runtime::{ErrorKind, Throttle, compute};
+use tessera_runtime::{ErrorKind, Throttle, background};
 use tessera_store::{Manifest, PackRecord, Store};
 
 use crate::steps::REQUEST_BYTES;
@@ -76,7 +76,7 @@ async fn fetch(store: &Store, pack: Hash, throttle: &Throttle) -> Result<Result<
         throttle.admit(record.object_bytes.max(REQUEST_BYTES)).await;
         match store.objects().get_whole(&record.object).await {
             Ok(object) => {
-                if let Some(needs) = compute(move || parse(pack, &object)).await {
+                if let Some(needs) = background(move || parse(pack, &object)).await {
                     return Ok(Ok(needs));
                 }
             }

@@ -13,7 +13,7 @@ use tessera_catalog::{
     CatalogError, Change, CommitId, File, Proposal, Repository, RepositoryName, check_path,
 };
 use tessera_chunking::Sha256;
-use tessera_runtime::compute;
+use tessera_runtime::background;
 use tessera_store::{Claim, Origin, WriteOptions};
 
 use crate::{Hub, HubError, Result, hold};
@@ -160,7 +160,7 @@ impl Hub {
         if draft.unstored_bytes + content.len() > BUFFER_BYTES {
             self.store_inline(draft).await?;
         }
-        let (file, content) = compute(move || (File::inline(&content), content)).await;
+        let (file, content) = background(move || (File::inline(&content), content)).await;
         draft.unstored_bytes += content.len();
         draft.unstored.insert(file.sha256, content);
         Ok(file)

@@ -1,7 +1,7 @@
 //! Where work runs that would hold up the threads that serve requests.
 //!
-//! A reader is waiting for each piece of its work, and an upload only for the last. So work for
-//! uploads has threads of its own, one for each core, which the kernel runs after all others.
+//! A reader is waiting for each piece of its work, and an upload only for the last. So the work of
+//! uploads, migration and collection has threads of its own, one for each core, at a lower priority.
 
 use std::num::NonZero;
 use std::sync::LazyLock;
@@ -24,8 +24,7 @@ static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("a runtime with no drivers needs nothing from the system")
 });
 
-/// Runs `work`, which may block, where it cannot delay other requests. A simulation runs it in
-/// place.
+/// Runs `work`, which may block, on a thread that serves no requests. A simulation runs it in place.
 pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     if simulation::is_active() { work() } else { join(tokio::task::spawn_blocking(work)).await }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, PackBuilder, Table};
-use tessera_runtime::compute;
+use tessera_runtime::background;
 
 use crate::manifest::PlacedRun;
 use crate::{Error, PackRecord, Published, Result, Root, Store};
@@ -87,7 +87,7 @@ impl Store {
             }
         }
 
-        let rebuilt = compute(move || rebuild(&table, &object, supplied)).await;
+        let rebuilt = background(move || rebuild(&table, &object, supplied)).await;
         let mut staged = self.stage(&rebuilt).await?;
         // Chunks that are still lost stay on the record, for another file's upload to supply.
         let lost: ChunkSet = record.value.present.difference(&staged.record.present);

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Table};
 use tessera_metadata::{Transaction, Versioned};
-use tessera_runtime::{ErrorKind, compute};
+use tessera_runtime::{ErrorKind, background};
 use tessera_store::PackRecord;
 
 use super::{Check, Depth};
@@ -69,7 +69,7 @@ impl Check<'_> {
             self.throttle.admit(REQUEST_BYTES.max(*object_bytes)).await;
             let object = or_nothing(self.collector.store.objects().get_whole(object).await)?;
             self.collector.metrics.verified_bytes.inc_by(object.len() as u64);
-            Ok(present.difference(&compute(move || sound_chunks(pack, &object)).await))
+            Ok(present.difference(&background(move || sound_chunks(pack, &object)).await))
         };
         self.lost.get_or_insert_async(&(pack, record.version), read).await
     }

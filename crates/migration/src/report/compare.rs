@@ -14,7 +14,7 @@ use tessera_catalog::{
 };
 use tessera_chunking::{Sha256, Sha256Hasher};
 use tessera_legacy::{self as legacy, Credential, Object, all_pages};
-use tessera_runtime::{ErrorKind, compute};
+use tessera_runtime::{ErrorKind, background};
 use tessera_store::{RepositoryId, Store};
 
 use super::verify::Verdict;
@@ -251,7 +251,7 @@ impl Migration {
             if !file.lfs {
                 inline.extend_from_slice(&block);
             }
-            hasher = compute(move || {
+            hasher = background(move || {
                 hasher.update(&block);
                 hasher
             })

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::{Chunker, Hash};
 use tessera_legacy::{Absent, Listed, Object, all_pages};
-use tessera_runtime::{compute, random};
+use tessera_runtime::{background, random};
 use tokio::time::Instant;
 
 use crate::import::{Strand, Wanted};
@@ -150,7 +150,7 @@ impl Migration {
         let read = old.iter().chain(&new).map(|piece| piece.len() as u64).sum();
         // Where a window cuts into the file, its outermost chunk is not one that the file has.
         let edges = (usize::from(window.start > 0), usize::from(window.end < file.object.size));
-        let kept = compute(move || {
+        let kept = background(move || {
             let mut known: BTreeSet<Hash> =
                 chunks(old).iter().map(|chunk| Hash::of_chunk(chunk)).collect();
             let new = chunks(new);

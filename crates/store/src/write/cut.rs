@@ -2,6 +2,7 @@
 //!
 //! SHA-256 cannot be split, so it sets the speed of one stream. Nothing else shares its thread.
 
+use std::iter;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,8 +16,9 @@ use crate::Result;
 
 /// A window's worth, so that the body keeps coming while one is placed.
 pub(super) const QUEUE_BLOCKS: usize = 8;
-/// A stage that has fallen behind takes several blocks to each change of thread.
-const BLOCKS_AT_ONCE: usize = 4;
+/// A stage that has work waiting keeps its thread for up to so many blocks, and then lets others in.
+const BLOCKS_PER_CUTTING_TURN: usize = 4;
+const BLOCKS_PER_DIGEST_TURN: usize = 32;
 
 pub(crate) struct Chunk {
     pub(crate) hash: Hash,
@@ -52,17 +54,16 @@ pub(super) async fn cut(
     Ok(sha256)
 }
 
-async fn next_blocks(queue: &mut mpsc::Receiver<Block>) -> Option<Vec<Block>> {
-    let mut blocks = Vec::new();
-    (queue.recv_many(&mut blocks, BLOCKS_AT_ONCE).await > 0).then_some(blocks)
-}
-
 async fn digest(mut queue: mpsc::Receiver<Block>) -> Sha256 {
     let mut hasher = Sha256Hasher::new();
-    while let Some(blocks) = next_blocks(&mut queue).await {
-        hasher = background(move || {
-            blocks.iter().flat_map(|block| &block.pieces).for_each(|piece| hasher.update(piece));
-            hasher
+    while let Some(first) = queue.recv().await {
+        (hasher, queue) = background(move || {
+            // It feeds itself, since a stream stands still whenever this waits for a thread to wake.
+            let waiting = iter::from_fn(|| queue.try_recv().ok());
+            for block in iter::once(first).chain(waiting).take(BLOCKS_PER_DIGEST_TURN) {
+                block.pieces.iter().for_each(|piece| hasher.update(piece));
+            }
+            (hasher, queue)
         })
         .await;
     }
@@ -70,8 +71,9 @@ async fn digest(mut queue: mpsc::Receiver<Block>) -> Sha256 {
 }
 
 async fn chunk(mut queue: mpsc::Receiver<Block>, out: mpsc::Sender<Cut>) {
-    let mut chunker = Chunker::new();
-    while let Some(blocks) = next_blocks(&mut queue).await {
+    let (mut chunker, mut blocks) = (Chunker::new(), Vec::new());
+    while queue.recv_many(&mut blocks, BLOCKS_PER_CUTTING_TURN).await > 0 {
+        let blocks = std::mem::take(&mut blocks);
         let cuts: Vec<_>;
         (cuts, chunker) = background(move || {
             (blocks.into_iter().map(|block| cut_block(&mut chunker, block)).collect(), chunker)

@@ -15,7 +15,7 @@ use super::known::{Known, Place, Slot};
 use crate::pin::Pins;
 use crate::{Pinned, Result, Store};
 
-const PACKS_IN_FLIGHT: usize = 3;
+const PACKS_IN_FLIGHT: usize = 2;
 const CHUNKS_PER_THREAD: usize = 48;
 /// A file with few new chunks closes its pack early, so that this list stays short.
 const MOST_UNLISTED: usize = 512 << 10;

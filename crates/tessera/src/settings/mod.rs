@@ -134,7 +134,7 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_REWRITE_PERCENT", value_name = "PERCENT", default_value = "3")]
     pub(crate) rewrite_percent: u8,
     /// How far the work of uploads and migration gives way to pulls, from 0 to 19 as for `nice`
-    #[arg(long, env = "TESSERA_UPLOAD_NICENESS", value_name = "N", default_value_t = 0)]
+    #[arg(long, env = "TESSERA_UPLOAD_NICENESS", value_name = "N", default_value_t = 5)]
     #[arg(value_parser = clap::value_parser!(u8).range(..=19))]
     pub(crate) upload_niceness: u8,
     /// How long one step of a read or write is repeated while an engine is unavailable

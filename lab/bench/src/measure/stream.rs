@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use lab_cluster::{LegacyHub, Node};
 use lab_data::{Recipe, parse_bytes};
@@ -25,7 +25,7 @@ const POLL: Duration = Duration::from_millis(20);
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
     /// The size of each checkpoint.
-    #[arg(long, default_value = "2GB", value_parser = parse_bytes)]
+    #[arg(long, default_value = "4GB", value_parser = parse_bytes)]
     size: u64,
 }
 
@@ -47,9 +47,14 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
     let [new, shared] = push([versions[0], versions[1]]).await?;
     add("pushed, all new", size, new, false);
     add("pushed, 75% shared", size, shared, false);
-    let [new, shared] = migrate(&versions, size).await?;
+    let files: Vec<_> = versions.par_iter().map(|recipe| SeedFile::generated(*recipe)).collect();
+    let [new, shared] = migrate(&files, size, None).await?;
     add("migrated, all new", size, new, false);
     add("migrated, 75% shared", 2 * size, shared, true);
+    let [_, shared] = migrate(&files, size, Some(last_core()?)).await?;
+    let speed = 2.0 * size as f64 / shared.0.as_secs_f64();
+    let case = "migrated, 75% shared, by a node that has one core";
+    table.add(case, "speed / one core's SHA-256", speed / sha256).at_least(0.3);
     Ok(table)
 }
 
@@ -73,6 +78,13 @@ fn sha256_speed() -> f64 {
     (0..20).map(pass).fold(0.0, f64::max)
 }
 
+/// The last of the cores that this process may use.
+fn last_core() -> Result<String> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let cores = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
+    Ok(cores.and_then(|cores| cores.rsplit(['\t', ',', '-']).next()).context("no cores")?.into())
+}
+
 async fn push(versions: [Recipe; 2]) -> Result<[Cost; 2]> {
     let node = Node::start().await?;
     let model = new_model(&node, "pushed").await?;
@@ -89,18 +101,24 @@ async fn push(versions: [Recipe; 2]) -> Result<[Cost; 2]> {
 }
 
 /// The cost of the first version, and that of all the others.
-async fn migrate(versions: &[Recipe], size: u64) -> Result<[Cost; 2]> {
+async fn migrate(files: &[SeedFile], size: u64, core: Option<String>) -> Result<[Cost; 2]> {
     let mut legacy = LegacyHub::start().await?;
     legacy.process.kill();
     let mut seeder = Seeder::open(&legacy.data())?;
     seeder.create("ada/migrated", false)?;
-    for file in versions.par_iter().map(|recipe| SeedFile::generated(*recipe)).collect::<Vec<_>>() {
-        seeder.commit("ada/migrated", "Train", [(PATH.to_owned(), file)])?;
+    for file in files {
+        seeder.commit("ada/migrated", "Train", [(PATH.to_owned(), file.clone())])?;
     }
     seeder.finish()?;
     legacy.process.restart().await?;
 
-    let node = Node::options().legacy(&legacy.url).start().await?;
+    let mut node = Node::options().legacy(&legacy.url).start().await?;
+    if let Some(core) = core {
+        let launch = &mut node.process.launch;
+        let program = std::mem::replace(&mut launch.program, "taskset".into());
+        launch.arguments.splice(..0, ["--cpu-list".into(), core.into(), program.into()]);
+        node.process.restart().await?;
+    }
     let until = async |counter, bytes: u64| {
         while Metrics::read(std::slice::from_ref(&node.operator)).await?.get(counter) < bytes as f64
         {
@@ -111,6 +129,6 @@ async fn migrate(versions: &[Recipe], size: u64) -> Result<[Cost; 2]> {
     node.operator.run(&["migrate", "start"]).await?;
     until("migration_copied_bytes", 1).await?;
     // Headers differ a little in length, so a file is counted once half of its size is.
-    let written = |files: u64| until("store_written_bytes", files * size - size / 2);
-    Ok([cost(&node, written(1)).await?, cost(&node, written(versions.len() as u64)).await?])
+    let written = |count: u64| until("store_written_bytes", count * size - size / 2);
+    Ok([cost(&node, written(1)).await?, cost(&node, written(files.len() as u64)).await?])
 }
