@@ -47,7 +47,7 @@ the collector, which have models. They were all at the edges that no model cover
 - **An operator who skips a step.** With the hub off and `verify` not run, some requests hung.
 - **One file under two forms**, inline and large, which left a Xet hash that led nowhere.
 
-## Two limits, and why they stay
+## Three limits, and why they stay
 
 **A range of a file that has not been copied yet cannot be verified.** The legacy hub has only the
 whole file's hash.
@@ -56,12 +56,17 @@ whole file's hash.
 |---|---|
 | Copy the file first, and serve the range from the store | The first reader of a 200 GB file would wait for minutes, and clients wait 10 s. |
 | Refuse ranges until the file has been copied | Every Xet download and every resumed one is a range. |
-| Relay them, unless a worker has seen that file fail its hash | **Chosen.** It is never worse than the legacy hub itself, and it stops once we know better. |
+| Relay them, unless a copy or a whole download of that file has failed its hash | **Chosen.** It is never worse than the legacy hub itself, and it stops once we know better. |
 
 **A grant outlives the right that earned it.** Someone who was offered a file's chunks can name them
 after losing access. Checking the source again at each use would cost a read for each pack of every
 upload, and it would protect nothing: while they had access, one call to `duplicate` would have given
 them the whole repository for good.
+
+**An upload may rely on damage that nobody has found yet.** We flipped a bit in a pack, and uploaded
+a new version of its file. That was acknowledged, and could not be read. To prevent it, every upload
+would have to read back all that it deduplicates against. The read fails and never gives wrong bytes;
+from then on, or once the scrub has passed, nothing new relies on that pack, and uploading again heals it.
 
 ## What a gateway cannot know
 

@@ -26,7 +26,7 @@ const SERVED_FILES: usize = 50_000;
 /// Where a file's bytes are.
 pub(crate) enum Standing {
     Rooted(Arc<Root>),
-    /// On the legacy hub, if anywhere. A worker may have seen them fail their hash there.
+    /// On the legacy hub, if anywhere. They may have been seen to fail their hash there.
     Rootless {
         failed_hash: bool,
     },

@@ -78,8 +78,8 @@ impl Migration {
             let answer = tokio::select! {
                 biased;
                 answer = ask(repository) => answer,
-                switched = self.found_switched(name) => {
-                    seen = switched;
+                ended = self.found_ended(name) => {
+                    seen = ended;
                     continue;
                 }
             };
@@ -99,10 +99,10 @@ impl Migration {
     }
 
     /// Frees a read that was sent on an old guess, to a hub that may have been turned off since.
-    async fn found_switched(&self, name: &RepositoryName) -> Option<Repository> {
+    async fn found_ended(&self, name: &RepositoryName) -> Option<Repository> {
         sleep(SECOND_THOUGHT).await;
         match self.catalog.lookup(name).await {
-            Ok(record) if is_switched(&record) => record,
+            Ok(Some(record)) if !is_legacy(&record) => Some(record),
             Ok(_) | Err(_) => std::future::pending().await,
         }
     }

@@ -20,6 +20,7 @@ mod adopt;
 mod authority;
 mod control;
 mod error;
+mod failed_hash;
 mod forward;
 mod import;
 mod metrics;
@@ -46,8 +47,8 @@ use tokio::time::Instant;
 
 pub use control::{Goal, Selection};
 pub use error::{Error, Result};
+pub use failed_hash::FailedHash;
 pub use forward::Forwarded;
-pub use import::FailedHash;
 pub use report::{
     AccountStatus, Blocked, Finding, Phase, Plan, Remaining, RepositoryStatus, Stage, Status,
     Tally, Verification,

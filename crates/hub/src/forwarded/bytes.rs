@@ -5,7 +5,7 @@
 //!
 //! Invariant (exact): a read of a whole file releases its last bytes only once their hash has been
 //! seen to be right. A range of a large file cannot be checked: it is as good as the legacy hub's,
-//! and is refused once a worker has seen that file fail its hash.
+//! and is refused once that file has been seen to fail its hash.
 
 use std::ops::Range;
 
@@ -58,6 +58,7 @@ impl Hub {
             file: FileId { repository, sha256: object.sha256 },
             source: forwarding.migration.relay(&name, object, range.clone()).err_into().boxed(),
             hasher: is_whole.then(Sha256Hasher::new),
+            failed_hash,
             left: range,
         };
         // A failure to begin can still be given a status.
@@ -139,6 +140,8 @@ struct Relay {
     left: Range<u64>,
     /// Present if the whole file is being read.
     hasher: Option<Sha256Hasher>,
+    /// Whether an earlier read of it had the wrong hash.
+    failed_hash: bool,
 }
 
 impl Relay {
@@ -158,11 +161,25 @@ impl Relay {
         if let Some(hasher) = &mut self.hasher {
             hasher.update(&piece);
         }
-        let whole = self.hasher.take_if(|_| self.left.is_empty());
-        if whole.is_some_and(|hasher| hasher.finish() != self.file.sha256) {
-            tracing::error!(sha256 = %self.file.sha256, "a file on the legacy hub fails its hash");
-            return Err(HubError::DamagedOnLegacy(self.file.sha256.to_string()));
+        if let Some(hasher) = self.hasher.take_if(|_| self.left.is_empty()) {
+            self.judge(hasher.finish()).await?;
         }
         Ok(Some(piece))
+    }
+
+    /// Fails if the whole file had the wrong hash, but first sees to it that a retry fails too.
+    async fn judge(&mut self, actual: Sha256) -> Result<()> {
+        let FileId { repository, sha256 } = self.file;
+        if self.failed_hash != (actual != sha256)
+            && let Some(migration) = self.hub.migration()
+        {
+            migration.note_hash(self.file, actual == sha256).await.ok();
+            self.hub.served.forget(repository);
+        }
+        if actual != sha256 {
+            tracing::error!(%sha256, "a file on the legacy hub fails its hash");
+            return Err(HubError::DamagedOnLegacy(sha256.to_string()));
+        }
+        Ok(())
     }
 }

@@ -6,13 +6,10 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
-use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Absent};
-use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::fault;
-use tessera_store::{self as store, Claim, Origin, RepositoryId, WriteOptions};
+use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, WriteOptions};
 
 use super::{REQUESTS_AT_ONCE, Wanted};
 use crate::work::Haste;
@@ -20,22 +17,6 @@ use crate::{Error, Migration, Result};
 
 /// How many bad files one attempt names before it gives up on the rest.
 const MAX_NAMED: usize = 20;
-
-/// Marks a large file whose bytes on the legacy hub were seen to have another hash. A range of it
-/// cannot be checked, so gateways relay none. Once the file has a root, this means nothing.
-#[derive(Serialize, Deserialize)]
-pub struct FailedHash;
-
-impl Record for FailedHash {
-    const TABLE: &'static str = "migration-failed-hash";
-}
-
-impl FailedHash {
-    /// The key of a file's mark.
-    pub fn key(repository: RepositoryId, sha256: Sha256) -> Key<Self> {
-        repository.key().with(sha256.as_bytes())
-    }
-}
 
 impl Migration {
     /// Copies small files side by side and then the rest in order, going on past those that are bad.
@@ -89,9 +70,7 @@ impl Migration {
         let reason = match self.store.write(repository, claim, options, body.boxed()).await {
             Ok(_) | Err(store::Error::Purged { .. }) => return Ok(()),
             Err(store::Error::WrongSha256 { actual, .. }) => {
-                let mut transaction = Transaction::new(repository.partition());
-                transaction.put(&FailedHash::key(repository, sha256), &FailedHash);
-                self.metadata.commit(transaction).await.map(drop)?;
+                self.note_hash(FileId { repository, sha256 }, false).await?;
                 format!("the legacy hub's bytes have another hash, {actual}")
             }
             Err(store::Error::Body(cause)) => blame(cause)?,

@@ -21,7 +21,6 @@ use tessera_legacy::{StoredObject, all_pages};
 use tessera_metadata::Transaction;
 use tessera_store::RepositoryId;
 
-pub use copy::FailedHash;
 pub(crate) use strand::{Course, Strand, StrandId, Wanted};
 
 use crate::work::Task;

@@ -45,7 +45,7 @@ pub(crate) async fn run(Args { read_data, rate, operator }: Args, output: Output
     match damage.count {
         0 => Ok(()),
         count => {
-            let fix = "upload them again, which also heals others that share their chunks";
+            let fix = "upload them again, which may also heal others that share their chunks";
             Err(failure(ErrorKind::Corrupt, format!("{count} files are not whole; {fix}")))
         }
     }

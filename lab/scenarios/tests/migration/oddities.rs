@@ -96,6 +96,24 @@ async fn no_range_is_relayed_of_a_file_that_is_known_to_fail_its_hash() -> Resul
 }
 
 #[tokio::test]
+async fn a_download_that_failed_its_hash_cannot_be_resumed_until_the_file_is_mended() -> Result<()>
+{
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let sha256 = texts(&model.large_files().await?.into(), "fileOid").remove(0);
+    let stored = world.legacy.data().join("objects").join(sha256);
+    let resume = || model.pull_range(Protocol::WholeFile, "main", WEIGHTS, 100..200);
+
+    std::fs::write(&stored, weights(9))?;
+    ensure!(model.pull(Protocol::WholeFile, "main", WEIGHTS).await.is_err());
+    ensure!(resume().await.is_err());
+    std::fs::write(&stored, weights(0))?;
+    model.pull(Protocol::WholeFile, "main", WEIGHTS).await?;
+    ensure!(resume().await? == weights(0)[100..200]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn verify_is_not_fooled_by_a_cache_and_copies_a_lost_file_again() -> Result<()> {
     let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
     let mut node = Node::options().legacy(&legacy.url).start().await?;
