@@ -2,7 +2,7 @@
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction};
+use tessera_metadata::{Key, Record, Transaction};
 use tessera_store::{RepositoryId, Retired};
 
 use crate::tree::{Node, is_half_full};
@@ -42,12 +42,12 @@ impl Catalog {
     /// If the incarnation has not been retired.
     pub async fn clear(&self, id: RepositoryId) -> Result<()> {
         assert!(self.metadata.get(&id.key::<Retired>()).await?.is_some(), "{id} is not deleted");
-        self.clear_table::<Ref>(id).await?;
-        self.clear_table::<ImportedRef>(id).await?;
-        self.clear_table::<AppliedAnew>(id).await?;
-        self.clear_table::<Commit>(id).await?;
-        self.clear_table::<Node>(id).await?;
-        self.clear_table::<Incarnation>(id).await
+        self.metadata.delete_all(id.key::<Ref>()).await?;
+        self.metadata.delete_all(id.key::<ImportedRef>()).await?;
+        self.metadata.delete_all(id.key::<AppliedAnew>()).await?;
+        self.metadata.delete_all(id.key::<Commit>()).await?;
+        self.metadata.delete_all(id.key::<Node>()).await?;
+        Ok(self.metadata.delete_all(id.key::<Incarnation>()).await?)
     }
 
     async fn copy_table<R: Record + Send + 'static>(
@@ -68,18 +68,5 @@ impl Catalog {
             }
         }
         self.commit_while_alive(to, batch).await
-    }
-
-    async fn clear_table<R: Record>(&self, id: RepositoryId) -> Result<()> {
-        loop {
-            let page = self.metadata.scan(&id.key::<R>(), None, MAX_OPERATIONS / 2).await?;
-            if page.is_empty() {
-                return Ok(());
-            }
-            let mut transaction = Transaction::new(id.partition());
-            page.iter().for_each(|(key, _)| transaction.delete(key));
-            // It has no conditions, and the next scan checks its work.
-            let _ = self.metadata.commit(transaction).await?;
-        }
     }
 }

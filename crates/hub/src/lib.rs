@@ -41,7 +41,8 @@ pub use hold::hold;
 pub use repositories::Filter;
 pub use tessera_accounts::{Access, Caller, TokenId};
 pub use tessera_catalog::{Kind, Repository, RepositoryName};
-pub use upload::{Announced, Object, Placement, UploadTicket};
+pub use tessera_legacy::Object;
+pub use upload::{Announced, Placement, UploadTicket};
 
 /// What can be tuned.
 #[derive(Clone, Debug)]

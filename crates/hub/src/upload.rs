@@ -9,7 +9,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, TokenId};
 use tessera_catalog::{RepositoryName, check_path};
-use tessera_chunking::Sha256;
+use tessera_legacy::Object;
 use tessera_runtime::Timestamp;
 use tessera_store::{Claim, Origin, RepositoryId, Root, WriteOptions};
 
@@ -60,26 +60,6 @@ pub struct Placement {
     pub lfs: bool,
     /// What is at its path now. A client that has the same leaves the file out of its commit.
     pub current: Option<FileInfo>,
-}
-
-/// A file as Git LFS names it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Object {
-    /// Its hash.
-    pub sha256: Sha256,
-    /// Its length in bytes.
-    pub size: u64,
-}
-
-impl Object {
-    /// Itself, if `root` is there and agrees with it.
-    pub(crate) fn matching(self, root: Option<&Root>) -> Result<Self> {
-        let Self { sha256, size: claimed } = self;
-        match root.ok_or(HubError::ObjectNotFound(sha256))?.size {
-            stored if stored == claimed => Ok(self),
-            stored => Err(HubError::WrongObjectSize { sha256, stored, claimed }),
-        }
-    }
 }
 
 /// Signed, it lets its holder upload one file, for as long as the token may.
@@ -147,7 +127,7 @@ impl Hub {
         let known = objects.iter().copied().zip(roots).zip(mirrored);
         let offers = known.map(|((object, root), is_mirrored)| async move {
             if let Some(root) = root {
-                if let Err(refusal) = object.matching(Some(&root)) {
+                if let Err(refusal) = check_against(object, Some(&root)) {
                     return Ok(Err(refusal));
                 }
                 // Sending a damaged file again heals it, and an inline one makes it an object.
@@ -197,7 +177,15 @@ impl Hub {
     pub async fn verify(&self, ticket: &UploadTicket) -> Result<()> {
         let repository = self.reopen(ticket.token, ticket.repository, Access::Write).await?;
         let root = self.store.root(repository.id, &ticket.object.sha256).await?;
-        ticket.object.matching(root.as_ref())?;
+        check_against(ticket.object, root.as_ref())?;
         self.mirror(repository.id, &[ticket.object.sha256]).await.map(drop)
+    }
+}
+
+/// Refuses unless `root` is there, and agrees with what the client says of it.
+fn check_against(Object { sha256, size: claimed }: Object, root: Option<&Root>) -> Result<()> {
+    match root.ok_or(HubError::ObjectNotFound(sha256))?.size {
+        stored if stored == claimed => Ok(()),
+        stored => Err(HubError::WrongObjectSize { sha256, stored, claimed }),
     }
 }

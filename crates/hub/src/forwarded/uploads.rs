@@ -31,14 +31,14 @@ impl Hub {
         &self,
         forwarding: &Forwarding,
         repository: &Repository,
-        Object { sha256, size }: Object,
+        object: Object,
         body: impl Stream<Item = Result<Bytes, E>> + Send,
     ) -> Result<()>
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
         let (sender, receiver) = mpsc::channel(QUEUED_PIECES);
-        let object = legacy::Object { sha256, size };
+        let Object { sha256, size } = object;
         let there = forwarding.migration.legacy().upload(
             &repository.name,
             object,
@@ -83,9 +83,8 @@ impl Hub {
             };
             let roots = files.iter().copied().zip(self.store.roots(repository.id, files).await?);
             let rooted = roots.filter_map(|(sha256, root)| Some((sha256, root?)));
-            let rooted: Vec<_> = rooted
-                .map(|(sha256, root)| (legacy::Object { sha256, size: root.size }, root))
-                .collect();
+            let rooted: Vec<_> =
+                rooted.map(|(sha256, root)| (Object { sha256, size: root.size }, root)).collect();
             let objects: Vec<_> = rooted.iter().map(|(object, _)| *object).collect();
             let held = forwarding.migration.legacy().has(&repository.name, &objects).await?;
             let lacking: Vec<_> = rooted
@@ -108,7 +107,7 @@ impl Hub {
         &self,
         forwarding: &Forwarding,
         repository: &Repository,
-        object: legacy::Object,
+        object: Object,
         root: Root,
     ) -> Result<()> {
         fault::gate("upload-between-stores").await;
@@ -128,11 +127,7 @@ impl Hub {
         let Some(forwarding) = self.forwarding_for(Some(repository))? else {
             return Ok(vec![true; objects.len()]);
         };
-        let objects: Vec<_> = objects
-            .iter()
-            .map(|&Object { sha256, size }| legacy::Object { sha256, size })
-            .collect();
-        Ok(forwarding.migration.legacy().has(&repository.name, &objects).await?)
+        Ok(forwarding.migration.legacy().has(&repository.name, objects).await?)
     }
 
     /// The legacy hub files an upload by name. If the name has passed to another incarnation, that
