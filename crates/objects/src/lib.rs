@@ -11,6 +11,7 @@ mod handle;
 mod health;
 mod memory;
 mod metrics;
+mod mirror;
 mod owner;
 mod s3;
 
@@ -21,5 +22,6 @@ pub use directory::DirectoryBucket;
 pub use error::{Error, Result};
 pub use handle::{Cell, ObjectKey, Objects};
 pub use memory::MemoryBucket;
+pub use mirror::MirroredBucket;
 pub use owner::Owner;
 pub use s3::{S3Bucket, S3Config};

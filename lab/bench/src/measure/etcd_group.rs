@@ -11,10 +11,11 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use lab_cluster::{Cluster, Options, Shape};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
-use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Record, Transaction};
+use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Record, Transaction, backup};
 use tessera_objects::{Cell, ObjectKey};
 use tessera_runtime::Timestamp;
 use tessera_store::{FileId, Hint, PackRecord, RepositoryId};
+use tokio::fs::File;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::table::Table;
@@ -57,11 +58,11 @@ struct Estate {
 
 pub(super) async fn run(Args { records, bucketed, seconds, etcd_flags }: Args) -> Result<Table> {
     let shape = Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
-    let cluster =
-        Cluster::temporary(shape, Options { bucketed, etcd_flags, ..Options::default() }).await?;
+    let options = Options { bucketed, etcd_flags, ..Options::default() };
+    let cluster = Cluster::temporary(shape, options.clone()).await?;
     let engine = EtcdEngine::connect(cluster.etcd_config()).await?;
     let places = records.div_ceil(2 * u64::from(PARTITIONS));
-    let estate = Estate { metadata: Metadata::new(engine, PARTITIONS), places };
+    let estate = Estate { metadata: Metadata::open(engine.clone(), PARTITIONS).await?.0, places };
     let members = cluster.describe().processes;
     let processes =
         Processes(members.iter().filter_map(|m| Some((m.name.clone(), m.pid?))).collect());
@@ -129,6 +130,16 @@ pub(super) async fn run(Args { records, bucketed, seconds, etcd_flags }: Args) -
     let began = Instant::now();
     cluster.start(&members[0].name).await?;
     table.add("faults", "seconds to restart a member", began.elapsed().as_secs_f64());
+
+    let (file, began) = (tempfile::NamedTempFile::new()?, Instant::now());
+    backup::create::<PackRecord>(engine, File::create(&file).await?).await?;
+    table.add("backup", "seconds to make", began.elapsed().as_secs_f64());
+    table.add("backup", "GiB", file.as_file().metadata()?.len() as f64 / GIB);
+    drop(cluster);
+    let (empty, began) = (Cluster::temporary(shape, options).await?, Instant::now());
+    let engine = EtcdEngine::connect(empty.etcd_config()).await?;
+    backup::restore(engine, File::open(&file).await?).await?.finish().await?;
+    table.add("backup", "seconds to restore", began.elapsed().as_secs_f64());
     Ok(table)
 }
 

@@ -67,13 +67,15 @@ pub(super) async fn run(Args { victims, gbps, cells }: Args) -> Result<Table> {
 fn judge(table: &mut Table, victim: Victim, state: &str, pulls: Vec<&Sample>) {
     let case = format!("{victim:?}, {state}");
     let count = |is: fn(&Sample) -> bool| pulls.iter().filter(|pull| is(pull)).count() as f64;
-    let longest = pulls.iter().map(|pull| pull.seconds).fold(0.0, f64::max);
+    let slowest = pulls.iter().max_by(|one, other| one.seconds.total_cmp(&other.seconds));
+    let (longest, began) = slowest.map_or((0.0, 0.0), |pull| (pull.seconds, pull.start_seconds));
     let allowed = if matches!(victim, Victim::Osd) { 10.0 } else { 3.0 };
     table.add(&case, "pulls", pulls.len() as f64);
     table.add(&case, "late pulls", count(|pull| !pull.is_on_time()));
     table.add(&case, "pulls of more than 2 s", count(|pull| pull.seconds > 2.0));
     table.add(&case, "failed pulls", count(|pull| pull.outcome != Outcome::Verified)).at_most(0.0);
     table.add(&case, "longest wait, s", longest).at_most(allowed);
+    table.add(&case, "which began at second", began);
 }
 
 async fn suffer(victim: Victim, gbps: f64, cells: usize) -> Result<Vec<Sample>> {
