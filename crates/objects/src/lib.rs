@@ -11,7 +11,6 @@ mod handle;
 mod health;
 mod memory;
 mod metrics;
-mod mirror;
 mod owner;
 mod s3;
 
@@ -22,6 +21,5 @@ pub use directory::DirectoryBucket;
 pub use error::{Error, Result};
 pub use handle::{Cell, ObjectKey, Objects};
 pub use memory::MemoryBucket;
-pub use mirror::MirroredBucket;
 pub use owner::Owner;
 pub use s3::{S3Bucket, S3Config};

@@ -7,6 +7,7 @@
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
+use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
@@ -32,7 +33,8 @@ pub(crate) fn free_block() -> Result<u16> {
 
 fn reserve(ports: Range<u16>, count: u16) -> Result<u16> {
     let user = rustix::process::getuid().as_raw();
-    let locks = std::env::temp_dir().join(format!("tessera-ports-{user}"));
+    // Not under TMPDIR, which two processes that share the ports may have set differently.
+    let locks = PathBuf::from(format!("/tmp/tessera-ports-{user}"));
     fs::create_dir_all(&locks)?;
     let mut candidates: Vec<u16> = ports.clone().step_by(count.into()).collect();
     let start = rand::random_range(..candidates.len());

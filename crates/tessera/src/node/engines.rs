@@ -9,7 +9,7 @@ use anyhow::Result;
 use tessera_admin::ApiError;
 use tessera_metadata::engine::Engine;
 use tessera_metadata::{EtcdConfig, EtcdEngine, Identity, Metadata, SqliteEngine};
-use tessera_objects::{Bucket, Cell, DirectoryBucket, MirroredBucket, Objects, Owner, S3Bucket, S3Config};
+use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner, S3Bucket, S3Config};
 use tessera_runtime::ErrorKind;
 
 use crate::exit::failure;
@@ -25,7 +25,6 @@ pub(crate) struct Engines {
     etcd: Option<EtcdConfig>,
     cells: Vec<S3Config>,
     write_cells: Vec<Cell>,
-    mirror_cells: bool,
     pub(crate) partitions: u16,
 }
 
@@ -42,7 +41,6 @@ impl Engines {
             data: settings.data.clone(),
             partitions: settings.partitions.unwrap_or(usual),
             write_cells: settings.write_cells.iter().copied().map(Cell).collect(),
-            mirror_cells: settings.mirror_cells,
             etcd,
             cells,
         })
@@ -66,9 +64,6 @@ impl Engines {
         let mut buckets: Vec<Arc<dyn Bucket>> = Vec::new();
         for cell in &self.cells {
             buckets.push(Arc::new(S3Bucket::new(cell.clone())?));
-        }
-        if let ([one, other], true) = (&buckets[..], self.mirror_cells) {
-            buckets = vec![Arc::new(MirroredBucket([one.clone(), other.clone()]))];
         }
         if buckets.is_empty() {
             buckets.push(Arc::new(DirectoryBucket::open(self.data.join("objects"))?));

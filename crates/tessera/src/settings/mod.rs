@@ -44,9 +44,6 @@ pub(crate) struct Settings {
     /// The cells that take new objects, numbered from 0 as the file lists them [default: all]
     #[arg(long, env = "TESSERA_WRITE_CELLS", value_name = "NUMBERS", value_delimiter = ',')]
     pub(crate) write_cells: Vec<u16>,
-    /// Take two cells as one, and keep every object in both
-    #[arg(long, env = "TESSERA_MIRROR_CELLS")]
-    pub(crate) mirror_cells: bool,
     #[command(flatten)]
     pub(crate) network: Network,
     #[command(flatten)]

@@ -89,7 +89,7 @@ impl Default for Options {
             legacy: None,
             partitions: 64,
             osd_gib: 16,
-            osd_grace_seconds: 5,
+            osd_grace_seconds: 3,
             tls: false,
             bucketed: false,
             etcd_flags: Vec::new(),
