@@ -20,3 +20,5 @@ test that would now fail without it. Add new ones at the end.
 | With a full disk, the last frame of `/v2/shards` told the client not to try again, while every other route said 507, which clients retry. | The torture run | The frame says `retryable`. | `a_frame_invites_another_try_only_if_the_shard_was_not_at_fault` |
 | Each upload kept 36 MiB for as long as its sender liked, so 76 slow ones from two accounts stopped all other uploads and the migration. | `measure slow-uploads` | Nobody waits for memory that a sender can keep ([writing](writing.md)). | `an_upload_passes_any_number_of_stalled_ones_and_still_fills_its_pack` |
 | A gateway cut short a legacy file that failed its hash, and then gave the rest to a client that resumed, as wget does by itself. | Review | The gateway leaves the same mark as a worker, and a whole read that passes removes it. | `a_download_that_failed_its_hash_cannot_be_resumed_until_the_file_is_mended` |
+| `cluster start`, called straight after `kill -9`, took the dying etcd for a live one and started nothing. | Trying the contract as an outsider | A process that it did not launch is watched for a second first. | None; tried again by hand |
+| Two clusters with different `TMPDIR`s could take the same ports. | Two benchmarks at once | The locks lie in one place. | None |
