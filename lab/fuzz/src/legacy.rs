@@ -45,12 +45,11 @@ fn answer(stream: TcpStream) -> std::io::Result<()> {
     (&stream).write_all(&ANSWERS_DUE.lock().pop().unwrap_or_default())?;
     stream.shutdown(Shutdown::Write)?;
     // To close with a request unread would reset the connection.
-    std::thread::spawn(move || std::io::copy(&mut &stream, &mut std::io::sink()));
-    Ok(())
+    std::io::copy(&mut request, &mut std::io::sink()).map(drop)
 }
 
 fn reply(status: u16, headers: &str, body: impl ToString) -> Vec<u8> {
-    format!("HTTP/1.1 {status} OK\r\n{headers}\r\n{}", body.to_string()).into()
+    format!("HTTP/1.1 {status} OK\r\nconnection: close\r\n{headers}\r\n{}", body.to_string()).into()
 }
 
 fn batch(url: &str) -> Value {

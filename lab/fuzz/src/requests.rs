@@ -1,6 +1,6 @@
 //! Whole requests to a real gateway: routes, queries, ranges, signed URLs, commits and batches.
 //!
-//! An input is a few requests, with no protocol version or length. Each input meets a new store in
+//! An input is a few requests, with no protocol version or length. Each input meets a store in
 //! the same seeded state, so the URLs and tokens in the seeds stay good.
 
 use std::time::Duration;
@@ -9,6 +9,7 @@ use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::{Request, Response, StatusCode};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tessera_accounts::{Accounts, Signer};
 use tessera_chunking::Sha256;
@@ -19,6 +20,7 @@ use tessera_objects::Objects;
 use tessera_runtime::{Timestamp, simulation};
 use tessera_store::{Config, Store};
 use tessera_xet::xorb::{self, Scheme};
+use tokio::runtime::{Builder, Runtime};
 use tower_service::Service;
 
 use crate::Target;
@@ -43,14 +45,22 @@ struct Site {
     weights: Vec<u8>,
     /// The signed path of that file.
     content: String,
+    /// Whether a request that may write has succeeded.
+    is_changed: bool,
+}
+
+fn paused_runtime() -> Runtime {
+    Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
+}
+
+fn simulate_on<T>(runtime: &Runtime, seed: u64, story: impl Future<Output = T>) -> T {
+    let _context = runtime.enter();
+    let _simulation = simulation::enter(seed, None);
+    runtime.block_on(story)
 }
 
 fn simulate<T>(story: impl Future<Output = T>) -> T {
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let runtime = runtime.enable_time().start_paused(true).build().unwrap();
-    let _context = runtime.enter();
-    let _simulation = simulation::enter(0, None);
-    runtime.block_on(story)
+    simulate_on(&paused_runtime(), 0, story)
 }
 
 fn metadata() -> Metadata {
@@ -84,7 +94,8 @@ impl Site {
         let hub = Hub::new(store, accounts, signer, HubConfig { url_lifetime: LONGEST_REQUEST });
         let config = GatewayConfig { public_url: Some("/".into()) };
         let weights: Vec<_> = (0..2_500_u32).flat_map(u32::to_le_bytes).collect();
-        let mut site = Self { routes: router(hub, config), weights, content: String::new() };
+        let routes = router(hub, config);
+        let mut site = Self { routes, weights, content: String::new(), is_changed: false };
 
         let name = json!({ "name": "model", "organization": "ada" }).to_string();
         site.json(&request("POST /api/repos/create", AS_OPERATOR, name)).await;
@@ -107,6 +118,20 @@ impl Site {
         serde_json::from_slice(response.body()).unwrap_or_default()
     }
 
+    /// Whether none was refused.
+    async fn send_all(&mut self, mut input: &[u8]) -> bool {
+        let mut is_accepted = true;
+        for _ in 0..MOST_REQUESTS {
+            let (text, rest) = split(input, SEPARATOR);
+            is_accepted &= self.send(text).await.is_some_and(|it| !it.status().is_client_error());
+            if rest.is_empty() {
+                break;
+            }
+            input = rest;
+        }
+        is_accepted
+    }
+
     /// `None` if no HTTP server would have passed this on.
     async fn send(&mut self, text: &[u8]) -> Option<Response<Bytes>> {
         let request = parse(text)?;
@@ -118,6 +143,7 @@ impl Site {
         };
         let response = tokio::time::timeout(LONGEST_REQUEST, exchange).await.expect("it hangs");
         assert!(!response.status().is_server_error(), "{response:?}");
+        self.is_changed |= !is_get && response.status().is_success();
         if is_get && path == self.content {
             self.assert_exact(&response);
         }
@@ -227,20 +253,19 @@ fn seeds() -> Vec<Vec<u8>> {
     })
 }
 
-fn serve(mut input: &[u8]) -> bool {
-    simulate(async {
-        let (mut site, mut is_accepted) = (Site::open().await, true);
-        for _ in 0..MOST_REQUESTS {
-            let (text, rest) = split(input, SEPARATOR);
-            let response = site.send(text).await;
-            is_accepted &= response.is_some_and(|response| !response.status().is_client_error());
-            input = rest;
-            if input.is_empty() {
-                break;
-            }
-        }
-        is_accepted
-    })
+fn serve(input: &[u8]) -> bool {
+    // To open a site costs far more than to refuse a request.
+    static UNCHANGED: Mutex<Option<(Site, Runtime)>> = Mutex::new(None);
+    let (mut site, runtime) = UNCHANGED.lock().take().unwrap_or_else(|| {
+        let runtime = paused_runtime();
+        (simulate_on(&runtime, 0, Site::open()), runtime)
+    });
+    site.is_changed = false;
+    let is_accepted = simulate_on(&runtime, 1, site.send_all(input));
+    if !site.is_changed {
+        *UNCHANGED.lock() = Some((site, runtime));
+    }
+    is_accepted
 }
 
 async fn signer_and_text() -> (Signer, String) {
