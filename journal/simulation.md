@@ -1,0 +1,104 @@
+# Simulating the real code, and checking that the checks can fail
+
+## The problem
+
+The Spin models prove the protocols, in a hundred lines each. They say nothing of whether our code
+is those protocols. Scenarios on real processes show only the races that somebody thought of, and
+the torture test cannot be replayed.
+
+## What we built
+
+`lab/simulation` runs the product's own store, collector, hub and migration on one thread, in
+virtual time, from one seed. Only the metadata store, the object store and the legacy hub are
+simulated. Any call to them may stall, be refused, lose its request or its answer, land late, freeze
+its node or kill it.
+
+We did not simulate the network, with turmoil say. Nodes share nothing but those three stores, so
+each call can take effect at one instant, exactly as a step of the models does. A schedule then costs
+a few milliseconds, even in a debug build.
+
+A checker looks at the stores after every write, since a lost chunk is often put back by the next
+upload before any client notices. A failure prints the command that replays it, call by call.
+
+## Can it fail?
+
+Each of the 18 `BUG_` switches in the four models of collection and migration can be planted in the
+real code, and a test searches until it is caught. That test was the most useful thing here. The two
+long stories passed every seed, and yet were nearly blind to the deepest races:
+
+| Planted bug | First seed that catches it: long story | short race |
+|---|---|---|
+| `SWEEP_ALL_UNMARKED` | none in 50,000 | 586 |
+| `STORED_MEANS_IMPORTED` | 12,712 | 1,472 |
+| `READ_UNCHECKED` | 9,633 | 46 |
+| `SWITCH_ON_STATE` | 3,841 | 1,425 |
+| `ROOTS_BEFORE_PINS` | 3,635 | 1,646 |
+| `REFS_UNFENCED` | 3,261 | 4 |
+| `SWEEP_ON_FLAG` | 2 catches in 5,000 | 18 in 5,000 |
+| The other eleven | under 1,000 | |
+
+These need three operations on the same thing, each held at one particular step. So we added two
+short races, and left the long stories as they were. In a race each node does one thing, all begin at
+about the same time, and stalls fall on the calls that are steps of a protocol. Seeds change meaning
+whenever the product's calls do; these are from 44c8897 and just before it.
+
+Wrong guesses on the way:
+
+- **A small cast and many stalls will do.** With stalls on most writes and some scans of every table,
+  four of the seven bugs above were not caught once in 1,500 schedules.
+- **Give each operation its own speed.** Of five bugs, three were not caught in 2,500.
+- **Leave out the reads.** `SWITCH_ON_STATE` and `SWEEP_ON_FLAG` need a stall at the *read* of a
+  repository's or a pack's record.
+- **Any upload will do.** An upload of a part of a purged file makes a pack of its own, and so relies
+  on nothing. Only a copy does, or the same bytes again.
+
+The model lets a collector condemn anything, because its mark may be of any age. The race for a sweep
+does the same. `ROOTS_BEFORE_PINS` still shows in only about one schedule of 5,000 in either story,
+so the 12,000 schedules of the test command could miss a new bug that deep. Run more before a release.
+
+Two more bugs lie below the simulation, and real processes catch them: a skipped fsync by cutting an
+ext4 disk's power (`a_skipped_fsync_is_caught`, which needs root and loop devices), and a skipped etcd
+guard by an old disk (`without_the_guard_the_same_faults_lose_the_write`).
+
+A bug can be planted only where debug assertions are on. A search of the release binary finds none
+of their names, nor `TESSERA_PLANT`, nor `TESSERA_GATES`; it finds them in the debug binary.
+
+## What it found
+
+One bug in the product: a forwarded commit could be applied anew to a later incarnation of its
+repository ([bugs](bugs.md)). After that was fixed, 100,000 new seeds of each of the four stories broke
+no promise on 4ab9558.
+
+One failure was the story's own. Its first draft let a seal's patience be 1,000 s, and then gave the
+migration 120 s to finish behind a dead worker's seal. The patience is now 10 s at most.
+
+It does not cover HTTP, the engines themselves, peers, clock jumps, damage and healing, or files of
+more than a few chunks. Scenarios and the torture test do.
+
+## Fuzzing
+
+`lab/fuzz` has one function for each family of parsers, which checks answers as well as panics. The
+tests give each 3,000 random changes of well-formed inputs. `cargo xtask fuzz` runs the same functions
+under libFuzzer and AddressSanitizer. Seeds come from our encoders, so no corpus is checked in.
+
+Two choices mattered. The pack target mends the table's checksum first, or no input would get past
+it. And commits, ranges, batches and signed URLs are reached through the real router, over a seeded
+store, so their parsers stay private and any 5xx or wrong byte is a failure.
+
+One guided run of 15 minutes, on a busy machine, found nothing:
+
+| Target | Checks, beside panics and hangs | Inputs | Edges covered |
+|---|---|---|---|
+| `pack` | What can be read survives compaction | 712,570 | 994 |
+| `codec` | Any input comes back from the encoder | 300,349 | 1,031 |
+| `manifest` | Pages round-trip; the index finds each | 1,088,399 | 786 |
+| `xorb` | The same chunks however the body is cut | 313,269 | 697 |
+| `shard` | Possible terms only; a round trip | 1,115,258 | 659 |
+| `signed-url` | Only the text that was signed is good | 360,897 | 2,065 |
+| `legacy-answers` | Order, names and lengths are as promised | 105,057 | 16,657 |
+| `requests`, three processes | No 5xx; ranges are exact | 199,834 | 43,651 |
+
+Edges include those of libraries. The router is dear under the sanitizer, so `requests` is the least
+explored for its size, and its coverage grew by 3% in the second half; the parsers of commits and ranges have
+property tests of their own too. The guided run uses the best SIMD kernel that the processor has, and
+a property test compares them all.
