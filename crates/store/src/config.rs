@@ -16,6 +16,8 @@ pub struct Config {
     pub block_cache_bytes: u64,
     /// A disk for more of them.
     pub disk_cache: Option<DiskCache>,
+    /// How far ahead of its reader one stream may fetch.
+    pub read_ahead_bytes: u64,
     /// Memory for chunks that are being fetched and decoded.
     pub read_memory_bytes: u64,
     /// Memory for all uploads together.
@@ -38,6 +40,7 @@ impl Default for Config {
             cache_bytes: 1024 * MIB,
             block_cache_bytes: 0,
             disk_cache: None,
+            read_ahead_bytes: 32 * MIB,
             read_memory_bytes: 512 * MIB,
             upload_memory_bytes: 4096 * MIB,
             spool_directory: std::env::temp_dir(),

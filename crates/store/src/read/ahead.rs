@@ -12,7 +12,6 @@ use tokio::time::Instant;
 const MIB: u64 = 1 << 20;
 const LEAST_WINDOW_BYTES: u64 = 32 << 10;
 const FIRST_WINDOW_BYTES: u64 = 8 * MIB;
-const LARGEST_WINDOW_BYTES: u64 = 32 * MIB;
 /// Object stores are cheapest per byte at about this size, and larger fetches only add latency.
 const LARGEST_STEP_BYTES: u64 = 4 * MIB;
 /// Taking less from the cache at a time would cost a fast reader more than its bytes do.
@@ -26,17 +25,21 @@ pub(super) struct ReadAhead {
     /// What has not been asked for yet.
     unasked: Range<u64>,
     window_bytes: u64,
+    largest_window_bytes: u64,
     /// Where the reader was, and when, at the last change of window.
     lap: (u64, Instant),
 }
 
 impl ReadAhead {
     /// Nothing is known of a new reader, so it starts with no more than its share of the cache.
-    pub(super) fn new(range: Range<u64>, share_bytes: u64) -> Self {
+    pub(super) fn new(range: Range<u64>, share_bytes: u64, largest_window_bytes: u64) -> Self {
+        let largest_window_bytes = largest_window_bytes.max(MIB);
+        let first_window_bytes = FIRST_WINDOW_BYTES.min(largest_window_bytes / 3 * 2);
         Self {
             lap: (range.start, Instant::now()),
             unasked: range,
-            window_bytes: share_bytes.clamp(LEAST_WINDOW_BYTES, FIRST_WINDOW_BYTES),
+            window_bytes: share_bytes.clamp(LEAST_WINDOW_BYTES, first_window_bytes),
+            largest_window_bytes,
         }
     }
 
@@ -55,7 +58,8 @@ impl ReadAhead {
                 _ => self.resize(self.window_bytes, position),
             }
         }
-        let step = (self.window_bytes / 2).clamp(LEAST_WINDOW_BYTES, LARGEST_STEP_BYTES);
+        let largest_step = LARGEST_STEP_BYTES.min(self.largest_window_bytes / 3);
+        let step = (self.window_bytes / 2).clamp(LEAST_WINDOW_BYTES, largest_step);
         let start = self.unasked.start.max(position);
         let range = start..self.unasked.end.min(start + step);
         if range.is_empty() || range.end > position + self.window_bytes {
@@ -77,7 +81,7 @@ impl ReadAhead {
     }
 
     fn resize(&mut self, window_bytes: u64, position: u64) {
-        self.window_bytes = window_bytes.clamp(LEAST_WINDOW_BYTES, LARGEST_WINDOW_BYTES);
+        self.window_bytes = window_bytes.clamp(LEAST_WINDOW_BYTES, self.largest_window_bytes);
         self.lap = (position, Instant::now());
     }
 }
@@ -88,7 +92,7 @@ mod tests {
 
     /// How far ahead a stream has asked, once a reader of this speed has had 256 MiB.
     async fn lead_bytes(share_bytes: u64, bytes_per_second: f64) -> u64 {
-        let (mut ahead, mut position) = (ReadAhead::new(0..u64::MAX, share_bytes), 0);
+        let (mut ahead, mut position) = (ReadAhead::new(0..u64::MAX, share_bytes, 32 * MIB), 0);
         loop {
             while ahead.next(position).is_some() {}
             if position > 256 * MIB {

@@ -44,6 +44,7 @@ pub(crate) struct Reading {
     /// Every open stream holds a clone, which counts them.
     streams: Arc<()>,
     /// What the cache can keep for readers who have yet to come to it.
+    waiting_room_bytes: u64,
     read_ahead_bytes: u64,
     pub(crate) indexes: Cache<Hash, Arc<Index>>,
     pub(crate) pages: Cache<(Hash, u32), Arc<Page>>,
@@ -58,7 +59,8 @@ impl Reading {
             packs: OpenPacks::new(config.cache_bytes / 8),
             fetching: Fetching::new(config.read_memory_bytes),
             streams: Arc::default(),
-            read_ahead_bytes: config.cache_bytes / 2,
+            waiting_room_bytes: config.cache_bytes / 2,
+            read_ahead_bytes: config.read_ahead_bytes,
             indexes: Cache::new(descriptions),
             pages: Cache::new(descriptions),
         }
@@ -75,13 +77,13 @@ impl Store {
             let bytes = bytes.slice(range.start as usize..range.end as usize);
             return stream::iter((!bytes.is_empty()).then_some(Ok(bytes))).boxed();
         }
-        let Reading { streams, read_ahead_bytes, .. } = &self.0.reading;
-        let share_bytes = read_ahead_bytes / Arc::strong_count(streams) as u64;
+        let Reading { streams, waiting_room_bytes, read_ahead_bytes, .. } = &self.0.reading;
+        let share_bytes = waiting_room_bytes / Arc::strong_count(streams) as u64;
         let reader = Reader {
             store: self.clone(),
             _counted: streams.clone(),
             manifest: root.manifest.clone(),
-            ahead: ReadAhead::new(range.clone(), share_bytes),
+            ahead: ReadAhead::new(range.clone(), share_bytes, *read_ahead_bytes),
             planning: VecDeque::new(),
             remaining: range,
         };

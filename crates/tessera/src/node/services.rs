@@ -109,6 +109,11 @@ fn store_config(settings: &Settings, engines: &Engines) -> Result<tessera_store:
         cache_bytes,
         block_cache_bytes: limits.cache_memory / 100 * (100 - decoded_percent),
         disk_cache: disk.transpose().context("cannot make the disk cache; try --cache-disk 0")?,
+        read_ahead_bytes: limits.read_ahead.unwrap_or(if engines.has_cells() {
+            6 << 20
+        } else {
+            32 << 20
+        }),
         read_memory_bytes: limits.read_memory,
         upload_memory_bytes: limits.upload_memory,
         rewrite_percent: limits.rewrite_percent,

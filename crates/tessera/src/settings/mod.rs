@@ -117,6 +117,10 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_CACHE_DISK", value_name = "SIZE", default_value = "0")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) cache_disk: u64,
+    /// How far ahead one download may fetch. More speeds a lone cold stream from a distant store,
+    /// and makes small reads queue behind it [default: 6MiB, or 32MiB with a directory]
+    #[arg(long, env = "TESSERA_READ_AHEAD", value_name = "SIZE", value_parser = parse_bytes)]
+    pub(crate) read_ahead: Option<u64>,
     /// Memory for chunks that are being fetched and decoded
     #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE", default_value = "512MiB")]
     #[arg(value_parser = parse_bytes)]
