@@ -23,6 +23,9 @@ pub struct Trouble {
     /// How long each request waits before it is handled.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub delay: Option<Duration>,
+    /// How long a commit waits instead, so that later requests overtake it.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub commit_delay: Option<Duration>,
     /// The most bytes a second in each request's body and each reply's.
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     pub link_rate: Option<u64>,
@@ -58,7 +61,8 @@ pub(crate) async fn answer(State(hub): State<Arc<Hub>>, request: Request) -> Res
     let request = request.map(slow);
     // On a task of its own, a request takes effect even after its sender has given up.
     let handling = tokio::spawn(async move {
-        if let Some(delay) = trouble.delay {
+        let is_commit = request.uri().path().contains("/commit/");
+        if let Some(delay) = trouble.commit_delay.filter(|_| is_commit).or(trouble.delay) {
             tokio::time::sleep(delay).await;
         }
         routes::dispatch(hub, request).await.into_response()

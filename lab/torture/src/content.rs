@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 /// How long a segment of a pool is. It is no multiple of anything that the system uses.
 pub(crate) const SEGMENT_BYTES: u64 = 200_003;
 
+/// More new bytes than one pack can hold.
+pub(crate) const LARGE_BYTES: u64 = 65 << 20;
+
 /// All that is needed to make a file.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Recipe {
@@ -30,6 +33,10 @@ impl Recipe {
 
     pub(crate) fn size(&self) -> u64 {
         self.segments * SEGMENT_BYTES + self.own_bytes
+    }
+
+    pub(crate) fn is_large(&self) -> bool {
+        self.own_bytes >= LARGE_BYTES
     }
 
     pub(crate) fn bytes(&self, range: Range<u64>) -> Vec<u8> {

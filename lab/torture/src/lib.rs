@@ -16,6 +16,7 @@ pub mod history;
 pub mod operator;
 pub mod report;
 pub mod run;
+pub mod settings;
 mod stage;
 mod wire;
 pub mod workload;

@@ -1,12 +1,12 @@
 //! What a history amounts to: counts, how long users waited, and the verdict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::Serialize;
 
 use crate::check::{Violation, check};
-use crate::history::{Answer, Call, Fault, History, Operation, Protocol};
+use crate::history::{Answer, Call, Fault, History, Id, Operation, Protocol};
 
 const VIOLATIONS_SHOWN: usize = 12;
 const FAILURE_CHARACTERS_SHOWN: usize = 2_000;
@@ -81,6 +81,7 @@ impl Report {
         }
         report.counts.insert("operations", history.operations.len() as u64);
         report.counts.insert("faults", history.faults.len() as u64);
+        report.counts.insert("reads of large files", reads_of_large_files(history));
         for kind in REQUIRED {
             if report.operations.get(kind).is_none_or(|tally| tally.succeeded == 0) {
                 report.failures.push(format!("no {kind} succeeded"));
@@ -141,6 +142,16 @@ impl Wait {
     }
 }
 
+fn reads_of_large_files(history: &History) -> u64 {
+    let large = history.recipes.iter().filter(|(_, recipe)| recipe.is_large());
+    let large: BTreeSet<Id> = large.map(|&(id, _)| id).collect();
+    let reads = history.operations.iter().filter(|operation| match operation.call {
+        Call::Fetch { content, .. } => operation.answer == Answer::Done && large.contains(&content),
+        _ => false,
+    });
+    reads.count() as u64
+}
+
 fn kind(operation: &Operation) -> &'static str {
     match operation.call {
         _ if operation.audit => "audit",
@@ -151,6 +162,7 @@ fn kind(operation: &Operation) -> &'static str {
         Call::Upload { .. } if operation.answer == Answer::Exists => "upload (exists)",
         Call::Upload { protocol: Protocol::Chunks, .. } => "upload (chunks)",
         Call::Upload { .. } => "upload (whole file)",
+        Call::Copy { .. } => "copy",
         Call::Purge { .. } => "purge",
         Call::Commit(_) => "commit",
         Call::Resolve { .. } => "resolve",
@@ -158,6 +170,7 @@ fn kind(operation: &Operation) -> &'static str {
         Call::Locate { .. } => "locate",
         Call::Fetch { protocol: Protocol::Chunks, .. } => "fetch (chunks)",
         Call::Fetch { .. } => "fetch (whole file)",
+        Call::Revisit { .. } => "revisit",
         Call::Probe { .. } => "probe",
     }
 }

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -27,6 +28,9 @@ pub struct Options {
     /// Only these kinds of fault. With none named there are no faults, and every error counts.
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub faults: Option<Vec<Kind>>,
+    /// How long the legacy hub sits on each commit, so that a switch can overtake it.
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    pub commit_delay: Duration,
     /// A new folder for the history, logs and disks. It is kept only if the run fails.
     #[arg(long)]
     pub dir: Option<PathBuf>,
@@ -70,7 +74,7 @@ pub fn supervise(options: &Options) -> Result<bool> {
 pub async fn torture(options: &Options) -> Result<Report> {
     let folder = options.dir.as_deref().context("the supervisor names a folder")?;
     eprintln!("seed {}: starting the store and the legacy hub", options.shape.seed);
-    let stage = Stage::lay_out(folder, options.embedded, options.nodes)?;
+    let stage = Stage::lay_out(folder, options)?;
     perform(&stage, options, &folder.join("history.jsonl")).await
 }
 
@@ -130,11 +134,8 @@ async fn wind_up(
     let nodes = stage.with_role(Role::Node);
     stage.kill(&stage.with_role(Role::Legacy)).await?;
     stage.kill(&nodes).await?;
-    for node in &nodes {
-        let cache = if stage.is_embedded() { node.data.join("cache") } else { node.data.clone() };
-        if cache.exists() {
-            disk::empty(&cache).await?;
-        }
+    for node in nodes.iter().filter(|_| !stage.is_embedded()) {
+        disk::empty(&node.data).await?;
     }
     stage.revive(&nodes).await?;
     load.audit(history).await;

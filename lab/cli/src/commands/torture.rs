@@ -9,6 +9,7 @@ use lab_torture::history::{History, Recorder};
 use lab_torture::operator::Operators;
 use lab_torture::report::Report;
 use lab_torture::run::{Options, is_supervised, supervise, torture};
+use lab_torture::settings::settings;
 use lab_torture::workload::{Access, Load, Shape};
 use tokio::time::Instant;
 
@@ -27,6 +28,12 @@ pub(crate) struct Args {
 /// The parts of a run on many machines, whose faults come from outside.
 #[derive(Debug, clap::Subcommand)]
 enum Part {
+    /// Prints the variables with which to start every node.
+    Settings {
+        /// Decides how the caches are set up.
+        #[arg(long)]
+        seed: u64,
+    },
     /// Fills the legacy hub, then loads a running store, and records one machine's history.
     Load {
         #[command(flatten)]
@@ -70,6 +77,10 @@ pub(crate) async fn run(Args { part, options, json }: Args) -> Result<()> {
     match part {
         None if is_supervised() => conclude(&torture(&options).await?, json),
         None => std::process::exit(i32::from(!supervise(&options)?)),
+        Some(Part::Settings { seed }) => {
+            settings(seed).iter().for_each(|(name, value)| println!("{name}={value}"));
+            Ok(())
+        }
         Some(Part::Load {
             access,
             legacy,

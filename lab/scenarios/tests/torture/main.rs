@@ -32,18 +32,31 @@ async fn every_promise_is_kept_under_faults_on_the_cluster() -> Result<()> {
     keeps_every_promise("--duration 75s").await
 }
 
-#[tokio::test]
-async fn a_gateway_that_caches_authority_is_caught() -> Result<()> {
+/// Plants `bug` in every node, and expects a run without faults to fail and to name `promise`.
+async fn is_caught(bug: &str, promise: &str, arguments: &str) -> Result<()> {
     let folder = tempfile::tempdir()?;
-    let mut command = torture("--embedded --duration 15s --stint 5s --json --faults")?;
+    let mut command = torture(&format!("--embedded {arguments} --json --faults"))?;
     command.arg("--dir").arg(folder.path().join("run"));
-    let output = command.env("TESSERA_PLANT", "BUG_CACHED_AUTHORITY").output().await?;
+    let output = command.env("TESSERA_PLANT", bug).output().await?;
     let report: Value = serde_json::from_slice(&output.stdout)
         .with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())?;
     let violations = report["violations"].as_array().context("no violations are listed")?;
-    ensure!(violations.iter().any(|violation| violation["promise"] == "fresh"), "{report}");
+    ensure!(violations.iter().any(|violation| violation["promise"] == promise), "{report}");
     ensure!(!output.status.success());
     Ok(())
+}
+
+/// Such a gateway cannot answer once the legacy hub is off.
+#[tokio::test]
+async fn a_gateway_that_caches_authority_is_caught() -> Result<()> {
+    is_caught("BUG_CACHED_AUTHORITY", "served", "--duration 15s --stint 5s").await
+}
+
+/// The bug shows only in a commit that a switch overtakes, so commits are many and slow.
+#[tokio::test]
+async fn a_forwarded_write_that_is_acknowledged_unchecked_is_caught() -> Result<()> {
+    let load = "--duration 20s --stint 10s --teams 12 --write-share 0.6 --commit-delay 300ms";
+    is_caught("BUG_ACK_UNCHECKED", "kept", load).await
 }
 
 #[tokio::test]

@@ -1,12 +1,14 @@
 //! Checks answers that are wrong whatever the order of operations: wrong bytes, leaks, refusals
 //! that nothing justifies, and errors while nothing is broken.
 
-use super::{Promise, Repository, UPLOAD_TIMEOUT, Violation, overlaps};
+use super::{PURGE_LAG, Promise, Repository, UPLOAD_TIMEOUT, Violation, overlaps};
 use crate::faults::Kind;
-use crate::history::{Answer, Call, Fault, Operation};
+use crate::history::{Answer, Call, Fault, Id, Operation, Protocol};
 
 /// How far the clock that timed a fault may be from the clock that timed an operation.
 const CLOCK_SLACK_US: u64 = 1_000_000;
+/// A node that waits this long for its metadata may go on serving a URL of a file that it knew.
+const METADATA_PATIENCE_US: u64 = 100_000;
 
 pub(super) fn check(repository: &Repository<'_>, faults: &[Fault]) -> Vec<Violation> {
     let judge = |&operation| {
@@ -31,7 +33,7 @@ fn judge(
     };
     // A transfer may fail in any way if its file is being deleted under it.
     let deleted = || match call {
-        Call::Fetch { content, .. } | Call::Upload { content, .. } => {
+        Call::Fetch { content, .. } | Call::Upload { content, .. } | Call::Revisit { content } => {
             overlaps(&repository.deletions, &span) || overlaps(repository.purges(*content), &span)
         }
         _ => false,
@@ -48,6 +50,11 @@ fn judge(
         (_, Answer::WrongBytes(_)) => Some((Promise::Saved, "a file differs from the original")),
         (Call::Probe { .. }, Answer::Done) => Some((Promise::Private, "an outsider got through")),
         (Call::Probe { .. }, _) => None,
+        (Call::Revisit { .. }, _) if refused => None,
+        (&Call::Revisit { content }, Answer::Done) => {
+            outlived_a_purge(repository, faults, operation, content)
+                .then_some((Promise::Deleted, "a download URL still serves a purged file"))
+        }
         (Call::Fetch { .. }, _) if operation.audit && *answer != Answer::Done => {
             Some((Promise::Reachable, "a file cannot be read, although every fault is healed"))
         }
@@ -56,6 +63,14 @@ fn judge(
             Some((Promise::Saved, "a download was refused, although nobody deleted the file"))
         }
         (Call::Upload { .. }, _) if refused && outstayed => None,
+        (Call::Upload { .. }, Answer::Refused { status: 400, .. })
+            if met_damage(faults, operation) =>
+        {
+            repeats_a_refusal(repository, operation).then_some((
+                Promise::Served,
+                "an upload was run again, and refused for the same reason",
+            ))
+        }
         (Call::Upload { .. }, _) if refused && *answer != Answer::NoRepository && !expired() => {
             Some((Promise::Reachable, "an honest upload was refused"))
         }
@@ -77,4 +92,54 @@ fn judge(
         }
         _ => None,
     }
+}
+
+/// Whether an upload may have named chunks whose only copy was damaged, and which it had not sent
+/// since. No server could accept that.
+fn met_damage(faults: &[Fault], upload: &Operation) -> bool {
+    let Call::Upload { protocol: Protocol::Chunks, offered, .. } = upload.call else {
+        return false;
+    };
+    faults.iter().any(|fault| {
+        let until_us =
+            fault.damaged_us.map(|damaged_us| if offered { fault.end_us } else { damaged_us });
+        until_us
+            .is_some_and(|until_us| upload.start_us <= until_us && fault.start_us <= upload.end_us)
+    })
+}
+
+/// A refusal names the pack that is to blame, so an equal one means that it was offered again.
+fn repeats_a_refusal(repository: &Repository<'_>, upload: &Operation) -> bool {
+    let mut earlier = repository.operations.iter().filter(|other| other.end_us < upload.start_us);
+    earlier.any(|other| other.answer == upload.answer && other.call == upload.call)
+}
+
+/// Whether the node that served an old URL had to know that its file was purged.
+fn outlived_a_purge(
+    repository: &Repository<'_>,
+    faults: &[Fault],
+    revisit: &Operation,
+    content: Id,
+) -> bool {
+    let cut_off = faults.iter().any(|fault| {
+        !(fault.role.starts_with("ceph") || fault.role == "legacy-hub")
+            && fault.start_us <= revisit.end_us + CLOCK_SLACK_US
+            && revisit.start_us <= fault.end_us + CLOCK_SLACK_US
+    });
+    let writes = repository.operations.iter().filter_map(|write| match write.call {
+        Call::Upload { content: other, .. } | Call::Copy { content: other } if other == content => {
+            write.effect_us()
+        }
+        _ => None,
+    });
+    let writes: Vec<_> = writes.collect();
+    let binds = |purge: &&Operation| {
+        let lag_us = if purge.server == revisit.server { 0 } else { PURGE_LAG.as_micros() as u64 };
+        purge.call == Call::Purge { content }
+            && purge.acknowledged()
+            && purge.end_us + lag_us <= revisit.start_us
+            && !overlaps(&writes, &(purge.start_us..revisit.end_us))
+    };
+    let prompt = revisit.end_us - revisit.start_us < METADATA_PATIENCE_US;
+    prompt && !cut_off && repository.operations.iter().any(binds)
 }

@@ -127,7 +127,9 @@ impl<'a> Registers<'a> {
                 self.write(operation, Key::Exists(name), PRESENT);
                 self.write(operation, Key::Head(name), Some(*target));
             }
-            Call::Upload { content, .. } => self.write(operation, Key::File(*content), PRESENT),
+            Call::Upload { content, .. } | Call::Copy { content } => {
+                self.write(operation, Key::File(*content), PRESENT);
+            }
             Call::Purge { content } => self.write(operation, Key::File(*content), None),
             Call::Commit(Commit { title, branch, changes, .. }) => {
                 for (path, content) in changes {
@@ -194,7 +196,9 @@ impl<'a> Registers<'a> {
             }
             (Call::CreateRef { target, .. }, _) if gone => reads.push((Key::Commit(*target), None)),
             (Call::DeleteRef { name }, _) if gone => reads.push((Key::Exists(name), None)),
-            (Call::Locate { content }, Answer::Done) => reads.push((Key::File(*content), PRESENT)),
+            (Call::Locate { content }, Answer::Done) => {
+                reads.push((Key::File(*content), PRESENT));
+            }
             (Call::Locate { content } | Call::Purge { content }, _) if missing => {
                 reads.push((Key::File(*content), None));
             }

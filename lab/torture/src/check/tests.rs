@@ -20,6 +20,7 @@ fn broken_under(fault: Option<&str>, steps: &[Step]) -> Vec<Promise> {
         target: "node-0".into(),
         start_us: 0,
         end_us: 1_000,
+        damaged_us: (kind == "flipped-bits").then_some(12),
     }));
     let steps = [&[(Call::CreateRepository, Answer::Done)], steps].concat();
     for (start_us, (call, answer)) in (0..).step_by(10).zip(steps) {
@@ -54,7 +55,10 @@ fn refused(status: u16, step: Step) -> Step {
 }
 
 fn upload(content: u64) -> Step {
-    (Call::Upload { content: Id(content), protocol: Protocol::Chunks }, Answer::Done)
+    (
+        Call::Upload { content: Id(content), protocol: Protocol::Chunks, offered: false },
+        Answer::Done,
+    )
 }
 
 fn purge(content: u64) -> Step {
@@ -161,6 +165,20 @@ fn a_purge_hides_its_own_file_and_no_other() {
 }
 
 #[test]
+fn a_copy_is_saved_and_a_purge_ends_download_urls() {
+    let copy = (Call::Copy { content: Id(1) }, Answer::Done);
+    assert_eq!(broken(&[copy.clone(), locate(1)]), []);
+    assert_eq!(broken(&[copy.clone(), with(Answer::NoEntry, locate(1))]), [Promise::Saved]);
+    assert_eq!(broken(&[with(Answer::NoEntry, copy), locate(1)]), [Promise::Deleted]);
+    let revisit = (Call::Revisit { content: Id(1) }, Answer::Done);
+    let after_purge =
+        |steps: &[Step]| broken_under(None, &[&[upload(1), purge(1)], steps].concat());
+    assert_eq!(after_purge(&[refused(403, revisit.clone())]), []);
+    assert_eq!(after_purge(&[upload(1), revisit.clone()]), []);
+    assert_eq!(after_purge(&[revisit]), [Promise::Deleted]);
+}
+
+#[test]
 fn a_repository_made_again_inherits_nothing() {
     let again = [(Call::DeleteRepository, Answer::Done), (Call::CreateRepository, Answer::Done)];
     let then = |step| broken(&[&[upload(7), commit(1)], &again[..], &[step]].concat());
@@ -202,6 +220,17 @@ fn a_tree_that_shows_half_a_commit_is_not_atomic() {
 fn only_a_clock_jump_may_end_an_honest_upload() {
     assert_eq!(broken(&[refused(400, upload(1))]), [Promise::Reachable]);
     assert_eq!(broken_under(Some("clock-jump"), &[refused(400, upload(1))]), []);
+}
+
+#[test]
+fn damage_excuses_one_refusal_of_chunks_that_were_not_sent_since() {
+    let offered = Call::Upload { content: Id(1), protocol: Protocol::Chunks, offered: true };
+    let (offered, sent) = (refused(400, (offered, Answer::Done)), refused(400, upload(1)));
+    let under_damage = |steps: &[Step]| broken_under(Some("flipped-bits"), steps);
+    assert_eq!(under_damage(&[sent.clone(), offered.clone()]), []);
+    assert_eq!(under_damage(&[offered.clone(), sent]), [Promise::Reachable]);
+    assert_eq!(under_damage(&[offered.clone(), offered.clone()]), [Promise::Served]);
+    assert_eq!(broken(&[offered]), [Promise::Reachable]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -10,7 +11,7 @@ use lab_tools::Debian;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::ioctl::{Setter, ioctl, opcode};
 
 use crate::stage::sandbox::{command, run};
@@ -42,7 +43,7 @@ impl Disk {
 
     async fn mount(&self) -> Result<()> {
         // The journal would otherwise commit every five seconds, and cover up a missing fsync.
-        let flags = ["-o", "loop,commit=600,noinit_itable"];
+        let flags = ["-o", "loop,discard,commit=600,noinit_itable"];
         run(command("mount", &flags, &[&self.image, &self.folder])).await.map(drop)
     }
 
@@ -93,14 +94,27 @@ pub(super) async fn copy(from: &Path, to: &Path) -> Result<()> {
 
 /// Flips bits in the files under a folder, and says where.
 pub(super) fn rot(folder: &Path, random: &mut StdRng) -> Vec<(PathBuf, u64)> {
-    let files = files_under(folder);
+    let files: Vec<_> =
+        files_under(folder).into_iter().map(|path| (written(&path), path)).collect();
     let mut flips = Vec::new();
     for _ in 0..FLIPS {
-        let Some((path, bytes)) = files.choose(random) else { break };
-        let offset = random.random_range(0..*bytes);
+        let Some((extents, path)) = files.choose(random) else { break };
+        let extent = extents.choose_weighted(random, |extent| extent.end - extent.start);
+        let Ok(offset) = extent.map(|extent| random.random_range(extent.clone())) else { continue };
         flips.extend(flip(path, offset).ok().map(|()| (path.clone(), offset)));
     }
     flips
+}
+
+/// The parts of a file that hold data. A storage daemon's file is nearly all holes.
+fn written(path: &Path) -> Vec<Range<u64>> {
+    let (file, mut end) = (File::open(path).ok(), 0);
+    let next_extent = || {
+        let start = seek(file.as_ref()?, SeekFrom::Data(end)).ok()?;
+        end = seek(file.as_ref()?, SeekFrom::Hole(start)).ok()?;
+        Some(start..end)
+    };
+    std::iter::from_fn(next_extent).collect()
 }
 
 /// Flips one bit, or flips it back. It fails if the file has gone meanwhile.
@@ -112,14 +126,12 @@ pub(super) fn flip(path: &Path, offset: u64) -> std::io::Result<()> {
     file.sync_data()
 }
 
-fn files_under(folder: &Path) -> Vec<(PathBuf, u64)> {
+fn files_under(folder: &Path) -> Vec<PathBuf> {
     let mut files = Vec::new();
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
         match entry.metadata() {
             Ok(about) if about.is_dir() => files.extend(files_under(&entry.path())),
-            Ok(about) if about.is_file() && about.len() > 0 => {
-                files.push((entry.path(), about.len()))
-            }
+            Ok(about) if about.is_file() && about.len() > 0 => files.push(entry.path()),
             _ => {}
         }
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -36,6 +37,8 @@ pub(crate) struct Nemesis<'a> {
     network: Option<Network>,
     /// By data directory, which the nodes of an embedded store share.
     disks: BTreeMap<PathBuf, Disk>,
+    /// When a fault that is in progress on a member finished damaging the only copy of packs.
+    damaged_us: Mutex<BTreeMap<String, u64>>,
     /// A blackout holds this alone.
     turn: RwLock<()>,
 }
@@ -74,6 +77,7 @@ impl<'a> Nemesis<'a> {
             kinds,
             network: None,
             disks: BTreeMap::new(),
+            damaged_us: Mutex::default(),
             turn: RwLock::new(()),
         };
         if nemesis.kinds.iter().any(|kind| kind.needs_own_disks()) {
@@ -109,6 +113,8 @@ impl<'a> Nemesis<'a> {
             deck.extend(kinds.map(|&kind| (kind, role)));
         }
         deck.shuffle(&mut random);
+        // Ceph refills a disk long after its daemon serves again, so all damage goes to one.
+        let bad_osd = self.stage.with_role(Role::Osd).choose(&mut random).copied();
         for &(kind, role) in deck.iter().cycle() {
             // Nodes have the most kinds of fault, and a fault elsewhere tends to stall them all.
             let longest_rest_s = if role == Role::Node { 4.0 } else { 14.0 };
@@ -118,8 +124,10 @@ impl<'a> Nemesis<'a> {
                 break;
             }
             tokio::time::sleep_until(rested).await;
-            let member =
-                *self.stage.with_role(role).choose(&mut random).expect("the role is present");
+            let member = match bad_osd {
+                Some(osd) if role == Role::Osd && kind.damages_a_disk() => osd,
+                _ => *self.stage.with_role(role).choose(&mut random).expect("the role is present"),
+            };
             let _turn = match kind {
                 Kind::Blackout => (Some(self.turn.write().await), None),
                 _ => (None, Some(self.turn.read().await)),
@@ -133,7 +141,15 @@ impl<'a> Nemesis<'a> {
             let start_us = self.recorder.now_us();
             let struck = self.strike(kind, member, &mut random).await;
             let end_us = self.recorder.now_us();
-            self.recorder.fault(Fault { kind: kind.name(), role, target, start_us, end_us });
+            let damaged_us = self.damaged_us.lock().remove(&member.name);
+            self.recorder.fault(Fault {
+                kind: kind.name(),
+                role,
+                target,
+                start_us,
+                end_us,
+                damaged_us,
+            });
             struck.with_context(|| format!("{} of {}", kind.name(), member.name))?;
         }
         Ok(())
@@ -177,6 +193,11 @@ impl<'a> Nemesis<'a> {
                 let copied = disk::copy(&member.data, &snapshot).await;
                 stage.signal(member, Signal::CONT);
                 copied?;
+                if member.role == Role::Osd {
+                    // Only a copy from before the daemon's last start is promised to be noticed.
+                    stage.kill(&[member]).await?;
+                    stage.revive(&[member]).await?;
+                }
                 sleep(long / 2).await;
                 stage.kill(&[member]).await?;
                 disk::copy(&snapshot, &member.data).await?;
@@ -191,12 +212,20 @@ impl<'a> Nemesis<'a> {
                 // These are the only copies, so the bits flip back. Meanwhile they must neither
                 // be served nor spread.
                 let flips = disk::rot(&member.data.join("objects"), random);
+                self.damaged_us.lock().insert(member.name.clone(), self.recorder.now_us());
                 sleep(long / 2).await;
                 flips.iter().for_each(|(path, offset)| _ = disk::flip(path, *offset));
             }
-            Kind::FlippedBits => {
+            Kind::FlippedBits if member.role == Role::Node => {
                 disk::rot(&member.data, random);
                 sleep(brief).await;
+            }
+            Kind::FlippedBits => {
+                // It serves from the bad disk, which is then replaced, lest two be bad at once.
+                disk::rot(&member.data, random);
+                sleep(long).await;
+                stage.kill(&[member]).await?;
+                disk::empty(&member.data).await?;
             }
             Kind::ClockJump => {
                 self.set_clock(member, CLOCK_JUMPS.choose(random).expect("there are jumps"))?;

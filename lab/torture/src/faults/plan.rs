@@ -43,6 +43,10 @@ impl Kind {
         matches!(self, Self::FullDisk | Self::PowerLoss | Self::Blackout)
     }
 
+    pub(super) fn damages_a_disk(self) -> bool {
+        matches!(self, Self::OldDisk | Self::EmptyDisk | Self::FlippedBits)
+    }
+
     pub(super) fn needs_own_network(self) -> bool {
         matches!(self, Self::Partition | Self::OneWayPartition)
     }
@@ -50,17 +54,18 @@ impl Kind {
     /// Whether the system claims to survive this fault on this role.
     pub(super) fn applies(self, role: Role, embedded: bool) -> bool {
         match (self, role) {
-            (Self::Kill | Self::Pause | Self::Partition | Self::OneWayPartition, _) => true,
-            (Self::Restart | Self::FlippedBits | Self::Blackout, Role::Node) => true,
+            (Self::Kill | Self::Restart | Self::Pause, _) => true,
+            (Self::Partition | Self::OneWayPartition, _) => true,
+            (Self::Blackout, _) => role == Role::Node,
             // etcd does not get its time from the C library, where the jumps are made.
-            (Self::ClockJump, Role::Node | Role::Legacy) => true,
-            (Self::FullDisk | Self::PowerLoss, Role::Node | Role::Legacy | Role::Etcd) => true,
-            // The embedded store and the legacy hub have one copy of everything, and Ceph does not
-            // claim to notice a disk that has gone back in time.
-            (Self::OldDisk | Self::EmptyDisk, Role::Node) => !embedded,
-            (Self::OldDisk | Self::EmptyDisk, Role::Etcd) => true,
-            (Self::EmptyDisk, Role::Osd | Role::Monitor) => true,
-            _ => false,
+            (Self::ClockJump, _) => role != Role::Etcd,
+            // The other faults need a disk.
+            (_, Role::S3Gateway) => false,
+            (Self::FullDisk | Self::PowerLoss, _) => true,
+            // The legacy hub and the embedded store have one copy of everything.
+            (_, Role::Legacy) => false,
+            (Self::OldDisk | Self::EmptyDisk, _) => !embedded,
+            (Self::FlippedBits, _) => true,
         }
     }
 }

@@ -65,8 +65,16 @@ pub enum Call {
     CreateRef { name: String, target: Id },
     /// Deletes a branch or a tag.
     DeleteRef { name: String },
-    /// Stores a file, from the first request to the acknowledgement.
-    Upload { content: Id, protocol: Protocol },
+    /// Stores a file, from the first request to the acknowledgement. It may leave out chunks that
+    /// the server `offered`.
+    Upload {
+        content: Id,
+        protocol: Protocol,
+        #[serde(default)]
+        offered: bool,
+    },
+    /// Takes a file from another repository, which may decline.
+    Copy { content: Id },
     /// Deletes a file for good.
     Purge { content: Id },
     /// Changes paths on a branch.
@@ -85,6 +93,8 @@ pub enum Call {
     Locate { content: Id },
     /// Downloads a file or a range. It starts when the request that gave its URL started.
     Fetch { content: Id, protocol: Protocol, range: Option<Range<u64>> },
+    /// Asks again for a download URL that a gateway gave out earlier.
+    Revisit { content: Id },
     /// An outsider tries for private data, in the named way.
     Probe { attack: String },
 }
@@ -171,6 +181,9 @@ pub struct Fault {
     pub start_us: u64,
     /// When it ended.
     pub end_us: u64,
+    /// If it damaged the store's only copy of some packs, when it had finished doing so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub damaged_us: Option<u64>,
 }
 
 impl Operation {
@@ -206,6 +219,7 @@ impl Call {
                 | Self::CreateRef { .. }
                 | Self::DeleteRef { .. }
                 | Self::Upload { .. }
+                | Self::Copy { .. }
                 | Self::Purge { .. }
                 | Self::Commit(_)
         )

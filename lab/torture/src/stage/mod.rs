@@ -9,36 +9,20 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use lab_cluster::{
-    ADMIN_TOKEN, Cluster, LEGACY_TOKEN, Launch, Lifetime, Options, Plan, Process, ProcessEntry,
-    Ready, Shape, binary, free_address,
+    Cluster, LEGACY_TOKEN, Launch, Lifetime, Options, Plan, Process, ProcessEntry, Ready, Shape,
+    binary, free_address,
 };
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
 
-use crate::check::UPLOAD_TIMEOUT;
+use crate::run;
+use crate::settings::settings;
 use crate::workload::Access;
 
 const OWNER_TOKEN: &str = "torture-owner-token";
 const OUTSIDER_TOKEN: &str = "torture-outsider-token";
 const DRAIN_PATIENCE: Duration = Duration::from_secs(90);
-
-/// Every node's settings. Caches are small, so that they hide no lost pack, and every lease is
-/// shorter than the longer pauses.
-fn settings() -> [(String, String); 8] {
-    let upload_timeout = humantime::format_duration(UPLOAD_TIMEOUT).to_string();
-    [
-        ("TESSERA_CACHE_MEMORY", "16MiB"),
-        ("TESSERA_UPLOAD_TIMEOUT", &upload_timeout),
-        ("TESSERA_MIGRATION_LEASE", "3s"),
-        ("TESSERA_LEGACY_TOKEN_LIFETIME", "5s"),
-        ("TESSERA_SCRUB_INTERVAL", "20s"),
-        ("TESSERA_DRAIN_TIMEOUT", "30s"),
-        ("TESSERA_ADMIN_TOKEN", ADMIN_TOKEN),
-        ("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN),
-    ]
-    .map(|(name, value)| (name.to_owned(), value.to_owned()))
-}
 
 /// What a process is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,7 +82,8 @@ impl Role {
 
 impl Stage {
     /// Decides every name, folder and address, and starts nothing.
-    pub(crate) fn lay_out(folder: &Path, embedded: bool, nodes: usize) -> Result<Self> {
+    pub(crate) fn lay_out(folder: &Path, options: &run::Options) -> Result<Self> {
+        let (nodes, seed) = (options.nodes, options.shape.seed);
         std::fs::create_dir_all(folder.join("logs"))?;
         let legacy_address = free_address()?;
         let mut stage = Self {
@@ -117,14 +102,19 @@ impl Stage {
         let legacy = stage
             .launch("legacy-hub", "tessera-lab")?
             .args(["legacy-hub", "--listen", &legacy_address.to_string(), "--page-size", "50"])
+            .args(["--commit-delay", &humantime::format_duration(options.commit_delay).to_string()])
+            // Gateways then have to pass the larger files on in parts.
+            .args(["--multipart-threshold", "4MB", "--part-size", "3MB"])
             .args(["--operator-token", LEGACY_TOKEN, "--user", &format!("owner:{OWNER_TOKEN}")])
             .args(["--user", &format!("outsider:{OUTSIDER_TOKEN}")])
             .ready_when(Ready::Listening(legacy_address));
         stage.add(Role::Legacy, legacy, "legacy-hub")?;
-        if embedded {
-            (0..nodes).try_for_each(|number| stage.add_embedded_node(&format!("node-{number}")))?;
+        if options.embedded {
+            for number in 0..nodes {
+                stage.add_embedded_node(&format!("node-{number}"), seed)?;
+            }
         } else {
-            stage.add_cluster(nodes)?;
+            stage.add_cluster(nodes, seed)?;
         }
         Ok(stage)
     }
@@ -141,21 +131,21 @@ impl Stage {
         Ok(())
     }
 
-    fn add_embedded_node(&mut self, name: &str) -> Result<()> {
+    fn add_embedded_node(&mut self, name: &str, seed: u64) -> Result<()> {
         let (address, admin_address) = (free_address()?.to_string(), free_address()?.to_string());
         let launch = self
             .launch(name, "tessera")?
             .args(["serve", "--listen", &address, "--admin-listen", &admin_address])
             .args(["--legacy", &self.legacy_url])
-            .envs(settings())
+            .envs(settings(seed))
             .ready_when(Ready::Answering(format!("http://{address}/health/ready")));
         self.access.gateways.push(format!("http://{address}"));
         self.admin_urls.push(format!("http://{admin_address}"));
         self.add(Role::Node, launch, "store")
     }
 
-    fn add_cluster(&mut self, nodes: usize) -> Result<()> {
-        let (legacy, environment) = (Some(self.legacy_url.clone()), settings().into());
+    fn add_cluster(&mut self, nodes: usize, seed: u64) -> Result<()> {
+        let (legacy, environment) = (Some(self.legacy_url.clone()), settings(seed));
         let options = Options { legacy, environment, ..Options::default() };
         let plan = Plan::on_this_machine(Shape { nodes, ..Shape::default() }, options)?;
         let cluster = Cluster::lay_out(&self.folder, plan, Lifetime::Ours)?;

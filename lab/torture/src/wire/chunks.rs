@@ -10,8 +10,11 @@ use tessera_chunking::{Chunker, Hash, TreeHasher, verification_hash};
 use tessera_xet::xorb::{self, Scheme};
 use tessera_xet::{DedupAnswer, ListedFile, Shard, Term, reconstruction};
 
-use super::{File, Step, Wire, json, malformed, send, text};
+use super::{File, Step, Wire, json, malformed, send, shortened, text};
 use crate::history::{Answer, MAIN};
+
+/// No chunk is over 128 KiB, so this many stay under a pack's 64 MiB.
+const PACK_CHUNKS: usize = 500;
 
 /// The right to use the chunk API.
 struct Ticket {
@@ -23,6 +26,8 @@ struct Ticket {
 pub(crate) struct PendingShard {
     ticket: Ticket,
     shard: Shard,
+    /// Whether it names chunks that it did not send.
+    pub offered: bool,
 }
 
 struct Chunk {
@@ -68,15 +73,18 @@ impl Wire {
         let ticket = self.ticket("write").await?;
         let chunks = cut(file);
         let places = self.offered(&ticket, &chunks).await?;
-        let new = || chunks.iter().zip(&places).filter(|(_, place)| place.is_none());
-        let new_pack = tree(new().map(|(chunk, _)| chunk)).pack_hash();
-        if new().next().is_some() {
-            let body = xorb::encode(new().map(|(chunk, _)| &chunk.bytes), Scheme::Raw);
-            let route = format!("v1/xorbs/default/{new_pack}");
+        let new = chunks.iter().zip(&places).filter(|(_, place)| place.is_none());
+        let new: Vec<&Chunk> = new.map(|(chunk, _)| chunk).collect();
+        let (mut new_places, offered) = (Vec::new(), new.len() < chunks.len());
+        for chunks in new.chunks(PACK_CHUNKS) {
+            let pack = tree(chunks.iter().copied()).pack_hash();
+            let body = xorb::encode(chunks.iter().map(|chunk| &chunk.bytes), Scheme::Raw);
+            let route = format!("v1/xorbs/default/{pack}");
             send(self.chunk_api(&ticket, Method::POST, &route).body(body)).await?;
+            new_places.extend((0..chunks.len() as u32).map(|number| (pack, number)));
         }
 
-        let mut new_places = (0..).map(|number| (new_pack, number));
+        let mut new_places = new_places.into_iter();
         let places = places.iter().filter_map(|place| place.or_else(|| new_places.next()));
         let placed: Vec<(&Chunk, (Hash, u32))> = chunks.iter().zip(places).collect();
         let runs = placed.chunk_by(|(_, (pack, number)), (_, next)| *next == (*pack, number + 1));
@@ -91,7 +99,11 @@ impl Wire {
         });
         let hash = tree(chunks.iter()).file_hash();
         let listed = ListedFile { hash, terms: terms.collect(), sha256: Some(file.sha256) };
-        Ok(PendingShard { ticket, shard: Shard { files: vec![listed], packs: Vec::new() } })
+        Ok(PendingShard {
+            ticket,
+            shard: Shard { files: vec![listed], packs: Vec::new() },
+            offered,
+        })
     }
 
     /// Ends an upload by the route of old clients, or by the `streamed` one of the newest.
@@ -107,7 +119,7 @@ impl Wire {
         match (last["type"].as_str(), last["retryable"].as_bool()) {
             (Some("result"), _) => Ok(Answer::Done),
             (Some("error"), Some(false)) => {
-                Err(Answer::Refused { status: 400, message: last["message"].to_string() })
+                Err(Answer::Refused { status: 400, message: shortened(text(&last["message"])?) })
             }
             _ => Err(Answer::Lost(last.to_string())),
         }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use sha1::{Digest, Sha1};
 use tessera_chunking::Sha256;
 
-use super::{Step, Wire, id, json, malformed, send, text};
+use super::{Step, Wire, id, json, list, malformed, send, text};
 use crate::content::Recipe;
 use crate::history::{Answer, Id};
 
@@ -31,6 +31,24 @@ pub(crate) struct Location {
     /// Absent if the server does not redirect, as the legacy hub does not for inline files.
     pub url: Option<String>,
     pub xet_hash: Option<String>,
+}
+
+/// Where a batch says to send a file, or to fetch it.
+#[derive(Clone)]
+pub(crate) struct Action {
+    pub url: String,
+    /// The size of a part and each part's URL, if the server asks for parts.
+    parts: Option<(usize, Vec<String>)>,
+}
+
+impl Action {
+    fn parse(action: &Value) -> Step<Self> {
+        let header = &action["header"];
+        let part_bytes = header["chunk_size"].as_str().and_then(|bytes| bytes.parse().ok());
+        let urls = (1..).map_while(|part| Some(header[format!("{part:05}")].as_str()?.to_owned()));
+        let parts = part_bytes.map(|bytes| (bytes, urls.collect()));
+        Ok(Self { url: text(&action["href"])?.to_owned(), parts })
+    }
 }
 
 impl File {
@@ -75,10 +93,10 @@ impl Wire {
         })
     }
 
-    /// The URL for an `upload` or a `download`. An upload has none if the file exists.
-    pub(crate) async fn batch(&self, operation: &str, file: &File) -> Step<Option<String>> {
-        let objects = [file.pointer()];
-        let body = json!({ "operation": operation, "transfers": ["basic"], "objects": objects });
+    /// Asks how to `upload` or to `download`. There is nothing to do for an upload that exists.
+    pub(crate) async fn batch(&self, operation: &str, file: &File) -> Step<Option<Action>> {
+        let (objects, transfers) = ([file.pointer()], ["basic", "multipart"]);
+        let body = json!({ "operation": operation, "transfers": transfers, "objects": objects });
         let request = self.web(Method::POST, ".git/info/lfs/objects/batch");
         let request = request.header("content-type", "application/vnd.git-lfs+json");
         let reply = json(request.body(body.to_string())).await?;
@@ -88,13 +106,38 @@ impl Wire {
             (Some(404 | 410), _) => Err(Answer::NoEntry),
             (Some(status), _) => Err(Answer::Refused { status: status as u16, message }),
             (None, Value::Null) if operation == "upload" && object.is_object() => Ok(None),
-            (None, actions) => Ok(Some(text(&actions[operation]["href"])?.to_owned())),
+            (None, actions) => Action::parse(&actions[operation]).map(Some),
         }
     }
 
-    pub(crate) async fn put(&self, url: &str, file: &File) -> Step<Answer> {
-        send(self.http.put(self.rehost(url)).body(file.bytes())).await?;
-        Ok(Answer::Done)
+    pub(crate) async fn put(&self, action: &Action, file: &File) -> Step<Answer> {
+        let (url, bytes) = (self.rehost(&action.url), file.bytes());
+        let Some((part_bytes, urls)) = &action.parts else {
+            return send(self.http.put(url).body(bytes)).await.map(|_| Answer::Done);
+        };
+        let mut parts = Vec::new();
+        for (part, url) in bytes.chunks(*part_bytes).zip(urls) {
+            let reply = send(self.http.put(self.rehost(url)).body(part.to_vec())).await?;
+            parts.push(json!({ "partNumber": parts.len() + 1, "etag": reply.header("etag") }));
+        }
+        let completion = json!({ "oid": file.sha256.to_string(), "parts": parts });
+        send(self.http.post(url).json(&completion)).await.map(|_| Answer::Done)
+    }
+
+    /// Asks the repository `source` to give this one a file, so that no bytes move.
+    pub(crate) async fn copy(&self, source: &str, file: &File) -> Step<Answer> {
+        let (kind, name) = self.repository.split_once("s/").expect("a name begins with its kind");
+        let files = [json!({ "sha256": file.sha256.to_string() })];
+        let body = json!({ "target": { "type": kind, "name": name }, "files": files });
+        let source = Self { repository: source.to_owned(), ..self.clone() };
+        match json(source.api(Method::POST, "lfs-files/duplicate").json(&body)).await {
+            Ok(reply) if list(&reply["failed"])?.is_empty() => Ok(Answer::Done),
+            // The source may lack the file, be gone, or not have been migrated yet.
+            Ok(_) | Err(Answer::NoRepository | Answer::Refused { status: 409, .. }) => {
+                Err(Answer::NoEntry)
+            }
+            Err(answer) => Err(answer),
+        }
     }
 
     pub(crate) async fn get(

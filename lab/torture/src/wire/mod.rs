@@ -66,7 +66,7 @@ impl Wire {
     }
 
     /// A URL that another server gave out, pointed at this one.
-    fn rehost(&self, url: &str) -> String {
+    pub(crate) fn rehost(&self, url: &str) -> String {
         format!("{}/{}", self.server, url.splitn(4, '/').nth(3).unwrap_or_default())
     }
 }
@@ -83,7 +83,7 @@ async fn send(request: RequestBuilder) -> Step<Reply> {
         return Ok(reply);
     }
     let body = String::from_utf8_lossy(&reply.body);
-    let message = format!("{:.300}", reply.header("x-error-message").unwrap_or(&body));
+    let message = shortened(reply.header("x-error-message").unwrap_or(&body));
     Err(match (status.as_u16(), reply.header("x-error-code")) {
         (408 | 429 | 500.., _) => Answer::Lost(format!("{status}: {message}")),
         (404, Some("RepoNotFound")) => Answer::NoRepository,
@@ -91,6 +91,10 @@ async fn send(request: RequestBuilder) -> Step<Reply> {
         (404, Some("EntryNotFound")) => Answer::NoEntry,
         (status, _) => Answer::Refused { status, message },
     })
+}
+
+fn shortened(message: &str) -> String {
+    format!("{message:.300}")
 }
 
 async fn json(request: RequestBuilder) -> Step<Value> {

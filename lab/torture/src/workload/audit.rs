@@ -29,7 +29,9 @@ impl Load {
         for operation in &history.operations {
             let sent = repositories.entry(&operation.repository).or_default();
             match &operation.call {
-                Call::Upload { content, .. } => _ = sent.files.insert(*content, recipes[content]),
+                Call::Upload { content, .. } | Call::Copy { content } => {
+                    sent.files.insert(*content, recipes[content]);
+                }
                 Call::Commit(commit) => {
                     let contents = commit.changes.iter().filter_map(|(_, content)| *content);
                     let inline = contents.filter(|&content| Some(content) != commit.uploaded);

@@ -26,6 +26,8 @@ pub(super) struct Notes {
     pub files: HashMap<Id, File>,
     /// Files that were uploaded, and may have been purged since.
     pub uploaded: Vec<File>,
+    /// How many more large files the repository is to get.
+    pub large_files_due: usize,
     /// Acknowledged commits of `main` in full, each with a path that it changed.
     pub commits: Vec<(String, String)>,
     /// The commit at which each branch was last seen.
@@ -121,28 +123,49 @@ impl Client {
         file
     }
 
-    /// Uploads a file, dawdling while the upload is open, and then going on through any gateway.
+    /// Uploads a file, and runs that again if it is refused, as the refusal says to.
     pub(super) async fn upload(
         &mut self,
         file: &File,
         protocol: Protocol,
         dawdle: Duration,
     ) -> bool {
+        let mut answer = self.try_upload(file, protocol, dawdle).await;
+        if matches!(answer, Answer::Refused { .. }) {
+            answer = self.try_upload(file, protocol, Duration::ZERO).await;
+        }
+        self.note_upload(file, answer)
+    }
+
+    /// Dawdles while the upload is open, and then goes on through any gateway.
+    async fn try_upload(&mut self, file: &File, protocol: Protocol, dawdle: Duration) -> Answer {
         let (begun, second, streamed) = (self.begin(), self.wire(), self.random.random());
+        let mut offered = false;
         let answer = async {
             if protocol == Protocol::Chunks {
                 let pending = begun.wire.send_chunks(file).await?;
+                offered = pending.offered;
                 tokio::time::sleep(dawdle).await;
                 return second.send_shard(pending, streamed).await;
             }
-            let Some(url) = begun.wire.batch("upload", file).await? else {
+            let Some(action) = begun.wire.batch("upload", file).await? else {
                 return Ok(Answer::Exists);
             };
             tokio::time::sleep(dawdle).await;
-            second.put(&url, file).await
+            second.put(&action, file).await
         };
-        let answer =
-            self.record(&begun, Call::Upload { content: file.id, protocol }, answer.await).await;
+        let answer = answer.await;
+        self.record(&begun, Call::Upload { content: file.id, protocol, offered }, answer).await
+    }
+
+    /// Has the store copy a file from the repository `source`.
+    pub(super) async fn copy(&mut self, source: &str, file: &File) -> bool {
+        let begun = self.begin();
+        let answer = begun.wire.copy(source, file).await;
+        self.note_upload(file, self.record(&begun, Call::Copy { content: file.id }, answer).await)
+    }
+
+    fn note_upload(&self, file: &File, answer: Answer) -> bool {
         let acknowledged = matches!(answer, Answer::Done | Answer::Exists);
         if acknowledged {
             self.notes.lock().uploaded.push(*file);
@@ -219,15 +242,25 @@ impl Client {
         self.record(&begun, Call::Fetch { content: file.id, protocol, range }, answer).await;
     }
 
-    /// Downloads a file by its hash. Says whether it was there, and right.
-    pub(super) async fn read_by_hash(&mut self, file: &File) -> bool {
+    /// Downloads a file by its hash. Returns its URL if it was there, and right.
+    pub(super) async fn read_by_hash(&mut self, file: &File) -> Option<String> {
         let begun = self.begin();
-        let url = begun.wire.batch("download", file).await;
-        self.record(&begun, Call::Locate { content: file.id }, url.clone().map(|_| Answer::Done))
-            .await;
-        let Ok(Some(url)) = url else { return false };
+        let action = begun.wire.batch("download", file).await;
+        let answer = action.clone().map(|_| Answer::Done);
+        self.record(&begun, Call::Locate { content: file.id }, answer).await;
+        let url = action.ok()??.url;
         let call = Call::Fetch { content: file.id, protocol: Protocol::WholeFile, range: None };
-        self.record(&begun, call, begun.wire.get(&url, file, None).await).await == Answer::Done
+        let answer = self.record(&begun, call, begun.wire.get(&url, file, None).await).await;
+        (answer == Answer::Done).then_some(url)
+    }
+
+    /// Asks any gateway for the first byte behind an old download URL, unless it is the legacy hub's.
+    pub(super) async fn revisit(&mut self, url: &str, file: &File) {
+        if self.load.access.gateways.iter().any(|gateway| url.starts_with(&format!("{gateway}/"))) {
+            let begun = self.begin();
+            let answer = begun.wire.get(&begun.wire.rehost(url), file, Some(0..1)).await;
+            self.record(&begun, Call::Revisit { content: file.id }, answer).await;
+        }
     }
 
     /// Lists `main`, and returns its commits' ids in full, with their titles.
@@ -245,8 +278,10 @@ impl Client {
     fn range(&mut self, file: &File) -> Option<Range<u64>> {
         let size = file.recipe.size();
         let start = self.random.random_range(0..size);
-        let longest = 1 << self.random.random_range(0..20);
+        // Reading a large file whole as often as the others would leave time for nothing else.
+        let (scales, share) = if file.recipe.is_large() { (26, 0.97) } else { (20, 0.7) };
+        let longest = 1 << self.random.random_range(0..scales);
         let end = size.min(start + self.random.random_range(1..=longest));
-        (!self.audit && self.random.random_bool(0.7)).then_some(start..end)
+        (!self.audit && self.random.random_bool(share)).then_some(start..end)
     }
 }

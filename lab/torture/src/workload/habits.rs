@@ -5,9 +5,10 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::Traits;
 use super::client::Client;
-use crate::content::Recipe;
+use super::{LARGE_FILES, Traits};
+use crate::check::PURGE_LAG;
+use crate::content::{LARGE_BYTES, Recipe};
 use crate::history::{Answer, Call, Id, MAIN, Protocol, Revision};
 use crate::wire::File;
 
@@ -110,8 +111,14 @@ impl Client {
             }
             (Habit::MoveRef, _, Some((commit, _))) => self.move_ref(tag, &commit).await,
             // Only a file that still reads is purged, so that a damaged one stays for the audit.
-            (Habit::Purge, Some(file), _) if self.read_by_hash(&file).await => {
-                self.purge(file).await
+            (Habit::Purge, Some(file), _) => {
+                let Some(url) = self.read_by_hash(&file).await else { return };
+                self.purge(file).await;
+                self.revisit(&url, &file).await;
+                if self.random.random() {
+                    tokio::time::sleep(PURGE_LAG).await;
+                    self.revisit(&url, &file).await;
+                }
             }
             (Habit::RaceCollector, ..) => self.race_collector(traits).await,
             (Habit::Fork, ..) => self.fork(branch).await,
@@ -147,16 +154,32 @@ impl Client {
     }
 
     async fn push(&mut self, traits: &Traits, branch: &str) {
-        let recipe = self.recipe(traits.pool, traits.private);
+        let mut recipe = self.recipe(traits.pool, traits.private);
+        if self.large_file_is_due() {
+            recipe.own_bytes += LARGE_BYTES;
+            recipe.segments += 60;
+        }
         let file = self.make(recipe, false);
         let (protocol, dawdle) = (self.protocol(), self.dawdle(0.1));
         // git-lfs never commits through the API, and its uploads must last all the same.
         if self.upload(&file, protocol, dawdle).await && self.random.random_bool(0.85) {
             self.place(branch, file).await;
         }
-        if !traits.private {
-            self.load.publish(recipe);
+        if !traits.private && !recipe.is_large() {
+            self.load.publish(&self.repository, recipe);
         }
+    }
+
+    /// The first goes straight to the legacy hub, and the others are spread over the stint.
+    fn large_file_is_due(&mut self) -> bool {
+        let due = &mut self.notes.lock().large_files_due;
+        let now = if self.direct {
+            *due == LARGE_FILES
+        } else {
+            *due > 0 && self.random.random_bool(0.1)
+        };
+        *due -= usize::from(now);
+        now
     }
 
     /// Uploads and purges a file. Then, while the collector is at its chunks, relies on them again.
@@ -168,7 +191,7 @@ impl Client {
             return;
         }
         if !traits.private {
-            self.load.publish(recipe);
+            self.load.publish(&self.repository, recipe);
         }
         self.purge(doomed).await;
         tokio::time::sleep(self.dawdle(0.9)).await;
@@ -184,12 +207,14 @@ impl Client {
         }
     }
 
-    /// Uploads a file that another repository has, and may be purging.
+    /// Uploads or copies a file that another repository has, and may be purging.
     async fn fork(&mut self, branch: &str) {
-        let Some(recipe) = self.load.published(&mut self.random) else { return };
+        let Some((source, recipe)) = self.load.published(&mut self.random) else { return };
         let (file, protocol, dawdle) =
             (self.make(recipe, false), self.protocol(), self.dawdle(0.3));
-        if self.upload(&file, protocol, dawdle).await {
+        let copied =
+            source != self.repository && self.random.random() && self.copy(&source, &file).await;
+        if copied || self.upload(&file, protocol, dawdle).await {
             self.place(branch, file).await;
         }
     }

@@ -29,6 +29,8 @@ use crate::wire::{Wire, http_client};
 const LEGACY_ACTS: usize = 20;
 /// Forks are of the newest public files, which are the likeliest to be purged meanwhile.
 const FORKABLE_FILES: usize = 8;
+/// How many files that need several packs a repository gets, if it gets any.
+const LARGE_FILES: usize = 4;
 
 /// How to reach the store, as two of its users.
 #[derive(Clone, Debug, clap::Args)]
@@ -68,6 +70,9 @@ pub struct Shape {
     /// The share of acts that write.
     #[arg(long, default_value_t = 0.2)]
     pub write_share: f64,
+    /// One of this many repositories of the first team gets files that need several packs.
+    #[arg(long, default_value_t = 4)]
+    pub large_every: usize,
     /// How many collections run at once.
     #[arg(long, default_value_t = 2)]
     pub collectors: usize,
@@ -80,7 +85,7 @@ pub struct Load {
     http: reqwest::Client,
     owner: String,
     outsider_repository: String,
-    forkable: Mutex<VecDeque<Recipe>>,
+    forkable: Mutex<VecDeque<(String, Recipe)>>,
 }
 
 /// What sets one repository apart.
@@ -137,6 +142,9 @@ impl Load {
                 let mut assignments = Vec::new();
                 for stint in 0..stints {
                     let assignment = self.assign(shape, &format!("{team}-{stint}"), &mut random);
+                    if team == 0 && stint % shape.large_every == 1 {
+                        assignment.notes.lock().large_files_due = LARGE_FILES;
+                    }
                     // The others are born through a gateway.
                     if random.random_bool(0.85) {
                         self.fill(&assignment, legacy, random.random()).await?;
@@ -241,14 +249,14 @@ impl Load {
         }
     }
 
-    fn publish(&self, recipe: Recipe) {
+    fn publish(&self, repository: &str, recipe: Recipe) {
         let mut forkable = self.forkable.lock();
-        forkable.push_front(recipe);
+        forkable.push_front((repository.to_owned(), recipe));
         forkable.truncate(FORKABLE_FILES);
     }
 
-    fn published(&self, random: &mut StdRng) -> Option<Recipe> {
-        self.forkable.lock().get(random.random_range(0..FORKABLE_FILES)).copied()
+    fn published(&self, random: &mut StdRng) -> Option<(String, Recipe)> {
+        self.forkable.lock().get(random.random_range(0..FORKABLE_FILES)).cloned()
     }
 }
 

@@ -1,0 +1,26 @@
+//! How nodes are set up for a run.
+
+use std::collections::BTreeMap;
+
+use lab_cluster::{ADMIN_TOKEN, LEGACY_TOKEN};
+
+use crate::check::UPLOAD_TIMEOUT;
+
+/// Every node's variables. Caches are small, so that they hide no lost pack, and every lease is
+/// shorter than the longer pauses. The seed decides how caches are shared, and if there is one on disk.
+pub fn settings(seed: u64) -> BTreeMap<String, String> {
+    let upload_timeout = humantime::format_duration(UPLOAD_TIMEOUT).to_string();
+    let settings = [
+        ("TESSERA_CACHE_MEMORY", "16MiB"),
+        ("TESSERA_CACHE_DISK", if seed.is_multiple_of(3) { "0B" } else { "128MiB" }),
+        ("TESSERA_AFFINITY", if seed.is_multiple_of(4) { "redirect" } else { "peer" }),
+        ("TESSERA_UPLOAD_TIMEOUT", &upload_timeout),
+        ("TESSERA_MIGRATION_LEASE", "3s"),
+        ("TESSERA_LEGACY_TOKEN_LIFETIME", "5s"),
+        ("TESSERA_SCRUB_INTERVAL", "20s"),
+        ("TESSERA_DRAIN_TIMEOUT", "30s"),
+        ("TESSERA_ADMIN_TOKEN", ADMIN_TOKEN),
+        ("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN),
+    ];
+    settings.map(|(name, value)| (name.to_owned(), value.to_owned())).into()
+}
