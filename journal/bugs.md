@@ -22,3 +22,4 @@ test that would now fail without it. Add new ones at the end.
 | A gateway cut short a legacy file that failed its hash, and then gave the rest to a client that resumed, as wget does by itself. | Review | The gateway leaves the same mark as a worker, and a whole read that passes removes it. | `a_download_that_failed_its_hash_cannot_be_resumed_until_the_file_is_mended` |
 | `cluster start`, called straight after `kill -9`, took the dying etcd for a live one and started nothing. | Trying the contract as an outsider | A process that it did not launch is watched for a second first. | None; tried again by hand |
 | Two clusters with different `TMPDIR`s could take the same ports. | Two benchmarks at once | The locks lie in one place. | None |
+| The documents said that a download URL ends when its file is purged. A gateway that had just resolved the file went on serving it: 79 of 2,801 tries. | The torture run on 30 machines | The documents state the bound that the code keeps: a second, on other nodes. | `torture` demands that bound |
