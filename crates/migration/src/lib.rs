@@ -10,7 +10,7 @@
 //! | the switch | `switch.rs` |
 //! | which legacy repository a name stands for | `adopt.rs` |
 //! | copying files and history | `import/mod.rs` |
-//! | jobs, fairness and the rate limit | `work/mod.rs` |
+//! | jobs, fairness, demand and the rate limit | `work/mod.rs` |
 //! | plan, status and verify | `report/mod.rs` |
 //!
 //! The first three keep the promises, and are modelled in `models/switch.pml` and `import.pml`.

@@ -15,7 +15,7 @@ use tessera_metadata::{Key, Partition};
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, timeout};
 
-use super::{AccountStatus, Blocked, PARTITIONS_AT_ONCE, Remaining, Stage, Tally};
+use super::{AccountStatus, Blocked, Remaining, Stage, Tally};
 use crate::control::Control;
 use crate::progress::Progress;
 use crate::work::{Job, Task};
@@ -129,7 +129,7 @@ impl Migration {
             (Instant::now(), Timestamp::now(), self.current_control().await?);
         let (mut accounts, mut blocked) = (BTreeMap::<String, Tally>::new(), Vec::new());
         let partitions = stream::iter(self.metadata.partitions()).map(|each| self.facts_in(each));
-        let mut partitions = partitions.buffered(PARTITIONS_AT_ONCE).boxed();
+        let mut partitions = partitions.buffered(self.partitions_at_once()).boxed();
         while let Some(repositories) = partitions.try_next().await? {
             for (repository, facts) in repositories {
                 if let Some(account) =

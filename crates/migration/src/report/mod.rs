@@ -14,5 +14,9 @@ pub use figures::{
 pub use plan::Plan;
 pub use verify::{Finding, Verification};
 
-/// How many partitions a report reads at a time.
-const PARTITIONS_AT_ONCE: usize = 8;
+impl crate::Migration {
+    /// Few large partitions would fill memory, and thousands of small ones take long one by one.
+    fn partitions_at_once(&self) -> usize {
+        (self.metadata.partitions().len() / 32).clamp(8, 128)
+    }
+}

@@ -11,7 +11,6 @@ use crate::work::{Job, Task};
 use crate::{Goal, Migration, Result, Selection};
 
 const ACCOUNTS_SHOWN: usize = 50;
-const MOST_QUEUES_AT_ONCE: usize = 64;
 
 impl Migration {
     /// Whether workers have anything left to do for the selected repositories.
@@ -42,10 +41,12 @@ impl Migration {
 
     pub(super) async fn any_job(
         &self,
-        queues: Vec<Key<Job>>,
+        mut queues: Vec<Key<Job>>,
         wanted: fn(&Task) -> bool,
     ) -> Result<bool> {
-        // While there is work the first few answer, so the batches start small.
+        // While there is work, those on the board answer, so they go first and batches start small.
+        let noticed = self.noticed_partitions().await?;
+        queues.sort_by_key(|queue| !noticed.contains(&queue.partition()));
         let (mut queues, mut at_once) = (queues.into_iter().peekable(), 1);
         while queues.peek().is_some() {
             let looks = queues.by_ref().take(at_once).map(|queue| {
@@ -55,7 +56,7 @@ impl Migration {
             if try_join_all(looks).await?.contains(&true) {
                 return Ok(true);
             }
-            at_once = MOST_QUEUES_AT_ONCE.min(at_once * 2);
+            at_once = self.partitions_at_once().min(at_once * 2);
         }
         Ok(false)
     }

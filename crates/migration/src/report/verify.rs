@@ -102,8 +102,11 @@ impl Migration {
         }
         let (mut report, mut owners) = (Verification::default(), BTreeSet::new());
         let partitions = stream::iter(self.metadata.partitions());
-        let mut verdicts =
-            partitions.flat_map(|each| self.metadata.scan_all(Key::<Verdict>::new(each))).boxed();
+        let pages = partitions.map(|each| {
+            let verdicts = self.metadata.scan_all(Key::<Verdict>::new(each));
+            verdicts.collect::<Vec<_>>()
+        });
+        let mut verdicts = pages.buffered(self.partitions_at_once()).flat_map(stream::iter).boxed();
         while let Some((key, verdict)) = verdicts.try_next().await? {
             let (repository, verdict) = (String::from_utf8_lossy(key.suffix()), verdict.value);
             if verdict.round != round {

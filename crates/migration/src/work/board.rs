@@ -23,6 +23,7 @@ use crate::{Migration, Result};
 const POLL_SPACING: Duration = Duration::from_millis(20);
 const SHORTEST_POLL: Duration = Duration::from_millis(250);
 const POLLS_PER_PATROL: u32 = 8;
+pub(super) const PAGE_NOTICES: usize = 16;
 
 /// Says that a queue has a job. Notices sort by when it is due.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -89,6 +90,12 @@ impl Migration {
             self.news.notify_one();
         }
         Ok(())
+    }
+
+    /// The partitions of the first few notices.
+    pub(crate) async fn noticed_partitions(&self) -> Result<BTreeSet<Partition>> {
+        let page = self.metadata.scan(&Key::<Notice>::new(HOME), None, PAGE_NOTICES).await?;
+        Ok(page.into_iter().map(|(_, notice)| Partition(notice.value.partition)).collect())
     }
 
     /// Moves a notice to another time, or takes it down. Returns whether it was still as `seen`.

@@ -2,6 +2,9 @@
 //!
 //! Any number of nodes may run one, and any may vanish at any moment. Nothing that a job has
 //! stored is done again by whoever takes it next.
+//!
+//! `queue` holds the jobs, `board` says where, and `search` picks one. `demand` puts first what users
+//! are pulling. `pace` keeps to the operator's limit, and `courtesy` gives way to users below it.
 
 mod board;
 mod courtesy;

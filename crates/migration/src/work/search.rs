@@ -15,11 +15,10 @@ use tessera_runtime::{Timestamp, random};
 use tokio::time::Instant;
 
 use super::Job;
-use super::board::Notice;
+use super::board::{Notice, PAGE_NOTICES};
 use crate::control::HOME;
 use crate::{Migration, Result};
 
-const PAGE_NOTICES: usize = 16;
 const PAGE_JOBS: usize = 64;
 /// How many of one account's jobs are kept from one page.
 const JOBS_PER_ACCOUNT: usize = 16;
