@@ -23,3 +23,4 @@ test that would now fail without it. Add new ones at the end.
 | `cluster start`, called straight after `kill -9`, took the dying etcd for a live one and started nothing. | Trying the contract as an outsider | A process that it did not launch is watched for a second first. | None; tried again by hand |
 | Two clusters with different `TMPDIR`s could take the same ports. | Two benchmarks at once | The locks lie in one place. | None |
 | The documents said that a download URL ends when its file is purged. A gateway that had just resolved the file went on serving it: 79 of 2,801 tries. | The torture run on 30 machines | The documents state the bound that the code keeps: a second, on other nodes. | `torture` demands that bound |
+| A node that stopped cleanly could exit before SQLite had emptied its log (2 stops in 48). There a flipped bit reads as a torn write, and acknowledged commits vanish without an error. | `a_flipped_bit_in_the_metadata_is_not_believed` failed once | Closing waits for the writer's thread. After a crash the log remains, and so does that risk until the next start. | `a_closed_database_leaves_nothing_in_its_log` |

@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -40,8 +41,20 @@ const SCHEMA: &str = "
 /// An [`Engine`] in a SQLite file.
 pub struct SqliteEngine {
     changes: mpsc::Sender<WaitingChange>,
+    /// It comes after `changes`, whose end stops it.
+    _writer: Writer,
     readers: Arc<Readers>,
     reader_slots: Arc<Semaphore>,
+}
+
+/// Waits for the writer to close. A process that exited first would leave commits in the log,
+/// where SQLite takes a flipped bit for a torn write and silently drops all that follows it.
+struct Writer(Option<JoinHandle<()>>);
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        drop(self.0.take().map(JoinHandle::join));
+    }
 }
 
 struct WaitingChange {
@@ -75,9 +88,10 @@ impl SqliteEngine {
     fn start(path: PathBuf, writer: Connection) -> Result<Self> {
         let (changes, waiting) = mpsc::channel(MAX_WAITING_CHANGES);
         let thread = std::thread::Builder::new().name("sqlite-writer".into());
-        thread.spawn(move || write_until_closed(writer, waiting)).map_err(io_error)?;
+        let thread = thread.spawn(move || write_until_closed(writer, waiting)).map_err(io_error)?;
         let readers = Arc::new(Readers { path, idle: Mutex::default() });
-        Ok(Self { changes, readers, reader_slots: Arc::new(Semaphore::new(MAX_READERS)) })
+        let reader_slots = Arc::new(Semaphore::new(MAX_READERS));
+        Ok(Self { changes, _writer: Writer(Some(thread)), readers, reader_slots })
     }
 
     /// Runs `read` against one snapshot, off the async threads.
@@ -249,5 +263,15 @@ mod tests {
         assert_eq!(put("small", 10).await.unwrap(), Verdict::Committed);
         let found = engine.get_many(Partition(0), vec!["large".into(), "small".into()]).await;
         assert!(matches!(found.unwrap()[..], [None, Some(_)]));
+    }
+
+    #[test]
+    fn a_closed_database_leaves_nothing_in_its_log() {
+        let folder = tempfile::tempdir().unwrap();
+        let engine = SqliteEngine::open(folder.path().join("metadata.db")).unwrap();
+        let log = folder.path().join("metadata.db-wal");
+        assert!(log.exists());
+        drop(engine);
+        assert!(!log.exists());
     }
 }
