@@ -45,7 +45,7 @@ impl Default for Config {
             upload_memory_bytes: 4096 * MIB,
             spool_directory: std::env::temp_dir(),
             pack_bytes: 64 * MIB,
-            rewrite_percent: 3,
+            rewrite_percent: 0,
             instalment_bytes: 4096 * MIB,
             patience: Duration::from_secs(120),
         }

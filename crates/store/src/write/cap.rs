@@ -3,7 +3,7 @@
 //! Every stretch of a pack costs a cold reader a request, however short it is. A window's new
 //! chunks cost one anyway, so a short stretch that joins them is read for nothing. What is stored
 //! again is a fixed share of what is new, so no pattern of edits can make the cap dear.
-//! `journal/fragmentation.md` has the measurements.
+//! It is off unless asked for; `journal/fragmentation.md` says why.
 
 use std::collections::BTreeMap;
 

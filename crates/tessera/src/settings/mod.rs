@@ -135,7 +135,7 @@ pub(crate) struct Limits {
     pub(crate) upload_memory: u64,
     /// How much a whole-file upload may add to its new bytes by storing scattered chunks again, so
     /// that it is read in fewer requests
-    #[arg(long, env = "TESSERA_REWRITE_PERCENT", value_name = "PERCENT", default_value = "3")]
+    #[arg(long, env = "TESSERA_REWRITE_PERCENT", value_name = "PERCENT", default_value = "0")]
     pub(crate) rewrite_percent: u8,
     /// How far the work of uploads and migration gives way to pulls, from 0 to 19 as for `nice`
     #[arg(long, env = "TESSERA_UPLOAD_NICENESS", value_name = "N", default_value_t = 5)]
