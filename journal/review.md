@@ -47,6 +47,20 @@ the collector, which have models. They were all at the edges that no model cover
 - **An operator who skips a step.** With the hub off and `verify` not run, some requests hung.
 - **One file under two forms**, inline and large, which left a Xet hash that led nowhere.
 
+## A test of the checker that depended on luck
+
+A torture run with `BUG_CACHED_AUTHORITY` planted must report a stale read, and sometimes did not.
+The first guess was that the workers had stalled. The logs showed otherwise: on a busy machine a
+switch took 2 to 5 s, and by then its clients had moved on to another repository.
+
+| Clients stay for | Runs that reported a stale read | Reports in each such run |
+|---|---|---|
+| 5 s | 5 of 9 | 3 to 43 |
+| 10 s | 6 of 7 | 8 to 26 |
+| 30 s | 5 of 5 | 37 to 58 |
+
+The test now uses 30 s, and demands what it always did.
+
 ## Three limits, and why they stay
 
 **A range of a file that has not been copied yet cannot be verified.** The legacy hub has only the

@@ -46,10 +46,10 @@ async fn is_caught(bug: &str, promise: &str, arguments: &str) -> Result<()> {
     Ok(())
 }
 
-/// Such a gateway cannot answer once the legacy hub is off.
+/// A read is stale only after a switch, which takes seconds on a busy machine. So clients stay long.
 #[tokio::test]
 async fn a_gateway_that_caches_authority_is_caught() -> Result<()> {
-    is_caught("BUG_CACHED_AUTHORITY", "served", "--duration 15s --stint 5s").await
+    is_caught("BUG_CACHED_AUTHORITY", "fresh", "--duration 30s --stint 30s --teams 12").await
 }
 
 /// The bug shows only in a commit that a switch overtakes, so commits are many and slow.
