@@ -66,14 +66,16 @@ of their names, nor `TESSERA_PLANT`, nor `TESSERA_GATES`; it finds them in the d
 ## What it found
 
 One bug in the product: a forwarded commit could be applied anew to a later incarnation of its
-repository ([bugs](bugs.md)). After that was fixed, 100,000 new seeds of each of the four stories broke
-no promise on 4ab9558.
+repository ([bugs](bugs.md)). After that was fixed, 800,000 schedules broke no promise. Each round
+had new seeds, a quarter for each story, while the write path and migration were being changed:
+400,000 on 44c8897 and just before it, 200,000 on d23f27b, 100,000 on 9827b26 and 100,000 on e007286.
 
 One failure was the story's own. Its first draft let a seal's patience be 1,000 s, and then gave the
 migration 120 s to finish behind a dead worker's seal. The patience is now 10 s at most.
 
-It does not cover HTTP, the engines themselves, peers, clock jumps, damage and healing, or files of
-more than a few chunks. Scenarios and the torture test do.
+It does not cover HTTP, the engines themselves, peers, clock jumps, damage and healing, or large
+files, and so neither packs that fill on disk nor imports that wait for each other. Those are left to
+scenarios and the torture test.
 
 ## Fuzzing
 
