@@ -27,6 +27,8 @@ and charges the switch with their slowest request.
 | no added time | 17 / 38 ms | 17 / 41 ms | 0 |
 | 20 ms more | 116 / 145 ms | 107 / 128 ms | 0 |
 
+A second run, after the changes below, gave 25, 29, 131 and 133 ms at p99, and no failure.
+
 The target is 250 ms at p99. The pause grows by about five times the legacy hub's delay, so by this
 slope a hub that takes more than about 40 ms over each request would miss it.
 
@@ -59,6 +61,19 @@ family of fine-tunes waits for whichever of them began first.
 A job lies in its repository's partition, so it is queued in the same transaction as the change that
 calls for it, and deleted when done. A worker reads one page of a few queues, and leaps over the rest
 of each account, so that an account with one job is found as soon as one with a million.
+
+`tessera-lab measure many-repositories`, on one embedded node, in one run:
+
+| Switched | Processor time for each | Peak memory so far | A second |
+|---|---|---|---|
+| up to 100,000 | 10.6 ms | 859 MiB | 353 |
+| up to 200,000 | 10.0 ms | 925 MiB | 242 |
+| up to 300,000 | 11.3 ms | 1,020 MiB | 77 |
+| up to 400,000 | 9.7 ms | 1,020 MiB | 301 |
+
+The last quarter cost 0.97 of the second in time, and 1.10 in memory. The rates say little, since the
+machine's load average went from 60 to over 200 and back. The third quarter made us look for a cost
+that grows, and we found SQLite's writer waiting for a core nearly three times as long as it ran.
 
 ## Finding jobs with many workers
 
@@ -104,8 +119,8 @@ We did not measure migration on 16 and 128 separate machines here.
 
 ## Also learnt
 
-- `migrate status` read 4,096 partitions eight at a time, and each count took about 25 s on the busy
-  machine. It now reads 128 at a time, and `wait` looks first where the board says there are jobs.
+- `migrate wait` took 63 s over 8 s of work, because each count read 4,096 partitions eight at a time.
+  It now reads 128 at a time, and first where the board says there are jobs. A count takes 1.1 s.
 - A repository of a thousand 3 kB files was copied one file at a time. Files of up to 128 KiB now go
   eight at a time, since they have little to share.
 - The order within a strand, and what migration costs those who pull, have [their own entry](unswitched-reads.md).

@@ -87,3 +87,20 @@ nodes that are only gateways, and race the strand for the same chunks.
 
 The target is a p99 of at most 1.25 times that without migration. `tessera-lab measure migration-cost`
 plays the main job's pulls and pushes twice, with and without it.
+
+Each row pools three pairs of 20 s runs at 4 Gb/s, with the node, the legacy hub and the load on six
+cores. The figures are p99 with migration over p99 without. Niceness is `--upload-niceness`, and 5 is
+the default.
+
+| The six cores were | Niceness | All pulls | Ranges | Pulls of what had switched | Their ranges |
+|---|---|---|---|---|---|
+| ours alone | 5 | 0.98 | 0.98 | 1.09 | 0.95 |
+| ours alone | 19 | 1.16 | 1.12 | 1.20 | 0.95 |
+| shared with compilers | 0 | **1.42** | **1.76** | **1.61** | **1.88** |
+| shared with compilers | 5 | **1.55** | **1.71** | **1.68** | **1.73** |
+| shared with compilers | 19 | 0.91 | 0.71 | 0.86 | 0.80 |
+
+The target is met when there are cores to spare, and was missed twice when there were none. The last
+row suggests that niceness 19 cures that. But the compilers came and went between runs, and a ratio
+of 0.71 cannot be migration's doing, so those three rows show little more than how noisy this is. A
+p99 here rests on about fourteen pulls. It has not been measured on a cluster, or near a node's limit.
