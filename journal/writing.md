@@ -123,7 +123,7 @@ uploads with one PUT and only downloads in parallel. The flag's cost did not sho
 main jobs on a busy machine. With a cache of 1 GiB it saved nothing: a 3 GB file took the node to
 1,670 MiB either way, which is some 650 besides the cache.
 
-A plain `cargo build` gives the first column.
+`.cargo/config.toml` sets the flag, unless `CFLAGS` is set already.
 
 ## Priority
 
