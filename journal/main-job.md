@@ -89,6 +89,9 @@ checking the load, pushes included, costs about a third of what the embedded nod
 | `long-manifest`: 64 KiB from 1.5 million chunks over the same from a small file | 2 | 1.02 whole file, 1.04 Xet |
 | `long-manifest`: manifest pages loaded by a cold read | only those needed | 1 |
 
+The 0.53 flattered us: its yardstick timed generating the data as well as hashing it. [Writing](writing.md)
+and [deduplication](deduplication.md) take up all three misses.
+
 The new clients' loss appears to be one push: the first to a fork of an *older* checkpoint. When an
 old client makes that push, new clients send exactly the new chunks in all of theirs. A new client
 is offered the account's latest files, so it sends again what those have since replaced.

@@ -38,7 +38,8 @@ flight, and 32 MiB is 160 ms of such a link. Three runs each, in turn, at 4 Gb/s
 
 The ranges overlap, and most of the difference is one bad run. But the smaller window cost no processor time,
 and made whole files no slower, so it is the default with S3. It does limit a lone cold stream, to 6 MiB for
-each round trip, which is why `--read-ahead` exists. A window that grows only while growing makes the stream
+each round trip: on the local cluster, from about 390 MB/s to 215, with nearly twice the GETs. That is why
+`--read-ahead` exists. A window that grows only while growing makes the stream
 faster would need no setting. We have not built it.
 
 ## Ten thousand slow readers

@@ -1,0 +1,27 @@
+# The journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and
+what we got wrong. Figures are of the commit that the entry describes. The present ones are in
+[performance](../docs/performance.md) and [space](../docs/space.md).
+
+| About | Entry | What we had wrong |
+|---|---|---|
+| Measuring | [The main job](main-job.md), [its data](checkpoint-data.md), [the baseline](baseline.md) | That processor time is steady on a shared machine. |
+| | [From 16 machines to 128](scaling.md) | That sharing caches costs the same at any size. |
+| Storing | [Chunking](chunking.md) | That our four-lane scan beat the library's. |
+| | [The stored formats](formats.md), [the codec](codec.md), [trees](trees.md) | |
+| | [Finding earlier chunks](deduplication.md) | That an account's latest files are what a new one resembles. |
+| | [Fragmentation](fragmentation.md) | That it needs a cap. |
+| Serving | [Reading](reading.md) | That slow readers were nearly free, and that more read-ahead is better. |
+| | [The cache](cache.md) | That one hop must beat two. |
+| | [Writing](writing.md) | That an upload may keep its memory while its sender dawdles. |
+| | [Access](access.md), [our own client](client.md) | |
+| Migrating | [Taking over](migration.md) | That forks which move together deduplicate by themselves. |
+| | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
+| Collecting | [Collection](collection.md) | |
+| Engines | [The choice of engines](engines.md) | That every read must go through etcd's log. |
+| | [200 million records](metadata-size.md), [backup](backup.md) | |
+| | [A frozen node at peak](frozen-storage.md) | That a cache hides it. |
+| Checking | [The simulation](simulation.md) | That long random stories find every planted bug. |
+| | [A second legacy hub, and a hostile reading](review.md) | That `verify` read from the disks. |
+| | [Every bug that was found](bugs.md) | |
