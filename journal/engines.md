@@ -74,10 +74,25 @@ One caller, `tessera-lab measure engine-calls etcd`, one run. A logged read take
 | Through the log | 2.7 ms | 3.9 ms | 0.6 ms |
 | Unanimous | 1.3 ms | 1.6 ms | 0.8 ms |
 
-ABTEST
+That promised a large gain in the main job, and **there was none in processor time**. At 2 Gb/s on six
+cores of a very busy machine, the same build with and without it, three runs each in turn:
 
-Logged reads alone are in commit b50f71a. What the gain costs: three times the bytes on the network, and
-a read waits for the slowest member. When one is missing, a read loses 25 ms finding out, and then all
+| | Through the log | Unanimous |
+|---|---|---|
+| Busy cores, etcd | 1.41, 1.46, 1.60 | 1.30, 1.24, 1.31 |
+| Busy cores, nodes | 1.16, 1.25, 1.26 | 1.47, 1.38, 1.44 |
+| Gb/s for each busy core | 0.55, 0.55, 0.50 | 0.51, 0.57, 0.50 |
+| Median wait for a range of a switched file | 35, 62, 42 ms | 63, 42, 39 ms |
+| Syncs of etcd's logs a second, from other runs | 598, 682 | 253 |
+
+A node makes three calls where it made one, and on that machine a quarter of the batches used the log
+after all. etcd's cost seems to be in waking up for a request, of whatever kind. We kept unanimous reads
+for the syncs, which a slow disk makes dear, and for the wait on a quiet group. But we have not compared
+the two on separate machines, and that could still reverse the choice. What surely helps is to ask less
+often: see [reading](reading.md) and [migration](migration.md).
+
+Logged reads alone are in commit b50f71a. The other costs are three times the bytes on the network, and
+that a read waits for the slowest member. When one is missing, a read loses 25 ms finding out, and then all
 use the log for a quarter of a second.
 
 ## What an object costs

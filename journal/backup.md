@@ -1,0 +1,62 @@
+# Backup, and what a restore may promise
+
+## The problem
+
+Objects are immutable and the object store keeps them. Only the metadata says what they are, and it
+lies in up to 32 etcd groups that share no clock and no transaction. A backup must be taken while
+they run. Then two things go wrong after a restore:
+
+1. The backup names objects that compaction has since replaced, so old files are unreadable.
+2. The bucket holds objects that the backup never heard of. To the collector they are strays, and it
+   would delete the only copy of everything uploaded since.
+
+[docs/backup.md](../docs/backup.md) states the guarantee. This page says why it is built so. The
+options were weighed by argument, and only the chosen ones were built.
+
+## How to copy
+
+| Option | For | Against |
+|---|---|---|
+| `etcdctl snapshot` of each group | Nothing to write | A group holds both roots and pack records, so in any order some root is newer than its pack's record. SQLite needs another way. It restores only into the same groups. |
+| Stop writes meanwhile | One instant | Pushes never stop. |
+| **Scan through the three calls, pack records last** | One way for every engine. It is also how a store moves to more groups, or to buckets. | Not one instant. It reads pack records twice. |
+
+One instant is not needed. A repository lies in one partition, and one scan copies a partition as of
+one instant. The only references between partitions that a promise rests on lead to pack records,
+which are always written first. So they are copied last.
+`a_backup_under_writes_has_the_target_of_every_reference` shows it.
+
+## Packs that have moved
+
+Collection could keep every object that any backup names. It would then have to know of every backup,
+and a forgotten file would stop it for ever. Instead the restore lists the cells. An object's name
+gives its pack, and its table says which chunks it holds, so each record can be pointed at the
+object that holds those chunks now. The price is one listing of every cell.
+
+## Objects that the backup never knew
+
+A grace period would rest on a clock, and on an operator noticing in time. So a restored store is
+*held*: it serves reads and writes, but collects nothing until `tessera backup release`.
+
+The old store is the other danger. If it comes back, it takes the new one's objects for strays. So
+each bucket names its owner, a restore claims it with a later generation, and a collector confirms
+the owner before each run. The same check stops a node that was pointed at an empty etcd.
+
+## Cost
+
+One etcd group with its share of the full-size pack records and hints, 6.25 million, by
+`tessera-lab measure etcd-group`. One run each, on a busy machine, with no other calls meanwhile.
+
+| | Bucketed | One to a key |
+|---|---|---|
+| The file | 0.72 GiB | 0.72 GiB |
+| Making it | 23 s | 67 s |
+| Loading it into a new group | 64 s | 163 s |
+
+One command does all the groups, four partitions at a time. At these rates 32 groups would take 12
+minutes to copy into 23 GiB, and about half an hour to load.
+
+## What it does not do
+
+Uploads after the backup are kept as packs, but no command makes files of them again: the path, the
+owner and the SHA-256 were in the lost records. The listing of 18 PB's cells has not been timed.
