@@ -9,7 +9,7 @@ slow, so impatience hides nothing.
 
 All runs are at 2 Gb/s on six cores, which is a little more than those cores serve on time, with about 240
 pulls around each fault and Ceph's disks in memory. The machine was shared: with no fault, the longest pull
-took 0.4 to 1.8 s. We left out four runs, made at a load of 150 and more: in three, pulls took 9 s or more
+took 0.4 to 1.8 s. We left out four runs, made at a load of 150 and more: in three, pulls took 8 s or more
 before any fault, and the fourth did not finish.
 
 ## Every role
@@ -57,5 +57,5 @@ cell, reads waited 6.1 to 7.0 s with a grace of 5 s, and 4.2 to 4.9 s with 3. Un
 spare. The mirror is in commit dd5d904. It would be worth having for the newest checkpoints alone, which we did
 not try.
 
-On separate machines with a longer grace, the [fault tests](../docs/faults.md) saw waits of 9 to 12 s. So the
+On separate machines with a grace of 8 s, the [fault tests](../docs/faults.md) saw waits of 9 to 12 s. So the
 target is met only where machines are steady enough for a short grace.
