@@ -23,5 +23,6 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [200 million records](metadata-size.md), [backup](backup.md) | |
 | | [A frozen node at peak](frozen-storage.md) | That a cache hides it. |
 | Checking | [The simulation](simulation.md) | That long random stories find every planted bug. |
+| | [Checking from outside](faults.md) | That a planted bug which goes unseen has no effect. |
 | | [A second legacy hub, and a hostile reading](review.md) | That `verify` read from the disks. |
 | | [Every bug that was found](bugs.md) | |

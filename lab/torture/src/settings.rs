@@ -7,13 +7,12 @@ use lab_cluster::{ADMIN_TOKEN, LEGACY_TOKEN};
 use crate::check::UPLOAD_TIMEOUT;
 
 /// Every node's variables. Caches are small, so that they hide no lost pack, and every lease is
-/// shorter than the longer pauses. The seed decides how caches are shared, and if there is one on disk.
+/// shorter than the longer pauses. Two seeds in three give each node a disk cache.
 pub fn settings(seed: u64) -> BTreeMap<String, String> {
     let upload_timeout = humantime::format_duration(UPLOAD_TIMEOUT).to_string();
     let settings = [
         ("TESSERA_CACHE_MEMORY", "16MiB"),
         ("TESSERA_CACHE_DISK", if seed.is_multiple_of(3) { "0B" } else { "128MiB" }),
-        ("TESSERA_AFFINITY", if seed.is_multiple_of(4) { "redirect" } else { "peer" }),
         ("TESSERA_UPLOAD_TIMEOUT", &upload_timeout),
         ("TESSERA_MIGRATION_LEASE", "3s"),
         ("TESSERA_LEGACY_TOKEN_LIFETIME", "5s"),

@@ -30,7 +30,7 @@ pub(crate) struct Args {
 enum Part {
     /// Prints the variables with which to start every node.
     Settings {
-        /// Decides how the caches are set up.
+        /// Decides whether there is a disk cache.
         #[arg(long)]
         seed: u64,
     },

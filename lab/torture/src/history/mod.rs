@@ -209,23 +209,6 @@ impl Operation {
     }
 }
 
-impl Call {
-    /// Whether it asks for a change.
-    pub fn is_write(&self) -> bool {
-        matches!(
-            self,
-            Self::CreateRepository
-                | Self::DeleteRepository
-                | Self::CreateRef { .. }
-                | Self::DeleteRef { .. }
-                | Self::Upload { .. }
-                | Self::Copy { .. }
-                | Self::Purge { .. }
-                | Self::Commit(_)
-        )
-    }
-}
-
 impl Id {
     /// Reads the start of a hash in hexadecimal, which may be quoted as an ETag is.
     pub fn parse(text: &str) -> Option<Self> {

@@ -1,0 +1,45 @@
+# Checking the promises from outside
+
+The recorder and the checker in `lab/torture` know the product only by what clients send and get
+back. [Promises](../docs/promises.md) says what they check, and [faults](../docs/faults.md) has the
+figures. This page is about the times when the check itself was wrong, or too weak.
+
+## An honest upload was refused
+
+With bits flipped in the embedded store's only copy, two Xet uploads got a 400. If the client had
+just sent those chunks, that is a bug. If it had only been offered them, no server could accept the
+upload. The history could not say which, so excusing every such refusal would have hidden the bug.
+
+Now the history says whether an upload took offered chunks, and when the flips were done. A refusal
+is excused only if the upload named chunks that it had not sent since. The client runs it again, and
+the same refusal twice is a violation.
+
+## A planted bug that was caught only by luck
+
+A gateway that caches authority should give stale reads. In the test it often gave none.
+
+| Guess | Tried | Stale reads |
+|---|---|---|
+| All gateways agree on the same wrong authority. | Plant it in only one. | None, in one run. |
+| It needs a write in flight during the switch. | Delay every legacy request; then only commits. | None, in four runs. |
+| It gives none at all. | Demand only the errors that it always causes. | The second reader refused this as less strict. |
+| On a busy machine a switch takes 2-5 s, and clients left after 5 s. | Keep them for 30 s, on 12 repositories. | 37-58, in each of five runs. |
+
+The last was the second reader's, and was right. The lesson is wider than that test: a switch that
+nobody is using shows nothing, and still counts as a switch. Runs on separate machines keep clients
+on a repository for 30 s. The short runs of the test command keep them for 5-12 s, and see less.
+
+The second guess was not wasted. A commit that the legacy hub sits on is overtaken by the switch,
+which is what `BUG_ACK_UNCHECKED` needs: 19 lost commits were reported in 33 switches.
+
+## Two documents disagreed
+
+One said that a download URL ends with its file's purge, and the other that it may go on. Nothing
+tried it. When the workload did, 79 of 2,801 tries broke the stronger claim, which was the wrong one:
+gateways remember a file that they have just resolved. The bound is now stated, and is checked.
+
+## What separate machines added
+
+No broken promise that one machine does not also show. They did give over ten times as many
+operations a run, and waits that can be believed: on one machine, faults overlap and every daemon
+shares the same cores.
