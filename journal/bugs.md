@@ -20,7 +20,7 @@ test that would now fail without it. Add new ones at the end.
 | With a full disk, the last frame of `/v2/shards` told the client not to try again, while every other route said 507, which clients retry. | The torture run | The frame says `retryable`. | `a_frame_invites_another_try_only_if_the_shard_was_not_at_fault` |
 | Each upload kept 36 MiB for as long as its sender liked, so 76 slow ones from two accounts stopped all other uploads and the migration. | `measure slow-uploads` | Nobody waits for memory that a sender can keep ([writing](writing.md)). | `an_upload_passes_any_number_of_stalled_ones_and_still_fills_its_pack` |
 | A gateway cut short a legacy file that failed its hash, and then gave the rest to a client that resumed, as wget does by itself. | Review | The gateway leaves the same mark as a worker, and a whole read that passes removes it. | `a_download_that_failed_its_hash_cannot_be_resumed_until_the_file_is_mended` |
-| `cluster start`, called straight after `kill -9`, took the dying etcd for a live one and started nothing. | Trying the contract as an outsider | A process that it did not launch is watched for a second first. | None; tried again by hand |
+| `cluster start`, called straight after `kill -9`, took the dying etcd for a live one and started nothing. | Trying the contract as an outsider | A process that it did not launch is watched for a second first. | None |
 | Two clusters with different `TMPDIR`s could take the same ports. | Two benchmarks at once | The locks lie in one place. | None |
 | The documents said that a download URL ends when its file is purged. A gateway that had just resolved the file went on serving it: 79 of 2,801 tries. | The torture run on 30 machines | The documents state the bound that the code keeps: a second, on other nodes. | `torture` demands that bound |
 | A node that stopped cleanly could exit before SQLite had emptied its log (2 stops in 48). There a flipped bit reads as a torn write, and acknowledged commits vanish without an error. | `a_flipped_bit_in_the_metadata_is_not_believed` failed once | Closing waits for the writer's thread. After a crash the log remains, and so does that risk until the next start. | `a_closed_database_leaves_nothing_in_its_log` |
