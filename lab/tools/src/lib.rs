@@ -51,9 +51,9 @@ pub fn chromium() -> anyhow::Result<Debian> {
     debian("chromium", &["chromium", "chromium-driver", "fonts-inter"])
 }
 
-/// The yardstick for serving files.
-pub fn nginx() -> anyhow::Result<Debian> {
-    debian("nginx", &["nginx"])
+/// The yardstick for serving files, and a client fast enough for it.
+pub fn nginx_and_wrk() -> anyhow::Result<Debian> {
+    debian("nginx-and-wrk", &["nginx", "wrk"])
 }
 
 /// Prometheus, for the `promtool` that checks our metrics and alerts.

@@ -1,10 +1,15 @@
 //! Range reads of a file that is in memory, by how many bytes each server sends for a second of
 //! its processor time. nginx with `sendfile` is about the least that the kernel allows.
+//!
+//! The client matters. Our own checks every byte, and is slow enough to make nginx wait for it in
+//! small steps, which flatters us. So the target is judged with `wrk`, which checks nothing.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use lab_cluster::{LEGACY_TOKEN, Launch, LegacyHub, Node, Process, Ready, free_address};
 use lab_data::{Checkpoint, Recipe, format_bytes};
@@ -17,7 +22,8 @@ use super::table::Table;
 use crate::processes::Processes;
 
 const PATH: &str = "model.safetensors";
-const FILE_BYTES: u64 = 200 << 20;
+/// Shardline takes no whole file above 64 MiB.
+const FILE_BYTES: u64 = 60 << 20;
 /// Each length of range, with its target as a share of nginx's figure.
 const RANGES: [(u64, f64); 2] = [(10 << 20, 0.7), (64 << 10, 0.5)];
 
@@ -64,9 +70,10 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
         let mut yardstick = None;
         for server in &servers {
             let case = format!("{}, ranges of {}", server.name, format_bytes(length));
-            let (speed, efficiency) = server.measure(&file, length, &args).await?;
-            table.add(&case, "GB/s", speed);
-            table.add(&case, "GB per processor second", efficiency);
+            let checked = server.with_checks(&file, length, &args).await?;
+            table.add(&case, "checked, GB per processor second", checked);
+            let efficiency = server.with_wrk(folder.path(), length, &args).await?;
+            table.add(&case, "wrk, GB per processor second", efficiency);
             let share = efficiency / *yardstick.get_or_insert(efficiency);
             let figure = table.add(&case, "the same, over nginx's", share);
             if server.pid == node.process.pid() {
@@ -78,20 +85,48 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
 }
 
 impl Server {
-    /// Gigabytes per second, and per processor second of the server.
-    async fn measure(&self, file: &Checkpoint, length: u64, args: &Args) -> Result<(f64, f64)> {
+    /// Gigabytes for each processor second of the server, when every byte is checked.
+    async fn with_checks(&self, file: &Checkpoint, length: u64, args: &Args) -> Result<f64> {
         read(self.client.clone(), self.url.clone(), file.clone(), file.size(), Instant::now())
             .await?;
-        let began = Instant::now();
-        let end = began + Duration::from_secs(args.seconds);
+        let end = Instant::now() + Duration::from_secs(args.seconds);
         let reader = |_| {
             tokio::spawn(read(self.client.clone(), self.url.clone(), file.clone(), length, end))
         };
-        let server = Processes(vec![(self.name.into(), self.pid)]);
-        let readers = async { try_join_all((0..args.connections).map(reader)).await };
-        let (counts, used) = server.meter(readers).await;
-        let gigabytes = counts?.into_iter().sum::<Result<u64>>()? as f64 / 1e9;
-        Ok((gigabytes / began.elapsed().as_secs_f64(), gigabytes / used[self.name]))
+        self.efficiency(async {
+            try_join_all((0..args.connections).map(reader)).await?.into_iter().sum()
+        })
+        .await
+    }
+
+    /// The same, for a client that only counts bytes.
+    async fn with_wrk(&self, folder: &Path, length: u64, args: &Args) -> Result<f64> {
+        let script = format!(
+            "function request()
+               local start = math.random(0, {FILE_BYTES} - {length})
+               wrk.headers.Range = 'bytes=' .. start .. '-' .. (start + {length} - 1)
+               return wrk.format()
+             end
+             function done(all) io.write(all.errors.status == 0 and all.bytes or 'refused') end"
+        );
+        std::fs::write(folder.join("ranges.lua"), script)?;
+        let request = self.client.request(Method::GET, &self.url).build()?;
+        let mut wrk = lab_tools::nginx_and_wrk()?.command("wrk");
+        for (name, value) in request.headers() {
+            wrk.arg("--header").arg(format!("{name}: {}", value.to_str()?));
+        }
+        wrk.args([format!("-c{}", args.connections), format!("-d{}s", args.seconds)]);
+        wrk.args(["-t2", "-s", "ranges.lua", request.url().as_str()]).current_dir(folder);
+        self.efficiency(async {
+            let report = lab_tools::run(&mut wrk)?;
+            report.lines().last().unwrap_or_default().parse().context(report)
+        })
+        .await
+    }
+
+    async fn efficiency(&self, reading: impl Future<Output = Result<u64>>) -> Result<f64> {
+        let (bytes, used) = Processes(vec![(self.name.into(), self.pid)]).meter(reading).await;
+        Ok(bytes? as f64 / 1e9 / used[self.name])
     }
 }
 
@@ -135,7 +170,7 @@ async fn fill(
 }
 
 async fn nginx(folder: &Path, file: &Checkpoint) -> Result<(Process, Server)> {
-    let (packages, address) = (lab_tools::nginx()?, free_address()?);
+    let (packages, address) = (lab_tools::nginx_and_wrk()?, free_address()?);
     file.write_to(std::fs::File::create(folder.join(PATH))?)?;
     let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
     let temporary = temporary.map(|kind| format!("{kind}_temp_path {kind};")).concat();
@@ -159,6 +194,7 @@ async fn shardline(program: &Path, folder: &Path) -> Result<(Process, Repository
     let (address, key) = (free_address()?, folder.join("shardline.key"));
     let secret = format!("{:032x}", rand::random::<u128>());
     std::fs::write(&key, &secret)?;
+    std::fs::set_permissions(&key, Permissions::from_mode(0o600))?;
     let token = "admin token --issuer local --subject ada --scope write --provider generic \
                  --owner ada --repo warm --key-file";
     let token =
