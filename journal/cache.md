@@ -51,7 +51,19 @@ same block join at its keeper.
 
 ## Decoded or encoded
 
-See below.
+Decoded chunks are sent as they are. Encoded blocks fit half as many again, and are shared, but cost a decode
+at every use. `--cache-decoded-percent` divides the memory between them, so each side is one end of a setting.
+The main job at 3 Gb/s on the local cluster, three runs each, in turn:
+
+| Decoded | Fetched from Ceph for each byte served | Busy cores, nodes | Gb/s for each busy core |
+|---|---|---|---|
+| 90% | 0.39, 0.39, 0.45 | 1.47, 1.62, 2.01 | 0.73, 0.68, 0.53 |
+| **40%** | 0.23, 0.33, 0.28 | 1.45, 2.01, 1.93 | 0.73, 0.56, 0.60 |
+| 10% | 0.31, 0.27, 0.19 | 2.07, 2.40, 2.18 | 0.56, 0.51, 0.60 |
+
+The machine was busy, so only the first column is dependable, and lateness told us nothing. Most of the saving
+in fetches has come by 40%, and below that the nodes pay for decoding popular chunks again and again. With a
+directory the kernel caches the stored bytes, so all of our memory holds decoded ones.
 
 ## What is not trusted, and what is not kept
 

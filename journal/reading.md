@@ -67,3 +67,23 @@ Three things were wrong, and we had foreseen none.
 
 What is left is 340 KiB a stream, so `--max-connections` bounds it. The slowest wait for bytes fell from 5.9 s
 to 0.8 s, and no run had an error.
+
+## What that cost, and a benchmark that flattered us
+
+`measure warm-reads` first said that we serve 10 MiB ranges for *less* processor time than nginx: 1.1 to 1.3 times
+its bytes for each second. That was too good, since nginx copies nothing and we copy once. Our client checks every
+byte, and with so slow a reader nginx managed a third of its known 3.8 GB. Under `wrk` it had its speed back, and
+**we miss the target**: about half of nginx, against 0.7. The benchmark now judges by `wrk`.
+
+Some of that is the price of the section above. With one core for the node, four runs each on a busy machine:
+
+| Unsent in the kernel / in our buffer | Bytes for each processor second, over nginx's |
+|---|---|
+| 128 KiB / 128 KiB, as released | 0.47, 0.55, 0.58, 0.57 |
+| 128 KiB / 408 KiB | 0.52, 0.58, 0.56, 0.58 |
+| 4 MiB / 408 KiB, the defaults | 0.50, 0.62, 0.53, 0.64 |
+| 512 KiB / 408 KiB | 0.65, 0.61, 0.77, 0.64 |
+
+The last row would more than double what a stalled stream holds. The next step is to use it while few connections
+are open. To go beyond that the copy itself must go, by keeping decoded chunks in a memory file and using
+`sendfile`; that helps only without TLS.
