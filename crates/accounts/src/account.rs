@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction};
 
-use crate::{Accounts, AccountsError, MAX_ATTEMPTS, Result};
+use crate::{Accounts, Error, MAX_ATTEMPTS, Result};
 
 /// Under these names, a model's URL could be read as something else.
 const RESERVED: [&str; 6] = ["-", ".", "..", "api", "datasets", "models"];
@@ -54,7 +54,7 @@ impl Accounts {
     /// Makes an organisation, unless there is one already.
     pub async fn create_organisation(&self, name: &str) -> Result<()> {
         self.change_account(name, |account| match account {
-            Some(Account::User { .. }) => Err(AccountsError::NotAnOrganisation(name.to_owned())),
+            Some(Account::User { .. }) => Err(Error::NotAnOrganisation(name.to_owned())),
             _ => Ok(Account::Organisation),
         })
         .await
@@ -83,7 +83,7 @@ impl Accounts {
                 None => BTreeSet::new(),
                 Some(Account::User { organisations }) => organisations.clone(),
                 Some(Account::Organisation) => {
-                    return Err(AccountsError::NotAUser(user.to_owned()));
+                    return Err(Error::NotAUser(user.to_owned()));
                 }
             };
             change(&mut organisations);
@@ -115,7 +115,7 @@ impl Accounts {
                 return Ok(());
             }
         }
-        Err(AccountsError::Contended)
+        Err(Error::Contended)
     }
 
     fn account_key(&self, name: &str) -> Key<Account> {
@@ -127,5 +127,5 @@ pub(crate) fn check_name(name: &str) -> Result<()> {
     let allowed = (1..=96).contains(&name.len())
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
         && !RESERVED.contains(&name);
-    if allowed { Ok(()) } else { Err(AccountsError::InvalidName(name.to_owned())) }
+    if allowed { Ok(()) } else { Err(Error::InvalidName(name.to_owned())) }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tessera_runtime::Timestamp;
 
 use crate::account::check_name;
-use crate::{AccountsError, Result, Token, TokenId};
+use crate::{Error, Result, Token, TokenId};
 
 /// What someone wants to do, or may do. Writing includes reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ impl Scope {
 pub struct Limit(String);
 
 impl FromStr for Limit {
-    type Err = AccountsError;
+    type Err = Error;
 
     /// `OWNER/NAME` is a model.
     fn from_str(text: &str) -> Result<Self> {
@@ -55,7 +55,7 @@ impl FromStr for Limit {
                 Ok(Self(text.to_owned()))
             }
             [owner, _] if check_name(owner).is_ok() => Ok(Self(format!("models/{text}"))),
-            _ => Err(AccountsError::InvalidLimit(text.to_owned())),
+            _ => Err(Error::InvalidLimit(text.to_owned())),
         }
     }
 }

@@ -5,12 +5,12 @@ use tessera_runtime::ErrorKind;
 use crate::TokenId;
 
 /// The result of a call to this crate.
-pub type Result<T, E = AccountsError> = std::result::Result<T, E>;
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a call was refused or failed.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says what its variant means")]
-pub enum AccountsError {
+pub enum Error {
     #[error(
         "{0:?} cannot name an account: use 1 to 96 letters, digits, `-`, `_` or `.`, and no word that URLs reserve"
     )]
@@ -35,7 +35,7 @@ pub enum AccountsError {
     Metadata(#[from] tessera_metadata::Error),
 }
 
-impl AccountsError {
+impl Error {
     /// What the caller should do next.
     pub fn kind(&self) -> ErrorKind {
         match self {

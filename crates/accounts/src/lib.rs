@@ -20,7 +20,7 @@ use tessera_metadata::Metadata;
 pub use account::Account;
 pub use authenticate::REVOCATION_DELAY;
 pub use caller::{Access, Caller, Limit, Scope};
-pub use error::{AccountsError, Result};
+pub use error::{Error, Result};
 pub use signer::Signer;
 pub use token::{Adoption, Token, TokenId};
 

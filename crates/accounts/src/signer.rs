@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Partition, Record, Transaction};
 use tessera_runtime::{Timestamp, random};
 
-use crate::{AccountsError, MAX_ATTEMPTS, Result};
+use crate::{Error, MAX_ATTEMPTS, Result};
 
 /// Leads every signed value, so that its layout can change.
 const FORMAT: u8 = 1;
@@ -40,7 +40,7 @@ impl Signer {
             // Whoever won, the next read finds their secret.
             let _ = metadata.commit(transaction).await?;
         }
-        Err(AccountsError::Contended)
+        Err(Error::Contended)
     }
 
     /// Text that is safe in a URL or a header, and that is good for this `purpose` alone.
@@ -52,16 +52,16 @@ impl Signer {
 
     /// The value, if `text` was signed for this `purpose` and has not expired.
     pub fn verify<T: DeserializeOwned>(&self, purpose: &str, text: &str) -> Result<T> {
-        let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| AccountsError::BadSignature)?;
+        let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| Error::BadSignature)?;
         // BLAKE3's hashes compare in constant time. Nothing is parsed until they match.
         let signed = match bytes.split_last_chunk::<32>() {
             Some((signed, signature)) if self.signature(purpose, signed) == *signature => signed,
-            _ => return Err(AccountsError::BadSignature),
+            _ => return Err(Error::BadSignature),
         };
         match postcard::from_bytes::<(u8, Timestamp, T)>(signed) {
             Ok((FORMAT, expires, value)) if Timestamp::now() < expires => Ok(value),
-            Ok((FORMAT, ..)) => Err(AccountsError::Expired),
-            _ => Err(AccountsError::BadSignature),
+            Ok((FORMAT, ..)) => Err(Error::Expired),
+            _ => Err(Error::BadSignature),
         }
     }
 

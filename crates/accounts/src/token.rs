@@ -13,7 +13,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::{Timestamp, random};
 
-use crate::{Access, Accounts, AccountsError, MAX_ATTEMPTS, Result, Scope};
+use crate::{Access, Accounts, Error, MAX_ATTEMPTS, Result, Scope};
 
 /// Names a token without granting anything: the first eight bytes of its hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -48,11 +48,11 @@ impl fmt::Debug for TokenId {
 }
 
 impl FromStr for TokenId {
-    type Err = AccountsError;
+    type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
         let mut bytes = [0; 8];
-        hex::decode_to_slice(text, &mut bytes).map_err(|_| AccountsError::InvalidTokenId)?;
+        hex::decode_to_slice(text, &mut bytes).map_err(|_| Error::InvalidTokenId)?;
         Ok(Self(bytes))
     }
 }
@@ -120,7 +120,7 @@ impl Accounts {
             self.change_token(token.id(), |old| old.or_else(|| Some(token.clone()))).await?;
         // Another token has the same id: once in 2^64 divided by their number.
         if stored.as_ref() != Some(&token) {
-            return Err(AccountsError::Contended);
+            return Err(Error::Contended);
         }
         Ok((token.id(), secret))
     }
@@ -129,7 +129,7 @@ impl Accounts {
     /// [`REVOCATION_DELAY`](crate::REVOCATION_DELAY) on the others.
     pub async fn revoke(&self, id: TokenId) -> Result<()> {
         let revoked = self.change_token(id, |old| Some(Token { revoked: true, ..old? })).await?;
-        revoked.map(drop).ok_or(AccountsError::TokenNotFound(id))
+        revoked.map(drop).ok_or(Error::TokenNotFound(id))
     }
 
     /// Records the legacy hub's word that the token with this hash is `user`'s. A token that was
@@ -225,7 +225,7 @@ impl Accounts {
                 return Ok(Some(new));
             }
         }
-        Err(AccountsError::Contended)
+        Err(Error::Contended)
     }
 
     fn token_key(&self, id: TokenId) -> Key<Token> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proptest::prelude::{any, prop_assert, proptest};
-use tessera_accounts::{Access, Accounts, AccountsError, REVOCATION_DELAY, Scope, Signer, TokenId};
+use tessera_accounts::{Access, Accounts, Error, REVOCATION_DELAY, Scope, Signer, TokenId};
 use tessera_chunking::Sha256;
 use tessera_metadata::Metadata;
 use tessera_runtime::{Timestamp, simulation};
@@ -68,7 +68,7 @@ async fn tokens_and_signatures_expire() {
     assert_eq!(signer.verify::<u8>("test", &signed).unwrap(), 7);
     tokio::time::sleep(Duration::from_millis(10)).await;
     assert!(accounts.authenticate(&secret).await.unwrap().is_none());
-    assert!(matches!(signer.verify::<u8>("test", &signed), Err(AccountsError::Expired)));
+    assert!(matches!(signer.verify::<u8>("test", &signed), Err(Error::Expired)));
 }
 
 #[tokio::test]

@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use tessera_runtime::ErrorKind;
 
 /// The result of a route.
-pub type Result<T, E = ApiError> = std::result::Result<T, E>;
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// The body of every answer that is not a success.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ApiError {
+pub struct Error {
     /// What the caller should do next.
     pub kind: ErrorKind,
     /// What happened, and how to put it right.
@@ -19,22 +19,22 @@ pub struct ApiError {
     pub message: String,
 }
 
-impl ApiError {
+impl Error {
     /// An error of any kind.
     pub fn new(kind: ErrorKind, message: impl ToString) -> Self {
         Self { kind, message: message.to_string() }
     }
 }
 
-impl std::fmt::Display for ApiError {
+impl std::fmt::Display for Error {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(&self.message)
     }
 }
 
-impl std::error::Error for ApiError {}
+impl std::error::Error for Error {}
 
-impl IntoResponse for ApiError {
+impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let status = match self.kind {
             ErrorKind::Retry => StatusCode::SERVICE_UNAVAILABLE,
@@ -55,7 +55,7 @@ impl IntoResponse for ApiError {
 /// Lets `?` convert the error of any crate below, keeping its kind.
 macro_rules! convert {
     ($($error:ty,)+) => {$(
-        impl From<$error> for ApiError {
+        impl From<$error> for Error {
             fn from(error: $error) -> Self {
                 Self::new(error.kind(), error)
             }
@@ -67,8 +67,8 @@ convert! {
     tessera_metadata::Error,
     tessera_objects::Error,
     tessera_store::Error,
-    tessera_accounts::AccountsError,
-    tessera_catalog::CatalogError,
+    tessera_accounts::Error,
+    tessera_catalog::Error,
     tessera_collector::Error,
     tessera_migration::Error,
 }

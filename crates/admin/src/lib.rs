@@ -28,7 +28,7 @@ use tessera_store::Store;
 
 pub use audit::AuditEntry;
 pub use census::{Census, Repositories};
-pub use error::{ApiError, Result};
+pub use error::{Error, Result};
 pub use presence::{Node, NodeState, Role};
 pub use traffic::Sample;
 

@@ -13,8 +13,8 @@ use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::{RepositoryId, Retired, Witness};
 
 use crate::{
-    Catalog, CatalogError, Commit, CommitId, Edit, File, Head, MAX_ATTEMPTS, RefName, Repository,
-    Result, Tree, check_path,
+    Catalog, Commit, CommitId, Edit, Error, File, Head, MAX_ATTEMPTS, RefName, Repository, Result,
+    Tree, check_path,
 };
 
 /// How many roots are held in memory at a time.
@@ -94,7 +94,7 @@ impl Catalog {
             let longest_pause = Duration::from_millis(2 * u64::from(attempt));
             tokio::time::sleep(longest_pause.mul_f64(random())).await;
         }
-        Err(CatalogError::Contended)
+        Err(Error::Contended)
     }
 
     /// Refuses what [`Self::commit`] would refuse just now, absent roots aside, and writes nothing.
@@ -107,7 +107,7 @@ impl Catalog {
 
     async fn standing(&self, repository: &Repository, proposal: &Proposal) -> Result<Standing> {
         let branch = RefName::Branch(proposal.branch.clone());
-        let no_branch = || CatalogError::RevisionNotFound(proposal.branch.clone());
+        let no_branch = || Error::RevisionNotFound(proposal.branch.clone());
         if !branch.fits_a_key() {
             return Err(no_branch());
         }
@@ -125,7 +125,7 @@ impl Catalog {
         let head = seen.value.0.ok_or_else(no_branch)?;
         match &proposal.parent {
             Some(digits) if !head.commit.to_string().starts_with(&digits.to_ascii_lowercase()) => {
-                Err(CatalogError::StaleParent(head.commit))
+                Err(Error::StaleParent(head.commit))
             }
             _ => Ok(Standing::At(Some(head), Some(seen.version))),
         }
@@ -162,7 +162,7 @@ impl Catalog {
                 }
             };
             if !found {
-                return Err(CatalogError::PathNotFound(change.path().to_owned()));
+                return Err(Error::PathNotFound(change.path().to_owned()));
             }
         }
         tree.apply(&edit).await?;
@@ -172,11 +172,11 @@ impl Catalog {
         for path in added {
             for (end, _) in path.match_indices('/') {
                 if !previous.starts_with(&path[..=end]) && tree.get(&path[..end]).await?.is_some() {
-                    return Err(CatalogError::FileAndFolder(path[..end].to_owned()));
+                    return Err(Error::FileAndFolder(path[..end].to_owned()));
                 }
             }
             if tree.is_folder(path).await? {
-                return Err(CatalogError::FileAndFolder(path.to_owned()));
+                return Err(Error::FileAndFolder(path.to_owned()));
             }
             previous = path;
         }
@@ -192,11 +192,10 @@ impl Catalog {
             let files: Vec<_> = batch.iter().map(|(_, file)| file.sha256).collect();
             let witness = self.store.witness_roots(repository, &files).await?;
             for (&(path, file), root) in batch.iter().zip(&witness.roots) {
-                let stored =
-                    root.as_ref().ok_or_else(|| CatalogError::NotUploaded(path.to_owned()))?.size;
+                let stored = root.as_ref().ok_or_else(|| Error::NotUploaded(path.to_owned()))?.size;
                 if stored != file.size {
                     let path = path.to_owned();
-                    return Err(CatalogError::WrongSize { path, stored, claimed: file.size });
+                    return Err(Error::WrongSize { path, stored, claimed: file.size });
                 }
             }
             first.get_or_insert(witness);

@@ -7,12 +7,12 @@ use tessera_store::Error as StoreError;
 use crate::{CommitId, RefName, RepositoryName};
 
 /// The result of a call to the catalog.
-pub type Result<T, E = CatalogError> = std::result::Result<T, E>;
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why the catalog refused or failed. Each message is fit to show to a client.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says what its variant and fields mean")]
-pub enum CatalogError {
+pub enum Error {
     #[error(
         "{0:?} is not a repository name: use OWNER/NAME, each of 1 to 96 letters, digits, `-`, `_` or `.`"
     )]
@@ -64,7 +64,7 @@ pub enum CatalogError {
     Store(#[from] StoreError),
 }
 
-impl CatalogError {
+impl Error {
     /// What the caller should do next.
     pub fn kind(&self) -> ErrorKind {
         match self {

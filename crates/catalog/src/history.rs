@@ -8,7 +8,7 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
-use crate::{Catalog, CatalogError, CommitId, Head, RefName, Result, TreeId};
+use crate::{Catalog, CommitId, Error, Head, RefName, Result, TreeId};
 
 /// One version of a repository. History is linear, and a commit never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,8 +77,7 @@ impl Catalog {
         while history.len() < limit
             && let Some(id) = next
         {
-            let commit =
-                self.commit_by_id(repository, id).await?.ok_or(CatalogError::BrokenHistory)?;
+            let commit = self.commit_by_id(repository, id).await?.ok_or(Error::BrokenHistory)?;
             next = commit.parent;
             history.push((id, commit));
         }
@@ -107,8 +106,7 @@ impl Catalog {
             if !seen_commits.insert(id) {
                 continue;
             }
-            let commit =
-                self.commit_by_id(repository, id).await?.ok_or(CatalogError::BrokenHistory)?;
+            let commit = self.commit_by_id(repository, id).await?.ok_or(Error::BrokenHistory)?;
             let tree = self.tree(repository, commit.tree);
             tree.visit_unseen(&mut seen_nodes, |path, file| {
                 if wanted.remove(&file.sha256) {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha1::{Digest, Sha1};
 use tessera_chunking::Sha256;
 
-use crate::CatalogError;
+use crate::Error;
 
 macro_rules! git_id {
     ($(#[$documentation:meta])* $name:ident) => {
@@ -28,11 +28,11 @@ macro_rules! git_id {
         }
 
         impl FromStr for $name {
-            type Err = CatalogError;
+            type Err = Error;
 
-            fn from_str(text: &str) -> Result<Self, CatalogError> {
+            fn from_str(text: &str) -> Result<Self, Error> {
                 let mut bytes = [0; 20];
-                hex::decode_to_slice(text, &mut bytes).map_err(|_| CatalogError::InvalidId)?;
+                hex::decode_to_slice(text, &mut bytes).map_err(|_| Error::InvalidId)?;
                 Ok(Self(bytes))
             }
         }

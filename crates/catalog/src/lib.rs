@@ -30,7 +30,7 @@ use tessera_metadata::{Metadata, Transaction, Version};
 use tessera_store::{RepositoryId, Store};
 
 pub use commit::{Change, Proposal};
-pub use error::{CatalogError, Result};
+pub use error::{Error, Result};
 pub use history::Commit;
 pub use id::{BlobId, CommitId, lfs_pointer};
 pub use imported::{AppliedAnew, ImportedRef};

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction};
 
-use crate::{Catalog, CatalogError, Kind, Repository, RepositoryName, RepositoryRecord, Result};
+use crate::{Catalog, Error, Kind, Repository, RepositoryName, RepositoryRecord, Result};
 
 /// How many partitions a listing of everything reads ahead.
 const PARTITIONS_AT_ONCE: usize = 8;
@@ -102,6 +102,6 @@ impl Catalog {
     }
 }
 
-fn name_in<R: Record>(key: &Key<R>) -> Result<RepositoryName, CatalogError> {
+fn name_in<R: Record>(key: &Key<R>) -> Result<RepositoryName, Error> {
     String::from_utf8_lossy(key.suffix()).parse()
 }

@@ -8,8 +8,7 @@ use tessera_metadata::Version;
 use tessera_store::{Purges, RepositoryId};
 
 use crate::{
-    Catalog, CatalogError, CommitId, Head, MAX_ATTEMPTS, RefName, Repository, RepositoryName,
-    Result,
+    Catalog, CommitId, Error, Head, MAX_ATTEMPTS, RefName, Repository, RepositoryName, Result,
 };
 
 /// A name's record, and what a revision meant at the same instant.
@@ -74,7 +73,7 @@ impl Catalog {
             let snapshot = head.map(|head| Snapshot { repository: id, head, purges });
             return Ok(Some(Located { repository, snapshot }));
         }
-        Err(CatalogError::Contended)
+        Err(Error::Contended)
     }
 
     /// The file hash of each of a snapshot's files, or `None` for one that has been purged and so

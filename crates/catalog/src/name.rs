@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogError, Result};
+use crate::{Error, Result};
 
 const MAX_NAME_BYTES: usize = 96;
 const MAX_REF_BYTES: usize = 255;
@@ -52,7 +52,7 @@ impl RepositoryName {
                 && !matches!(part, "." | "..")
         };
         if !allowed(owner) || !allowed(name) || name.ends_with(".git") {
-            return Err(CatalogError::InvalidName(format!("{owner}/{name}")));
+            return Err(Error::InvalidName(format!("{owner}/{name}")));
         }
         Ok(Self { kind, owner: owner.to_owned(), name: name.to_owned() })
     }
@@ -61,7 +61,7 @@ impl RepositoryName {
     pub fn within(kind: Kind, owner_and_name: &str) -> Result<Self> {
         match owner_and_name.split_once('/') {
             Some((owner, name)) => Self::new(kind, owner, name),
-            None => Err(CatalogError::InvalidName(owner_and_name.to_owned())),
+            None => Err(Error::InvalidName(owner_and_name.to_owned())),
         }
     }
 
@@ -94,13 +94,13 @@ impl fmt::Display for RepositoryName {
 
 /// Reads `models/OWNER/NAME`, `datasets/OWNER/NAME`, or `OWNER/NAME` for a model.
 impl FromStr for RepositoryName {
-    type Err = CatalogError;
+    type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
         match text.split('/').collect::<Vec<_>>()[..] {
             ["models", owner, name] | [owner, name] => Self::new(Kind::Model, owner, name),
             ["datasets", owner, name] => Self::new(Kind::Dataset, owner, name),
-            _ => Err(CatalogError::InvalidName(text.to_owned())),
+            _ => Err(Error::InvalidName(text.to_owned())),
         }
     }
 }
@@ -137,7 +137,7 @@ impl RefName {
             && !name.starts_with("refs/heads/")
             && !name.starts_with("refs/tags/")
             && name.parse::<crate::CommitId>().is_err();
-        if allowed { Ok(()) } else { Err(CatalogError::InvalidRef(name.to_owned())) }
+        if allowed { Ok(()) } else { Err(Error::InvalidRef(name.to_owned())) }
     }
 
     pub(crate) fn fits_a_key(&self) -> bool {
@@ -171,7 +171,7 @@ pub fn check_path(path: &str) -> Result<()> {
     } else {
         return Ok(());
     };
-    Err(CatalogError::InvalidPath { path: path.chars().take(200).collect(), reason })
+    Err(Error::InvalidPath { path: path.chars().take(200).collect(), reason })
 }
 
 #[cfg(test)]

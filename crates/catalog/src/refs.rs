@@ -9,7 +9,7 @@ use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tessera_store::{RepositoryId, Retired};
 
-use crate::{Catalog, CatalogError, CommitId, MAX_ATTEMPTS, RefName, Repository, Result, TreeId};
+use crate::{Catalog, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, Result, TreeId};
 
 /// A commit, with as much of it as a read needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,10 +81,10 @@ impl Catalog {
     /// Deletes a branch or tag. Its commits stay, and can still be read by their ids.
     pub async fn delete_ref(&self, repository: &Repository, name: &RefName) -> Result<()> {
         if *name == RefName::main() {
-            return Err(CatalogError::MainBranch);
+            return Err(Error::MainBranch);
         }
         if !name.fits_a_key() {
-            return Err(CatalogError::RevisionNotFound(name.short().to_owned()));
+            return Err(Error::RevisionNotFound(name.short().to_owned()));
         }
         self.toggle_ref(repository, name, None).await
     }
@@ -100,13 +100,13 @@ impl Catalog {
             for (((name, head), key), seen) in batch.iter().zip(&keys).zip(seen) {
                 let standing = seen.as_ref().and_then(|seen| seen.value.0);
                 if standing.is_some_and(|standing| standing.height > 0 && standing != *head) {
-                    return Err(CatalogError::RefExists(name.clone()));
+                    return Err(Error::RefExists(name.clone()));
                 }
                 transaction.require(key, seen.map(|seen| seen.version));
                 name.put(&mut transaction, repository.id, Some(*head));
             }
             if !self.metadata.commit(transaction).await?.is_committed() {
-                return Err(CatalogError::Contended);
+                return Err(Error::Contended);
             }
         }
         Ok(())
@@ -125,9 +125,9 @@ impl Catalog {
                 return Err(repository.not_found());
             };
             match (seen.as_ref().and_then(|seen| seen.value.0), head) {
-                (Some(_), Some(_)) => return Err(CatalogError::RefExists(name.clone())),
+                (Some(_), Some(_)) => return Err(Error::RefExists(name.clone())),
                 (None, None) => {
-                    return Err(CatalogError::RevisionNotFound(name.short().to_owned()));
+                    return Err(Error::RevisionNotFound(name.short().to_owned()));
                 }
                 _ => {}
             }
@@ -135,16 +135,10 @@ impl Catalog {
             self.store.require_alive(&mut transaction, repository.id);
             transaction.require(&key, seen.map(|seen| seen.version));
             name.put(&mut transaction, repository.id, head);
-            if self
-                .metadata
-                .commit(transaction)
-                .await
-                .map_err(CatalogError::in_doubt)?
-                .is_committed()
-            {
+            if self.metadata.commit(transaction).await.map_err(Error::in_doubt)?.is_committed() {
                 return Ok(());
             }
         }
-        Err(CatalogError::Contended)
+        Err(Error::Contended)
     }
 }

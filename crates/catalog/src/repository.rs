@@ -12,7 +12,7 @@ use tessera_store::RepositoryId;
 
 use crate::incarnation::Incarnation;
 use crate::{
-    Catalog, CatalogError, Commit, CommitId, MAX_ATTEMPTS, RefName, RepositoryName, Result, TreeId,
+    Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, RefName, RepositoryName, Result, TreeId,
 };
 
 /// Whose word is final on a repository's refs. It only moves forward, except that a seal may break.
@@ -97,8 +97,8 @@ impl Repository {
         Self { name: name.clone(), record: found.value, version: found.version }
     }
 
-    pub(crate) fn not_found(&self) -> CatalogError {
-        CatalogError::RepositoryNotFound(self.name.clone())
+    pub(crate) fn not_found(&self) -> Error {
+        Error::RepositoryNotFound(self.name.clone())
     }
 }
 
@@ -166,7 +166,7 @@ impl Catalog {
             let seen = match self.lookup(name).await? {
                 Some(ours) if ours.id == id => return Ok(ours),
                 Some(other) if !other.deleted => {
-                    return Err(CatalogError::RepositoryExists(other.name));
+                    return Err(Error::RepositoryExists(other.name));
                 }
                 tombstone => tombstone,
             };
@@ -191,15 +191,15 @@ impl Catalog {
                 return Ok(Repository { name: name.clone(), record, version });
             }
         }
-        Err(CatalogError::Contended)
+        Err(Error::Contended)
     }
 
     /// Deletes this incarnation. The collector frees what it held. Safe to repeat.
     pub async fn delete(&self, repository: &Repository) -> Result<()> {
         match self.change(repository, |record| record.deleted = true).await {
-            Err(CatalogError::RepositoryNotFound(_)) => Ok(()),
+            Err(Error::RepositoryNotFound(_)) => Ok(()),
             // Deleting one incarnation twice does no harm, so the caller may simply try again.
-            Err(CatalogError::OutcomeUnknown(error)) => Err(error.into()),
+            Err(Error::OutcomeUnknown(error)) => Err(error.into()),
             result => result,
         }
     }
@@ -221,16 +221,10 @@ impl Catalog {
             let mut record = seen.record.clone();
             change(&mut record);
             let transaction = self.replacing(&seen.name, Some(&seen), &record);
-            if self
-                .metadata
-                .commit(transaction)
-                .await
-                .map_err(CatalogError::in_doubt)?
-                .is_committed()
-            {
+            if self.metadata.commit(transaction).await.map_err(Error::in_doubt)?.is_committed() {
                 return Ok(());
             }
         }
-        Err(CatalogError::Contended)
+        Err(Error::Contended)
     }
 }

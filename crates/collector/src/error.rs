@@ -17,7 +17,7 @@ pub enum Error {
     #[error(transparent)]
     Store(#[from] tessera_store::Error),
     #[error(transparent)]
-    Catalog(#[from] tessera_catalog::CatalogError),
+    Catalog(#[from] tessera_catalog::Error),
     #[error(
         "manifest {manifest} of {holder} cannot be read, so nothing was swept: run `tessera \
          check`, and then upload the files that it names again, or purge them"

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::Shared;
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 
 /// A sender that says nothing for this long has gone, and must not keep what it holds.
 const LONGEST_SILENCE: Duration = Duration::from_secs(300);
@@ -59,22 +59,22 @@ impl Incoming {
     }
 }
 
-pub(crate) fn broke_off(error: io::Error) -> ApiError {
-    ApiError::invalid(format!("the request's body broke off: {error}"))
+pub(crate) fn broke_off(error: io::Error) -> Error {
+    Error::invalid(format!("the request's body broke off: {error}"))
 }
 
 /// A whole body, which must be small.
 pub(crate) struct Small(pub(crate) Vec<u8>);
 
 impl FromRequest<Shared> for Small {
-    type Rejection = ApiError;
+    type Rejection = Error;
 
     async fn from_request(request: Request, _: &Shared) -> Result<Self> {
         let (mut body, mut whole) = (Incoming::new(request.into_body()), Vec::new());
         while let Some(piece) = body.next().await.map_err(broke_off)? {
             if whole.len() + piece.len() > MAX_SMALL_BYTES {
                 body.drain().await;
-                return Err(ApiError::too_large("this request is limited to 2 MiB: split it"));
+                return Err(Error::too_large("this request is limited to 2 MiB: split it"));
             }
             whole.extend_from_slice(&piece);
         }
@@ -86,7 +86,7 @@ impl FromRequest<Shared> for Small {
 pub(crate) struct JsonBody<T>(pub(crate) T);
 
 impl<T: DeserializeOwned> FromRequest<Shared> for JsonBody<T> {
-    type Rejection = ApiError;
+    type Rejection = Error;
 
     async fn from_request(request: Request, gateway: &Shared) -> Result<Self> {
         let Small(bytes) = Small::from_request(request, gateway).await?;
@@ -96,5 +96,5 @@ impl<T: DeserializeOwned> FromRequest<Shared> for JsonBody<T> {
 
 pub(crate) fn parse_json<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     serde_json::from_slice(bytes)
-        .map_err(|error| ApiError::invalid(format!("malformed JSON: {error}")))
+        .map_err(|error| Error::invalid(format!("malformed JSON: {error}")))
 }

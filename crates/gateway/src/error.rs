@@ -8,8 +8,8 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
-use tessera_catalog::{CatalogError, CommitId};
-use tessera_hub::HubError;
+use tessera_catalog::{CommitId, Error as CatalogError};
+use tessera_hub::Error as HubError;
 use tessera_runtime::ErrorKind;
 use tessera_store::Error::Retired;
 
@@ -17,10 +17,10 @@ use tessera_store::Error::Retired;
 const MAX_MESSAGE_CHARACTERS: usize = 600;
 
 /// The result of a handler.
-pub(crate) type Result<T, E = ApiError> = std::result::Result<T, E>;
+pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug)]
-pub(crate) struct ApiError {
+pub(crate) struct Error {
     pub(crate) status: StatusCode,
     pub(crate) message: String,
     /// Chooses the exception that `huggingface_hub` raises.
@@ -31,7 +31,7 @@ pub(crate) struct ApiError {
     url: Option<String>,
 }
 
-impl ApiError {
+impl Error {
     pub(crate) fn new(status: StatusCode, message: impl ToString) -> Self {
         let message = message.to_string().chars().take(MAX_MESSAGE_CHARACTERS).collect();
         Self { status, message, code: None, commit: None, url: None }
@@ -65,7 +65,7 @@ impl ApiError {
     }
 }
 
-impl From<HubError> for ApiError {
+impl From<HubError> for Error {
     fn from(error: HubError) -> Self {
         let mut reply = Self::of_kind(error.kind(), &error);
         if let Some((status, code)) = tessera_hub::legacy_refusal(&error) {
@@ -98,13 +98,13 @@ impl From<HubError> for ApiError {
     }
 }
 
-impl From<CatalogError> for ApiError {
+impl From<CatalogError> for Error {
     fn from(error: CatalogError) -> Self {
         HubError::from(error).into()
     }
 }
 
-impl From<tessera_store::Error> for ApiError {
+impl From<tessera_store::Error> for Error {
     fn from(error: tessera_store::Error) -> Self {
         HubError::from(error).into()
     }
@@ -118,7 +118,7 @@ struct Body<'a> {
     url: Option<&'a str>,
 }
 
-impl IntoResponse for ApiError {
+impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let Self { status, message, code, commit, url } = self;
         if status.is_server_error() {

@@ -22,7 +22,7 @@ use axum::http::StatusCode;
 use tessera_hub::Hub;
 use tessera_runtime::Pool;
 
-use crate::error::ApiError;
+use crate::error::Error;
 pub use crate::request::shown_token;
 
 /// What can be set.
@@ -53,8 +53,8 @@ pub fn router(hub: Hub, config: GatewayConfig) -> Router {
         .merge(bridge::routes())
         .merge(chunk_api::routes())
         .method_not_allowed_fallback(async || {
-            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
+            Error::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
         })
-        .fallback(async || ApiError::new(StatusCode::NOT_FOUND, "this hub serves no such route"))
+        .fallback(async || Error::new(StatusCode::NOT_FOUND, "this hub serves no such route"))
         .with_state(Arc::new(Gateway { hub, config, large_commits, shard_memory_kib }))
 }

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use tessera_hub::{Caller, Kind, RepositoryName};
 
 use crate::Shared;
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 
 /// The two patterns for a route under `/api/models/OWNER/NAME`.
 pub(crate) fn api_paths(rest: &str) -> [String; 2] {
@@ -42,7 +42,7 @@ pub fn shown_token(headers: &HeaderMap) -> Option<String> {
 pub(crate) struct Asking(pub(crate) Caller);
 
 impl FromRequestParts<Shared> for Asking {
-    type Rejection = ApiError;
+    type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
         Ok(Self(gateway.hub.authenticate(shown_token(&parts.headers).as_deref()).await?))
@@ -60,11 +60,11 @@ pub(crate) struct Target {
 }
 
 impl FromRequestParts<Shared> for Target {
-    type Rejection = ApiError;
+    type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
         let found =
-            RawPathParams::from_request_parts(parts, gateway).await.map_err(ApiError::invalid)?;
+            RawPathParams::from_request_parts(parts, gateway).await.map_err(Error::invalid)?;
         let part = |wanted| found.iter().find(|(key, _)| *key == wanted).map(|(_, value)| value);
         let route = parts.extensions.get::<MatchedPath>().map_or("", MatchedPath::as_str);
         let kind = if route.contains("/datasets/") { Kind::Dataset } else { Kind::Model };
@@ -97,7 +97,7 @@ impl BaseUrl {
 }
 
 impl FromRequestParts<Shared> for BaseUrl {
-    type Rejection = ApiError;
+    type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
         if let Some(url) = &gateway.config.public_url {
@@ -113,7 +113,7 @@ impl FromRequestParts<Shared> for BaseUrl {
         let host =
             header(HOST.as_str()).or(parts.uri.authority().map(|authority| authority.as_str()));
         let host =
-            host.filter(is_host).ok_or_else(|| ApiError::invalid("send a valid Host header"))?;
+            host.filter(is_host).ok_or_else(|| Error::invalid("send a valid Host header"))?;
         let scheme = if header("x-forwarded-proto") == Some("https") { "https" } else { "http" };
         Ok(Self(format!("{scheme}://{host}")))
     }
@@ -154,10 +154,10 @@ impl FromRequestParts<Shared> for Query {
 pub(crate) struct Path<T>(pub(crate) T);
 
 impl<T: DeserializeOwned + Send> FromRequestParts<Shared> for Path<T> {
-    type Rejection = ApiError;
+    type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
         let found = axum::extract::Path::from_request_parts(parts, gateway).await;
-        found.map(|found| Self(found.0)).map_err(ApiError::invalid)
+        found.map(|found| Self(found.0)).map_err(Error::invalid)
     }
 }

@@ -5,11 +5,11 @@
 use std::future::ready;
 
 use tessera_accounts::{Access, Caller, TokenId};
-use tessera_catalog::{CatalogError, Located, Repository, RepositoryName, Snapshot};
+use tessera_catalog::{Error as CatalogError, Located, Repository, RepositoryName, Snapshot};
 use tessera_store::RepositoryId;
 
 use crate::forwarded::{Side, There};
-use crate::{Hub, HubError, Result, hold};
+use crate::{Error, Hub, Result, hold};
 
 impl Hub {
     /// Who is asking. A token that does not work counts as none, so that a stale one left in a
@@ -46,7 +46,7 @@ impl Hub {
         id: RepositoryId,
         access: Access,
     ) -> Result<Repository> {
-        let found = hold(|| self.catalog.find(id)).await?.ok_or(HubError::RightsEnded)?;
+        let found = hold(|| self.catalog.find(id)).await?.ok_or(Error::RightsEnded)?;
         self.readmit(token, found, access).await
     }
 
@@ -68,14 +68,14 @@ impl Hub {
         found: Repository,
         access: Access,
     ) -> Result<Repository> {
-        let caller = hold(|| self.accounts.caller(token)).await?.ok_or(HubError::RightsEnded)?;
-        admit(&caller, &found.name.clone(), Some(found), access).map_err(|_| HubError::RightsEnded)
+        let caller = hold(|| self.accounts.caller(token)).await?.ok_or(Error::RightsEnded)?;
+        admit(&caller, &found.name.clone(), Some(found), access).map_err(|_| Error::RightsEnded)
     }
 
     /// Whether a token that was shown earlier may read an incarnation now.
     pub async fn may_read(&self, token: TokenId, id: RepositoryId) -> Result<bool> {
         match self.reopen(token, id, Access::Read).await {
-            Err(HubError::RightsEnded) => Ok(false),
+            Err(Error::RightsEnded) => Ok(false),
             outcome => outcome.map(|_| true),
         }
     }
@@ -157,7 +157,7 @@ impl Hub {
         let repository = Some(self.open(caller, name, access).await?);
         repository
             .filter(|it| it.authority.is_switched())
-            .ok_or_else(|| HubError::NotYetSwitched(name.clone()))
+            .ok_or_else(|| Error::NotYetSwitched(name.clone()))
     }
 }
 
@@ -181,9 +181,9 @@ pub(crate) fn admit_writer(caller: &Caller, name: &RepositoryName) -> Result<()>
     if caller.may_write(&name.to_string()) {
         Ok(())
     } else if caller.is_anonymous() {
-        Err(HubError::TokenNeeded)
+        Err(Error::TokenNeeded)
     } else {
-        Err(HubError::MayNotWrite(name.clone()))
+        Err(Error::MayNotWrite(name.clone()))
     }
 }
 
@@ -192,9 +192,9 @@ pub(crate) fn is_visible(caller: &Caller, repository: &Repository) -> bool {
 }
 
 /// What someone is told of a repository that does not exist, or that they may not see.
-pub(crate) fn hidden(caller: &Caller, name: &RepositoryName) -> HubError {
+pub(crate) fn hidden(caller: &Caller, name: &RepositoryName) -> Error {
     match caller.is_anonymous() {
-        true => HubError::HiddenFromAnonymous(name.clone()),
+        true => Error::HiddenFromAnonymous(name.clone()),
         false => CatalogError::RepositoryNotFound(name.clone()).into(),
     }
 }

@@ -1,11 +1,13 @@
 //! Looking at a revision's files. A purged file is left out of every answer.
 
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{BlobId, CatalogError, CommitId, Entry, File, RepositoryName, Snapshot};
+use tessera_catalog::{
+    BlobId, CommitId, Entry, Error as CatalogError, File, RepositoryName, Snapshot,
+};
 
 use crate::forwarded::{Side, There};
 use crate::repositories::summarise;
-use crate::{FileInfo, Hub, HubError, Info, Item, Page, Result, TreeEntry};
+use crate::{Error, FileInfo, Hub, Info, Item, Page, Result, TreeEntry};
 
 impl Hub {
     /// A repository at `revision`, with all its files if `with_files`.
@@ -67,7 +69,7 @@ impl Hub {
         let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
         let mut entries = tree.list(&prefix, recursive, after, limit + 1).await?;
         if entries.is_empty() && cursor.is_none() && !folder.is_empty() {
-            return Err(HubError::EntryNotFound { path: folder.to_owned(), commit });
+            return Err(Error::EntryNotFound { path: folder.to_owned(), commit });
         }
         let more = entries.len() > limit;
         entries.truncate(limit);

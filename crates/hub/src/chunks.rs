@@ -19,7 +19,7 @@ use tessera_store::{
 };
 
 use crate::served::Standing;
-use crate::{ContentTicket, Hub, HubError, Result, hold};
+use crate::{ContentTicket, Error, Hub, Result, hold};
 
 const PURPOSE: &str = "chunk API";
 /// Long, because a renewed pass looks like a new upload, and leaves the old one's pins to expire.
@@ -123,7 +123,7 @@ impl Hub {
                 hold(|| self.rootless_sizes(&open, &files)).await?[0]
             }
         };
-        let size = size.ok_or(HubError::ObjectNotFound(Sha256::from(*hash)))?;
+        let size = size.ok_or(Error::ObjectNotFound(Sha256::from(*hash)))?;
         Ok(ContentTicket::by_hash(repository, sha256, size))
     }
 
@@ -137,7 +137,7 @@ impl Hub {
         // A remembered root may be of the file's earlier life, whose packs have been swept.
         let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
         let root = hold(|| self.check(file)).await?.root();
-        let root = root.ok_or(HubError::ObjectNotFound(ticket.sha256))?;
+        let root = root.ok_or(Error::ObjectNotFound(ticket.sha256))?;
         let range = offset.min(root.size)..offset.saturating_add(bytes).min(root.size);
         Ok(self.store.list_chunks(&root, range).await?)
     }
@@ -184,7 +184,7 @@ impl Hub {
                 hold(|| self.begin_epoch(pass.token)).await?;
                 // Under its new epoch the client will start again from nothing.
                 self.store.end_upload(&upload, files).await.ok();
-                Err(HubError::StaleChunks(error))
+                Err(Error::StaleChunks(error))
             }
             Err(error) => Err(error.into()),
             Ok(rooted) => {
@@ -198,7 +198,7 @@ impl Hub {
 
     /// The upload that a pass is for, if its token may still write.
     pub async fn admit_upload(&self, pass: &Pass) -> Result<Upload> {
-        let id = pass.upload.ok_or(HubError::PassOnlyReads)?;
+        let id = pass.upload.ok_or(Error::PassOnlyReads)?;
         self.reopen(pass.token, pass.repository, Access::Write).await?;
         // Grants follow the token and not its user, or a limited token would inherit the others'.
         let mut grantee = [0; 16];

@@ -10,13 +10,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
-    CatalogError, Change, CommitId, File, Proposal, Repository, RepositoryName, check_path,
+    Change, CommitId, Error as CatalogError, File, Proposal, Repository, RepositoryName, check_path,
 };
 use tessera_chunking::Sha256;
 use tessera_runtime::background;
 use tessera_store::{Claim, Origin, WriteOptions};
 
-use crate::{Hub, HubError, Result, hold};
+use crate::{Error, Hub, Result, hold};
 
 /// The largest file that a commit may carry inline.
 pub const MAX_INLINE_BYTES: usize = 10 << 20;
@@ -80,7 +80,7 @@ impl Hub {
                 && digits.bytes().all(|digit| digit.is_ascii_hexdigit())
         };
         if !parent.as_deref().is_none_or(is_prefix) {
-            return Err(HubError::InvalidParent);
+            return Err(Error::InvalidParent);
         }
         if title.len() + message.len() > MAX_MESSAGE_BYTES {
             return Err(too_large("a commit's message", "128 KiB", "put the rest in a file"));
@@ -205,6 +205,6 @@ impl Hub {
     }
 }
 
-fn too_large(what: &'static str, limit: &'static str, advice: &'static str) -> HubError {
-    HubError::TooLarge { what, limit, advice }
+fn too_large(what: &'static str, limit: &'static str, advice: &'static str) -> Error {
+    Error::TooLarge { what, limit, advice }
 }

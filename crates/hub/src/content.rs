@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use tessera_store::{Error as StoreError, FileId, Manifest};
 
 use crate::served::Standing;
-use crate::{ContentTicket, Hub, HubError, Result, hold};
+use crate::{ContentTicket, Error, Hub, Result, hold};
 
 impl Hub {
     /// The bytes of a ticket's file in `range`, which must lie within it.
@@ -22,7 +22,7 @@ impl Hub {
             Standing::Rootless { failed_hash } => {
                 return Box::pin(self.read_rootless(ticket, range, failed_hash)).await;
             }
-            _ => return Err(HubError::ObjectNotFound(ticket.sha256)),
+            _ => return Err(Error::ObjectNotFound(ticket.sha256)),
         };
         let download = Download {
             hub: self.clone(),
@@ -64,7 +64,7 @@ impl Download {
     async fn move_to_new_root(&mut self, error: StoreError) -> Result<()> {
         let (hub, file) = (&self.hub, self.file);
         let root =
-            hold(|| hub.check(file)).await?.root().ok_or(HubError::ObjectNotFound(file.sha256))?;
+            hold(|| hub.check(file)).await?.root().ok_or(Error::ObjectNotFound(file.sha256))?;
         if root.manifest == self.manifest {
             return Err(error.into());
         }

@@ -5,11 +5,11 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{CatalogError, Head, RefName, Repository, RepositoryName};
+use tessera_catalog::{Error as CatalogError, Head, RefName, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_store::Purged;
 
-use crate::{Hub, HubError, Result, hold};
+use crate::{Error, Hub, Result, hold};
 
 const COPIES_AT_ONCE: usize = 16;
 const ROOTS_AT_ONCE: usize = 500;
@@ -88,7 +88,7 @@ impl Hub {
     ) -> Result<Vec<Sha256>> {
         let copies = files.iter().map(|sha256| async move {
             match hold(|| self.store.copy(from.id, to.id, sha256)).await {
-                Err(HubError::Store(tessera_store::Error::NoRoot { .. })) => Ok(Some(*sha256)),
+                Err(Error::Store(tessera_store::Error::NoRoot { .. })) => Ok(Some(*sha256)),
                 outcome => outcome.map(|_| None),
             }
         });

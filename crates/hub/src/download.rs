@@ -11,7 +11,7 @@ use tessera_runtime::Timestamp;
 use tessera_store::{FileId, RepositoryId};
 
 use crate::forwarded::{Side, There};
-use crate::{FileInfo, Hub, HubError, Result};
+use crate::{Error, FileInfo, Hub, Result};
 
 const PURPOSE: &str = "content";
 
@@ -86,10 +86,7 @@ impl Hub {
         let commit = snapshot.head.commit;
         expect_pass(&repository, commit);
         let Some((file, info)) = self.files_at(&snapshot, &[path]).await?.pop().flatten() else {
-            return Err(HubError::EntryNotFound {
-                path: path.chars().take(1024).collect(),
-                commit,
-            });
+            return Err(Error::EntryNotFound { path: path.chars().take(1024).collect(), commit });
         };
         let id = FileId { repository: snapshot.repository, sha256: file.sha256 };
         self.expect_download(id, info.xet_hash, sighting);

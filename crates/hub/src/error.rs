@@ -1,17 +1,17 @@
 //! Why an operation was refused or failed.
 
-use tessera_accounts::AccountsError;
-use tessera_catalog::{CatalogError, CommitId, RepositoryName};
+use tessera_accounts::Error as AccountsError;
+use tessera_catalog::{CommitId, Error as CatalogError, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::ErrorKind;
 
 /// The result of an operation.
-pub type Result<T, E = HubError> = std::result::Result<T, E>;
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Each message is fit to show to the caller, and says nothing of what they may not see.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says what its variant and fields mean")]
-pub enum HubError {
+pub enum Error {
     #[error("repository {} not found: if it is private, send a valid token", .0.owner_and_name())]
     HiddenFromAnonymous(RepositoryName),
     #[error(
@@ -60,7 +60,7 @@ pub enum HubError {
     Store(#[from] tessera_store::Error),
 }
 
-impl HubError {
+impl Error {
     /// What the caller should do next.
     pub fn kind(&self) -> ErrorKind {
         match self {

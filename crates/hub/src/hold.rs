@@ -8,18 +8,18 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use tessera_runtime::patiently;
 
-use crate::{HubError, Result};
+use crate::{Error, Result};
 
 /// Longer than an election or a restart, and shorter than a user's patience.
 const LONGEST_HOLD: Duration = Duration::from_secs(120);
 
-/// Repeats `attempt` while it fails in a way that [is worth holding](HubError::is_worth_holding).
+/// Repeats `attempt` while it fails in a way that [is worth holding](Error::is_worth_holding).
 pub async fn hold<T, E, F>(mut attempt: impl FnMut() -> F) -> Result<T>
 where
     F: Future<Output = Result<T, E>>,
-    E: Into<HubError>,
+    E: Into<Error>,
 {
-    patiently(LONGEST_HOLD, HubError::is_worth_holding, move || attempt().err_into()).await
+    patiently(LONGEST_HOLD, Error::is_worth_holding, move || attempt().err_into()).await
 }
 
 #[cfg(test)]
@@ -27,7 +27,7 @@ mod tests {
     use std::cell::Cell;
     use std::future::ready;
 
-    use tessera_catalog::CatalogError;
+    use tessera_catalog::Error as CatalogError;
     use tessera_metadata::Error::{Overloaded, Unsettled};
 
     use super::*;

@@ -35,7 +35,7 @@ pub use answer::{FileInfo, Info, Item, LfsFile, LogEntry, Page, Summary, TreeEnt
 pub use chunks::{IssuedPass, Pass};
 pub use commit::{CommitHeader, Draft, MAX_INLINE_BYTES, Operation};
 pub use download::{ContentTicket, Resolved};
-pub use error::{HubError, Result};
+pub use error::{Error, Result};
 pub use forwarded::legacy_refusal;
 pub use hold::hold;
 pub use repositories::Filter;

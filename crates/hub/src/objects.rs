@@ -1,7 +1,7 @@
 //! A repository's uploaded objects: listing them, and deleting them for good.
 
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{CatalogError, RepositoryName};
+use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_chunking::Sha256;
 
 use crate::forwarded::{Side, There};

@@ -1,7 +1,7 @@
 //! Branches, tags and history.
 
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{CatalogError, Commit, CommitId, RefName, RepositoryName};
+use tessera_catalog::{Commit, CommitId, Error as CatalogError, RefName, RepositoryName};
 use tessera_legacy::Write;
 
 use crate::forwarded::{Side, There};

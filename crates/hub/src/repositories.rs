@@ -1,7 +1,7 @@
 //! Making, changing, deleting and listing repositories.
 
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{CatalogError, Head, Kind, Repository, RepositoryName};
+use tessera_catalog::{Error as CatalogError, Head, Kind, Repository, RepositoryName};
 use tessera_legacy::Write;
 
 use crate::access::{admit_writer, is_visible};

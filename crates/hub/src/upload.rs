@@ -14,7 +14,7 @@ use tessera_runtime::Timestamp;
 use tessera_store::{Claim, Origin, RepositoryId, Root, WriteOptions};
 
 use crate::forwarded::{Side, There};
-use crate::{FileInfo, Hub, HubError, Result};
+use crate::{Error, FileInfo, Hub, Result};
 
 const PURPOSE: &str = "upload";
 
@@ -184,8 +184,8 @@ impl Hub {
 
 /// Refuses unless `root` is there, and agrees with what the client says of it.
 fn check_against(Object { sha256, size: claimed }: Object, root: Option<&Root>) -> Result<()> {
-    match root.ok_or(HubError::ObjectNotFound(sha256))?.size {
+    match root.ok_or(Error::ObjectNotFound(sha256))?.size {
         stored if stored == claimed => Ok(()),
-        stored => Err(HubError::WrongObjectSize { sha256, stored, claimed }),
+        stored => Err(Error::WrongObjectSize { sha256, stored, claimed }),
     }
 }

@@ -33,9 +33,9 @@ pub enum Error {
     #[error(transparent)]
     Legacy(#[from] tessera_legacy::Error),
     #[error(transparent)]
-    Catalog(#[from] tessera_catalog::CatalogError),
+    Catalog(#[from] tessera_catalog::Error),
     #[error(transparent)]
-    Accounts(#[from] tessera_accounts::AccountsError),
+    Accounts(#[from] tessera_accounts::Error),
     #[error(transparent)]
     Store(#[from] tessera_store::Error),
     #[error(transparent)]
@@ -61,7 +61,7 @@ impl Error {
 
     /// Whether the repository changed under a worker, who should simply look at it again.
     pub(crate) fn is_overtaken(&self) -> bool {
-        use tessera_catalog::CatalogError::Store;
+        use tessera_catalog::Error::Store;
         use tessera_store::Error::Retired;
         match self {
             Self::Overtaken | Self::Store(Retired) | Self::Catalog(Store(Retired)) => true,

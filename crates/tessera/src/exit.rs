@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use tessera_admin::ApiError;
+use tessera_admin::Error as AdminError;
 use tessera_runtime::ErrorKind;
 
 use crate::output::Output;
@@ -21,12 +21,12 @@ Exit codes:
 
 /// An error whose kind decides the exit code. Any other error exits with 1.
 pub(crate) fn failure(kind: ErrorKind, message: impl ToString) -> anyhow::Error {
-    ApiError::new(kind, message).into()
+    AdminError::new(kind, message).into()
 }
 
 pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
-    let kind = error.downcast_ref::<ApiError>().map_or(ErrorKind::Internal, |error| error.kind);
-    let error = ApiError::new(kind, format!("{error:#}"));
+    let kind = error.downcast_ref::<AdminError>().map_or(ErrorKind::Internal, |error| error.kind);
+    let error = AdminError::new(kind, format!("{error:#}"));
     if output.json {
         eprintln!("{}", serde_json::json!(error));
     } else {

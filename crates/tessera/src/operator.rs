@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessera_admin::ApiError;
+use tessera_admin::Error as AdminError;
 use tessera_runtime::ErrorKind;
 
 use crate::exit::failure;
@@ -66,7 +66,7 @@ impl Operator {
         let id = response.headers().get("x-request-id").and_then(|id| id.to_str().ok());
         let id = id.filter(|_| status.is_server_error()).map(|id| format!(" (request {id})"));
         let body = response.text().await.unwrap_or_default();
-        Err(match (serde_json::from_str::<ApiError>(&body), status) {
+        Err(match (serde_json::from_str::<AdminError>(&body), status) {
             (Ok(error), _) => failure(error.kind, error.message + &id.unwrap_or_default()),
             (_, StatusCode::NOT_FOUND) => {
                 let url = &self.admin_url;

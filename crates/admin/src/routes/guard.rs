@@ -9,7 +9,7 @@ use serde_json::Value;
 use tessera_accounts::Caller;
 use tessera_runtime::{ErrorKind, Timestamp};
 
-use crate::{Admin, ApiError, AuditEntry, Result};
+use crate::{Admin, AuditEntry, Error, Result};
 
 const MAX_BODY_BYTES: usize = 16 << 20;
 const MAX_DETAIL_BYTES: usize = 64 << 10;
@@ -28,7 +28,7 @@ pub(super) async fn operator(admin: &Admin, headers: &HeaderMap) -> Result<Calle
     };
     caller.filter(Caller::is_operator).ok_or_else(|| {
         let fix = "this needs the operator's token; set TESSERA_ADMIN_TOKEN as the node has it";
-        ApiError::new(ErrorKind::Denied, fix)
+        Error::new(ErrorKind::Denied, fix)
     })
 }
 
@@ -70,7 +70,7 @@ async fn run_audited(
 ) -> Result<Response> {
     let (head, body) = request.into_parts();
     let body = to_bytes(body, MAX_BODY_BYTES).await;
-    let body = body.map_err(|error| ApiError::new(ErrorKind::Invalid, error))?;
+    let body = body.map_err(|error| Error::new(ErrorKind::Invalid, error))?;
     let entry = AuditEntry {
         at: Timestamp::now(),
         actor: caller.name().to_owned(),

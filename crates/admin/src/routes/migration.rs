@@ -13,7 +13,7 @@ use tessera_migration::{
 };
 use tessera_runtime::ErrorKind;
 
-use crate::{Admin, ApiError, Repositories, Result};
+use crate::{Admin, Error, Repositories, Result};
 
 /// Some repositories. Naming none means all of them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -105,7 +105,7 @@ impl Selected {
 impl Admin {
     fn migrating(&self) -> Result<&Migration> {
         let fix = "this node has no legacy hub; start every node with --legacy URL";
-        self.migration.as_ref().ok_or_else(|| ApiError::new(ErrorKind::Invalid, fix))
+        self.migration.as_ref().ok_or_else(|| Error::new(ErrorKind::Invalid, fix))
     }
 
     /// The migration knows better than the catalog which repositories there are, and which are begun.

@@ -15,7 +15,7 @@ mod sharing;
 use axum::{Router, middleware};
 use tessera_runtime::ErrorKind;
 
-use crate::{Admin, ApiError, dashboard, health, traffic};
+use crate::{Admin, Error, dashboard, health, traffic};
 
 impl Admin {
     /// Everything that the admin address serves.
@@ -37,7 +37,7 @@ impl Admin {
             .merge(health::probes())
             .merge(health::cluster_probes())
             .fallback(async || {
-                ApiError::new(ErrorKind::NotFound, "no such route; is this node an older release?")
+                Error::new(ErrorKind::NotFound, "no such route; is this node an older release?")
             })
             .layer(middleware::from_fn(traffic::identify))
             .with_state(self.clone())

@@ -5,7 +5,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use futures::TryStreamExt;
 use serde::Serialize;
-use tessera_catalog::{CatalogError, RepositoryName};
+use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
 

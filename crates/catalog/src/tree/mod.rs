@@ -18,7 +18,7 @@ pub use edit::Edit;
 pub(crate) use node::{ByWeight, Drafts, Node, NodeCache, NodeId};
 pub(crate) use save::is_half_full;
 
-use crate::{BlobId, Catalog, CatalogError, Result, lfs_pointer};
+use crate::{BlobId, Catalog, Error, Result, lfs_pointer};
 
 /// Names one immutable tree. The default is the empty tree.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -211,7 +211,7 @@ impl Tree<'_> {
             return Ok(node);
         }
         let stored = self.catalog.metadata.get(&Node::key(self.repository, id)).await?;
-        let node = Arc::new(stored.ok_or(CatalogError::BrokenHistory)?.value);
+        let node = Arc::new(stored.ok_or(Error::BrokenHistory)?.value);
         self.catalog.memory.nodes.insert(id, node.clone());
         Ok(node)
     }
@@ -229,7 +229,7 @@ impl Tree<'_> {
             for (id, stored) in
                 missing.into_iter().zip(self.catalog.metadata.get_many(&keys).await?)
             {
-                cache.insert(id, Arc::new(stored.ok_or(CatalogError::BrokenHistory)?.value));
+                cache.insert(id, Arc::new(stored.ok_or(Error::BrokenHistory)?.value));
             }
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use tessera_catalog::{CatalogError, Change, File, Proposal};
+use tessera_catalog::{Change, Error, File, Proposal};
 use tessera_runtime::ErrorKind;
 
 use crate::watched::Mishap;
@@ -41,7 +41,7 @@ async fn of_two_commits_with_one_parent_only_one_lands() {
     ));
 
     let refusal = world.catalog.commit(&world.repository, &slow).await.unwrap_err();
-    assert!(matches!(refusal, CatalogError::StaleParent(_)), "{refusal}");
+    assert!(matches!(refusal, Error::StaleParent(_)), "{refusal}");
     assert_eq!(world.paths().await, ["fast"]);
 }
 
@@ -73,7 +73,7 @@ async fn a_purge_between_seeing_a_root_and_moving_the_branch_stops_the_commit() 
 
     let refusal =
         world.catalog.commit(&world.repository, &proposal([put("file", file)])).await.unwrap_err();
-    assert!(matches!(refusal, CatalogError::NotUploaded(_)), "{refusal}");
+    assert!(matches!(refusal, Error::NotUploaded(_)), "{refusal}");
     assert!(world.paths().await.is_empty());
 }
 

@@ -1,7 +1,7 @@
 //! Names, incarnations and refs, when writes arrive late.
 
 use futures::TryStreamExt;
-use tessera_catalog::{CatalogError, Commit, Kind, RefName, Repository};
+use tessera_catalog::{Commit, Error, Kind, RefName, Repository};
 
 use crate::watched::Mishap;
 use crate::{World, create, proposal, put};
@@ -22,7 +22,7 @@ async fn a_repository_made_again_inherits_nothing_even_on_a_warm_node() {
 
     // Those who opened the old incarnation reach neither it nor the new one.
     let late = world.catalog.commit(&world.repository, &proposal([put("b", file)])).await;
-    assert!(matches!(late, Err(CatalogError::RepositoryNotFound(_))));
+    assert!(matches!(late, Err(Error::RepositoryNotFound(_))));
     world.catalog.delete(&world.repository).await.unwrap();
     assert!(world.catalog.find(new.id).await.unwrap().is_some());
 }

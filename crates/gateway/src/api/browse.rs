@@ -11,7 +11,7 @@ use super::json::{EntryJson, RepositoryJson, Sibling, date};
 use super::paging::Paging;
 use crate::Shared;
 use crate::body::{Small, parse_json};
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 use crate::request::{Asking, Query, Target};
 
 const MAX_PATHS: usize = 10_000;
@@ -96,7 +96,7 @@ pub(super) async fn paths_info(
         (form.all("paths").map(str::to_owned).collect(), form.is_set("expand"))
     };
     if paths.len() > MAX_PATHS {
-        return Err(ApiError::too_large("ask about at most 10,000 paths at a time"));
+        return Err(Error::too_large("ask about at most 10,000 paths at a time"));
     }
     let entries =
         hold(|| gateway.hub.paths_info(&caller, &target.name, &target.revision, &paths)).await?;

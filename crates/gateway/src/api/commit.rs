@@ -12,7 +12,7 @@ use tessera_hub::{Access, Announced, Caller, hold};
 
 use super::lines::{Line, Lines};
 use crate::body::{Incoming, JsonBody};
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 use crate::request::{Asking, BaseUrl, Query, Target};
 use crate::{Gateway, Shared};
 
@@ -100,7 +100,7 @@ async fn take_commit(
     } else {
         None
     };
-    let misplaced = || ApiError::invalid("a commit has one `header`, on its first line");
+    let misplaced = || Error::invalid("a commit has one `header`, on its first line");
     let Some(Line::Header(header)) = lines.next().await? else { return Err(misplaced()) };
     let mut draft = hub.begin_commit(caller, &target.name, &target.revision, header).await?;
     while let Some(line) = lines.next().await? {
@@ -113,7 +113,7 @@ async fn take_commit(
 /// Ignoring the wish would put on the branch what was meant for review.
 fn refuse_pull_requests(query: &Query) -> Result<()> {
     match query.is_set("create_pr") {
-        true => Err(ApiError::invalid("this hub has no pull requests: commit to a branch instead")),
+        true => Err(Error::invalid("this hub has no pull requests: commit to a branch instead")),
         false => Ok(()),
     }
 }

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use serde_json::{Value, json};
-use tessera_hub::{Access, HubError};
+use tessera_hub::{Access, Error as HubError};
 
 use crate::Shared;
 use crate::error::Result;

@@ -10,7 +10,7 @@ use tessera_chunking::Sha256;
 use tessera_hub::{CommitHeader, MAX_INLINE_BYTES, Operation};
 
 use crate::body::{Incoming, broke_off, parse_json};
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 
 /// The largest inline file in base64, and room for its path.
 const MAX_LINE_BYTES: usize = MAX_INLINE_BYTES / 3 * 4 + (16 << 10);
@@ -43,7 +43,7 @@ impl<'a> Lines<'a> {
             );
             if line.len() > MAX_LINE_BYTES {
                 let advice = "an inline file is limited to 10 MiB: upload it with Git LFS or Xet";
-                return Err(ApiError::too_large(advice));
+                return Err(Error::too_large(advice));
             }
             if end.is_none()
                 && let Some(piece) = self.body.next().await.map_err(broke_off)?
@@ -109,15 +109,15 @@ fn parse(line: &[u8]) -> Result<Line> {
             let Text(text) = needed(value.content, "content")?;
             let content = match value.encoding.as_deref() {
                 Some("base64") => STANDARD.decode(text.as_bytes()).map_err(|error| {
-                    ApiError::invalid(format!("an inline file is not base64: {error}"))
+                    Error::invalid(format!("an inline file is not base64: {error}"))
                 })?,
                 Some("utf-8") | None => text.into_owned().into_bytes(),
-                Some(_) => return Err(ApiError::invalid("`encoding` must be base64 or utf-8")),
+                Some(_) => return Err(Error::invalid("`encoding` must be base64 or utf-8")),
             };
             Operation::Inline(path?, content.into())
         }
         Key::LfsFile if value.algo.is_some_and(|algorithm| algorithm != "sha256") => {
-            return Err(ApiError::invalid("`algo` must be sha256"));
+            return Err(Error::invalid("`algo` must be sha256"));
         }
         Key::LfsFile => Operation::Lfs(path?, needed(value.oid, "oid")?, value.size),
         Key::DeletedFile => Operation::DeleteFile(path?),
@@ -127,7 +127,7 @@ fn parse(line: &[u8]) -> Result<Line> {
 }
 
 fn needed<T>(field: Option<T>, name: &str) -> Result<T> {
-    field.ok_or_else(|| ApiError::invalid(format!("a line of the commit lacks `{name}`")))
+    field.ok_or_else(|| Error::invalid(format!("a line of the commit lacks `{name}`")))
 }
 
 #[cfg(test)]

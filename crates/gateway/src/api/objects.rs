@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::File;
 use tessera_chunking::Sha256;
-use tessera_hub::{HubError, RepositoryName, hold};
+use tessera_hub::{Error as HubError, RepositoryName, hold};
 
 use super::json::date;
 use super::paging::Paging;

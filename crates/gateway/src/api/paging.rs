@@ -9,7 +9,7 @@ use serde::Serialize;
 use tessera_hub::Page;
 
 use crate::Shared;
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 use crate::request::{BaseUrl, Query};
 
 const LARGEST_PAGE: usize = 1000;
@@ -47,7 +47,7 @@ impl Paging {
 }
 
 impl FromRequestParts<Shared> for Paging {
-    type Rejection = ApiError;
+    type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
         let BaseUrl(base) = BaseUrl::from_request_parts(parts, gateway).await?;

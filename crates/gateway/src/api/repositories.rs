@@ -5,13 +5,13 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tessera_hub::{Caller, Filter, HubError, Kind, RepositoryName, hold};
+use tessera_hub::{Caller, Error as HubError, Filter, Kind, RepositoryName, hold};
 
 use super::json::RepositoryJson;
 use super::paging::Paging;
 use crate::Shared;
 use crate::body::JsonBody;
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 use crate::request::{Asking, BaseUrl, Target};
 
 /// A body's `type`.
@@ -48,7 +48,7 @@ impl Settings {
     fn private(&self) -> Result<Option<bool>> {
         // Ignoring this would leave open what its owner believes to be guarded.
         if self.gated.as_ref().is_some_and(|gated| *gated != false) {
-            return Err(ApiError::invalid(
+            return Err(Error::invalid(
                 "this hub has no gated repositories: make it private instead",
             ));
         }
@@ -111,7 +111,7 @@ fn created(
     name: &RepositoryName,
     outcome: Result<(), HubError>,
 ) -> Result<Json<Value>> {
-    outcome.map_err(|error| ApiError::from(error).with_url(base.web(name)))?;
+    outcome.map_err(|error| Error::from(error).with_url(base.web(name)))?;
     Ok(Json(json!({ "url": base.web(name), "name": name.owner_and_name() })))
 }
 
@@ -130,8 +130,7 @@ pub(super) async fn settings(
     target: Target,
     JsonBody(settings): JsonBody<Settings>,
 ) -> Result<Json<Value>> {
-    let private =
-        settings.private()?.ok_or_else(|| ApiError::invalid("only `private` can be set"))?;
+    let private = settings.private()?.ok_or_else(|| Error::invalid("only `private` can be set"))?;
     gateway.hub.set_private(&caller, &target.name, private).await?;
     Ok(Json(json!({ "private": private })))
 }

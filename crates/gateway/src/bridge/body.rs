@@ -9,7 +9,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tessera_hub::HubError;
+use tessera_hub::Error as HubError;
 
 use crate::error::Result;
 

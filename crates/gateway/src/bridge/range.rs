@@ -8,7 +8,7 @@ use axum::http::header::{CONTENT_RANGE, RANGE};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 
-use crate::error::ApiError;
+use crate::error::Error;
 
 const MOST_RANGES: usize = 256;
 
@@ -71,7 +71,7 @@ pub(crate) fn unsatisfiable(size: u64) -> Response {
     let message = format!("the Range header is malformed, or lies outside these {size} bytes");
     (
         [(CONTENT_RANGE, format!("bytes */{size}"))],
-        ApiError::new(StatusCode::RANGE_NOT_SATISFIABLE, message),
+        Error::new(StatusCode::RANGE_NOT_SATISFIABLE, message),
     )
         .into_response()
 }

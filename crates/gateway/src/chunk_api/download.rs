@@ -14,7 +14,7 @@ use super::framing::Segment;
 use super::pass::Shown;
 use crate::Shared;
 use crate::bridge::{Wanted, content_range, respond, unsatisfiable};
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 use crate::request::{BaseUrl, Path, Query};
 
 /// How much of a file one chunk list covers. No chunk but a file's last is under 8 KiB, so even
@@ -82,7 +82,7 @@ pub(super) async fn fetch(
 ) -> Result<Response> {
     let ticket = gateway.hub.content_ticket(&ticket)?;
     let segment = Segment::of(ticket.size, number)
-        .ok_or_else(|| ApiError::new(StatusCode::NOT_FOUND, "the file has no such segment"))?;
+        .ok_or_else(|| Error::new(StatusCode::NOT_FOUND, "the file has no such segment"))?;
     let (status, wire) = match Wanted::of(&request, segment.wire_bytes()) {
         Wanted::Whole => (StatusCode::OK, 0..segment.wire_bytes()),
         Wanted::One(range) => (StatusCode::PARTIAL_CONTENT, range),
@@ -108,7 +108,7 @@ pub(super) async fn chunk_list(
     let offset = query
         .get("offset")
         .map_or(Ok(0), str::parse)
-        .map_err(|_| ApiError::invalid("offset must be a number"))?;
+        .map_err(|_| Error::invalid("offset must be a number"))?;
     let ticket = gateway.hub.locate(&pass, &hash).await?;
     let (start, chunks) = gateway.hub.list_chunks(&ticket, offset, LISTED_BYTES).await?;
     let mut body = start.to_le_bytes().to_vec();

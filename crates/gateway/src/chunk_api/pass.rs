@@ -9,7 +9,7 @@ use serde_json::json;
 use tessera_hub::{Access, Caller, IssuedPass, Pass};
 
 use crate::Shared;
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 use crate::request::{Asking, BaseUrl, Target, shown_token};
 
 /// No account can be called `-`.
@@ -58,12 +58,12 @@ async fn issue(
 pub(super) struct Shown(pub(super) Pass);
 
 impl FromRequestParts<Shared> for Shown {
-    type Rejection = ApiError;
+    type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
         let pass = shown_token(&parts.headers).and_then(|signed| gateway.hub.pass(&signed).ok());
         let refusal = "this needs an unexpired token from xet-read-token or xet-write-token";
-        let pass = pass.ok_or_else(|| ApiError::new(StatusCode::UNAUTHORIZED, refusal))?;
+        let pass = pass.ok_or_else(|| Error::new(StatusCode::UNAUTHORIZED, refusal))?;
         let session = parts.headers.get("x-xet-session-id");
         Ok(Self(pass.in_session(session.map_or(&[], |session| session.as_bytes()))))
     }

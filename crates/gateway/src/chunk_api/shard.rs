@@ -20,7 +20,7 @@ use tracing::Instrument;
 use super::pass::Shown;
 use crate::Shared;
 use crate::body::{Incoming, broke_off};
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 
 /// Clients split shards near 64 MiB, but never one file's terms.
 const MAX_SHARD_BYTES: usize = 256 << 20;
@@ -59,7 +59,7 @@ pub(super) async fn answer_as_it_goes(
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(frames)).into_response())
 }
 
-fn error_frame(ApiError { status, message, .. }: ApiError) -> Value {
+fn error_frame(Error { status, message, .. }: Error) -> Value {
     let retryable =
         matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::INSUFFICIENT_STORAGE);
     json!({ "type": "error", "message": message, "retryable": retryable })
@@ -78,7 +78,7 @@ async fn begin(gateway: Shared, pass: Result<Shown>, body: Body) -> Result<JoinH
         // The body, and the same again once it is parsed.
         let _memory =
             gateway.shard_memory_kib.take(repository.account(), (declared_bytes >> 9) as u32).await;
-        Ok::<_, ApiError>((pass, files(&mut body).await?))
+        Ok::<_, Error>((pass, files(&mut body).await?))
     };
     let read = read.await;
     body.drain().await;
@@ -92,11 +92,11 @@ async fn files(body: &mut Incoming) -> Result<Vec<StatedFile>> {
     let mut whole = Vec::new();
     while let Some(piece) = body.next().await.map_err(broke_off)? {
         if whole.len() + piece.len() > MAX_SHARD_BYTES {
-            return Err(ApiError::too_large("a shard is limited to 256 MiB"));
+            return Err(Error::too_large("a shard is limited to 256 MiB"));
         }
         whole.extend_from_slice(&piece);
     }
-    let shard = background(move || Shard::parse(&whole)).await.map_err(ApiError::invalid)?;
+    let shard = background(move || Shard::parse(&whole)).await.map_err(Error::invalid)?;
     Ok(shard.files.into_iter().map(stated).collect())
 }
 
@@ -112,12 +112,12 @@ fn stated(ListedFile { hash, terms, sha256 }: ListedFile) -> StatedFile {
 
 #[cfg(test)]
 mod tests {
-    use super::{ApiError, StatusCode, error_frame};
+    use super::{Error, StatusCode, error_frame};
 
     #[test]
     fn a_frame_invites_another_try_only_if_the_shard_was_not_at_fault() {
         let retryable = |status| {
-            let error = ApiError::new(StatusCode::from_u16(status).unwrap(), "no");
+            let error = Error::new(StatusCode::from_u16(status).unwrap(), "no");
             error_frame(error)["retryable"] == true
         };
         assert_eq!([503, 507, 400, 403].map(retryable), [true, true, false, false]);

@@ -19,7 +19,7 @@ use super::Named;
 use super::pass::Shown;
 use crate::Shared;
 use crate::body::Incoming;
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 use crate::request::Path;
 
 /// A client's upload waits for each answer, and can do without one.
@@ -42,10 +42,7 @@ pub(super) async fn query(
             Ok(Err(_)) | Err(_) => Vec::new(),
         };
     if offered.is_empty() {
-        return Err(ApiError::new(
-            StatusCode::NOT_FOUND,
-            "nothing is known to resemble this chunk",
-        ));
+        return Err(Error::new(StatusCode::NOT_FOUND, "nothing is known to resemble this chunk"));
     }
     let key = gateway.hub.signer().derive_key("dedup answers");
     Ok(background(move || answer(key, offered)).await)
@@ -74,7 +71,7 @@ pub(super) async fn pack(
 ) -> Result<Json<Value>> {
     let mut body = Incoming::new(body);
     let received = async {
-        Ok::<_, ApiError>(gateway.hub.receive_pack(&pass?.0, hash, decoded(&mut body)).await?)
+        Ok::<_, Error>(gateway.hub.receive_pack(&pass?.0, hash, decoded(&mut body)).await?)
     }
     .await;
     body.drain().await;

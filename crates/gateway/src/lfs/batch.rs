@@ -10,11 +10,11 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
-use tessera_hub::{Hub, HubError, Object, RepositoryName, hold};
+use tessera_hub::{Error as HubError, Hub, Object, RepositoryName, hold};
 
 use crate::Shared;
 use crate::body::JsonBody;
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 use crate::request::{BaseUrl, Target, shown_token};
 
 const MAX_OBJECTS: usize = 4096;
@@ -51,17 +51,17 @@ pub(super) async fn batch(
     JsonBody(batch): JsonBody<Batch>,
 ) -> Result<Response> {
     if batch.hash_algo.as_deref().is_some_and(|algorithm| !matches!(algorithm, "sha256" | "")) {
-        return Err(ApiError::new(StatusCode::CONFLICT, "`hash_algo` must be sha256"));
+        return Err(Error::new(StatusCode::CONFLICT, "`hash_algo` must be sha256"));
     }
     if batch.objects.len() > MAX_OBJECTS {
-        return Err(ApiError::too_large("send at most 4,096 objects in a batch"));
+        return Err(Error::too_large("send at most 4,096 objects in a batch"));
     }
     let is_git_lfs =
         headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"git-lfs/"));
     let token = shown_token(&headers);
     let answering = answer(&gateway.hub, token.as_deref(), &target.name, &batch, &base);
     let objects = if is_git_lfs {
-        let busy = |_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "the hub is busy: try again");
+        let busy = |_| Error::new(StatusCode::TOO_MANY_REQUESTS, "the hub is busy: try again");
         tokio::time::timeout(LONGEST_HOLD_FOR_GIT_LFS, answering).await.map_err(busy)??
     } else {
         answering.await?

@@ -13,7 +13,7 @@ use tracing::Instrument;
 
 use crate::Shared;
 use crate::body::{Incoming, JsonBody};
-use crate::error::{ApiError, Result};
+use crate::error::{Error, Result};
 use crate::request::Path;
 
 /// The work has a task of its own. git-lfs hangs up 30 s after its last byte and then asks whether
@@ -63,7 +63,7 @@ pub(super) async fn verify(
 ) -> Result<Json<Value>> {
     let ticket = gateway.hub.upload_ticket(&ticket)?;
     if ticket.object != (Object { sha256: oid, size }) {
-        return Err(ApiError::invalid("this URL verifies another object, or another size"));
+        return Err(Error::invalid("this URL verifies another object, or another size"));
     }
     hold(|| gateway.hub.verify(&ticket)).await?;
     Ok(Json(json!({})))

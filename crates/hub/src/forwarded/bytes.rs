@@ -18,7 +18,7 @@ use tessera_legacy::Object;
 use tessera_store::{FileId, RepositoryId};
 
 use super::Forwarding;
-use crate::{ContentTicket, Hub, HubError, Result, hold};
+use crate::{ContentTicket, Error, Hub, Result, hold};
 
 type Body = BoxStream<'static, Result<Bytes>>;
 
@@ -30,7 +30,7 @@ impl Hub {
         range: Range<u64>,
         failed_hash: bool,
     ) -> Result<Body> {
-        let missing = || HubError::ObjectNotFound(ticket.sha256);
+        let missing = || Error::ObjectNotFound(ticket.sha256);
         let forwarding = self.forwarding.as_ref().ok_or_else(missing)?;
         let repository = ticket.repository;
         let name = hold(|| self.catalog.name_of(repository)).await?.ok_or_else(missing)?;
@@ -51,7 +51,7 @@ impl Hub {
         let object = Object { sha256: ticket.sha256, size: ticket.size };
         let is_whole = range == (0..object.size);
         if failed_hash && !is_whole && !range.is_empty() {
-            return Err(HubError::DamagedOnLegacy(object.sha256.to_string()));
+            return Err(Error::DamagedOnLegacy(object.sha256.to_string()));
         }
         let mut relay = Relay {
             hub: self.clone(),
@@ -85,16 +85,16 @@ impl Hub {
         {
             let root = self.served_root(repository, file.sha256).await?;
             let root = root.filter(|root| file.blob == blob && range.end <= root.size);
-            let root = root.ok_or(HubError::ObjectNotFound(file.sha256))?;
+            let root = root.ok_or(Error::ObjectNotFound(file.sha256))?;
             return Ok(self.store.read(&root, range).err_into().boxed());
         }
         let content = forwarding.migration.legacy().read_inline(name, commit, path).await?;
         if BlobId::of(&content) != blob || range.end > content.len() as u64 {
-            return Err(HubError::DamagedOnLegacy(path.to_owned()));
+            return Err(Error::DamagedOnLegacy(path.to_owned()));
         }
         let sha256 = Sha256::of(&content);
         if self.is_purged(repository, sha256).await? {
-            return Err(HubError::ObjectNotFound(sha256));
+            return Err(Error::ObjectNotFound(sha256));
         }
         Ok(stream::iter([Ok(content.slice(range.start as usize..range.end as usize))]).boxed())
     }
@@ -148,7 +148,7 @@ impl Relay {
     async fn next(&mut self) -> Result<Option<Bytes>> {
         let piece = match self.source.try_next().await {
             // The legacy hub may have been turned off by now, in which case the store has the rest.
-            Err(error @ HubError::Legacy(_)) => {
+            Err(error @ Error::Legacy(_)) => {
                 let root = self.hub.served_root(self.file.repository, self.file.sha256).await?;
                 let root = root.filter(|root| self.left.end <= root.size).ok_or(error)?;
                 self.source = self.hub.store.read(&root, self.left.clone()).err_into().boxed();
@@ -178,7 +178,7 @@ impl Relay {
         }
         if actual != sha256 {
             tracing::error!(%sha256, "a file on the legacy hub fails its hash");
-            return Err(HubError::DamagedOnLegacy(sha256.to_string()));
+            return Err(Error::DamagedOnLegacy(sha256.to_string()));
         }
         Ok(())
     }

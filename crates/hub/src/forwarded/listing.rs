@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessera_accounts::Caller;
-use tessera_catalog::{CatalogError, RepositoryName};
+use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_legacy::{self as legacy, Listed};
 use tessera_runtime::Timestamp;
 

@@ -18,13 +18,13 @@ use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{CatalogError, Repository, RepositoryName};
+use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_legacy::{self as legacy, Absent, Credential, LegacyHub};
 use tessera_migration::{Migration, Settings};
 use tessera_store::FileId;
 
 use crate::access::hidden;
-use crate::{Hub, HubError, Result, hold};
+use crate::{Error, Hub, Result, hold};
 
 const CACHED_SIZES: usize = 100_000;
 
@@ -86,7 +86,7 @@ impl Hub {
             }
             // What has been imported of it may be out of date, so it must not be served.
             (None, Some(record)) if !record.deleted && !record.authority.is_switched() => {
-                Err(HubError::NoLegacyHub)
+                Err(Error::NoLegacyHub)
             }
             (None, _) => Ok(None),
         }
@@ -115,16 +115,16 @@ impl Hub {
 }
 
 /// To someone who may not read it, a repository looks exactly as if it did not exist.
-fn conceal(caller: &Caller, name: &RepositoryName, error: HubError) -> HubError {
+fn conceal(caller: &Caller, name: &RepositoryName, error: Error) -> Error {
     match &error {
-        HubError::Legacy(refusal) if refusal.absent() == Some(Absent::Repository) => {
+        Error::Legacy(refusal) if refusal.absent() == Some(Absent::Repository) => {
             hidden(caller, name)
         }
         _ => error,
     }
 }
 
-impl From<tessera_migration::Error> for HubError {
+impl From<tessera_migration::Error> for Error {
     fn from(error: tessera_migration::Error) -> Self {
         match error {
             tessera_migration::Error::Legacy(error) => Self::Legacy(error),
@@ -137,8 +137,8 @@ impl From<tessera_migration::Error> for HubError {
 }
 
 /// The status and the name of the exception with which to pass on the legacy hub's refusal.
-pub fn legacy_refusal(error: &HubError) -> Option<(u16, Option<&'static str>)> {
-    let HubError::Legacy(legacy::Error::Refused(refusal)) = error else { return None };
+pub fn legacy_refusal(error: &Error) -> Option<(u16, Option<&'static str>)> {
+    let Error::Legacy(legacy::Error::Refused(refusal)) = error else { return None };
     let code = refusal.absent.and_then(|absent| match absent {
         Absent::Repository => Some("RepoNotFound"),
         Absent::Revision => Some("RevisionNotFound"),
@@ -148,6 +148,6 @@ pub fn legacy_refusal(error: &HubError) -> Option<(u16, Option<&'static str>)> {
     Some((refusal.status, code))
 }
 
-fn not_uploaded(path: &str) -> HubError {
+fn not_uploaded(path: &str) -> Error {
     CatalogError::NotUploaded(path.to_owned()).into()
 }

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::There;
 use crate::served::Sighting;
 use crate::{
-    ContentTicket, FileInfo, Hub, HubError, Info, Item, LfsFile, LogEntry, Page, Resolved, Result,
+    ContentTicket, Error, FileInfo, Hub, Info, Item, LfsFile, LogEntry, Page, Resolved, Result,
     Summary, TreeEntry,
 };
 
@@ -34,8 +34,7 @@ impl Hub {
         sighting: Sighting,
     ) -> Result<(Repository, Resolved)> {
         let Named { repository, resolved: legacy::Resolved { commit, content } } = named?;
-        let missing =
-            || HubError::EntryNotFound { path: path.chars().take(1024).collect(), commit };
+        let missing = || Error::EntryNotFound { path: path.chars().take(1024).collect(), commit };
         let file = match content.ok_or_else(missing)? {
             Content::Inline { blob, size } => FileInfo { size, blob, lfs: None, xet_hash: None },
             Content::Large(legacy::Object { sha256, size }) => {
@@ -103,7 +102,7 @@ impl There<'_> {
             entries.extend(keys.take(if recursive { usize::MAX } else { 1 }));
         }
         if entries.is_empty() && after.is_empty() && !folder.is_empty() {
-            return Err(HubError::EntryNotFound { path: folder.to_owned(), commit });
+            return Err(Error::EntryNotFound { path: folder.to_owned(), commit });
         }
         let mut rest = entries.into_iter().filter(|(key, _)| *key > after);
         let page: Vec<_> = rest.by_ref().take(limit).collect();
@@ -244,6 +243,6 @@ pub(super) fn summarise(theirs: legacy::Repository) -> Summary {
     Summary { name, incarnation: id, private, created_at: created, commit, modified_at: modified }
 }
 
-fn no_revision(revision: &str) -> HubError {
-    tessera_catalog::CatalogError::RevisionNotFound(revision.chars().take(255).collect()).into()
+fn no_revision(revision: &str) -> Error {
+    tessera_catalog::Error::RevisionNotFound(revision.chars().take(255).collect()).into()
 }

@@ -18,7 +18,7 @@ use tessera_runtime::fault;
 use tessera_store::{Claim, RepositoryId, Root, WriteOptions};
 
 use super::Forwarding;
-use crate::{Hub, HubError, Object, Result, hold};
+use crate::{Error, Hub, Object, Result, hold};
 
 /// How far the store may run ahead of the legacy hub, in pieces of a body.
 const QUEUED_PIECES: usize = 16;
@@ -58,7 +58,7 @@ impl Hub {
             self.store.write(repository.id, claim, WriteOptions::default(), body).await?;
             fault::gate("upload-between-stores").await;
             tee.pass(None).await;
-            Ok::<_, HubError>(())
+            Ok::<_, Error>(())
         };
         let ((), there) = futures::try_join!(here, async { Ok(there.await) })?;
         match there {
@@ -96,7 +96,7 @@ impl Hub {
             let copies = stream::iter(lacking)
                 .map(|(object, root)| self.send_whole(forwarding, &repository, object, root));
             copies.buffered(COPIES_AT_ONCE).boxed().try_collect::<()>().await?;
-            Ok::<_, HubError>(any)
+            Ok::<_, Error>(any)
         })
         .await?;
         self.still_there(repository).await?;
@@ -133,7 +133,7 @@ impl Hub {
     /// The legacy hub files an upload by name. If the name has passed to another incarnation, that
     /// one's objects may have been listed before this one arrived.
     async fn still_there(&self, repository: RepositoryId) -> Result<Repository> {
-        hold(|| self.catalog.find(repository)).await?.ok_or(HubError::RightsEnded)
+        hold(|| self.catalog.find(repository)).await?.ok_or(Error::RightsEnded)
     }
 }
 

@@ -3,13 +3,13 @@
 use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{CatalogError, Change, CommitId, File, Repository, RepositoryName};
+use tessera_catalog::{Change, CommitId, Error as CatalogError, File, Repository, RepositoryName};
 use tessera_legacy::{self as legacy, Credential, NewCommit, Write};
 use tessera_migration::Forwarded;
 use tessera_runtime::ErrorKind;
 
 use super::{Forwarding, conceal, not_uploaded};
-use crate::{Draft, Hub, HubError, Result, hold};
+use crate::{Draft, Error, Hub, Result, hold};
 
 /// The legacy hub takes a commit as one request, so it has to be in memory as a whole.
 const MAX_INLINE_BYTES: u64 = 256 << 20;
@@ -82,7 +82,7 @@ impl Hub {
             (draft.caller.clone(), draft.repository.name.clone(), draft.repository.id);
         let write = Write::Commit(self.spell_commit(&mut draft).await?);
         let mut outcome = forwarding.write(&caller, &name, &write).await;
-        if matches!(&outcome, Err(HubError::Legacy(refusal)) if refusal.status() == Some(400)) {
+        if matches!(&outcome, Err(Error::Legacy(refusal)) if refusal.status() == Some(400)) {
             // A gateway may have died between the two stores, unknown to a client that had seen the root.
             let large: Vec<_> =
                 puts(&draft).filter(|(_, file)| file.lfs).map(|(_, file)| file.sha256).collect();
@@ -119,7 +119,7 @@ impl Hub {
                 "a commit to a repository that is still being migrated",
                 "256 MiB of inline files",
             );
-            return Err(HubError::TooLarge { what, limit, advice: "split it" });
+            return Err(Error::TooLarge { what, limit, advice: "split it" });
         }
         let hashes: Vec<_> = puts(draft).map(|(_, file)| file.sha256).collect();
         let purged = hold(|| self.store.purged(id, &hashes)).await?;

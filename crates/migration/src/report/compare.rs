@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{
-    BlobId, CatalogError, CommitId, File, Head, RefName, Repository, RepositoryName,
+    BlobId, CommitId, Error as CatalogError, File, Head, RefName, Repository, RepositoryName,
 };
 use tessera_chunking::{Sha256, Sha256Hasher};
 use tessera_legacy::{self as legacy, Credential, Object, all_pages};

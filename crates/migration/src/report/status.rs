@@ -2,7 +2,7 @@
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use tessera_catalog::{CatalogError, RepositoryName};
+use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_metadata::Key;
 
 use super::census::Facts;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tessera_admin::ApiError;
+use tessera_admin::Error as AdminError;
 use tessera_metadata::backup::{self, Contents};
 use tessera_runtime::ErrorKind;
 use tessera_store::PackRecord;
@@ -89,8 +89,8 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         }
         Verb::Release { store } => {
             let (metadata, _) = Engines::configured(&store.settings)?.open().await?;
-            let was_held = metadata.hold().await.map_err(ApiError::from)?.is_some();
-            metadata.release_hold().await.map_err(ApiError::from)?;
+            let was_held = metadata.hold().await.map_err(AdminError::from)?.is_some();
+            metadata.release_hold().await.map_err(AdminError::from)?;
             let text = if was_held { "Collection may run again." } else { "There was no hold." };
             output.result(&json!({ "released": was_held }), text);
             return Ok(());
@@ -113,7 +113,8 @@ async fn create(path: &Path, engines: &Engines) -> Result<Contents> {
     // The temporary file is private to this user, as the backup must be.
     let draft = tempfile::NamedTempFile::new_in(folder).with_context(cannot_write)?;
     let (engine, mut file) = (engines.metadata_engine().await?, File::from_std(draft.reopen()?));
-    let contents = backup::create::<PackRecord>(engine, &mut file).await.map_err(ApiError::from)?;
+    let contents =
+        backup::create::<PackRecord>(engine, &mut file).await.map_err(AdminError::from)?;
     file.sync_all().await.with_context(cannot_write)?;
     draft.persist(&path).with_context(cannot_write)?;
     File::open(folder).await?.sync_all().await?;
@@ -121,7 +122,7 @@ async fn create(path: &Path, engines: &Engines) -> Result<Contents> {
 }
 
 async fn verify(path: &Path) -> Result<Contents> {
-    Ok(backup::verify(open(path).await?).await.map_err(ApiError::from)?)
+    Ok(backup::verify(open(path).await?).await.map_err(AdminError::from)?)
 }
 
 async fn restore(path: &Path, engines: &Engines, output: Output) -> Result<Contents> {
@@ -139,9 +140,9 @@ async fn restore(path: &Path, engines: &Engines, output: Output) -> Result<Conte
         let moved =
             tessera_collector::relink(&restoring.metadata, &engines.objects(restoring.identity)?)
                 .await;
-        let moved = moved.map_err(|error| ApiError::new(error.kind(), error))?;
+        let moved = moved.map_err(|error| AdminError::new(error.kind(), error))?;
         restoring.finish().await?;
-        Ok::<_, ApiError>(moved)
+        Ok::<_, AdminError>(moved)
     };
     let moved = restore.await?;
     output.note(format!("{moved} had moved. Start the nodes and run `tessera check`."));

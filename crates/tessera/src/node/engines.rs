@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tessera_admin::ApiError;
+use tessera_admin::Error as AdminError;
 use tessera_metadata::engine::Engine;
 use tessera_metadata::{EtcdConfig, EtcdEngine, Identity, Metadata, SqliteEngine};
 use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner, S3Bucket, S3Config};
@@ -52,7 +52,7 @@ impl Engines {
     }
 
     /// The metadata engine, whatever it holds.
-    pub(crate) async fn metadata_engine(&self) -> Result<Arc<dyn Engine>, ApiError> {
+    pub(crate) async fn metadata_engine(&self) -> Result<Arc<dyn Engine>, AdminError> {
         Ok(match &self.etcd {
             Some(etcd) => EtcdEngine::connect(etcd.clone()).await?,
             None => Arc::new(SqliteEngine::open(self.data.join("metadata.sqlite"))?),
@@ -60,7 +60,7 @@ impl Engines {
     }
 
     /// The object store, on behalf of the metadata store `identity`.
-    pub(crate) fn objects(&self, identity: Identity) -> Result<Objects, ApiError> {
+    pub(crate) fn objects(&self, identity: Identity) -> Result<Objects, AdminError> {
         let mut buckets: Vec<Arc<dyn Bucket>> = Vec::new();
         for cell in &self.cells {
             buckets.push(Arc::new(S3Bucket::new(cell.clone())?));
@@ -77,12 +77,12 @@ impl Engines {
     }
 
     /// Opens the store, waiting for as long as the metadata engine is unavailable.
-    pub(crate) async fn open(&self) -> Result<(Metadata, Objects), ApiError> {
+    pub(crate) async fn open(&self) -> Result<(Metadata, Objects), AdminError> {
         let (metadata, identity) = loop {
             let open =
                 async { Ok(Metadata::open(self.metadata_engine().await?, self.partitions).await?) };
             match open.await {
-                Err(ApiError { kind: ErrorKind::Retry, message }) => {
+                Err(AdminError { kind: ErrorKind::Retry, message }) => {
                     tracing::warn!("waiting: {message}")
                 }
                 outcome => break outcome?,

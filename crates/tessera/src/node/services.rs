@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use axum::Router;
 use prometheus_client::registry::Registry;
 use tessera_accounts::{Accounts, Signer};
-use tessera_admin::{Admin, ApiError, Node, Role, Services};
+use tessera_admin::{Admin, Error as AdminError, Node, Role, Services};
 use tessera_cache::DiskCache;
 use tessera_collector::Collector;
 use tessera_gateway::GatewayConfig;
@@ -36,7 +36,7 @@ impl Assembly {
         let legacy = Legacy::configured(&settings.migration)?;
         let operators = legacy.iter().map(|legacy| &*legacy.token).chain([admin_token]);
         let accounts = Accounts::new(metadata.clone(), operators);
-        let signer = Signer::open(&metadata).await.map_err(ApiError::from)?;
+        let signer = Signer::open(&metadata).await.map_err(AdminError::from)?;
         let peers = Peers::new(&node.name, signer.clone())?;
         let for_peers = tessera_peers::routes(store.blocks().clone(), signer.clone());
         let mut hub = Hub::new(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
-use tessera_admin::ApiError;
+use tessera_admin::Error as AdminError;
 use tessera_admin::routes::migration::{Selected, SelectedQuery};
 use tessera_migration::{Remaining, Status, Verification};
 use tessera_runtime::ErrorKind;
@@ -96,7 +96,7 @@ async fn ask<T: DeserializeOwned>(
 ) -> Result<T> {
     let began = Instant::now();
     let passes = |error: &anyhow::Error| {
-        error.downcast_ref::<ApiError>().is_some_and(|it| it.kind == ErrorKind::Retry)
+        error.downcast_ref::<AdminError>().is_some_and(|it| it.kind == ErrorKind::Retry)
     };
     loop {
         match operator.json(operator.request(Method::GET, path)?.query(query)).await {
