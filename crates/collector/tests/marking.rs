@@ -17,7 +17,7 @@ use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
 use tessera_metadata::{MemoryEngine, Metadata, Partition, Result as Answer};
 use tessera_objects::{Cell, Objects};
 use tessera_runtime::Throttle;
-use tessera_store::{Claim, Config, RepositoryId, Store, WriteOptions};
+use tessera_store::{Claim, RepositoryId, Store, WriteOptions};
 use tokio::task::yield_now;
 
 const PARTITIONS: u16 = 8;
@@ -53,7 +53,7 @@ impl Engine for Yielding {
 /// A store in which each file has a pack of its own, and every other file has been purged.
 async fn half_purged() -> Result<Store> {
     let metadata = Metadata::new(Arc::new(Yielding::default()), PARTITIONS);
-    let store = Store::new(metadata, Objects::in_memory(), Config::default());
+    let store = Store::new(metadata, Objects::in_memory(), tessera_store::Settings::default());
     for partition in 0..PARTITIONS {
         let repository = RepositoryId::new(Partition(partition), "ada");
         for number in 0..FILES_PER_PARTITION {

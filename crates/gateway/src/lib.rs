@@ -27,7 +27,7 @@ pub use crate::request::shown_token;
 
 /// What can be set.
 #[derive(Clone, Default)]
-pub struct GatewayConfig {
+pub struct Settings {
     /// How clients spell this hub's address. Without it, each request's own `Host` is used.
     pub public_url: Option<String>,
 }
@@ -35,7 +35,7 @@ pub struct GatewayConfig {
 /// What every handler shares.
 struct Gateway {
     hub: Hub,
-    config: GatewayConfig,
+    settings: Settings,
     /// Admits the commits that are large enough for their memory to matter.
     large_commits: Pool,
     shard_memory_kib: Pool,
@@ -44,7 +44,7 @@ struct Gateway {
 type Shared = Arc<Gateway>;
 
 /// Every route that clients use.
-pub fn router(hub: Hub, config: GatewayConfig) -> Router {
+pub fn router(hub: Hub, settings: Settings) -> Router {
     let large_commits = Pool::new(api::LARGE_COMMITS_AT_ONCE);
     let shard_memory_kib = Pool::new(chunk_api::SHARD_MEMORY_KIB);
     Router::new()
@@ -56,5 +56,5 @@ pub fn router(hub: Hub, config: GatewayConfig) -> Router {
             Error::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
         })
         .fallback(async || Error::new(StatusCode::NOT_FOUND, "this hub serves no such route"))
-        .with_state(Arc::new(Gateway { hub, config, large_commits, shard_memory_kib }))
+        .with_state(Arc::new(Gateway { hub, settings, large_commits, shard_memory_kib }))
 }

@@ -100,7 +100,7 @@ impl FromRequestParts<Shared> for BaseUrl {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
-        if let Some(url) = &gateway.config.public_url {
+        if let Some(url) = &gateway.settings.public_url {
             return Ok(Self(url.trim_end_matches('/').to_owned()));
         }
         let header = |name: &str| parts.headers.get(name).and_then(|value| value.to_str().ok());

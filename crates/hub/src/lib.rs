@@ -46,12 +46,12 @@ pub use upload::{Announced, Placement, UploadTicket};
 
 /// What can be tuned.
 #[derive(Clone, Debug)]
-pub struct HubConfig {
+pub struct Settings {
     /// How long a signed URL works. Most clients never renew one, so it must outlast a download.
     pub url_lifetime: Duration,
 }
 
-impl Default for HubConfig {
+impl Default for Settings {
     fn default() -> Self {
         Self { url_lifetime: Duration::from_secs(24 * 3600) }
     }
@@ -64,7 +64,7 @@ pub struct Hub {
     catalog: Catalog,
     store: Store,
     signer: Signer,
-    config: HubConfig,
+    settings: Settings,
     served: Arc<served::Served>,
     /// Present if there is a legacy hub.
     forwarding: Option<forwarded::Forwarding>,
@@ -72,13 +72,13 @@ pub struct Hub {
 
 impl Hub {
     /// A hub for the files in this store.
-    pub fn new(store: Store, accounts: Accounts, signer: Signer, config: HubConfig) -> Self {
+    pub fn new(store: Store, accounts: Accounts, signer: Signer, settings: Settings) -> Self {
         Self {
             accounts,
             catalog: Catalog::new(store.clone()),
             store,
             signer,
-            config,
+            settings,
             served: Arc::default(),
             forwarding: None,
         }
@@ -105,7 +105,7 @@ impl Hub {
     }
 
     /// The settings.
-    pub fn config(&self) -> &HubConfig {
-        &self.config
+    pub fn settings(&self) -> &Settings {
+        &self.settings
     }
 }

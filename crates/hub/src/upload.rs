@@ -146,7 +146,7 @@ impl Hub {
 
     /// The text of a ticket, for a URL.
     pub fn sign_upload(&self, ticket: &UploadTicket) -> String {
-        self.signer.sign(PURPOSE, ticket, Timestamp::now() + self.config.url_lifetime)
+        self.signer.sign(PURPOSE, ticket, Timestamp::now() + self.settings.url_lifetime)
     }
 
     /// The ticket in a URL, if it is ours and has not expired.

@@ -45,7 +45,7 @@ pub use bucketed::BucketedEngine;
 pub use commit::Outcome;
 pub use engine::{MAX_BYTES, MAX_OPERATIONS, Partition, Version};
 pub use error::{Error, Result};
-pub use etcd::{EtcdConfig, EtcdEngine, EtcdTls};
+pub use etcd::{EtcdEngine, EtcdSettings, EtcdTls};
 pub use handle::{KeyTuple, Metadata};
 pub use identity::Identity;
 pub use key::Key;

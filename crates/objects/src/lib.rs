@@ -22,4 +22,4 @@ pub use error::{Error, Result};
 pub use handle::{Cell, ObjectKey, Objects};
 pub use memory::MemoryBucket;
 pub use owner::Owner;
-pub use s3::{S3Bucket, S3Config};
+pub use s3::{S3Bucket, S3Settings};

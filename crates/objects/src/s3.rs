@@ -39,7 +39,7 @@ const RETRY_PERIOD: Duration = Duration::from_secs(15);
 /// Where an S3 bucket is, and how hard to press it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct S3Config {
+pub struct S3Settings {
     /// The bucket's name. It must exist, and hold nothing but this cell.
     pub bucket: String,
     /// The service's URL, unless it is Amazon's.
@@ -60,7 +60,7 @@ pub struct S3Config {
     pub max_writes: usize,
 }
 
-impl Default for S3Config {
+impl Default for S3Settings {
     fn default() -> Self {
         Self {
             bucket: String::new(),
@@ -76,9 +76,9 @@ impl Default for S3Config {
     }
 }
 
-impl fmt::Debug for S3Config {
+impl fmt::Debug for S3Settings {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut fields = formatter.debug_struct("S3Config");
+        let mut fields = formatter.debug_struct("S3Settings");
         fields
             .field("bucket", &self.bucket)
             .field("endpoint", &self.endpoint)
@@ -95,12 +95,12 @@ pub struct S3Bucket {
 
 impl S3Bucket {
     /// Checks the settings. It connects when first used.
-    pub fn new(config: S3Config) -> Result<Self> {
-        if config.bucket.is_empty() || config.max_reads == 0 || config.max_writes == 0 {
+    pub fn new(settings: S3Settings) -> Result<Self> {
+        if settings.bucket.is_empty() || settings.max_reads == 0 || settings.max_writes == 0 {
             return Err(misconfigured("name a bucket, and allow at least one read and one write"));
         }
         let mut options = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(true);
-        if let Some(path) = &config.ca {
+        if let Some(path) = &settings.ca {
             let unreadable = |error| misconfigured(format!("{}: {error}", path.display()));
             let pem = std::fs::read(path).map_err(unreadable)?;
             let authorities = Certificate::from_pem_bundle(&pem).map_err(misconfigured)?;
@@ -111,18 +111,18 @@ impl S3Bucket {
             max_backoff: Duration::from_secs(1),
             base: 2.0,
         };
-        let mut builder = match (config.access_key_id, config.secret_access_key) {
+        let mut builder = match (settings.access_key_id, settings.secret_access_key) {
             (Some(id), Some(secret)) => {
                 AmazonS3Builder::new().with_access_key_id(id).with_secret_access_key(secret)
             }
             (None, None) => AmazonS3Builder::from_env(),
             _ => return Err(misconfigured("give both an access key and its secret, or neither")),
         };
-        if let Some(region) = config.region {
+        if let Some(region) = settings.region {
             builder = builder.with_region(region);
         }
         let builder = builder
-            .with_bucket_name(config.bucket)
+            .with_bucket_name(settings.bucket)
             .with_client_options(options)
             .with_retry(RetryConfig { backoff, max_retries: 100, retry_timeout: RETRY_PERIOD })
             // Packs carry their own checksums. Signing them would hash every byte on both sides.
@@ -133,9 +133,11 @@ impl S3Bucket {
                 endpoint.into_iter().fold(builder.clone(), AmazonS3Builder::with_endpoint);
             builder.build().map_err(misconfigured)
         };
-        let standby = config.standby_endpoint.map(|endpoint| client(Some(endpoint))).transpose()?;
-        let endpoints = Arc::new(Failover::new(client(config.endpoint)?, standby));
-        let (reads, writes) = (Semaphore::new(config.max_reads), Semaphore::new(config.max_writes));
+        let standby =
+            settings.standby_endpoint.map(|endpoint| client(Some(endpoint))).transpose()?;
+        let endpoints = Arc::new(Failover::new(client(settings.endpoint)?, standby));
+        let (reads, writes) =
+            (Semaphore::new(settings.max_reads), Semaphore::new(settings.max_writes));
         Ok(Self { endpoints, reads, writes })
     }
 

@@ -13,7 +13,6 @@
 //! | why a late PUT or DELETE is harmless | `publish.rs` |
 
 mod chunked;
-mod config;
 mod error;
 mod heal;
 mod hint;
@@ -30,6 +29,7 @@ mod recent;
 mod rely;
 mod repository;
 mod root;
+mod settings;
 mod write;
 
 use std::sync::Arc;
@@ -39,7 +39,6 @@ use tessera_metadata::Metadata;
 use tessera_objects::Objects;
 
 pub use chunked::{Expected, FileHashAlias, Grant, Grantee, OfferedPack, StatedFile, Term, Upload};
-pub use config::Config;
 pub use error::{Error, Result};
 pub use hint::{FileId, Hint};
 pub use manifest::Manifest;
@@ -51,6 +50,7 @@ pub use recent::Recent;
 pub use rely::Origin;
 pub use repository::{RepositoryId, Retired};
 pub use root::Root;
+pub use settings::Settings;
 pub use write::{Claim, Importing, WriteOptions};
 
 /// Enough for a few streams to read ahead.
@@ -64,7 +64,7 @@ struct Shared {
     metadata: Metadata,
     objects: Objects,
     blocks: BlockCache,
-    config: Config,
+    settings: Settings,
     reading: read::Reading,
     memory: write::Memory,
     metrics: metrics::Metrics,
@@ -72,19 +72,19 @@ struct Shared {
 
 impl Store {
     /// Opens the store that lives in these engines.
-    pub fn new(metadata: Metadata, objects: Objects, config: Config) -> Self {
+    pub fn new(metadata: Metadata, objects: Objects, settings: Settings) -> Self {
         Self(Arc::new(Shared {
-            reading: read::Reading::new(&config),
-            memory: write::Memory::new(config.upload_memory_bytes),
+            reading: read::Reading::new(&settings),
+            memory: write::Memory::new(settings.upload_memory_bytes),
             blocks: BlockCache::new(
                 objects.clone(),
-                config.block_cache_bytes,
-                config.disk_cache.clone(),
+                settings.block_cache_bytes,
+                settings.disk_cache.clone(),
             ),
             metrics: metrics::Metrics::default(),
             metadata,
             objects,
-            config,
+            settings,
         }))
     }
 
@@ -92,9 +92,9 @@ impl Store {
     /// in the object store.
     #[must_use]
     pub fn cold(&self) -> Self {
-        let (cache_bytes, patience) = (COLD_CACHE_BYTES, self.0.config.patience);
-        let config = Config { cache_bytes, patience, ..Config::default() };
-        Self::new(self.metadata().clone(), self.objects().clone(), config)
+        let (cache_bytes, patience) = (COLD_CACHE_BYTES, self.0.settings.patience);
+        let settings = Settings { cache_bytes, patience, ..Settings::default() };
+        Self::new(self.metadata().clone(), self.objects().clone(), settings)
     }
 
     /// Where the records are.

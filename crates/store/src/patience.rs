@@ -14,7 +14,7 @@ impl Store {
         Error: From<E>,
     {
         let may_pass = |error: &Error| error.is_engine() && error.kind() == ErrorKind::Retry;
-        patiently(self.0.config.patience, may_pass, move || step().map_err(Error::from)).await
+        patiently(self.0.settings.patience, may_pass, move || step().map_err(Error::from)).await
     }
 
     /// The version written, or `None` after a conflict.

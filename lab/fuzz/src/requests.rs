@@ -13,12 +13,12 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tessera_accounts::{Accounts, Signer};
 use tessera_chunking::Sha256;
-use tessera_gateway::{GatewayConfig, router};
-use tessera_hub::{Hub, HubConfig};
+use tessera_gateway::router;
+use tessera_hub::Hub;
 use tessera_metadata::{MemoryEngine, Metadata};
 use tessera_objects::Objects;
 use tessera_runtime::{Timestamp, simulation};
-use tessera_store::{Config, Store};
+use tessera_store::Store;
 use tessera_xet::xorb::{self, Scheme};
 use tokio::runtime::{Builder, Runtime};
 use tower_service::Service;
@@ -87,14 +87,20 @@ fn batch(operation: &str, file: &[u8]) -> Vec<u8> {
 
 impl Site {
     async fn open() -> Self {
-        let config = Config { cache_bytes: 0, ..Config::default() };
-        let store = Store::new(metadata(), Objects::in_memory(), config);
+        let settings =
+            tessera_store::Settings { cache_bytes: 0, ..tessera_store::Settings::default() };
+        let store = Store::new(metadata(), Objects::in_memory(), settings);
         let accounts = Accounts::new(store.metadata().clone(), ["operator"]);
         let signer = Signer::open(store.metadata()).await.unwrap();
-        let hub = Hub::new(store, accounts, signer, HubConfig { url_lifetime: LONGEST_REQUEST });
-        let config = GatewayConfig { public_url: Some("/".into()) };
+        let hub = Hub::new(
+            store,
+            accounts,
+            signer,
+            tessera_hub::Settings { url_lifetime: LONGEST_REQUEST },
+        );
+        let settings = tessera_gateway::Settings { public_url: Some("/".into()) };
         let weights: Vec<_> = (0..2_500_u32).flat_map(u32::to_le_bytes).collect();
-        let routes = router(hub, config);
+        let routes = router(hub, settings);
         let mut site = Self { routes, weights, content: String::new(), is_changed: false };
 
         let name = json!({ "name": "model", "organization": "ada" }).to_string();

@@ -7,11 +7,11 @@ use std::time::Duration;
 use tessera_accounts::{Accounts, Caller, Signer};
 use tessera_catalog::Catalog;
 use tessera_collector::{Collector, Settings};
-use tessera_hub::{Hub, HubConfig};
+use tessera_hub::Hub;
 use tessera_metadata::Metadata;
 use tessera_migration::Migration;
 use tessera_objects::{Objects, Owner};
-use tessera_store::{Config, Store};
+use tessera_store::Store;
 
 use crate::content::BLOCK_BYTES;
 use crate::dice::{chance, one_of};
@@ -39,13 +39,24 @@ impl Node {
         // A cache that had to choose what to evict would choose by a hash that no seed controls.
         let cache_bytes = if chance(0.7) { 0 } else { 64 << 20 };
         let pack_bytes = (one_of(&[1, 2, 4, 4]) * BLOCK_BYTES) as u64;
-        let store =
-            Store::new(metadata, objects, Config { cache_bytes, pack_bytes, ..Config::default() });
+        let store = Store::new(
+            metadata,
+            objects,
+            tessera_store::Settings {
+                cache_bytes,
+                pack_bytes,
+                ..tessera_store::Settings::default()
+            },
+        );
         let accounts = Accounts::new(store.metadata().clone(), [TOKEN]);
         let caller = at_once(accounts.authenticate(TOKEN)).expect("it is the operator's");
         let signer = at_once(Signer::open(&world.truth));
-        let mut hub =
-            Hub::new(store.clone(), accounts, signer, HubConfig { url_lifetime: Duration::MAX });
+        let mut hub = Hub::new(
+            store.clone(),
+            accounts,
+            signer,
+            tessera_hub::Settings { url_lifetime: Duration::MAX },
+        );
         if let Some(settings) = world.migration.get() {
             hub = hub.with_legacy(Arc::new(link.clone()), settings.clone());
         }

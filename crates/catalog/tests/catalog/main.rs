@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tessera_catalog::{Catalog, Change, CommitId, File, Proposal, Repository, Snapshot};
 use tessera_metadata::Metadata;
 use tessera_objects::Objects;
-use tessera_store::{Claim, Config, Origin, Store, WriteOptions};
+use tessera_store::{Claim, Origin, Settings, Store, WriteOptions};
 
 use crate::watched::Watched;
 
@@ -29,7 +29,7 @@ impl World {
     async fn new() -> Self {
         let engine = Arc::new(Watched::default());
         let store =
-            Store::new(Metadata::new(engine.clone(), 4), Objects::in_memory(), Config::default());
+            Store::new(Metadata::new(engine.clone(), 4), Objects::in_memory(), Settings::default());
         let catalog = Catalog::new(store.clone());
         let repository = create(&catalog, "ada/engine").await;
         Self { engine, store, catalog, repository }

@@ -86,7 +86,7 @@ async fn answer(
 ) -> Result<Vec<Value>> {
     let caller = hub.authenticate(token).await?;
     let action =
-        |href: String| json!({ "href": href, "expires_in": hub.config().url_lifetime.as_secs() });
+        |href: String| json!({ "href": href, "expires_in": hub.settings().url_lifetime.as_secs() });
     let objects: Vec<_> =
         batch.objects.iter().map(|given| Object { sha256: given.oid, size: given.size }).collect();
     Ok(match batch.operation {

@@ -69,7 +69,8 @@ impl Hub {
                 }
             };
         }
-        let signed = self.signer.sign(PURPOSE, &place, Timestamp::now() + self.config.url_lifetime);
+        let signed =
+            self.signer.sign(PURPOSE, &place, Timestamp::now() + self.settings.url_lifetime);
         Ok(Some(Page { items, next: Some(format!("{MARK}{signed}")) }))
     }
 

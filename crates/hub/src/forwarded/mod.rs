@@ -20,7 +20,7 @@ use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_legacy::{self as legacy, Absent, Credential, LegacyHub};
-use tessera_migration::{Migration, Settings};
+use tessera_migration::Migration;
 use tessera_store::FileId;
 
 use crate::access::hidden;
@@ -61,7 +61,11 @@ impl There<'_> {
 impl Hub {
     /// Puts this hub in front of a legacy hub.
     #[must_use]
-    pub fn with_legacy(self, legacy: Arc<dyn LegacyHub>, settings: Settings) -> Self {
+    pub fn with_legacy(
+        self,
+        legacy: Arc<dyn LegacyHub>,
+        settings: tessera_migration::Settings,
+    ) -> Self {
         let (store, catalog, accounts) =
             (self.store.clone(), self.catalog.clone(), self.accounts.clone());
         let migration = Migration::new(store, catalog, accounts, legacy, settings);

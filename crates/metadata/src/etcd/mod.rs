@@ -41,7 +41,7 @@ const CALL_DEADLINE: Duration = Duration::from_secs(22);
 /// Where the etcd groups are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct EtcdConfig {
+pub struct EtcdSettings {
     /// The client URLs of each group's members. The number and order of groups never change.
     pub groups: Vec<Vec<String>>,
     /// Tables to keep [several records to a key](BucketedEngine). The list never changes.
@@ -66,19 +66,20 @@ struct Lanes {
 
 impl EtcdEngine {
     /// Reaches every group, and checks that each has the place and the format that it had at first.
-    pub async fn connect(config: EtcdConfig) -> Result<Arc<dyn Engine>> {
-        if config.groups.is_empty() || config.groups.iter().any(Vec::is_empty) {
+    pub async fn connect(settings: EtcdSettings) -> Result<Arc<dyn Engine>> {
+        if settings.groups.is_empty() || settings.groups.iter().any(Vec::is_empty) {
             let cause = "name at least one etcd group, and a member of each".into();
             return Err(Error::Misconfigured { cause });
         }
         let metrics = Metrics::default();
         let bucketing: String =
-            config.bucketed_tables.iter().map(|table| format!(" bucketing {table}")).collect();
+            settings.bucketed_tables.iter().map(|table| format!(" bucketing {table}")).collect();
         let join = async |number: usize| {
             let members =
-                config.groups[number].iter().map(|url| Member::new(url, config.tls.as_ref()));
+                settings.groups[number].iter().map(|url| Member::new(url, settings.tls.as_ref()));
             let members = members.collect::<Result<_>>()?;
-            let place = format!("etcd group {} of {}{bucketing}", number + 1, config.groups.len());
+            let place =
+                format!("etcd group {} of {}{bucketing}", number + 1, settings.groups.len());
             let group = Arc::new(Group::join(members, place, DEADLINE, metrics.clone()).await?);
             Result::Ok(Lanes {
                 gets: Lane::new(group.clone(), metrics.gets.clone()),
@@ -86,10 +87,10 @@ impl EtcdEngine {
                 commits: Lane::new(group, metrics.commits.clone()),
             })
         };
-        let groups = future::try_join_all((0..config.groups.len()).map(join)).await?;
+        let groups = future::try_join_all((0..settings.groups.len()).map(join)).await?;
         Ok(Arc::new(BucketedEngine::new(
             Arc::new(Self { groups, metrics }),
-            &config.bucketed_tables,
+            &settings.bucketed_tables,
         )))
     }
 

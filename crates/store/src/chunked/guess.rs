@@ -67,7 +67,7 @@ impl Store {
         let Expected { mut predecessors, largest_bytes, since } =
             self.expected(upload.repository).await;
         let shares = predecessors.len().clamp(1, MOST_SHARES) as u64;
-        let share = self.0.config.instalment_bytes / shares;
+        let share = self.0.settings.instalment_bytes / shares;
         let keys: Vec<_> = (0..largest_bytes.div_ceil(share).min(MOST_INSTALMENTS))
             .map(|number| Sha256::of(format!("instalment {number} of {since:?}").as_bytes()))
             .map(|label| upload.pin_key(label.as_bytes()))

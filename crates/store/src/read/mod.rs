@@ -31,7 +31,7 @@ use self::ahead::ReadAhead;
 use self::fetch::{Fetching, Interest};
 pub(crate) use self::open::OpenPack;
 use self::open::OpenPacks;
-use crate::{Config, Manifest, Result, Root, Store};
+use crate::{Manifest, Result, Root, Settings, Store};
 
 /// The most tables that are loaded for a read that may never come.
 const EXPECTED_PACKS: usize = 16;
@@ -51,16 +51,16 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    pub(crate) fn new(config: &Config) -> Self {
+    pub(crate) fn new(settings: &Settings) -> Self {
         // A table or a page takes some 64 KiB, and describes a thousand times that or more.
-        let descriptions = (config.cache_bytes >> 22).max(64) as usize;
+        let descriptions = (settings.cache_bytes >> 22).max(64) as usize;
         Self {
-            chunks: MemoryCache::new(config.cache_bytes),
-            packs: OpenPacks::new(config.cache_bytes / 8),
-            fetching: Fetching::new(config.read_memory_bytes),
+            chunks: MemoryCache::new(settings.cache_bytes),
+            packs: OpenPacks::new(settings.cache_bytes / 8),
+            fetching: Fetching::new(settings.read_memory_bytes),
             streams: Arc::default(),
-            waiting_room_bytes: config.cache_bytes / 2,
-            read_ahead_bytes: config.read_ahead_bytes,
+            waiting_room_bytes: settings.cache_bytes / 2,
+            read_ahead_bytes: settings.read_ahead_bytes,
             indexes: Cache::new(descriptions),
             pages: Cache::new(descriptions),
         }

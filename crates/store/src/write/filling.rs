@@ -64,7 +64,7 @@ impl Filling {
             (self.store.clone(), self.spool.take(), self.builder.take_stored());
         let write = move || {
             let mut spool =
-                spool.map_or_else(|| Spool::create(&store.0.config.spool_directory), Ok)?;
+                spool.map_or_else(|| Spool::create(&store.0.settings.spool_directory), Ok)?;
             for chunk in chunks {
                 spool.append(&chunk)?;
                 store.0.metrics.spooled_bytes.inc_by(chunk.len() as u64);

@@ -34,7 +34,7 @@ pub(super) struct Packer<'a> {
 impl<'a> Packer<'a> {
     pub(super) fn new(store: &'a Store, pins: &'a Pins) -> Self {
         let runs = ManifestBuilder::new();
-        let cap = Cap::new(store.0.config.rewrite_percent);
+        let cap = Cap::new(store.0.settings.rewrite_percent);
         Self { store, pins, cap, open: None, unlisted: Vec::new(), runs, storing: VecDeque::new() }
     }
 
@@ -85,7 +85,7 @@ impl<'a> Packer<'a> {
     fn has_room(&self, plain_bytes: usize) -> bool {
         self.open.as_ref().is_none_or(|(_, filling)| {
             let grown = filling.chunks().plain_bytes() + plain_bytes;
-            filling.chunks().fits(plain_bytes) && grown as u64 <= self.store.0.config.pack_bytes
+            filling.chunks().fits(plain_bytes) && grown as u64 <= self.store.0.settings.pack_bytes
         })
     }
 

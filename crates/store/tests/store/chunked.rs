@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::stream;
 use tessera_chunking::{Chunker, Hash, Sha256, TreeHasher, verification_hash};
 use tessera_store::{
-    Config, Error, Grantee, Pin, RepositoryId, Root, StatedFile, Store, Term, Upload, UploadId,
+    Error, Grantee, Pin, RepositoryId, Root, Settings, StatedFile, Store, Term, Upload, UploadId,
     WriteOptions,
 };
 
@@ -178,7 +178,7 @@ async fn an_older_checkpoint_is_offered_to_whoever_may_read_it() {
 #[tokio::test]
 async fn each_question_is_answered_with_more_of_a_long_predecessor() {
     let (pack_bytes, instalment_bytes) = (MIB as u64, 2 * MIB as u64);
-    let store = store_with(Config { pack_bytes, instalment_bytes, ..Config::default() });
+    let store = store_with(Settings { pack_bytes, instalment_bytes, ..Settings::default() });
     let (upload, old) = (upload(repository("a"), 1), noise(0, 8 * MIB));
     write(&store, upload.repository, &old).await;
     store.expect(upload.repository, &[(old.len() as u64, None)]).await;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use tessera_chunking::{Hash, TreeHasher};
 use tessera_runtime::{ErrorKind, random};
-use tessera_store::{Config, Grantee, PackRecord, Store, Upload, UploadId, WriteOptions};
+use tessera_store::{Grantee, PackRecord, Settings, Store, Upload, UploadId, WriteOptions};
 use tokio::sync::oneshot;
 
 use crate::fixture::{
@@ -15,7 +15,7 @@ use crate::fixture::{
 };
 
 fn store_with_mib(mib: u64) -> Store {
-    store_with(Config { upload_memory_bytes: mib << 20, ..Config::default() })
+    store_with(Settings { upload_memory_bytes: mib << 20, ..Settings::default() })
 }
 
 /// A body that sends `first` and then nothing, and word that `first` has been taken.
@@ -96,7 +96,8 @@ async fn a_slow_sender_gives_up_its_memory_only_on_a_crowded_node() {
 #[tokio::test]
 async fn with_neither_memory_nor_disk_an_upload_is_told_to_try_again() {
     let spool_directory = "/no/such/directory".into();
-    let store = store_with(Config { upload_memory_bytes: 1, spool_directory, ..Config::default() });
+    let store =
+        store_with(Settings { upload_memory_bytes: 1, spool_directory, ..Settings::default() });
     let file = noise(1, MIB);
     let written = write_as(&store, repository("a"), claim(&file), WriteOptions::default(), &file);
     assert_eq!(written.await.unwrap_err().kind(), ErrorKind::Retry);

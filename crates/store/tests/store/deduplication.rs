@@ -1,7 +1,7 @@
 //! Whole files find their earlier chunks.
 
 use tessera_chunking::Sha256;
-use tessera_store::{Config, Pin};
+use tessera_store::{Pin, Settings};
 
 use crate::fixture::{
     MIB, assert_reads, cold, counter, edited, noise, read, records, repository, store, store_with,
@@ -50,7 +50,7 @@ async fn a_run_of_zeros_is_one_chunk() {
 
 /// The chunk bytes that a chain with scattered edits takes, and the fetches that its last file needs.
 async fn chain(rewrite_percent: u8) -> (usize, usize) {
-    let store = store_with(Config { rewrite_percent, ..Config::default() });
+    let store = store_with(Settings { rewrite_percent, ..Settings::default() });
     let (repository, mut file) = (repository("a"), noise(0, 8 * MIB));
     let mut root = write(&store, repository, &file).await;
     for version in 1..30 {

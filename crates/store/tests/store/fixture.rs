@@ -9,21 +9,21 @@ use prometheus_client::registry::Registry;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Partition, Record};
 use tessera_objects::Objects;
-use tessera_store::{Claim, Config, PackRecord, RepositoryId, Result, Root, Store, WriteOptions};
+use tessera_store::{Claim, PackRecord, RepositoryId, Result, Root, Settings, Store, WriteOptions};
 
 pub(crate) const MIB: usize = 1 << 20;
 
 pub(crate) fn store() -> Store {
-    store_with(Config::default())
+    store_with(Settings::default())
 }
 
-pub(crate) fn store_with(config: Config) -> Store {
-    Store::new(Metadata::in_memory(4), Objects::in_memory(), config)
+pub(crate) fn store_with(settings: Settings) -> Store {
+    Store::new(Metadata::in_memory(4), Objects::in_memory(), settings)
 }
 
 /// Another node on the same engines, with nothing in its caches.
 pub(crate) fn cold(store: &Store) -> Store {
-    Store::new(store.metadata().clone(), store.objects().clone(), Config::default())
+    Store::new(store.metadata().clone(), store.objects().clone(), Settings::default())
 }
 
 pub(crate) fn repository(account: &str) -> RepositoryId {

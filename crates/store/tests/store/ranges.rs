@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use proptest::prelude::{Just, ProptestConfig, Strategy, any};
 use proptest::{collection, prop_assert, prop_oneof, proptest};
-use tessera_store::{Config, Manifest};
+use tessera_store::{Manifest, Settings};
 
 use crate::fixture::{
     MIB, assert_reads, cold, counter, noise, read, repository, store, store_with, write,
@@ -42,7 +42,7 @@ proptest! {
         pack_bytes in 1..2_000_000_u64,
     ) {
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            let store = store_with(Config { pack_bytes, rewrite_percent: 100, ..Config::default() });
+            let store = store_with(Settings { pack_bytes, rewrite_percent: 100, ..Settings::default() });
             for file in files.iter().map(|stretches| stretches.concat()) {
                 let root = write(&store, repository("a"), &file).await;
                 let size = root.size;
@@ -66,7 +66,7 @@ proptest! {
 #[tokio::test]
 async fn a_range_of_a_paged_manifest_loads_one_page() {
     // One chunk to a pack makes a run of every chunk.
-    let store = store_with(Config { pack_bytes: 1, ..Config::default() });
+    let store = store_with(Settings { pack_bytes: 1, ..Settings::default() });
     let file = noise(1, 80 * MIB);
     let root = write(&store, repository("a"), &file).await;
     assert!(matches!(root.manifest, Manifest::Paged(_)));
@@ -94,13 +94,13 @@ async fn a_crowd_on_one_cold_file_fetches_it_once() {
 
 #[tokio::test]
 async fn a_file_larger_than_the_cache_reads_whole() {
-    let config = Config {
+    let settings = Settings {
         cache_bytes: 1 << 18,
         read_memory_bytes: 1,
         upload_memory_bytes: 1,
-        ..Config::default()
+        ..Settings::default()
     };
-    let (store, file) = (store_with(config), noise(3, 30 * MIB));
+    let (store, file) = (store_with(settings), noise(3, 30 * MIB));
     let root = write(&store, repository("a"), &file).await;
     assert!(read(&store, &root, 0..root.size).await.unwrap() == file);
 }

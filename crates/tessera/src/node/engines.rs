@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use tessera_admin::Error as AdminError;
 use tessera_metadata::engine::Engine;
-use tessera_metadata::{EtcdConfig, EtcdEngine, Identity, Metadata, SqliteEngine};
-use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner, S3Bucket, S3Config};
+use tessera_metadata::{EtcdEngine, EtcdSettings, Identity, Metadata, SqliteEngine};
+use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner, S3Bucket, S3Settings};
 use tessera_runtime::ErrorKind;
 
 use crate::exit::failure;
@@ -22,15 +22,15 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// Where the store is.
 pub(crate) struct Engines {
     data: PathBuf,
-    etcd: Option<EtcdConfig>,
-    cells: Vec<S3Config>,
+    etcd: Option<EtcdSettings>,
+    cells: Vec<S3Settings>,
     write_cells: Vec<Cell>,
     pub(crate) partitions: u16,
 }
 
 impl Engines {
     pub(crate) fn configured(settings: &Settings) -> Result<Self> {
-        let etcd: Option<EtcdConfig> = file::section(settings.config.as_deref(), "etcd")?;
+        let etcd: Option<EtcdSettings> = file::section(settings.config.as_deref(), "etcd")?;
         let cells: Vec<_> = file::section(settings.config.as_deref(), "cells")?.unwrap_or_default();
         if etcd.is_some() && cells.is_empty() {
             let fix = "nodes that share etcd must share their objects too; add [[cells]]";

@@ -7,8 +7,7 @@ use tessera_accounts::{Accounts, Signer};
 use tessera_admin::{Admin, Error as AdminError, Node, Role, Services};
 use tessera_cache::DiskCache;
 use tessera_collector::Collector;
-use tessera_gateway::GatewayConfig;
-use tessera_hub::{Hub, HubConfig};
+use tessera_hub::Hub;
 use tessera_peers::Peers;
 use tessera_store::Store;
 use tokio::task::JoinSet;
@@ -32,7 +31,7 @@ impl Assembly {
         let engines = Engines::configured(settings)?;
         let (metadata, objects) = engines.open().await?;
         let store =
-            Store::new(metadata.clone(), objects.clone(), store_config(settings, &engines)?);
+            Store::new(metadata.clone(), objects.clone(), store_settings(settings, &engines)?);
         let legacy = Legacy::configured(&settings.migration)?;
         let operators = legacy.iter().map(|legacy| &*legacy.token).chain([admin_token]);
         let accounts = Accounts::new(metadata.clone(), operators);
@@ -43,7 +42,7 @@ impl Assembly {
             store.clone(),
             accounts.clone(),
             signer,
-            HubConfig { url_lifetime: settings.network.url_lifetime },
+            tessera_hub::Settings { url_lifetime: settings.network.url_lifetime },
         );
         if let Some(legacy) = legacy {
             hub = hub.with_legacy(legacy.hub, legacy.settings);
@@ -73,7 +72,7 @@ impl Assembly {
         let gateway = if settings.roles.contains(&Role::Gateway) {
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
-            tessera_gateway::router(hub.clone(), GatewayConfig { public_url })
+            tessera_gateway::router(hub.clone(), tessera_gateway::Settings { public_url })
         } else {
             Router::new()
         };
@@ -97,7 +96,7 @@ impl Assembly {
     }
 }
 
-fn store_config(settings: &Settings, engines: &Engines) -> Result<tessera_store::Config> {
+fn store_settings(settings: &Settings, engines: &Engines) -> Result<tessera_store::Settings> {
     let limits = &settings.limits;
     let keeps_blocks = engines.has_cells() && settings.roles.contains(&Role::Gateway);
     let decoded_percent =
@@ -105,7 +104,7 @@ fn store_config(settings: &Settings, engines: &Engines) -> Result<tessera_store:
     let cache_bytes = limits.cache_memory / 100 * decoded_percent;
     let disk = (keeps_blocks && limits.cache_disk > 0)
         .then(|| DiskCache::create(&settings.data, limits.cache_disk));
-    Ok(tessera_store::Config {
+    Ok(tessera_store::Settings {
         cache_bytes,
         block_cache_bytes: limits.cache_memory / 100 * (100 - decoded_percent),
         disk_cache: disk.transpose().context("cannot make the disk cache; try --cache-disk 0")?,
@@ -119,6 +118,6 @@ fn store_config(settings: &Settings, engines: &Engines) -> Result<tessera_store:
         rewrite_percent: limits.rewrite_percent,
         spool_directory: settings.data.clone(),
         patience: limits.patience,
-        ..tessera_store::Config::default()
+        ..tessera_store::Settings::default()
     })
 }

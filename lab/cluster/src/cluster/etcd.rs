@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Result, bail};
-use tessera_metadata::EtcdConfig;
+use tessera_metadata::EtcdSettings;
 use tessera_metadata::guard::Disk;
 
 use super::tracked::Tracked;
@@ -12,12 +12,12 @@ use crate::{Launch, binary};
 
 impl Cluster {
     /// What a client of this cluster's etcd groups needs.
-    pub fn etcd_config(&self) -> EtcdConfig {
+    pub fn etcd_config(&self) -> EtcdSettings {
         let urls =
             |members: Vec<&Daemon>| members.iter().map(|m| self.plan.url(m, m.address)).collect();
         let bucketed_tables =
             if self.plan.options.bucketed { vec!["pack".into(), "hint".into()] } else { vec![] };
-        EtcdConfig {
+        EtcdSettings {
             bucketed_tables,
             groups: self.plan.etcd_groups().map(urls).collect(),
             tls: self.tls(),

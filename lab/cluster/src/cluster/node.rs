@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
-use tessera_metadata::EtcdConfig;
-use tessera_objects::S3Config;
+use tessera_metadata::EtcdSettings;
+use tessera_objects::S3Settings;
 
 use super::{Cluster, Daemon, Role};
 use crate::{LEGACY_TOKEN, Launch};
@@ -15,13 +15,13 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Serialize)]
 struct Configuration {
     partitions: u16,
-    etcd: EtcdConfig,
-    cells: Vec<S3Config>,
+    etcd: EtcdSettings,
+    cells: Vec<S3Settings>,
 }
 
 impl Cluster {
     /// A configuration file with which `tessera serve` joins this cluster, knowing of `cells`.
-    pub fn node_configuration(&self, cells: Vec<S3Config>) -> Result<String> {
+    pub fn node_configuration(&self, cells: Vec<S3Settings>) -> Result<String> {
         let (partitions, etcd) = (self.plan.options.partitions, self.etcd_config());
         Ok(toml::to_string(&Configuration { partitions, etcd, cells })?)
     }

@@ -8,7 +8,7 @@ use futures::future;
 use lab_cluster::{Cluster, Options, Shape};
 use lab_scenarios::files::{ensure_same, noise};
 use tempfile::TempDir;
-use tessera_objects::{Bucket, Error, S3Bucket, S3Config, conformance};
+use tessera_objects::{Bucket, Error, S3Bucket, S3Settings, conformance};
 
 use crate::copy_disk;
 
@@ -26,9 +26,9 @@ async fn ceph_conforms_over_tls_and_wrong_settings_are_not_taken_for_absence() -
     .await;
 
     let wrong = [
-        S3Config { ca: None, ..config.clone() },
-        S3Config { secret_access_key: Some("guess".into()), ..config.clone() },
-        S3Config { bucket: "missing".into(), ..config },
+        S3Settings { ca: None, ..config.clone() },
+        S3Settings { secret_access_key: Some("guess".into()), ..config.clone() },
+        S3Settings { bucket: "missing".into(), ..config },
     ];
     for (number, config) in wrong.into_iter().enumerate() {
         let answer = S3Bucket::new(config)?.get("owned", 0..1).await;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use futures::future;
 use lab_cluster::{Cluster, Options, Shape};
-use tessera_metadata::{Error, EtcdConfig, EtcdEngine, EtcdTls, conformance};
+use tessera_metadata::{Error, EtcdEngine, EtcdSettings, EtcdTls, conformance};
 
 use crate::{MEMBERS, Notebook, ONE_ETCD_GROUP};
 
@@ -18,7 +18,7 @@ async fn three_groups_conform_and_know_their_places() -> Result<()> {
     let groups = cluster.etcd_config().groups;
     for order in [&[1, 0, 2][..], &[0, 1]] {
         let groups = order.iter().map(|&group| groups[group].clone()).collect();
-        let refused = EtcdEngine::connect(EtcdConfig { groups, ..EtcdConfig::default() }).await;
+        let refused = EtcdEngine::connect(EtcdSettings { groups, ..EtcdSettings::default() }).await;
         assert!(matches!(refused, Err(Error::Misconfigured { .. })));
     }
     Ok(())
@@ -28,7 +28,7 @@ async fn three_groups_conform_and_know_their_places() -> Result<()> {
 async fn a_bucketed_group_conforms_and_refuses_a_client_that_does_not_bucket() -> Result<()> {
     let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
     let config =
-        EtcdConfig { bucketed_tables: vec![conformance::TABLE.into()], ..cluster.etcd_config() };
+        EtcdSettings { bucketed_tables: vec![conformance::TABLE.into()], ..cluster.etcd_config() };
     conformance::run(
         EtcdEngine::connect(config.clone()).await?,
         EtcdEngine::connect(config).await?,
@@ -58,7 +58,8 @@ async fn tls_is_demanded_of_both_sides() -> Result<()> {
         EtcdTls { ca: ours.ca.clone(), ..theirs },
         EtcdTls { certificate: None, key: None, ..ours },
     ];
-    let connect = |tls| EtcdEngine::connect(EtcdConfig { tls: Some(tls), ..cluster.etcd_config() });
+    let connect =
+        |tls| EtcdEngine::connect(EtcdSettings { tls: Some(tls), ..cluster.etcd_config() });
     assert!(future::join_all(wrong.map(connect)).await.iter().all(Result::is_err));
     Ok(())
 }

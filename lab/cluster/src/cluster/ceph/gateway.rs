@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::json;
-use tessera_objects::S3Config;
+use tessera_objects::S3Settings;
 
 use super::Cell;
 use crate::Launch;
@@ -24,18 +24,18 @@ const SMALL_POOLS: [&str; 6] = [
 
 impl Cell<'_> {
     /// Node `number` uses the gateway beside it, and the next node's when that one fails.
-    pub(in crate::cluster) fn client_configuration(self, number: usize) -> S3Config {
+    pub(in crate::cluster) fn client_configuration(self, number: usize) -> S3Settings {
         let gateways = self.gateways();
         let urls = gateways.iter().map(|gateway| self.cluster.plan.url(gateway, gateway.address));
         let mut urls = urls.cycle().skip(number).take(gateways.len().min(2));
-        S3Config {
+        S3Settings {
             bucket: BUCKET.into(),
             endpoint: urls.next(),
             standby_endpoint: urls.next(),
             access_key_id: Some(ACCESS_KEY.into()),
             secret_access_key: Some(SECRET_KEY.into()),
             ca: self.cluster.tls().map(|tls| tls.ca),
-            ..S3Config::default()
+            ..S3Settings::default()
         }
     }
 

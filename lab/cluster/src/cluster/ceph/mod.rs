@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use tessera_objects::S3Config;
+use tessera_objects::S3Settings;
 
 use super::{Cluster, Daemon, Role};
 use crate::Launch;
@@ -84,7 +84,7 @@ pub(super) struct Cell<'a> {
 
 impl Cluster {
     /// What a client of one of this cluster's cells needs.
-    pub fn s3_config(&self, cell: usize) -> S3Config {
+    pub fn s3_config(&self, cell: usize) -> S3Settings {
         self.cell(cell).client_configuration(0)
     }
 

@@ -9,7 +9,7 @@ const MIB: u64 = 1 << 20;
 
 /// Limits on memory, fragmentation and waiting.
 #[derive(Clone)]
-pub struct Config {
+pub struct Settings {
     /// Memory for decoded chunks.
     pub cache_bytes: u64,
     /// Memory for blocks of the objects that this node keeps.
@@ -34,7 +34,7 @@ pub struct Config {
     pub patience: Duration,
 }
 
-impl Default for Config {
+impl Default for Settings {
     fn default() -> Self {
         Self {
             cache_bytes: 1024 * MIB,
