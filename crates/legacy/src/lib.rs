@@ -20,7 +20,7 @@ pub use error::{Absent, Error, Refusal, Result};
 pub use http::{Deadlines, HttpHub, SetupError};
 pub use model::{
     Change, Commit, Content, Credential, Cursor, Entry, File, Identity, Listed, NewCommit, Object,
-    Page, Repository, Resolved, Snapshot, StoredObject, Write,
+    Page, Probe, Repository, Resolved, Snapshot, StoredObject, Write,
 };
 
 /// The bytes of a file, on their way in or out.
@@ -35,6 +35,15 @@ pub type Body = BoxStream<'static, Result<Bytes>>;
 pub trait LegacyHub: Send + Sync + 'static {
     /// Whose token this is, or `None` if the hub rejects it.
     async fn whoami(&self, token: &str) -> Result<Option<Identity>>;
+
+    /// Tries a user's token on one repository of each account that its holder acts for.
+    async fn probe(&self, token: &str, holder: &Identity) -> Result<Probe>;
+
+    /// Whether the operator's token is forbidden to write here, as a true one never is.
+    async fn refuses_operator(&self, repository: &RepositoryName) -> Result<bool>;
+
+    /// Tells one operator's token from another.
+    fn operator_token_hash(&self) -> Sha256;
 
     /// One page of all repositories of a kind, oldest first.
     async fn repositories(

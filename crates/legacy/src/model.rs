@@ -28,6 +28,15 @@ pub struct Identity {
     pub reads_only: bool,
 }
 
+/// What trying a user's token has shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Probe {
+    /// Whether it was forbidden to write everywhere. `None` if there was nowhere to try.
+    pub reads_only: Option<bool>,
+    /// A repository that it sees, and the operator's token does not.
+    pub hidden_from_operator: Option<RepositoryName>,
+}
+
 /// Where the next page of a listing starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor(pub String);

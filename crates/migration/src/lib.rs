@@ -111,6 +111,8 @@ pub struct Shared {
     lately_forwarded: Cache<RepositoryName, Repository>,
     /// When this node last asked the legacy hub about a token.
     tokens_asked: Cache<TokenId, Instant>,
+    /// Whether each token that this node has tried on the legacy hub was forbidden to write.
+    tokens_probed: Cache<TokenId, bool>,
     /// When this node last said that a repository is in demand.
     demanded: Cache<RepositoryName, Instant>,
     workers: AtomicU32,
@@ -152,6 +154,7 @@ impl Migration {
             all_switched: tokio::sync::Mutex::default(),
             lately_forwarded: Cache::new(CACHED_ITEMS),
             tokens_asked: Cache::new(CACHED_ITEMS),
+            tokens_probed: Cache::new(CACHED_ITEMS),
             demanded: Cache::new(CACHED_ITEMS),
             workers: AtomicU32::new(1),
             credit: Default::default(),

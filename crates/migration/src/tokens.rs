@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tessera_accounts::{Access, Caller, TokenId};
 use tessera_chunking::Sha256;
+use tessera_legacy::Identity;
 use tokio::time::{Instant, timeout};
 
 use crate::{Migration, Result};
@@ -56,13 +57,31 @@ impl Migration {
         let hash = Sha256::of(secret.as_bytes());
         match self.legacy.whoami(secret).await? {
             Some(identity) => {
+                let reads_only = self.probe(secret, &identity).await? || identity.reads_only;
                 let organisations = identity.organisations.into_iter().collect();
-                let access = if identity.reads_only { Access::Read } else { Access::Write };
+                let access = if reads_only { Access::Read } else { Access::Write };
                 self.accounts.adopt(hash, &identity.user, organisations, access).await?;
             }
             None => self.accounts.disown(TokenId::of(hash)).await?,
         }
         Ok(())
+    }
+
+    /// Whether the legacy hub forbids this token to write. Each node tries a token until it has
+    /// an answer, and takes the chance to see whether the operator's token sees as much.
+    async fn probe(&self, secret: &str, holder: &Identity) -> Result<bool> {
+        let id = TokenId::of(Sha256::of(secret.as_bytes()));
+        if let Some(reads_only) = self.tokens_probed.get(&id) {
+            return Ok(reads_only);
+        }
+        let probe = self.legacy.probe(secret, holder).await?;
+        if let Some(hidden) = probe.hidden_from_operator {
+            self.note_hidden(hidden).await?;
+        }
+        if let Some(reads_only) = probe.reads_only {
+            self.tokens_probed.insert(id, reads_only);
+        }
+        Ok(probe.reads_only == Some(true))
     }
 
     /// Those of these accounts for which nobody could write once the legacy hub is off.

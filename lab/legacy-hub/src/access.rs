@@ -48,7 +48,10 @@ impl Users {
                 users.push(line.parse()?);
             }
         }
-        let callers = users.into_iter().map(|user| (user.token.clone(), Caller::User(user.into())));
+        let callers = users.into_iter().map(|user| {
+            let reads_only = options.read_only_tokens.contains(&user.token);
+            (user.token.clone(), Caller::User { user: user.into(), reads_only })
+        });
         let operator = (options.operator_token.clone(), Caller::Operator);
         Ok(Self(callers.chain([operator]).collect()))
     }
@@ -73,7 +76,7 @@ fn token(headers: &HeaderMap) -> Option<String> {
 #[derive(Clone)]
 pub(crate) enum Caller {
     Anonymous,
-    User(Arc<User>),
+    User { user: Arc<User>, reads_only: bool },
     Operator,
 }
 
@@ -81,13 +84,13 @@ impl Caller {
     pub(crate) fn name(&self) -> Result<&str, Refusal> {
         match self {
             Self::Anonymous => Err(Refusal::new(StatusCode::UNAUTHORIZED, "Invalid credentials")),
-            Self::User(user) => Ok(&user.name),
+            Self::User { user, .. } => Ok(&user.name),
             Self::Operator => Ok("operator"),
         }
     }
 
     pub(crate) fn organisations(&self) -> &[String] {
-        if let Self::User(user) = self { &user.organisations } else { &[] }
+        if let Self::User { user, .. } = self { &user.organisations } else { &[] }
     }
 
     fn acts_for(&self, owner: &str) -> bool {
@@ -98,7 +101,8 @@ impl Caller {
 
     pub(crate) fn require_acting_for(&self, owner: &str) -> Result<(), Refusal> {
         let name = self.name()?;
-        self.acts_for(owner).then_some(()).ok_or_else(|| {
+        let reads_only = matches!(self, Self::User { reads_only: true, .. });
+        (self.acts_for(owner) && !reads_only).then_some(()).ok_or_else(|| {
             Refusal::new(StatusCode::FORBIDDEN, format!("{name} may not write under {owner}"))
         })
     }

@@ -47,6 +47,9 @@ pub struct Options {
     /// Users whose tokens `whoami` calls read-only, as some hubs do. This one does not enforce it.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub readers: Vec<String>,
+    /// Tokens that may not write, though `whoami` does not say so.
+    #[arg(long, value_name = "TOKEN,...", value_delimiter = ',')]
+    pub read_only_tokens: Vec<String>,
     /// Other legacy hubs, with the same operator's token, that share the downloads of generated
     /// files. They need no data of their own.
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]

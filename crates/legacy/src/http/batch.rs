@@ -80,8 +80,9 @@ impl From<Complaint> for Error {
 
 impl HttpHub {
     /// One result for each object, in order. The call changes nothing, so it may be repeated.
-    async fn batch(
+    pub(super) async fn batch(
         &self,
+        credential: &Credential,
         repository: &RepositoryName,
         operation: &str,
         objects: &[Object],
@@ -102,7 +103,7 @@ impl HttpHub {
                 .header(ACCEPT, LFS_JSON)
                 .header(CONTENT_TYPE, LFS_JSON)
                 .body(body.to_string());
-            let reply = self.send(&Credential::Operator, request, self.deadlines.silence).await?;
+            let reply = self.send(credential, request, self.deadlines.silence).await?;
             transport::json(reply, self.deadlines.silence).await
         })
         .await?;
@@ -125,7 +126,7 @@ impl HttpHub {
         operation: &str,
         object: Object,
     ) -> Result<Actions> {
-        self.batch(repository, operation, &[object]).await?.remove(0)
+        self.batch(&Credential::Operator, repository, operation, &[object]).await?.remove(0)
     }
 
     pub(super) async fn download_url(
@@ -144,7 +145,8 @@ impl HttpHub {
     ) -> Result<Vec<bool>> {
         let mut held = Vec::with_capacity(objects.len());
         for objects in objects.chunks(OBJECTS_PER_CALL) {
-            let results = self.batch(repository, "download", objects).await?;
+            let results =
+                self.batch(&Credential::Operator, repository, "download", objects).await?;
             for (object, result) in objects.iter().zip(results) {
                 held.push(match result.and_then(url_of) {
                     Ok(url) => {
@@ -169,10 +171,11 @@ impl HttpHub {
         let mut sizes = BTreeMap::new();
         for files in files.chunks(OBJECTS_PER_CALL) {
             let objects: Vec<_> = files.iter().map(|&sha256| Object { sha256, size: 0 }).collect();
-            let results = match self.batch(repository, "download", &objects).await {
-                Err(error @ Error::Refused(_)) if error.absent().is_none() => Vec::new(),
-                results => results?,
-            };
+            let results =
+                match self.batch(&Credential::Operator, repository, "download", &objects).await {
+                    Err(error @ Error::Refused(_)) if error.absent().is_none() => Vec::new(),
+                    results => results?,
+                };
             let offered = files
                 .iter()
                 .copied()

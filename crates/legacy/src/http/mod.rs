@@ -2,6 +2,7 @@
 
 mod batch;
 mod download;
+mod probe;
 mod routes;
 mod transport;
 mod upload;

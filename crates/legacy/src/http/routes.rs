@@ -15,7 +15,7 @@ use super::transport::{self, header};
 use super::{HttpHub, blame_setting, download, segment, wire};
 use crate::{
     Absent, Body, Commit, Content, Credential, Cursor, Entry, Error, Identity, LegacyHub, Listed,
-    Object, Page, Repository, Resolved, Result, Snapshot, StoredObject, Write,
+    Object, Page, Probe, Repository, Resolved, Result, Snapshot, StoredObject, Write,
 };
 
 /// The page size that we wish for.
@@ -38,19 +38,25 @@ impl LegacyHub for HttpHub {
         }
     }
 
+    async fn probe(&self, token: &str, holder: &Identity) -> Result<Probe> {
+        self.probe_token(token, holder).await
+    }
+
+    async fn refuses_operator(&self, repository: &RepositoryName) -> Result<bool> {
+        self.refuses_writes(&Credential::Operator, repository).await
+    }
+
+    fn operator_token_hash(&self) -> Sha256 {
+        Sha256::of(self.operator_token.as_bytes())
+    }
+
     async fn repositories(
         &self,
         kind: Kind,
         owner: Option<&str>,
         cursor: Option<Cursor>,
     ) -> Result<Page<Listed>> {
-        let query: Vec<_> = [("limit", PAGE_ITEMS)]
-            .into_iter()
-            .chain(owner.map(|owner| ("author", owner)))
-            .collect();
-        let first = (self.url(["api", kind.plural()]), &query[..]);
-        self.page(&Credential::Operator, first, cursor, |it: wire::Repository| it.listed(kind))
-            .await
+        self.list(&Credential::Operator, kind, owner, cursor).await
     }
 
     async fn repository(&self, repository: &RepositoryName) -> Result<Repository> {
@@ -189,6 +195,21 @@ impl LegacyHub for HttpHub {
 }
 
 impl HttpHub {
+    pub(super) async fn list(
+        &self,
+        credential: &Credential,
+        kind: Kind,
+        owner: Option<&str>,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<Listed>> {
+        let query: Vec<_> = [("limit", PAGE_ITEMS)]
+            .into_iter()
+            .chain(owner.map(|owner| ("author", owner)))
+            .collect();
+        let first = (self.url(["api", kind.plural()]), &query[..]);
+        self.page(credential, first, cursor, |it: wire::Repository| it.listed(kind)).await
+    }
+
     async fn resolve_once(
         &self,
         credential: &Credential,

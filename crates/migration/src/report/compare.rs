@@ -17,6 +17,7 @@ use tessera_legacy::{self as legacy, Credential, Object, all_pages};
 use tessera_runtime::{ErrorKind, background};
 use tessera_store::{RepositoryId, Store};
 
+use super::impostor::ADVICE;
 use super::verify::Verdict;
 use crate::import::{Import, Occasion, Wanted};
 use crate::{Error, Migration, Result};
@@ -33,6 +34,10 @@ impl Migration {
         let (Some(ours), Some(theirs)) = (ours, self.incarnation_there(name).await?) else {
             return Ok(());
         };
+        if self.legacy.refuses_operator(name).await? {
+            verdict.problems.push(format!("TESSERA_LEGACY_TOKEN may not write to it, {ADVICE}"));
+            return Ok(());
+        }
         if !ours.authority.is_switched() {
             let waiting_for = self.repository_status(name).await?.waiting_for.join("; ");
             verdict.problems.push(format!("is not switched, and waits for: {waiting_for}"));

@@ -3,6 +3,7 @@
 mod census;
 mod compare;
 mod figures;
+mod impostor;
 mod plan;
 mod status;
 mod verify;

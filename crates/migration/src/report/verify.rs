@@ -163,11 +163,17 @@ impl Migration {
     pub(crate) async fn note_misnamed(&self, name: String, round: u64) -> Result<()> {
         let problem =
             "Tessera cannot serve this name: copy it to another, and delete it on the legacy hub";
-        self.record_verdict(
-            name,
-            Verdict { round, problems: vec![problem.to_owned()], ..Verdict::default() },
-        )
-        .await
+        self.record_problem(name, round, problem.to_owned()).await
+    }
+
+    pub(super) async fn record_problem(
+        &self,
+        name: String,
+        round: u64,
+        problem: String,
+    ) -> Result<()> {
+        let verdict = Verdict { round, problems: vec![problem], ..Verdict::default() };
+        self.record_verdict(name, verdict).await
     }
 
     async fn record_verdict(&self, name: String, mut verdict: Verdict) -> Result<()> {

@@ -46,6 +46,9 @@ impl Migration {
             let task = Task::Enrol { purpose: purpose.clone(), kind, cursor: cursor.clone() };
             self.amend(lease, |job| Some(Job { task: task.clone(), ..job })).await?;
         }
+        if let Purpose::Verify { round, .. } = purpose {
+            self.report_impostor(*round).await?;
+        }
         self.change_control(|control, _| match *purpose {
             Purpose::Migrate { listing } => {
                 control.listings_done = control.listings_done.max(listing)

@@ -5,5 +5,6 @@ mod operating;
 mod remade;
 mod survival;
 mod switch;
+mod tokens;
 mod uploads;
 mod world;

@@ -14,7 +14,7 @@ use tessera_catalog::{CommitId, Kind as RepositoryKind, RefName, RepositoryName}
 use tessera_chunking::Sha256;
 use tessera_legacy::{
     Absent, Body, Commit, Content, Credential, Cursor, Entry, Error, Identity, LegacyHub, Listed,
-    Object, Page, Repository, Resolved, Result, Snapshot, StoredObject, Write,
+    Object, Page, Probe, Repository, Resolved, Result, Snapshot, StoredObject, Write,
 };
 
 pub(crate) use self::estate::Estate;
@@ -61,6 +61,18 @@ impl Link {
 impl LegacyHub for Link {
     async fn whoami(&self, _: &str) -> Result<Option<Identity>> {
         self.ask(Kind::Read("whoami", b"legacy"), |_| Ok(None)).await
+    }
+
+    async fn probe(&self, _: &str, _: &Identity) -> Result<Probe> {
+        Ok(Probe::default())
+    }
+
+    async fn refuses_operator(&self, _: &RepositoryName) -> Result<bool> {
+        Ok(false)
+    }
+
+    fn operator_token_hash(&self) -> Sha256 {
+        Sha256::of(b"operator")
     }
 
     async fn repositories(

@@ -1,0 +1,62 @@
+//! Tokens that may do less than they seem to.
+
+use anyhow::{Result, ensure};
+use lab_cluster::{LegacyHub, Node};
+use lab_driver::{Client, Protocol};
+
+use crate::world::{ADA, BOB, Setup, WEIGHTS, World, ensure_file, texts, weights};
+
+const SECRET: &str = "ada/secret";
+
+/// A hub with a private repository of Ada's, and a node that was given Bob's token for it.
+async fn misconfigured() -> Result<(LegacyHub, Node)> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada", "--user=bob:hf_bob"]).await?;
+    let secret = Client::new(&legacy.url).token(ADA).model(SECRET);
+    secret.create(true).await?;
+    secret.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+    let node = Node::options().legacy(&legacy.url).env("TESSERA_LEGACY_TOKEN", BOB).start().await?;
+    Ok((legacy, node))
+}
+
+async fn ensure_token_is_blamed(node: &Node) -> Result<()> {
+    let Err(error) = node.operator.migrate().await else { anyhow::bail!("verify passed") };
+    ensure!(error.to_string().contains("is not an operator's"), "{error}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_fails_if_the_operators_token_may_not_write_to_a_public_repository() -> Result<()> {
+    let (legacy, node) = misconfigured().await?;
+    Client::new(&legacy.url).token(ADA).model("ada/public").create(false).await?;
+    ensure_token_is_blamed(&node).await
+}
+
+#[tokio::test]
+async fn verify_fails_if_a_user_sees_more_than_the_operator_until_that_is_put_right() -> Result<()>
+{
+    let (legacy, mut node) = misconfigured().await?;
+    Client::new(&node.url).token(ADA).get("/api/whoami-v2").await?;
+    node.process.restart().await?;
+    ensure_token_is_blamed(&node).await?;
+
+    node.process.terminate().await?;
+    let node = Node::options().legacy(&legacy.url).beside(&node).start().await?;
+    node.operator.migrate().await?;
+    drop(legacy);
+    ensure_file(&Client::new(&node.url).token(ADA).model(SECRET), "main", WEIGHTS, &weights(0))
+        .await
+}
+
+#[tokio::test]
+async fn a_read_only_token_gains_no_right_to_write_though_whoami_hides_its_role() -> Result<()> {
+    let legacy = &["--user=ada:hf_reader", "--read-only-tokens=hf_reader"];
+    let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    world.old_model("ada/model").await?;
+    let model = Client::new(&world.gateway.url).token("hf_reader").model("ada/model");
+    let sha256 = texts(&model.large_files().await?.into(), "fileOid").remove(0);
+    ensure!(model.purge(&sha256).await.is_err_and(|error| error.status() == Some(403)));
+    world.switch_all().await?;
+    world.turn_off().await?;
+    ensure!(model.delete().await.is_err_and(|error| error.status() == Some(403)));
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
