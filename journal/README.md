@@ -15,6 +15,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Serving | [Reading](reading.md) | That slow readers were nearly free, and that more read-ahead is better. |
 | | [The cache](cache.md) | That one hop must beat two. |
 | | [Writing](writing.md) | That an upload may keep its memory while its sender dawdles. |
+| | [Clients' stale caches](stale-caches.md) | That nothing we send can make a client wait past its ten seconds. |
 | | [Access](access.md), [our own client](client.md) | |
 | Migrating | [Taking over](migration.md) | That forks which move together deduplicate by themselves. |
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |

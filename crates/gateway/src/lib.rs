@@ -47,8 +47,9 @@ type Shared = Arc<Gateway>;
 pub fn router(hub: Hub, settings: Settings) -> Router {
     let large_commits = Pool::new(api::LARGE_COMMITS_AT_ONCE);
     let shard_memory_kib = Pool::new(chunk_api::SHARD_MEMORY_KIB);
+    let gateway = Arc::new(Gateway { hub, settings, large_commits, shard_memory_kib });
     Router::new()
-        .merge(api::routes())
+        .merge(api::routes(&gateway))
         .merge(lfs::routes())
         .merge(bridge::routes())
         .merge(chunk_api::routes())
@@ -56,5 +57,5 @@ pub fn router(hub: Hub, settings: Settings) -> Router {
             Error::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
         })
         .fallback(async || Error::new(StatusCode::NOT_FOUND, "this hub serves no such route"))
-        .with_state(Arc::new(Gateway { hub, settings, large_commits, shard_memory_kib }))
+        .with_state(gateway)
 }

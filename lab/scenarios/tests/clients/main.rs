@@ -4,6 +4,7 @@ mod deduplication;
 mod errors;
 mod matrix;
 mod operations;
+mod stale;
 
 use anyhow::{Context, Result};
 use lab_scenarios::Deployment;
