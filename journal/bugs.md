@@ -27,3 +27,4 @@ test that would now fail without it. Add new ones at the end.
 | **With an ordinary user's token as `TESSERA_LEGACY_TOKEN`, `verify` passed without other people's private repositories.** | The second legacy hub | `verify` asks for leave to upload to each repository, which an operator always gets. Gateways also try each user's token on one of their private repositories, and record it if the operator's cannot see that. | `verify_fails_if_the_operators_token_may_not_write_to_a_public_repository`, `verify_fails_if_a_user_sees_more_than_the_operator_until_that_is_put_right` |
 | A read-only legacy token could still write if `whoami` did not give its role. | The same | Before a token is adopted, it asks for leave to upload to its holder's repositories. | `a_read_only_token_gains_no_right_to_write_though_whoami_hides_its_role` |
 | **A gateway that was cut off, or failed, made `huggingface_hub` return an older file from its cache.** | The fault runs' longest waits | It is redirected before its ten seconds are up, and gets no error that it would swallow ([stale caches](stale-caches.md)). | The three tests of `clients/stale.rs` |
+| **After a crash, a flipped bit in SQLite's log dropped acknowledged commits silently.** | Left over from the clean stop, above | The number of commits is kept in the database and in a file beside it, which is synced ten times a second and by no commit. If the file is ahead, the node refuses to start and leaves the log alone. Scanning the log could not have told a damaged last commit from a torn one. | `a_flipped_bit_in_the_log_of_a_crashed_process_is_refused_and_destroys_nothing` |

@@ -28,6 +28,10 @@ pub enum Error {
     DamagedRecord { key: String },
     #[error("the metadata store is damaged ({cause}); restore it from a backup")]
     DamagedStore { cause: String },
+    #[error(
+        "the metadata store has lost its last {lost} commit(s), probably to damage in its log; copy the data directory, and then restore a backup, or delete {tally} to go on without them"
+    )]
+    LostCommits { lost: i64, tally: String },
     #[error("the backup file cannot be used: {cause}")]
     UnusableBackup { cause: String },
     #[error("the metadata record {key} has format {found}, not {known}; upgrade this node")]
@@ -52,6 +56,7 @@ impl Error {
             Self::TooLarge { .. } => ErrorKind::Invalid,
             Self::DamagedRecord { .. }
             | Self::DamagedStore { .. }
+            | Self::LostCommits { .. }
             | Self::UnusableBackup { .. } => ErrorKind::Corrupt,
             Self::UnknownFormat { .. }
             | Self::PartitionCount { .. }

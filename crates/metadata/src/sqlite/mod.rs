@@ -5,6 +5,8 @@
 //! One thread writes, and puts every change that is waiting into one SQLite transaction, so that
 //! they share a sync. Readers have connections of their own and never wait for it.
 
+mod tally;
+
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -15,9 +17,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE as KEEP_LOG;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior, params};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use self::tally::Tally;
 use crate::engine::{Change, Engine, Entry, Verdict};
 use crate::{Error, Partition, Result, Version};
 
@@ -34,8 +38,7 @@ const SCHEMA: &str = "
         part INTEGER NOT NULL, key BLOB NOT NULL, version BLOB NOT NULL, value BLOB NOT NULL,
         PRIMARY KEY (part, key)
     ) WITHOUT ROWID;
-    -- A process that was killed may have left a commit that is readable but not yet synced.
-    PRAGMA wal_checkpoint(PASSIVE);
+    CREATE TABLE IF NOT EXISTS commits AS SELECT 0 AS count;
 ";
 
 /// An [`Engine`] in a SQLite file.
@@ -48,7 +51,7 @@ pub struct SqliteEngine {
 }
 
 /// Waits for the writer to close. A process that exited first would leave commits in the log,
-/// where SQLite takes a flipped bit for a torn write and silently drops all that follows it.
+/// where one flipped bit loses all that follow it.
 struct Writer(Option<JoinHandle<()>>);
 
 impl Drop for Writer {
@@ -77,18 +80,27 @@ impl SqliteEngine {
         // SQLite does not wait its turn to change the journal mode, so we do.
         let turn = File::create(path.with_extension("lock")).map_err(io_error)?;
         turn.lock().map_err(io_error)?;
+        let tally_path = path.with_extension("sqlite-tally");
+        let tally = Tally::open(&tally_path).map_err(io_error)?;
+        if !path.exists() {
+            tally.set(0);
+        }
         let writer = connect(&path).map_err(sqlite_error)?;
-        writer.execute_batch(SCHEMA).map_err(sqlite_error)?;
+        let lost = prepare(&writer, tally.get()).map_err(sqlite_error)?;
+        if lost > 0 {
+            return Err(Error::LostCommits { lost, tally: tally_path.display().to_string() });
+        }
         for folder in folder.ancestors().take(2) {
             File::open(folder).and_then(|folder| folder.sync_all()).map_err(io_error)?;
         }
-        Self::start(path, writer)
+        Self::start(path, writer, tally)
     }
 
-    fn start(path: PathBuf, writer: Connection) -> Result<Self> {
+    fn start(path: PathBuf, writer: Connection, tally: Tally) -> Result<Self> {
         let (changes, waiting) = mpsc::channel(MAX_WAITING_CHANGES);
         let thread = std::thread::Builder::new().name("sqlite-writer".into());
-        let thread = thread.spawn(move || write_until_closed(writer, waiting)).map_err(io_error)?;
+        let thread =
+            thread.spawn(move || write_until_closed(writer, &tally, waiting)).map_err(io_error)?;
         let readers = Arc::new(Readers { path, idle: Mutex::default() });
         let reader_slots = Arc::new(Semaphore::new(MAX_READERS));
         Ok(Self { changes, _writer: Writer(Some(thread)), readers, reader_slots })
@@ -160,14 +172,31 @@ fn connect(path: &Path) -> rusqlite::Result<Connection> {
     Ok(connection)
 }
 
+/// Returns how many of the `tallied` commits are missing. If any is, the log is left as evidence.
+fn prepare(writer: &Connection, tallied: i64) -> rusqlite::Result<i64> {
+    writer.set_db_config(KEEP_LOG, true)?;
+    writer.execute_batch(SCHEMA)?;
+    let lost = tallied.saturating_sub(commits(writer)?);
+    if lost <= 0 {
+        writer.set_db_config(KEEP_LOG, false)?;
+        // A process that was killed may have left a commit that is readable but not yet synced.
+        writer.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?;
+    }
+    Ok(lost)
+}
+
 fn entry(row: &Row<'_>) -> rusqlite::Result<Entry> {
     Ok(Entry { version: Version(row.get(0)?), value: row.get::<_, Vec<u8>>(1)?.into() })
 }
 
-fn write_until_closed(mut connection: Connection, mut waiting: mpsc::Receiver<WaitingChange>) {
+fn write_until_closed(
+    mut connection: Connection,
+    tally: &Tally,
+    mut waiting: mpsc::Receiver<WaitingChange>,
+) {
     let mut batch = Vec::new();
     while waiting.blocking_recv_many(&mut batch, MAX_CHANGES_PER_SYNC) > 0 {
-        let verdicts = write_batch(&mut connection, &batch);
+        let verdicts = write_batch(&mut connection, tally, &batch);
         for (place, waiter) in batch.drain(..).enumerate() {
             let verdict = verdicts.as_ref().map(|verdicts| verdicts[place]).map_err(Error::clone);
             // The caller may have given up.
@@ -176,14 +205,25 @@ fn write_until_closed(mut connection: Connection, mut waiting: mpsc::Receiver<Wa
     }
 }
 
-fn write_batch(connection: &mut Connection, batch: &[WaitingChange]) -> Result<Vec<Verdict>> {
+fn write_batch(
+    connection: &mut Connection,
+    tally: &Tally,
+    batch: &[WaitingChange],
+) -> Result<Vec<Verdict>> {
     let transaction = connection
         .transaction_with_behavior(TransactionBehavior::Immediate)
         .map_err(sqlite_error)?;
     let verdicts = batch.iter().map(|waiter| apply(&transaction, waiter.partition, &waiter.change));
-    let verdicts = verdicts.collect::<rusqlite::Result<_>>().map_err(sqlite_error)?;
+    let verdicts: Vec<_> = verdicts.collect::<rusqlite::Result<_>>().map_err(sqlite_error)?;
+    if !verdicts.contains(&Verdict::Committed) {
+        return Ok(verdicts);
+    }
+    let commits = count_commit(&transaction).map_err(sqlite_error)?;
     match transaction.commit().map_err(sqlite_error) {
-        Ok(()) => Ok(verdicts),
+        Ok(()) => {
+            tally.set(commits);
+            Ok(verdicts)
+        }
         Err(Error::Full) => Err(Error::Full),
         // A sync that failed may have left the whole commit in the log.
         Err(error) => {
@@ -191,6 +231,15 @@ fn write_batch(connection: &mut Connection, batch: &[WaitingChange]) -> Result<V
             Ok(vec![Verdict::Unknown; batch.len()])
         }
     }
+}
+
+fn count_commit(connection: &Connection) -> rusqlite::Result<i64> {
+    connection.prepare_cached("UPDATE commits SET count = count + 1")?.execute([])?;
+    commits(connection)
+}
+
+fn commits(connection: &Connection) -> rusqlite::Result<i64> {
+    connection.prepare_cached("SELECT count FROM commits")?.query_row([], |row| row.get(0))
 }
 
 fn apply(
@@ -250,7 +299,9 @@ mod tests {
         let writer = connect(&path).unwrap();
         writer.execute_batch(SCHEMA).unwrap();
         writer.execute_batch("PRAGMA max_page_count = 20").unwrap();
-        let engine = SqliteEngine::start(path, writer).unwrap();
+        let engine =
+            SqliteEngine::start(path, writer, Tally::open(&folder.path().join("tally")).unwrap())
+                .unwrap();
         let put = |key: &'static str, bytes| {
             let writes = vec![(key.into(), Some(vec![1; bytes].into()))];
             engine.commit(
@@ -263,6 +314,33 @@ mod tests {
         assert_eq!(put("small", 10).await.unwrap(), Verdict::Committed);
         let found = engine.get_many(Partition(0), vec!["large".into(), "small".into()]).await;
         assert!(matches!(found.unwrap()[..], [None, Some(_)]));
+    }
+
+    #[tokio::test]
+    async fn a_flipped_bit_in_the_log_of_a_crashed_process_is_refused_and_destroys_nothing() {
+        let (live, crashed) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let engine = SqliteEngine::open(live.path().join("m.sqlite")).unwrap();
+        for key in ["one", "two", "three"] {
+            let writes = vec![(key.into(), Some("value".into()))];
+            let change = Change { version: Version::random(), conditions: vec![], writes };
+            engine.commit(Partition(0), change).await.unwrap();
+        }
+        for name in ["m.sqlite", "m.sqlite-tally"] {
+            fs::copy(live.path().join(name), crashed.path().join(name)).unwrap();
+        }
+        let sound = fs::read(live.path().join("m.sqlite-wal")).unwrap();
+        let (path, log) = (crashed.path().join("m.sqlite"), crashed.path().join("m.sqlite-wal"));
+        // The header, the middle, and the very last commit, which looks just like a torn one.
+        for place in [17, sound.len() / 2, sound.len() - 1] {
+            let mut flipped = sound.clone();
+            flipped[place] ^= 1;
+            fs::write(&log, &flipped).unwrap();
+            assert!(matches!(SqliteEngine::open(&path), Err(Error::LostCommits { .. })), "{place}");
+            assert!(fs::read(&log).unwrap() == flipped);
+        }
+        fs::write(&log, sound).unwrap();
+        let found = SqliteEngine::open(&path).unwrap();
+        assert!(found.get_many(Partition(0), vec!["three".into()]).await.unwrap()[0].is_some());
     }
 
     #[test]
