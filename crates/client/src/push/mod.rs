@@ -14,7 +14,6 @@ mod packer;
 mod reader;
 mod selection;
 
-use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -79,13 +78,12 @@ impl Client {
     pub async fn push(&self, repository: &Repository, push: &Push) -> Result<Summary> {
         let moved_before = self.progress().moved_bytes();
         let files = selection::select(push).await?;
-        let head = match self.resolve(repository, &push.branch).await {
+        match self.resolve(repository, &push.branch).await {
             Err(error) if error.kind() == ErrorKind::NotFound && push.branch == "main" => {
                 self.create(repository, !push.create_public).await?;
-                self.resolve(repository, &push.branch).await?
             }
-            head => head?,
-        };
+            head => drop(head?),
+        }
         let total_bytes = files.iter().map(|file| file.size).sum();
         let count = files.len();
         let (large, inline) = selection::sort(self, repository, &push.branch, files).await?;
@@ -98,7 +96,7 @@ impl Client {
         }
         let mut upload = None;
         if !large.is_empty() {
-            let (finished, hashes) = self.upload(repository, &push.branch, &head, &large).await?;
+            let (finished, hashes) = self.upload(repository, &push.branch, &large).await?;
             changes
                 .extend(large.iter().zip(hashes).map(|(file, sha256)| Change::large(file, sha256)));
             upload = Some(finished);
@@ -122,15 +120,8 @@ impl Client {
         &self,
         repository: &Repository,
         branch: &str,
-        head: &str,
         files: &[LocalFile],
     ) -> Result<(Arc<Upload>, Vec<Sha256>)> {
-        let paths: Vec<&str> = files.iter().map(|file| file.path.as_str()).collect();
-        let entries = self.entries(repository, head, &paths).await?;
-        let committed: HashMap<String, Sha256> = entries
-            .into_iter()
-            .filter_map(|entry| Some((entry.path, entry.large?.sha256)))
-            .collect();
         let mut trust = Trust::JournalAndOffers;
         loop {
             let api = ChunkApi::open(self, self.api_url(repository, &["xet-write-token", branch]))
@@ -139,10 +130,8 @@ impl Client {
             let listed = send_packs(&upload, files).await?;
             let hashes =
                 listed.iter().map(|file| file.sha256.expect("the reader hashes it")).collect();
-            let new = listed.into_iter().zip(files);
-            let new =
-                new.filter(|(listed, file)| listed.sha256.as_ref() != committed.get(&file.path));
-            let shards = into_shards(new.map(|(listed, _)| listed));
+            // A file that is unchanged is stated too: if the hub's copy is damaged, that heals it.
+            let shards = into_shards(listed);
             let verdict = stream::iter(0..shards.len())
                 .map(|index| upload.api.send_shard(&shards[index]))
                 .buffer_unordered(self.settings().streams)
@@ -185,7 +174,7 @@ async fn send_packs(upload: &Arc<Upload>, files: &[LocalFile]) -> Result<Vec<Lis
     Ok(drafts.into_iter().map(|(_, draft)| upload.describe(draft)).collect())
 }
 
-fn into_shards(files: impl Iterator<Item = ListedFile>) -> Vec<Shard> {
+fn into_shards(files: Vec<ListedFile>) -> Vec<Shard> {
     let (mut shards, mut bytes) = (Vec::<Shard>::new(), 0);
     for file in files {
         bytes += file.bytes();

@@ -48,6 +48,27 @@ async fn a_pull_of_a_damaged_file_exits_with_the_code_for_damage() -> Result<()>
 }
 
 #[tokio::test]
+async fn pushing_a_damaged_file_again_heals_it_though_there_is_nothing_to_commit() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    // The file has half of the pack, so sending it again does not make the same pack.
+    let longer = noise(1, 2 * MIB);
+    scene.engine.push(Protocol::WholeFile, "main", "longer", longer.clone()).await?;
+    scene.engine.push(Protocol::WholeFile, "main", "weights", longer[..MIB].to_vec()).await?;
+    scene.node.process.kill();
+    fs::remove_file(pack(&scene)?.0)?;
+    scene.node.process.restart().await?;
+    assert!(scene.node.operator.run(&["check"]).await.is_err());
+
+    let folder = tempfile::tempdir()?;
+    fs::write(folder.path().join("weights"), &longer[..MIB])?;
+    let mut push = tokio::process::Command::new(lab_cluster::binary("tessera")?);
+    push.args(["push", scene.engine.id(), "weights", "--url", &scene.node.url]);
+    push.args(["--token", ADMIN_TOKEN]).env("XDG_CACHE_HOME", folder.path());
+    assert!(push.current_dir(&folder).status().await?.success());
+    ensure_same(&scene.engine.pull(Protocol::WholeFile, "main", "weights").await?, &longer[..MIB])
+}
+
+#[tokio::test]
 async fn no_flipped_bit_in_a_pack_reaches_a_reader() -> Result<()> {
     let mut scene = Scene::start().await?;
     let bytes = mixture(1, 3 * MIB);
