@@ -28,3 +28,6 @@ test that would now fail without it. Add new ones at the end.
 | A read-only legacy token could still write if `whoami` did not give its role. | The same | Before a token is adopted, it asks for leave to upload to its holder's repositories. | `a_read_only_token_gains_no_right_to_write_though_whoami_hides_its_role` |
 | **A gateway that was cut off, or failed, made `huggingface_hub` return an older file from its cache.** | The fault runs' longest waits | It is redirected before its ten seconds are up, and gets no error that it would swallow ([stale caches](stale-caches.md)). | The three tests of `clients/stale.rs` |
 | **After a crash, a flipped bit in SQLite's log dropped acknowledged commits silently.** | Left over from the clean stop, above | The number of commits is kept in the database and in a file beside it, which is synced ten times a second and by no commit. If the file is ahead, the node refuses to start and leaves the log alone. Scanning the log could not have told a damaged last commit from a torn one. | `a_flipped_bit_in_the_log_of_a_crashed_process_is_refused_and_destroys_nothing` |
+| **`migrate verify` could pass without looking at a repository.** A worker still listing for an abandoned round queued its job under the same key as the new round's, and the verdict went to the old round. In the test it compared nothing, and said that the legacy hub could be turned off. | Review: what if this write lands late? | A job's key holds its round. | `a_stalled_round_of_verify_hides_no_repository_from_the_next` |
+| A worker that found another's seal went on importing with that seal's version, which `import.pml` does not allow. It could move `main` to a commit whose large file was not copied yet, after the sealer had checked. The file then read as absent. | Review, with the model beside the code | A worker that finds a seal starts again. | `a_worker_imports_nothing_under_the_seal_of_another` |
+| `tessera check` says to upload a damaged file again, but `tessera push` of it said "Up to date" and left it damaged: it did not state a file that the branch already had. | Review, by following the advice | It states every file. | `pushing_a_damaged_file_again_heals_it_though_there_is_nothing_to_commit` |

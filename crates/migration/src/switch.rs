@@ -7,7 +7,7 @@ use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
 use tessera_legacy::Credential;
 use tessera_runtime::fault;
 
-use crate::authority::{Seal, is_legacy};
+use crate::authority::{Seal, is_legacy, is_sealed};
 use crate::import::{Import, Occasion};
 use crate::progress::Progress;
 use crate::{Error, Goal, Migration, Result};
@@ -34,9 +34,14 @@ impl Migration {
         }
         // Another worker's seal gets the same patience from us as from anyone.
         self.settled(name).await?;
+        fault::gate("worker-after-settling").await;
         let Some(seen) = self.reconcile(name).await?.filter(is_legacy) else {
             return Ok(Left::Finished);
         };
+        // With the version of that seal, we could move refs that its maker has already checked.
+        if is_sealed(&seen) {
+            return Err(Error::Overtaken);
+        }
         if self.has_strands(seen.id).await? {
             return Ok(Left::Copying);
         }

@@ -149,6 +149,9 @@ impl Migration {
         round: u64,
         failures: u32,
     ) -> Result<()> {
+        if self.recent_control().await?.rounds_asked > round {
+            return Ok(());
+        }
         let mut verdict = Verdict { round, ..Verdict::default() };
         match self.compare(name, &mut verdict).await {
             Err(error) if error.kind() == ErrorKind::Retry && failures < MAX_FAILURES => {

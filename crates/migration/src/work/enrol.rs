@@ -4,6 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::Kind;
 use tessera_legacy::{Cursor, Listed, Repository};
+use tessera_runtime::fault;
 
 use super::{Job, Lease, Next, QUEUED_AT_ONCE, Task};
 use crate::{Migration, Result, Selection};
@@ -27,6 +28,7 @@ impl Migration {
         self.current_control().await?;
         loop {
             let page = self.legacy.repositories(kind, None, cursor).await?;
+            fault::gate("worker-before-enrolling").await;
             let partitions = (page.items.iter())
                 .filter_map(|listed| match listed {
                     Listed::Repository(theirs) => Some(self.partition_of(&theirs.name)),

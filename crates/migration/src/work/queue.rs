@@ -138,7 +138,10 @@ impl Migration {
                 Key::new(HOME).with("\0migrate")
             }
             Task::Enrol { purpose: Purpose::Verify { .. }, .. } => Key::new(HOME).with("\0verify"),
-            Task::Verify { name, .. } => self.jobs_of(name).with("verify"),
+            // A round that has stalled must not take the place of the next one's job.
+            Task::Verify { name, round } => {
+                self.jobs_of(name).with("verify").with(round.to_be_bytes())
+            }
             Task::Repository(name) => self.jobs_of(name),
             Task::Strand { name, strand, .. } => self.jobs_of(name).with(strand),
         };

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use lab_driver::{Edit, Protocol};
 use lab_scenarios::eventually;
+use lab_scenarios::files::{MIB, noise};
 
 use crate::world::{
     NO_TIMERS, NOTE, Setup, WEIGHTS, World, counted, ensure_file, ensure_head, texts, weights,
@@ -325,6 +326,54 @@ async fn a_worker_that_stalls_past_its_lease_and_wakes_after_the_switch_changes_
     ensure!(world.turn_off().await?.is_empty());
     ensure!(texts(&model.refs().await?["branches"], "name") == ["main"]);
     ensure_head(&model, &commit, "second").await
+}
+
+scenario!(a_worker_imports_nothing_under_the_seal_of_another, ONE_JOB_EACH);
+async fn a_worker_imports_nothing_under_the_seal_of_another(world: World) -> Result<()> {
+    let model = world.old_model(ID).await?;
+    let stalled = world.worker.gates.close("worker-after-settling")?;
+    world.migrate(&["start"]).await?;
+    stalled.reached().await?;
+    let other = world.another_worker().await?;
+    let sealed = other.gates.close("worker-before-switch")?;
+    hand_to_another_worker(&world).await?;
+    sealed.reached().await?;
+
+    // It is too large to be copied on the spot, and nobody is let copy it later.
+    let _no_copies =
+        [world.worker.gates.close("worker-mid-copy")?, other.gates.close("worker-mid-copy")?];
+    world.direct(ID).push(Protocol::WholeFile, "main", WEIGHTS, noise(1, 17 * MIB)).await?;
+    stalled.open();
+    let_it_act().await;
+    sealed.open();
+    eventually("it switches", async || Ok(world.stage(ID).await? == "switched")).await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+scenario!(a_stalled_round_of_verify_hides_no_repository_from_the_next, ONE_JOB_EACH);
+async fn a_stalled_round_of_verify_hides_no_repository_from_the_next(world: World) -> Result<()> {
+    world.old_model(ID).await?;
+    world.migrate(&["start", "--account", "bob"]).await?;
+    world.wait().await?;
+    let verify = || world.gateway.operator.command(&["migrate", "verify"]);
+    let first = world.worker.gates.close("worker-before-enrolling")?;
+    let _given_up = verify()?.spawn()?;
+    first.reached().await?;
+    let other = world.another_worker().await?;
+    let second = other.gates.close("worker-before-enrolling")?;
+    let mut verifying = verify()?.spawn()?;
+    second.reached().await?;
+
+    // While no job is taken, the rounds queue theirs in the wrong order.
+    world.migrate(&["pause"]).await?;
+    for round in [second, first] {
+        let_it_act().await;
+        round.open();
+    }
+    let_it_act().await;
+    world.migrate(&["resume"]).await?;
+    ensure!(!verifying.wait().await?.success(), "a repository that has not switched has passed");
+    Ok(())
 }
 
 /// Starting a repository again takes its job from whoever holds it.
