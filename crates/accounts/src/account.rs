@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_metadata::{Key, Record};
 
 use crate::{Accounts, Error, MAX_ATTEMPTS, Result};
 
@@ -47,7 +47,7 @@ impl Accounts {
     }
 
     /// Makes a user, unless there is one already.
-    pub async fn create_user(&self, user: &str) -> Result<()> {
+    pub(crate) async fn create_user(&self, user: &str) -> Result<()> {
         self.change_organisations(user, |_| ()).await
     }
 
@@ -106,10 +106,7 @@ impl Accounts {
             if old == Some(&new) {
                 return Ok(());
             }
-            let mut transaction = Transaction::new(key.partition());
-            transaction.require(&key, seen.map(|seen| seen.version));
-            transaction.put(&key, &new);
-            let outcome = self.metadata.commit(transaction).await;
+            let outcome = self.metadata.put_if(&key, seen.map(|seen| seen.version), &new).await;
             self.recent.forget_all();
             if outcome?.is_committed() {
                 return Ok(());

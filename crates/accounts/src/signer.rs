@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Metadata, Partition, Record, Transaction};
+use tessera_metadata::{Key, Metadata, Partition, Record};
 use tessera_runtime::{Timestamp, random};
 
 use crate::{Error, MAX_ATTEMPTS, Result};
@@ -34,11 +34,8 @@ impl Signer {
             if let Some(found) = metadata.get(&key).await? {
                 return Ok(Self { secret: found.value.0 });
             }
-            let mut transaction = Transaction::new(key.partition());
-            transaction.require(&key, None);
-            transaction.put(&key, &Secret(random()));
-            // Whoever won, the next read finds their secret.
-            let _ = metadata.commit(transaction).await?;
+            // Whoever wins, the next read finds their secret.
+            let _ = metadata.put_if(&key, None, &Secret(random())).await?;
         }
         Err(Error::Contended)
     }

@@ -10,7 +10,7 @@ use std::str::FromStr;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_metadata::{Key, Outcome, Record};
 use tessera_runtime::{Timestamp, random};
 
 use crate::{Access, Accounts, Error, MAX_ATTEMPTS, Result, Scope};
@@ -212,13 +212,10 @@ impl Accounts {
             let seen = self.metadata.get(&key).await?;
             let (old, version) = seen.map(|seen| (seen.value, seen.version)).unzip();
             let Some(new) = change(old.clone()) else { return Ok(None) };
-            let mut transaction = Transaction::new(key.partition());
-            transaction.require(&key, version);
-            transaction.put(&key, &new);
             let done = if old.as_ref() == Some(&new) {
                 Ok(true)
             } else {
-                self.metadata.commit(transaction).await.map(|outcome| outcome.is_committed())
+                self.metadata.put_if(&key, version, &new).await.map(Outcome::is_committed)
             };
             self.recent.forget(id);
             if done? {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Metadata, Record, Transaction};
+use tessera_metadata::{Key, Metadata, Record};
 use tessera_runtime::{Timestamp, random};
 use tokio::time::timeout;
 
@@ -66,10 +66,7 @@ impl Admin {
     async fn record(&self, key: &Key<AuditEntry>, entry: &AuditEntry) {
         let AuditEntry { actor, token, action, detail, status, .. } = entry;
         tracing::info!(target: "audit", actor, token, action, detail, status);
-        let mut transaction = Transaction::new(key.partition());
-        transaction.put(key, entry);
-        if !matches!(timeout(PATIENCE, self.store.metadata().commit(transaction)).await, Ok(Ok(_)))
-        {
+        if !matches!(timeout(PATIENCE, self.store.metadata().put(key, entry)).await, Ok(Ok(()))) {
             tracing::warn!(action, "an audit entry is in this node's log only");
         }
     }

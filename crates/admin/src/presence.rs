@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Partition, Record, Transaction};
+use tessera_metadata::{Key, Partition, Record};
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 
@@ -133,9 +133,8 @@ impl Admin {
 
     /// Takes this node off the list. If that fails, it shows as silent for an hour.
     pub async fn leave(&self) {
-        let mut transaction = Transaction::new(PARTITION);
-        transaction.delete(&self.this_node().key());
-        let _ = timeout(Duration::from_secs(1), self.store.metadata().commit(transaction)).await;
+        let key = self.this_node().key();
+        let _ = timeout(Duration::from_secs(1), self.store.metadata().delete(&key)).await;
     }
 
     pub(crate) fn this_node(&self) -> Node {
@@ -159,10 +158,7 @@ impl Admin {
         while let Some((key, record)) = records.try_next().await? {
             let mut node = record.value;
             if node.seen_at.age() > FORGOTTEN_AFTER {
-                let mut transaction = Transaction::new(PARTITION);
-                transaction.require(&key, Some(record.version));
-                transaction.delete(&key);
-                let _ = metadata.commit(transaction).await?;
+                let _ = metadata.delete_if(&key, record.version).await?;
             } else if node.name != nodes[0].name {
                 if node.seen_at.age() > SILENT_AFTER {
                     node.state = NodeState::Silent;
@@ -175,9 +171,7 @@ impl Admin {
     }
 
     async fn announce(&self) -> Result<()> {
-        let (node, mut transaction) = (self.this_node(), Transaction::new(PARTITION));
-        transaction.put(&node.key(), &node);
-        let _ = self.store.metadata().commit(transaction).await?;
-        Ok(())
+        let node = self.this_node();
+        Ok(self.store.metadata().put(&node.key(), &node).await?)
     }
 }

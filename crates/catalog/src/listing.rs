@@ -6,7 +6,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_metadata::{Key, Record};
 
 use crate::{Catalog, Error, Kind, Repository, RepositoryName, RepositoryRecord, Result};
 
@@ -24,10 +24,7 @@ impl Catalog {
     /// Puts a name in its owner's index.
     pub async fn list_name(&self, name: &RepositoryName) -> Result<()> {
         let key = self.index(name.kind(), name.owner()).with(name.name());
-        let mut transaction = Transaction::new(key.partition());
-        transaction.put(&key, &Listed);
-        let _ = self.metadata.commit(transaction).await?;
-        Ok(())
+        Ok(self.metadata.put(&key, &Listed).await?)
     }
 
     /// The next `limit` records after the name `after`, **tombstones included**. Fewer means that

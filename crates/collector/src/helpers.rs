@@ -162,10 +162,7 @@ impl Run<'_> {
         offer: &Offer,
         state: State,
     ) -> Result<Outcome> {
-        let mut transaction = Transaction::new(OFFERS);
-        transaction.require(key, Some(version));
-        transaction.put(key, &Offer { state, ..offer.clone() });
-        Ok(self.metadata().commit(transaction).await?)
+        Ok(self.metadata().put_if(key, Some(version), &Offer { state, ..offer.clone() }).await?)
     }
 
     fn own_offers(&self) -> Key<Offer> {

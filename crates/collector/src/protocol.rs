@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use futures::TryStreamExt;
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
-use tessera_metadata::{Key, Partition, Transaction, Version, Versioned};
+use tessera_metadata::{Key, Partition, Version, Versioned};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::{PackRecord, Pin, Root};
 
@@ -87,10 +87,7 @@ impl Run<'_> {
         if record.condemned == earlier {
             return Ok(());
         }
-        let mut transaction = Transaction::new(key.partition());
-        transaction.require(&key, Some(version));
-        transaction.put(&key, &record);
-        if self.metadata().commit(transaction).await?.is_committed() {
+        if self.metadata().put_if(&key, Some(version), &record).await?.is_committed() {
             self.count_condemned(&record, &record.condemned.difference(&earlier));
         }
         Ok(())
@@ -167,10 +164,7 @@ impl Run<'_> {
             return self.compact(pack, record, dead).await;
         }
         let key = PackRecord::key(self.metadata(), &pack);
-        let mut transaction = Transaction::new(key.partition());
-        transaction.require(&key, Some(record.version));
-        transaction.delete(&key);
-        if self.metadata().commit(transaction).await?.is_committed() {
+        if self.metadata().delete_if(&key, record.version).await?.is_committed() {
             fault::gate("gc-before-delete").await;
             self.delete(&record.value.object).await?;
             self.count_swept(&record.value);

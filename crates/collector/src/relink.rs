@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use futures::stream::TryChunksError;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Table};
-use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction};
+use tessera_metadata::{MAX_OPERATIONS, Metadata};
 use tessera_objects::{ObjectKey, Objects};
 use tessera_runtime::ErrorKind;
 use tessera_store::{Intent, PackRecord};
@@ -77,10 +77,7 @@ async fn adopt(
             damaged: false,
             ..record.value
         };
-        let mut transaction = Transaction::new(key.partition());
-        transaction.require(&key, Some(record.version));
-        transaction.put(&key, &relinked);
-        if metadata.commit(transaction).await?.is_committed() {
+        if metadata.put_if(&key, Some(record.version), &relinked).await?.is_committed() {
             return Ok(true);
         }
     }

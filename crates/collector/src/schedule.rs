@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Partition, Record, Transaction};
+use tessera_metadata::{Key, Partition, Record};
 use tessera_runtime::{Throttle, Timestamp};
 
 use crate::{Collector, Error, Options, Report, Result};
@@ -35,7 +35,7 @@ impl Record for LastRun {
 
 impl Collector {
     /// Collects, if no worker has begun to within `interval`. A new store waits one interval.
-    pub async fn collect_if_due(
+    pub(crate) async fn collect_if_due(
         &self,
         interval: Duration,
         options: &Options,
@@ -54,10 +54,8 @@ impl Collector {
 
     pub(crate) async fn record_run(&self, report: &Report, error: Option<&Error>) {
         let (report, error) = (report.clone(), error.map(Error::to_string));
-        let mut transaction = Transaction::new(Partition(0));
         let last = LastRun { ended_at: Timestamp::now(), report, error };
-        transaction.put(&Key::new(Partition(0)), &last);
-        if let Err(error) = self.store.metadata().commit(transaction).await {
+        if let Err(error) = self.store.metadata().put(&Key::new(Partition(0)), &last).await {
             tracing::warn!(%error, "the end of a collection was not recorded");
         }
     }
@@ -68,10 +66,9 @@ impl Collector {
         if last.as_ref().is_some_and(|last| !has_passed(last.value.0, interval)) {
             return Ok(false);
         }
-        let mut transaction = Transaction::new(Partition(0));
-        transaction.require(&key, last.as_ref().map(|last| last.version));
-        transaction.put(&key, &Turn(Timestamp::now()));
-        Ok(self.store.metadata().commit(transaction).await?.is_committed() && last.is_some())
+        let seen = last.map(|last| last.version);
+        let taken = self.store.metadata().put_if(&key, seen, &Turn(Timestamp::now())).await?;
+        Ok(taken.is_committed() && seen.is_some())
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::stream::TryChunksError;
 use tessera_chunking::Hash;
-use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Transaction};
+use tessera_metadata::{Key, MAX_OPERATIONS, Partition};
 use tessera_objects::{Cell, ObjectKey};
 use tessera_runtime::fault;
 use tessera_store::{Intent, PackRecord};
@@ -27,9 +27,7 @@ impl Run<'_> {
         let cancelled =
             intents.try_for_each_concurrent(RECORDS_AT_ONCE, |(key, intent)| async move {
                 if self.is_idle(intent.value.since, LONGEST_PUT) && !self.options.dry_run {
-                    let mut transaction = Transaction::new(partition);
-                    transaction.delete(&key);
-                    self.metadata().commit(transaction).await.map(drop)?;
+                    self.metadata().delete(&key).await?;
                 }
                 Ok(())
             });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Partition, Record, Transaction};
+use tessera_metadata::{Key, Partition, Record};
 use tessera_runtime::{Throttle, random};
 use tokio::time::sleep;
 
@@ -88,12 +88,10 @@ impl Collector {
     pub async fn set_pace(&self, job: Job, change: impl Fn(&mut Pace)) -> Result<Pace> {
         loop {
             let seen = self.store.metadata().get(&job.key()).await?;
-            let mut transaction = Transaction::new(job.key().partition());
-            transaction.require(&job.key(), seen.as_ref().map(|seen| seen.version));
-            let mut pace = seen.map(|seen| seen.value).unwrap_or_default();
+            let (pace, version) = seen.map(|seen| (seen.value, seen.version)).unzip();
+            let mut pace = pace.unwrap_or_default();
             change(&mut pace);
-            transaction.put(&job.key(), &pace);
-            if self.store.metadata().commit(transaction).await?.is_committed() {
+            if self.store.metadata().put_if(&job.key(), version, &pace).await?.is_committed() {
                 return Ok(pace);
             }
         }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, TokenId};
 use tessera_catalog::RepositoryName;
 use tessera_chunking::{Hash, Sha256};
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_metadata::{Key, Record};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::{
     Error as StoreError, FileId, Grantee, OfferedPack, RepositoryId, StatedFile, Upload, UploadId,
@@ -207,10 +207,7 @@ impl Hub {
     }
 
     async fn begin_epoch(&self, token: TokenId) -> Result<(), StoreError> {
-        let key = self.epoch_key(token);
-        let mut transaction = Transaction::new(key.partition());
-        transaction.put(&key, &Epoch(random()));
-        Ok(self.store.metadata().commit(transaction).await.map(drop)?)
+        Ok(self.store.metadata().put(&self.epoch_key(token), &Epoch(random())).await?)
     }
 
     fn epoch_key(&self, token: TokenId) -> Key<Epoch> {

@@ -41,7 +41,7 @@ pub struct Announced {
 
 impl Announced {
     /// Whether it should be uploaded by itself. Only short text goes inline.
-    pub fn suits_lfs(&self) -> bool {
+    fn suits_lfs(&self) -> bool {
         let extension = self.path.rsplit_once('.').map(|(_, extension)| extension);
         // The sample may end in the middle of a character.
         let is_text = !self.sample.contains(&0)
@@ -145,7 +145,7 @@ impl Hub {
     }
 
     /// The text of a ticket, for a URL.
-    pub fn sign_upload(&self, ticket: &UploadTicket) -> String {
+    fn sign_upload(&self, ticket: &UploadTicket) -> String {
         self.signer.sign(PURPOSE, ticket, Timestamp::now() + self.settings.url_lifetime)
     }
 

@@ -27,6 +27,14 @@ impl Outcome {
     pub fn is_committed(self) -> bool {
         matches!(self, Self::Committed(_))
     }
+
+    /// The version of the records that it put, or `None` after a conflict.
+    pub fn version(self) -> Option<Version> {
+        match self {
+            Self::Committed(version) => Some(version),
+            Self::Conflict => None,
+        }
+    }
 }
 
 impl Metadata {

@@ -59,10 +59,7 @@ async fn put_if(
     let mut transaction = Transaction::new(key.partition());
     transaction.require(guard, required);
     transaction.put(key, &Number(number));
-    match metadata.commit(transaction).await.unwrap() {
-        Outcome::Committed(version) => Some(version),
-        Outcome::Conflict => None,
-    }
+    metadata.commit(transaction).await.unwrap().version()
 }
 
 async fn create(metadata: &Metadata, key: &Key<Number>, number: u64) -> Version {

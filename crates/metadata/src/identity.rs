@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_runtime::Timestamp;
 
 use crate::engine::Engine;
-use crate::{Error, Key, Metadata, Partition, Record, Result, Transaction, Versioned};
+use crate::{Error, Key, Metadata, Partition, Record, Result, Versioned};
 
 /// Creation has three steps, and each may be seen half done once.
 const MAX_STEPS: usize = 8;
@@ -147,16 +147,11 @@ impl Metadata {
 
     /// A conflict means that someone else has taken the same step.
     pub(crate) async fn advance(&self, origin: Versioned<Origin>, phase: Phase) -> Result<()> {
-        let mut transaction = Transaction::new(Partition(0));
-        transaction.require(&Origin::key(), Some(origin.version));
-        transaction.put(&Origin::key(), &Origin { phase, ..origin.value });
-        self.commit(transaction).await.map(drop)
+        let advanced = Origin { phase, ..origin.value };
+        self.put_if(&Origin::key(), Some(origin.version), &advanced).await.map(drop)
     }
 
     pub(crate) async fn put_if_absent<R: Record>(&self, key: Key<R>, record: R) -> Result<()> {
-        let mut transaction = Transaction::new(key.partition());
-        transaction.require(&key, None);
-        transaction.put(&key, &record);
-        self.commit(transaction).await.map(drop)
+        self.put_if(&key, None, &record).await.map(drop)
     }
 }

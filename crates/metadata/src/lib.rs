@@ -33,6 +33,7 @@ mod identity;
 mod key;
 mod memory;
 mod record;
+mod single;
 mod sqlite;
 mod transaction;
 

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use tessera_catalog::{Authority, Repository, RepositoryName, RepositoryRecord};
 use tessera_legacy::{self as legacy, Absent};
-use tessera_metadata::Outcome;
 use tessera_runtime::Timestamp;
 use tokio::time::timeout;
 
@@ -168,9 +167,7 @@ impl Migration {
         if !record.deleted {
             self.enqueue(&mut transaction, Task::Repository(name.clone()));
         }
-        Ok(match self.metadata.commit(transaction).await? {
-            Outcome::Committed(version) => Some(Repository { name: name.clone(), record, version }),
-            Outcome::Conflict => None,
-        })
+        let version = self.metadata.commit(transaction).await?.version();
+        Ok(version.map(|version| Repository { name: name.clone(), record, version }))
     }
 }

@@ -9,7 +9,6 @@
 use std::time::Duration;
 
 use tessera_catalog::{Authority, Repository, RepositoryName, RepositoryRecord};
-use tessera_metadata::Outcome;
 use tessera_runtime::fault;
 use tokio::time::{Instant, sleep};
 
@@ -99,12 +98,8 @@ impl Migration {
         assert!(!seen.authority.is_switched(), "a switch is for ever");
         let record = RepositoryRecord { authority, ..seen.record.clone() };
         let transaction = self.catalog.replacing(&seen.name, Some(seen), &record);
-        Ok(match self.metadata.commit(transaction).await? {
-            Outcome::Committed(version) => {
-                Some(Repository { name: seen.name.clone(), record, version })
-            }
-            Outcome::Conflict => None,
-        })
+        let version = self.metadata.commit(transaction).await?.version();
+        Ok(version.map(|version| Repository { name: seen.name.clone(), record, version }))
     }
 }
 

@@ -113,7 +113,7 @@ pub struct Selection {
 
 impl Selection {
     /// Whether it names nothing, and so means everything.
-    pub fn is_everything(&self) -> bool {
+    pub(crate) fn is_everything(&self) -> bool {
         self.accounts.is_empty() && self.repositories.is_empty()
     }
 

@@ -116,7 +116,7 @@ impl Objects {
     }
 
     /// Whether this node's writes to a cell are hanging, or have lately failed.
-    pub fn is_stalled(&self, cell: Cell) -> bool {
+    fn is_stalled(&self, cell: Cell) -> bool {
         self.state(cell).is_ok_and(|state| state.health.is_stalled())
     }
 

@@ -109,14 +109,17 @@ impl Store {
     }
 
     /// The chunks in which a manifest is itself stored.
-    pub async fn own_chunks(&self, manifest: &Manifest) -> Result<BTreeMap<Hash, ChunkSet>> {
+    pub(crate) async fn own_chunks(&self, manifest: &Manifest) -> Result<BTreeMap<Hash, ChunkSet>> {
         let Manifest::Paged(pack) = manifest else { return Ok(BTreeMap::new()) };
         let chunks = self.open_pack(pack).await?.table.entries().len();
         Ok(BTreeMap::from([(*pack, ChunkSet::all(chunks as u32))]))
     }
 
     /// The chunks that a manifest lists, by pack.
-    pub async fn listed_chunks(&self, manifest: &Manifest) -> Result<BTreeMap<Hash, ChunkSet>> {
+    pub(crate) async fn listed_chunks(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<BTreeMap<Hash, ChunkSet>> {
         /// A stretch whose runs fit in memory however short they are.
         const STRETCH_BYTES: u64 = 1 << 30;
         let mut chunks = BTreeMap::new();

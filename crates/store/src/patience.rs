@@ -1,7 +1,7 @@
 //! Waiting out an engine's failure. Old clients retry almost nothing, so the store does.
 
 use futures::TryFutureExt;
-use tessera_metadata::{Outcome, Transaction, Version};
+use tessera_metadata::{Transaction, Version};
 use tessera_runtime::{ErrorKind, patiently};
 
 use crate::{Error, Result, Store};
@@ -20,9 +20,6 @@ impl Store {
     /// The version written, or `None` after a conflict.
     pub(crate) async fn commit(&self, transaction: Transaction) -> Result<Option<Version>> {
         self.0.metrics.commits.inc();
-        Ok(match self.metadata().commit(transaction).await? {
-            Outcome::Committed(version) => Some(version),
-            Outcome::Conflict => None,
-        })
+        Ok(self.metadata().commit(transaction).await?.version())
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Table};
-use tessera_metadata::{Transaction, Versioned};
+use tessera_metadata::Versioned;
 use tessera_runtime::{ErrorKind, background};
 use tessera_store::PackRecord;
 
@@ -28,10 +28,8 @@ impl Check<'_> {
             if damaged == record.value.damaged {
                 return Ok(damaged);
             }
-            let mut transaction = Transaction::new(key.partition());
-            transaction.require(&key, Some(record.version));
-            transaction.put(&key, &PackRecord { damaged, ..record.value.clone() });
-            if self.metadata().commit(transaction).await?.is_committed() {
+            let judged = PackRecord { damaged, ..record.value.clone() };
+            if self.metadata().put_if(&key, Some(record.version), &judged).await?.is_committed() {
                 let object = &record.value.object;
                 match damaged {
                     true => tracing::error!(%pack, %object, "a pack is damaged"),

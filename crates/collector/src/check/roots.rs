@@ -3,7 +3,7 @@
 use futures::{StreamExt, TryStreamExt};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
-use tessera_metadata::{Key, Partition, Transaction, Versioned};
+use tessera_metadata::{Key, Partition, Versioned};
 use tessera_store::{Manifest, PackRecord, RepositoryId, Retired, Root};
 
 use super::{Check, Damage, DamagedFile};
@@ -38,9 +38,7 @@ impl Check<'_> {
 
         let key = Key::<Damage>::new(partition);
         if self.metadata().get(&key).await?.map(|known| known.value).unwrap_or_default() != damage {
-            let mut transaction = Transaction::new(partition);
-            transaction.put(&key, &damage);
-            self.metadata().commit(transaction).await.map(drop)?;
+            self.metadata().put(&key, &damage).await?;
         }
         Ok((files, damage))
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
-use tessera_metadata::{Key, Outcome, Partition, Record, Transaction, Version, Versioned};
+use tessera_metadata::{Key, Partition, Record, Version, Versioned};
 use tessera_runtime::{Throttle, Timestamp, random};
 use tessera_store::PackRecord;
 
@@ -33,7 +33,11 @@ impl Record for Progress {
 impl Collector {
     /// Scrubs one partition that has not been scrubbed within `interval`, and says whether there
     /// was one. A new store waits one interval.
-    pub async fn scrub_if_due(&self, interval: Duration, throttle: &Throttle) -> Result<bool> {
+    pub(crate) async fn scrub_if_due(
+        &self,
+        interval: Duration,
+        throttle: &Throttle,
+    ) -> Result<bool> {
         let check = Check::new(self, throttle);
         let keys: Vec<Key<Progress>> = check.metadata().partitions().map(Key::new).collect();
         let mut due = Vec::new();
@@ -117,12 +121,6 @@ impl Check<'_> {
         seen: Option<Version>,
         progress: Progress,
     ) -> Result<Option<Version>> {
-        let (key, mut transaction) = (Key::new(partition), Transaction::new(partition));
-        transaction.require(&key, seen);
-        transaction.put(&key, &progress);
-        Ok(match self.metadata().commit(transaction).await? {
-            Outcome::Committed(version) => Some(version),
-            Outcome::Conflict => None,
-        })
+        Ok(self.metadata().put_if(&Key::new(partition), seen, &progress).await?.version())
     }
 }

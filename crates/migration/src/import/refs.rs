@@ -88,9 +88,7 @@ impl Migration {
         repository: RepositoryId,
         commit: CommitId,
     ) -> Result<()> {
-        let mut transaction = Transaction::new(repository.partition());
-        transaction.put(&AppliedAnew::key(repository, commit), &AppliedAnew);
-        Ok(self.metadata.commit(transaction).await.map(drop)?)
+        Ok(self.metadata.put(&AppliedAnew::key(repository, commit), &AppliedAnew).await?)
     }
 
     pub(crate) async fn was_applied_anew(

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Kind, RepositoryName};
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_metadata::{Key, Record};
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use crate::work::{Purpose, Task};
@@ -188,14 +188,7 @@ impl Migration {
         if seen.as_ref().is_some_and(|seen| seen.value.round > verdict.round) {
             return Ok(());
         }
-        let mut transaction = Transaction::new(key.partition());
-        transaction.require(&key, seen.map(|seen| seen.version));
-        transaction.put(&key, &verdict);
-        self.metadata
-            .commit(transaction)
-            .await?
-            .is_committed()
-            .then_some(())
-            .ok_or(Error::Contended)
+        let outcome = self.metadata.put_if(&key, seen.map(|seen| seen.version), &verdict).await?;
+        outcome.is_committed().then_some(()).ok_or(Error::Contended)
     }
 }

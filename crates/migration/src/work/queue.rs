@@ -154,7 +154,7 @@ impl Migration {
     }
 
     /// Has a worker look at a repository now, and retry whatever blocks it.
-    pub async fn look_again(&self, name: &RepositoryName) -> Result<()> {
+    pub(crate) async fn look_again(&self, name: &RepositoryName) -> Result<()> {
         self.submit(Task::Repository(name.clone())).await?;
         self.announce([self.partition_of(name)].into()).await
     }
