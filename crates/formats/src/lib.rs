@@ -25,6 +25,7 @@ mod pack;
 mod table;
 
 pub use chunk_set::ChunkSet;
+pub use codec::xet::encode_as_xet;
 pub use codec::{Codec, Encoded, checksum, encode};
 pub use error::{Error, Result};
 pub use manifest::{Built, Index, ManifestBuilder, Page, Run};

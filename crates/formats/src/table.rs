@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES, TreeHasher};
+use tessera_xet::xorb::MAX_FRAME_BYTES;
 
 use crate::codec::{self, Codec, checksum};
 use crate::{ChunkSet, Error, MAX_PACK_CHUNKS, Result};
@@ -56,6 +57,12 @@ impl Entry {
         if self.codec == Codec::Raw {
             return self.verify(&stored).map(|()| stored);
         }
+        if self.codec == Codec::Xet {
+            self.verify_frame(&stored)?;
+            let plain = codec::xet::decode(stored);
+            let plain = plain.filter(|plain| plain.len() == self.plain_bytes as usize);
+            return plain.ok_or(Error::DamagedChunk(self.hash));
+        }
         let mut plain = vec![0; self.plain_bytes as usize];
         self.decode_into(&stored, &mut plain)?;
         Ok(plain.into())
@@ -65,7 +72,13 @@ impl Entry {
     pub fn decode_into(&self, stored: &[u8], plain: &mut [u8]) -> Result<()> {
         assert_eq!(plain.len(), self.plain_bytes as usize);
         codec::decode(self.codec, stored, plain).ok_or(Error::DamagedChunk(self.hash))?;
-        self.verify(plain)
+        if self.codec == Codec::Xet { self.verify_frame(stored) } else { self.verify(plain) }
+    }
+
+    /// Checks that stored bytes can be sent to a Xet client as they are.
+    pub fn verify_frame(&self, stored: &[u8]) -> Result<()> {
+        let intact = self.codec == Codec::Xet && checksum(stored) == self.checksum;
+        intact.then_some(()).ok_or(Error::DamagedChunk(self.hash))
     }
 
     /// Checks plain bytes, such as those from a cache, against the length and checksum.
@@ -170,6 +183,7 @@ fn parse_entry(mut bytes: &[u8]) -> Option<Entry> {
     let (plain_bytes, stored_bytes) = (bytes.get_u32_le(), bytes.get_u32_le());
     let (checksum, codec) = (bytes.get_u32_le(), Codec::from_tag(bytes.get_u8())?);
     let stored = 0..u64::from(stored_bytes);
-    ((1..=MAX_CHUNK_BYTES as u32).contains(&plain_bytes) && stored_bytes <= plain_bytes)
+    let longest = if codec == Codec::Xet { MAX_FRAME_BYTES as u32 } else { plain_bytes };
+    ((1..=MAX_CHUNK_BYTES as u32).contains(&plain_bytes) && stored_bytes <= longest)
         .then_some(Entry { hash: Hash(hash), plain_bytes, stored, codec, checksum })
 }

@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::Stream;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, TokenId};
@@ -150,12 +149,17 @@ impl Hub {
         Ok(self.store.offer(&upload, chunk, may_read).await?)
     }
 
+    /// Whether chunks are kept as Xet encodes them.
+    pub fn keeps_xet_frames(&self) -> bool {
+        self.store.keeps_xet_frames()
+    }
+
     /// Stores a pack whose decoded chunks arrive in batches.
     pub async fn receive_pack<E>(
         &self,
         pass: &Pass,
         pack: Hash,
-        batches: impl Stream<Item = Result<Vec<Bytes>, E>> + Send,
+        batches: impl Stream<Item = Result<Vec<tessera_store::Received>, E>> + Send,
     ) -> Result<()>
     where
         E: std::error::Error + Send + Sync + 'static,

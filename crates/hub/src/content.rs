@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tessera_store::{Error as StoreError, FileId, Manifest};
+use tessera_store::{Error as StoreError, FileId, Frame, Manifest};
 
 use crate::served::Standing;
 use crate::{ContentTicket, Hub, HubError, Result, hold};
@@ -32,6 +32,32 @@ impl Hub {
             left: range,
         };
         Ok(stream::try_unfold(download, Download::next).boxed())
+    }
+
+    /// The frames that overlap `range` and where the first starts, if the file is stored in them.
+    pub async fn list_frames(
+        &self,
+        ticket: &ContentTicket,
+        range: Range<u64>,
+    ) -> Result<Option<(u64, Vec<Frame>)>> {
+        match self.standing(ticket.repository, ticket.sha256).await?.root() {
+            Some(root) if root.size == ticket.size => {
+                Ok(self.store.list_frames(&root, range).await?)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Those frames, as they are stored.
+    pub async fn read_frames(
+        &self,
+        ticket: &ContentTicket,
+        range: Range<u64>,
+    ) -> Result<BoxStream<'static, Result<Bytes>>> {
+        let root = self.standing(ticket.repository, ticket.sha256).await?.root();
+        let root = root.filter(|root| root.size == ticket.size);
+        let root = root.ok_or(HubError::ObjectNotFound(ticket.sha256))?;
+        Ok(self.store.read_frames(&root, range).err_into().boxed())
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Config {
     pub pack_bytes: u64,
     /// The fragmentation cap may store chunks again, up to this share of a whole file's new bytes.
     pub rewrite_percent: u8,
+    /// Keeps new chunks as Xet encodes them, to send them to its clients as they are.
+    pub xet_at_rest: bool,
     /// How much of its predecessors one dedup answer describes to a client that sends chunks.
     pub instalment_bytes: u64,
     /// How long a step is repeated while an engine is unavailable, before the caller is told.
@@ -46,6 +48,7 @@ impl Default for Config {
             spool_directory: std::env::temp_dir(),
             pack_bytes: 64 * MIB,
             rewrite_percent: 0,
+            xet_at_rest: false,
             instalment_bytes: 4096 * MIB,
             patience: Duration::from_secs(120),
         }

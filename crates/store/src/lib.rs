@@ -38,7 +38,9 @@ use tessera_cache::BlockCache;
 use tessera_metadata::Metadata;
 use tessera_objects::Objects;
 
-pub use chunked::{Expected, FileHashAlias, Grant, Grantee, OfferedPack, StatedFile, Term, Upload};
+pub use chunked::{
+    Expected, FileHashAlias, Grant, Grantee, OfferedPack, Received, StatedFile, Term, Upload,
+};
 pub use config::Config;
 pub use error::{Error, Result};
 pub use hint::{FileId, Hint};
@@ -47,6 +49,7 @@ pub use pack::PackRecord;
 pub use pin::{Pin, Pinned, UploadId};
 pub use publish::{Intent, Published, Staged};
 pub use purge::{Purged, Purges, Witness};
+pub use read::Frame;
 pub use recent::Recent;
 pub use rely::Origin;
 pub use repository::{RepositoryId, Retired};

@@ -31,6 +31,9 @@ pub const MAX_BODY_BYTES: usize = MAX_PLAIN_BYTES + (1 << 20);
 /// LZ4 can make a chunk slightly longer, and a client need not notice.
 const MAX_STORED_BYTES: usize = MAX_CHUNK_BYTES + 1024;
 
+/// The longest that one chunk can be, with its header.
+pub const MAX_FRAME_BYTES: usize = HEADER_BYTES + MAX_STORED_BYTES;
+
 const FOOTER_MAGIC: &[u8] = b"XETBLOB";
 
 /// How a chunk is compressed on the wire.
@@ -65,6 +68,14 @@ impl WireChunk {
             Scheme::Lz4 => self.decompress()?.into(),
             Scheme::GroupedLz4 => ungroup(&self.decompress()?).into(),
         })
+    }
+
+    /// The chunk as it was sent, header and all.
+    pub fn frame(&self) -> Bytes {
+        let Self { scheme, plain_bytes, stored } = self;
+        let header =
+            Header { scheme: *scheme, stored_bytes: stored.len(), plain_bytes: *plain_bytes };
+        [&header.encode()[..], stored].concat().into()
     }
 
     fn decompress(&self) -> Result<Vec<u8>> {

@@ -5,6 +5,7 @@
 mod planes;
 mod sample;
 mod tree;
+pub(crate) mod xet;
 mod zstd;
 
 use bytes::Bytes;
@@ -22,11 +23,15 @@ pub enum Codec {
     Zstd = 1,
     /// Numbers of one, two or four bytes, split into byte planes that are coded separately.
     Planes = 2,
+    /// A chunk as Xet sends it, header and all. Its checksum is of these bytes, not the plain ones.
+    Xet = 3,
 }
 
 impl Codec {
     pub(crate) fn from_tag(tag: u8) -> Option<Self> {
-        [Self::Raw, Self::Zstd, Self::Planes].into_iter().find(|codec| *codec as u8 == tag)
+        [Self::Raw, Self::Zstd, Self::Planes, Self::Xet]
+            .into_iter()
+            .find(|codec| *codec as u8 == tag)
     }
 }
 
@@ -78,6 +83,10 @@ pub(crate) fn decode(codec: Codec, stored: &[u8], plain: &mut [u8]) -> Option<()
         Codec::Raw => (stored.len() == plain.len()).then(|| plain.copy_from_slice(stored)),
         Codec::Zstd => zstd::decompress(stored, plain),
         Codec::Planes => planes::decode(stored, plain),
+        Codec::Xet => {
+            let decoded = xet::decode(Bytes::copy_from_slice(stored))?;
+            (decoded.len() == plain.len()).then(|| plain.copy_from_slice(&decoded))
+        }
     }
 }
 

@@ -56,6 +56,13 @@ async fn reconstruction<Answer: From<V1> + Serialize>(
         Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(ticket.size)),
     };
     let content = base.content(&gateway.hub.sign_content(&ticket));
+    if gateway.hub.keeps_xet_frames()
+        && let Some((start, frames)) = gateway.hub.list_frames(&ticket, range.clone()).await?
+    {
+        let answer =
+            super::stored::reconstruction(&content, &ticket.sha256, range.start, start, &frames);
+        return Ok(Json(Answer::from(answer)).into_response());
+    }
     let (segments, offset_into_first_range) = Segment::covering(ticket.size, range);
     let mut answer = V1 { offset_into_first_range, ..V1::default() };
     for (segment, chunks) in segments {

@@ -7,6 +7,7 @@ mod download;
 mod framing;
 mod pass;
 mod shard;
+mod stored;
 mod upload;
 
 use axum::Router;
@@ -45,8 +46,9 @@ pub(crate) fn routes() -> Router<Shared> {
         (&["v2/reconstructions/{hash}"], get(download::reconstruction_v2)),
         (&["v1/chunk-lists/{hash}"], get(download::chunk_list)),
     ];
-    let mut router =
-        Router::new().route("/content/{ticket}/{segment}/{chunks}", get(download::fetch));
+    let mut router = Router::new()
+        .route("/content/{ticket}/{segment}/{chunks}", get(download::fetch))
+        .route("/content/{ticket}/frames/{start}/{end}", get(stored::fetch));
     for (spellings, handler) in by_spelling {
         for spelling in spellings {
             router =

@@ -11,7 +11,7 @@ use futures::{Stream, stream};
 use serde_json::{Value, json};
 use tessera_chunking::Hash;
 use tessera_runtime::{ErrorKind, Timestamp, background};
-use tessera_store::OfferedPack;
+use tessera_store::{OfferedPack, Received};
 use tessera_xet::xorb::{Parser, WireChunk};
 use tessera_xet::{DedupAnswer, ListedChunk, ListedPack};
 
@@ -74,7 +74,12 @@ pub(super) async fn pack(
 ) -> Result<Json<Value>> {
     let mut body = Incoming::new(body);
     let received = async {
-        Ok::<_, ApiError>(gateway.hub.receive_pack(&pass?.0, hash, decoded(&mut body)).await?)
+        Ok::<_, ApiError>(
+            gateway
+                .hub
+                .receive_pack(&pass?.0, hash, decoded(&mut body, gateway.hub.keeps_xet_frames()))
+                .await?,
+        )
     }
     .await;
     body.drain().await;
@@ -82,9 +87,12 @@ pub(super) async fn pack(
 }
 
 /// The plain chunks of a body, a batch at a time.
-fn decoded(body: &mut Incoming) -> impl Stream<Item = std::io::Result<Vec<Bytes>>> + Send {
+fn decoded(
+    body: &mut Incoming,
+    with_frames: bool,
+) -> impl Stream<Item = std::io::Result<Vec<Received>>> + Send {
     let state = (body, Some(Parser::new()), Vec::<WireChunk>::new());
-    stream::try_unfold(state, |(body, mut parser, mut parsed)| async move {
+    stream::try_unfold(state, move |(body, mut parser, mut parsed)| async move {
         let batch_length = loop {
             let mut plain_bytes = 0;
             let full = parsed.iter().position(|chunk| {
@@ -108,8 +116,12 @@ fn decoded(body: &mut Incoming) -> impl Stream<Item = std::io::Result<Vec<Bytes>
             return Ok(None);
         }
         let batch: Vec<_> = parsed.drain(..batch_length).collect();
+        let receive = move |chunk: &WireChunk| {
+            let frame = with_frames.then(|| chunk.frame());
+            decode_owned(chunk).map(|plain| Received { plain, frame })
+        };
         let plain =
-            background(move || batch.iter().map(decode_owned).collect::<Result<Vec<_>, _>>()).await;
+            background(move || batch.iter().map(receive).collect::<Result<Vec<_>, _>>()).await;
         Ok(Some((plain.map_err(std::io::Error::other)?, (body, parser, parsed))))
     })
 }

@@ -22,6 +22,7 @@ pub use self::accept::{StatedFile, Term};
 pub use self::expected::Expected;
 pub use self::grant::{Grant, Grantee};
 pub use self::offer::OfferedPack;
+pub use self::receive::Received;
 use crate::{Pin, Pinned, RepositoryId, Result, Store, UploadId};
 
 /// One upload of chunks.

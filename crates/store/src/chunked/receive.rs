@@ -6,14 +6,33 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use tessera_chunking::Hash;
-use tessera_formats::encode;
+use tessera_formats::{Encoded, encode};
 use tessera_runtime::background;
 
 use super::Upload;
 use crate::write::{Chunk, Filling};
 use crate::{Error, Pinned, Result, Store};
 
+/// A chunk of a client's pack.
+pub struct Received {
+    /// Its bytes.
+    pub plain: Bytes,
+    /// How it was sent, if it is to be stored so.
+    pub frame: Option<Bytes>,
+}
+
+impl From<Bytes> for Received {
+    fn from(plain: Bytes) -> Self {
+        Self { plain, frame: None }
+    }
+}
+
 impl Store {
+    /// Whether chunks are kept as Xet encodes them.
+    pub fn keeps_xet_frames(&self) -> bool {
+        self.0.config.xet_at_rest
+    }
+
     /// Stores the pack whose decoded chunks arrive in `batches`, and lets the sender name it.
     ///
     /// Each chunk must own its memory. The answer is the same whether or not the pack was there
@@ -22,7 +41,7 @@ impl Store {
         &self,
         upload: &Upload,
         declared: Hash,
-        batches: impl Stream<Item = Result<Vec<Bytes>, E>> + Send,
+        batches: impl Stream<Item = Result<Vec<impl Into<Received> + Send>, E>> + Send,
     ) -> Result<()>
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
@@ -34,7 +53,7 @@ impl Store {
         }
         while let Some(batch) = batches.next().await {
             let batch = batch.map_err(|error| Error::Body(error.into().into()))?;
-            self.add_chunks(&mut filling, batch).await?;
+            self.add_chunks(&mut filling, batch.into_iter().map(Into::into).collect()).await?;
         }
         if filling.chunks().is_empty() {
             return Err(Error::WrongPackSize);
@@ -56,8 +75,11 @@ impl Store {
         Ok(())
     }
 
-    async fn add_chunks(&self, filling: &mut Filling, batch: Vec<Bytes>) -> Result<()> {
-        let prepare = |plain: Bytes| (encode(&plain), Chunk::new(plain));
+    async fn add_chunks(&self, filling: &mut Filling, batch: Vec<Received>) -> Result<()> {
+        let prepare = |Received { plain, frame }| {
+            let as_sent = frame.map(|frame| Encoded::of_xet_frame(frame, plain.len()));
+            (as_sent.unwrap_or_else(|| encode(&plain)), Chunk::new(plain))
+        };
         let prepared: Vec<_> = background(move || batch.into_iter().map(prepare).collect()).await;
         for (encoded, Chunk { hash, plain }) in prepared {
             if !filling.chunks().fits(plain.len()) {

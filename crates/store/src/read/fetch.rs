@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use tessera_cache::{Flights, Promised, Span};
 use tessera_chunking::Hash;
-use tessera_formats::Codec;
+use tessera_formats::{Codec, Entry};
 use tokio::sync::Semaphore;
 
 use super::open::Route;
@@ -25,7 +25,7 @@ const CHUNKS_PER_TURN: usize = 8;
 /// The fetches under way.
 pub(super) struct Fetching {
     /// By pack and number, so that one pack's damage fails no reader of another.
-    flights: Flights<(Hash, u32), Error>,
+    flights: Flights<(Hash, u32, Form), Error>,
     memory_kib: Semaphore,
     capacity_kib: u64,
 }
@@ -49,6 +49,26 @@ pub(super) enum Interest {
     Counted,
 }
 
+/// What a reader wants of a chunk. Both forms share one cache.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Form {
+    Plain,
+    /// As it is stored, for a Xet client.
+    Frame,
+}
+
+impl Form {
+    fn cache_key(self, entry: &Entry) -> Hash {
+        let mut key = entry.hash;
+        if self == Self::Frame {
+            // Two packs may hold one chunk in frames of different lengths.
+            let salt = u64::from(entry.checksum) << 32 | entry.span().len() as u64;
+            key.0.iter_mut().zip(salt.to_le_bytes()).for_each(|(byte, salt)| *byte ^= salt);
+        }
+        key
+    }
+}
+
 pub(super) struct Requested {
     /// The whole chunk of each piece.
     pub(super) chunks: Vec<Promised<Error>>,
@@ -64,16 +84,16 @@ impl Store {
         let length =
             entry.ok_or_else(|| Error::damaged(&pack.hash, "a chunk is missing"))?.plain_bytes;
         let piece = Piece { pack, number, within: 0..length as usize };
-        self.request(&[piece], Interest::New).chunks.remove(0).wait().await
+        self.request(&[piece], Interest::New, Form::Plain).chunks.remove(0).wait().await
     }
 
     /// Finds each piece's chunk in the cache or on its way, and starts fetching the rest.
-    pub(super) fn request(&self, pieces: &[Piece], interest: Interest) -> Requested {
+    pub(super) fn request(&self, pieces: &[Piece], interest: Interest, form: Form) -> Requested {
         let reading = &self.0.reading;
         let mut missing: BTreeMap<Hash, (&Arc<OpenPack>, Vec<u32>)> = BTreeMap::new();
         let mut chunks = Vec::with_capacity(pieces.len());
         for piece in pieces {
-            let hash = &piece.entry().hash;
+            let hash = &form.cache_key(piece.entry());
             let cached = match interest {
                 Interest::New => reading.chunks.get(hash),
                 Interest::Counted => reading.chunks.peek(hash),
@@ -82,21 +102,26 @@ impl Store {
                 let Piece { pack, number, .. } = piece;
                 let begin =
                     || missing.entry(pack.hash).or_insert((pack, Vec::new())).1.push(*number);
-                reading.fetching.flights.join((pack.hash, *number), &reading.chunks, hash, begin)
+                reading.fetching.flights.join(
+                    (pack.hash, *number, form),
+                    &reading.chunks,
+                    hash,
+                    begin,
+                )
             }));
         }
         let began_fetch = !missing.is_empty();
         for (pack, mut numbers) in missing.into_values() {
             numbers.sort_unstable();
             for neighbours in neighbours(pack, &numbers) {
-                tokio::spawn(self.clone().deliver(pack.clone(), neighbours));
+                tokio::spawn(self.clone().deliver(pack.clone(), neighbours, form));
             }
         }
         Requested { chunks, began_fetch }
     }
 
     /// Fetches chunks, and hands them to the cache and to whoever waits for them.
-    async fn deliver(self, pack: Arc<OpenPack>, numbers: Arc<[u32]>) {
+    async fn deliver(self, pack: Arc<OpenPack>, numbers: Arc<[u32]>, form: Form) {
         let Reading { chunks: cache, fetching, .. } = &self.0.reading;
         let entries = pack.table.entries();
         let plain_bytes: u64 =
@@ -107,15 +132,15 @@ impl Store {
         let _memory = fetching.memory_kib.acquire_many(needed_kib as u32).await;
 
         let fetched = self
-            .with_pack(pack.clone(), |pack, route| self.fetch(pack, numbers.clone(), route))
+            .with_pack(pack.clone(), |pack, route| self.fetch(pack, numbers.clone(), route, form))
             .await;
         for (position, &number) in numbers.iter().enumerate() {
             let chunk =
                 fetched.as_ref().map(|chunks| chunks[position].clone()).map_err(Error::clone);
             fetching.flights.land(
-                &(pack.hash, number),
+                &(pack.hash, number, form),
                 cache,
-                entries[number as usize].hash,
+                form.cache_key(&entries[number as usize]),
                 chunk,
             );
         }
@@ -128,6 +153,7 @@ impl Store {
         pack: Arc<OpenPack>,
         numbers: Arc<[u32]>,
         route: Route,
+        form: Form,
     ) -> Result<Vec<Bytes>> {
         let places: Option<Vec<_>> = numbers.iter().map(|&number| stored(&pack, number)).collect();
         let places = places.ok_or(Error::Gone { pack: pack.hash })?;
@@ -142,8 +168,14 @@ impl Store {
             pieces.skip((place.start - position) as usize);
             position = place.end;
             // In the cache, a slice would keep its whole piece alive.
-            let stored = pieces.take((place.end - place.start) as usize, entry.codec == Codec::Raw);
-            chunks.push(entry.decode(stored).map_err(|error| Error::damaged(&pack.hash, error))?);
+            let length = (place.end - place.start) as usize;
+            let is_raw = entry.codec == Codec::Raw || length > entry.plain_bytes as usize;
+            let stored = pieces.take(length, is_raw || form == Form::Frame);
+            let chunk = match form {
+                Form::Plain => entry.decode(stored),
+                Form::Frame => entry.verify_frame(&stored).map(|()| stored),
+            };
+            chunks.push(chunk.map_err(|error| Error::damaged(&pack.hash, error))?);
             if chunks.len() % CHUNKS_PER_TURN == 0 {
                 tokio::task::yield_now().await;
             }

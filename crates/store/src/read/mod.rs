@@ -24,11 +24,11 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use quick_cache::sync::Cache;
 use tessera_cache::MemoryCache;
 use tessera_chunking::Hash;
-use tessera_formats::{Index, Page};
+use tessera_formats::{Codec, Index, Page};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::ahead::ReadAhead;
-use self::fetch::{Fetching, Interest};
+use self::fetch::{Fetching, Form, Interest};
 pub(crate) use self::open::OpenPack;
 use self::open::OpenPacks;
 use crate::{Config, Manifest, Result, Root, Store};
@@ -67,11 +67,53 @@ impl Reading {
     }
 }
 
+/// The lengths of a chunk that is stored as Xet sends it.
+#[derive(Clone, Copy, Debug)]
+pub struct Frame {
+    /// When it is decoded.
+    pub plain_bytes: u32,
+    /// As it is stored and sent.
+    pub wire_bytes: u32,
+}
+
 impl Store {
     /// The bytes of a file in `range`, which must lie within it.
     ///
     /// While an engine is unavailable the stream stalls; it fails only when patience runs out.
     pub fn read(&self, root: &Root, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
+        self.read_as(root, range, Form::Plain)
+    }
+
+    /// The frames of the chunks that overlap `range`, and where the first starts, if all have one.
+    pub async fn list_frames(
+        &self,
+        root: &Root,
+        range: Range<u64>,
+    ) -> Result<Option<(u64, Vec<Frame>)>> {
+        if root.manifest.is_embedded() {
+            return Ok(None);
+        }
+        let pieces = self.plan(&root.manifest, range.clone()).await?;
+        let start = range.start - pieces.first().map_or(0, |piece| piece.within.start as u64);
+        let frames = pieces.iter().map(|piece| piece.entry()).map(|entry| {
+            let frame =
+                Frame { plain_bytes: entry.plain_bytes, wire_bytes: entry.span().len() as u32 };
+            (entry.codec == Codec::Xet).then_some(frame)
+        });
+        Ok(frames.collect::<Option<_>>().map(|frames| (start, frames)))
+    }
+
+    /// The frames that [`Self::list_frames`] lists, one to an item.
+    pub fn read_frames(&self, root: &Root, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
+        self.read_as(root, range, Form::Frame)
+    }
+
+    fn read_as(
+        &self,
+        root: &Root,
+        range: Range<u64>,
+        form: Form,
+    ) -> BoxStream<'static, Result<Bytes>> {
         assert!(range.start <= range.end && range.end <= root.size, "{range:?} of {}", root.size);
         if let Manifest::Embedded(bytes) = &root.manifest {
             let bytes = bytes.slice(range.start as usize..range.end as usize);
@@ -86,6 +128,7 @@ impl Store {
             ahead: ReadAhead::new(range.clone(), share_bytes, *read_ahead_bytes),
             planning: VecDeque::new(),
             remaining: range,
+            form,
         };
         stream::try_unfold(reader, Reader::next_batch)
             .map_ok(|batch| stream::iter(batch.into_iter().map(Ok)))
@@ -129,6 +172,7 @@ struct Reader {
     _counted: Arc<()>,
     manifest: Manifest,
     remaining: Range<u64>,
+    form: Form,
     ahead: ReadAhead,
     /// Prefetches that are still loading tables, by the offset at which they start.
     planning: VecDeque<(u64, AbortOnDropHandle<()>)>,
@@ -158,13 +202,17 @@ impl Reader {
             (end - batch.end).min((last.entry().plain_bytes as usize - last.within.end) as u64);
         last.within.end += rest as usize;
         let batch = start..batch.end + rest;
-        let requested = self.store.request(&pieces, Interest::Counted);
+        let requested = self.store.request(&pieces, Interest::Counted, self.form);
         if requested.began_fetch {
             self.ahead.was_too_early(batch.end);
         }
         let mut bytes = Vec::with_capacity(pieces.len());
         for (piece, chunk) in pieces.iter().zip(requested.chunks) {
-            bytes.push(chunk.wait().await?.slice(piece.within.clone()));
+            let chunk = chunk.wait().await?;
+            bytes.push(match self.form {
+                Form::Plain => chunk.slice(piece.within.clone()),
+                Form::Frame => chunk,
+            });
         }
         self.store.0.metrics.read_bytes.inc_by(batch.end - batch.start);
         self.remaining.start = batch.end;
@@ -184,10 +232,10 @@ impl Reader {
 
     /// Starts to bring a range into the cache. Any error is met again by the batch that needs it.
     fn prefetch(&self, range: Range<u64>) -> Option<AbortOnDropHandle<()>> {
-        let (store, manifest) = (self.store.clone(), self.manifest.clone());
+        let (store, manifest, form) = (self.store.clone(), self.manifest.clone(), self.form);
         let mut prefetch = Box::pin(async move {
             if let Ok(pieces) = store.plan(&manifest, range).await {
-                store.request(&pieces, Interest::New);
+                store.request(&pieces, Interest::New, form);
             }
         });
         // With the tables at hand there is nothing to wait for, and a task would be wasted.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use futures::future::join_all;
 use tessera_chunking::Hash;
-use tessera_formats::{Encoded, ManifestBuilder, Pack, encode};
+use tessera_formats::{Encoded, ManifestBuilder, Pack, encode, encode_as_xet};
 use tessera_runtime::background;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -43,7 +43,8 @@ impl<'a> Packer<'a> {
         let mut places: Vec<_> = window.iter().map(|chunk| known.place_of(&chunk.hash)).collect();
         self.cap.apply(&window, &mut places);
         let new = window.iter().zip(&places).filter(|(_, place)| place.is_none());
-        let mut encoded = encode_all(new.map(|(chunk, _)| chunk)).await;
+        let encode = if self.store.0.config.xet_at_rest { encode_as_xet } else { encode };
+        let mut encoded = encode_all(new.map(|(chunk, _)| chunk), encode).await;
 
         for (chunk, place) in window.iter().zip(places) {
             let place = match (place, encoded.remove(&chunk.hash)) {
@@ -125,7 +126,10 @@ impl<'a> Packer<'a> {
 }
 
 /// Encodes each distinct chunk, on several threads.
-async fn encode_all(chunks: impl Iterator<Item = &Chunk>) -> HashMap<Hash, Encoded> {
+async fn encode_all(
+    chunks: impl Iterator<Item = &Chunk>,
+    encode: fn(&[u8]) -> Encoded,
+) -> HashMap<Hash, Encoded> {
     let distinct: BTreeMap<_, _> = chunks.map(|chunk| (chunk.hash, chunk.plain.clone())).collect();
     let distinct: Vec<_> = distinct.into_iter().collect();
     let shares = distinct.chunks(CHUNKS_PER_THREAD).map(<[_]>::to_vec).collect::<Vec<_>>();

@@ -117,6 +117,7 @@ fn store_config(settings: &Settings, engines: &Engines) -> Result<tessera_store:
         read_memory_bytes: limits.read_memory,
         upload_memory_bytes: limits.upload_memory,
         rewrite_percent: limits.rewrite_percent,
+        xet_at_rest: limits.xet_at_rest,
         spool_directory: settings.data.clone(),
         patience: limits.patience,
         ..tessera_store::Config::default()

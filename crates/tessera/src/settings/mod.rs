@@ -137,6 +137,10 @@ pub(crate) struct Limits {
     /// that it is read in fewer requests
     #[arg(long, env = "TESSERA_REWRITE_PERCENT", value_name = "PERCENT", default_value = "0")]
     pub(crate) rewrite_percent: u8,
+    /// Keeps new chunks as Xet encodes them, and sends them to its clients as they are
+    #[arg(long, env = "TESSERA_XET_AT_REST", value_name = "BOOL", default_value = "false")]
+    #[arg(action = clap::ArgAction::Set)]
+    pub(crate) xet_at_rest: bool,
     /// How far the work of uploads and migration gives way to pulls, from 0 to 19 as for `nice`
     #[arg(long, env = "TESSERA_UPLOAD_NICENESS", value_name = "N", default_value_t = 5)]
     #[arg(value_parser = clap::value_parser!(u8).range(..=19))]
