@@ -77,7 +77,7 @@ that grows, and we found SQLite's writer waiting for a core nearly three times a
 
 ## Finding jobs with many workers
 
-At first an idle worker swept 16 partitions every half second. That was wrong twice over. The load
+At first an idle worker searched 16 partitions every half second. That was wrong twice over. The load
 grew with the number of nodes, and with the 4,096 partitions of a cluster one worker needed two
 minutes to come round to a job. Nobody had noticed, because the laboratory's cluster has 64.
 
@@ -89,7 +89,7 @@ On etcd with 4,096 partitions, and 200 small repositories, on one busy machine:
 
 | | Reads a second of the median idle node, of 4 / of 48 | Time to switch all, with 4 / 48 nodes |
 |---|---|---|
-| Sweeping (1132889) | 31.9 / 32.1 | 49 / 8 s |
+| Searching (1132889) | 31.9 / 32.1 | 49 / 8 s |
 | The board | 5.7 / 2.1 | 6 / 5 s |
 
 Those reads include the nodes' heartbeats and their other polls. Scrubbing was off.
@@ -109,7 +109,7 @@ seconds while the 128th waited 13 s for its turn. The rate is now divided into l
 
 | | MB/s, two runs | Workers that copied | The busiest over the mean |
 |---|---|---|---|
-| One record, and sweeping | 238, 702 | 24, 19 | 3.1, 3.7 |
+| One record, and searching | 238, 702 | 24, 19 | 3.1, 3.7 |
 | Lanes, and the board | 719, 841 | 24, 24 | 1.5, 1.4 |
 
 The 841 is 5% over the limit. The clock started only once `migrate start` had returned, and each copy

@@ -13,6 +13,7 @@ use tessera_store::{PackRecord, Published};
 
 use crate::Result;
 use crate::run::Run;
+use crate::steps::or_nothing;
 
 impl Run<'_> {
     pub(crate) async fn compact(
@@ -24,13 +25,7 @@ impl Run<'_> {
         let _memory = self.compactions.acquire().await.expect("it is never closed");
         let record = &noted.value;
         self.throttle.admit(record.object_bytes).await;
-        let object = match self.store.objects().get_whole(&record.object).await {
-            Ok(object) => object,
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
-                Bytes::new()
-            }
-            Err(error) => return Err(error.into()),
-        };
+        let object = or_nothing(self.store.objects().get_whole(&record.object).await)?;
         let survivors = record.present.difference(&dead);
         let Some(compacted) = background(move || rewrite(pack, &object, &survivors)).await else {
             // This does nothing if another collector merely got here first.
@@ -55,7 +50,7 @@ impl Run<'_> {
 
 /// `None` if any survivor is damaged.
 fn rewrite(pack: Hash, object: &Bytes, survivors: &ChunkSet) -> Option<Pack> {
-    let table = Table::parse(object).ok().filter(|table| table.pack_hash() == pack)?;
+    let table = Table::of_pack(pack, object)?;
     let stored = |entry: &Entry| object.get(entry.span()).map(|found| object.slice_ref(found));
     Pack::compact(&table, survivors, |entry| stored(entry).unwrap_or_default()).ok()
 }

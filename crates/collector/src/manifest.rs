@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Index, Page, Table};
-use tessera_runtime::{ErrorKind, Throttle, background};
+use tessera_runtime::{Throttle, background};
 use tessera_store::{Manifest, PackRecord, Store};
 
-use crate::steps::REQUEST_BYTES;
+use crate::steps::{REQUEST_BYTES, or_nothing};
 use crate::{MarkCost, Result};
 
 /// The chunks that a file needs, those that hold its manifest included.
@@ -74,14 +74,9 @@ async fn fetch(store: &Store, pack: Hash, throttle: &Throttle) -> Result<Result<
             return Ok(Err(Lacking::Damaged(pack)));
         }
         throttle.admit(record.object_bytes.max(REQUEST_BYTES)).await;
-        match store.objects().get_whole(&record.object).await {
-            Ok(object) => {
-                if let Some(needs) = background(move || parse(pack, &object)).await {
-                    return Ok(Ok(needs));
-                }
-            }
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {}
-            Err(error) => return Err(error.into()),
+        let object = or_nothing(store.objects().get_whole(&record.object).await)?;
+        if let Some(needs) = background(move || parse(pack, &object)).await {
+            return Ok(Ok(needs));
         }
         failed = Some(record.object);
     }
@@ -92,14 +87,8 @@ fn has_every_chunk(record: &PackRecord) -> bool {
 }
 
 fn parse(pack: Hash, object: &Bytes) -> Option<Needs> {
-    let table = Table::parse(object).ok()?;
-    if table.pack_hash() != pack || table.object_bytes() > object.len() as u64 {
-        return None;
-    }
-    let chunk = |number: u32| {
-        let entry = table.entries().get(number as usize)?;
-        entry.decode(object.slice(entry.span())).ok()
-    };
+    let table = Table::of_pack(pack, object)?;
+    let chunk = |number: u32| table.entries().get(number as usize)?.read_from(object);
     let mut needs = Needs::default();
     for (number, _) in Index::parse(&chunk(Index::CHUNK)?).ok()?.pages() {
         needs.add(&Page::parse(&chunk(number)?).ok()?);

@@ -11,15 +11,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use futures::TryStreamExt;
 use futures::stream::TryChunksError;
 use tessera_chunking::Hash;
-use tessera_formats::{ChunkSet, Table};
+use tessera_formats::Table;
 use tessera_metadata::{MAX_OPERATIONS, Metadata};
 use tessera_objects::{ObjectKey, Objects};
-use tessera_runtime::ErrorKind;
 use tessera_store::{Intent, PackRecord};
 
 use crate::Result;
 use crate::run::RECORDS_AT_ONCE;
-use crate::steps::each;
+use crate::steps::{each, or_nothing};
 
 /// Goes through every object once, and returns how many records it changed. It deletes nothing.
 pub async fn relink(metadata: &Metadata, objects: &Objects) -> Result<u64> {
@@ -57,40 +56,18 @@ async fn adopt(
     while let Some(record) =
         metadata.get(&key).await?.filter(|record| record.value.object != object)
     {
-        let front = front_of(objects, &object, bytes.min(Table::MAX_BYTES.into())).await?;
-        let table = front.and_then(|front| Table::parse(&front).ok());
-        let Some(table) = table.filter(|table| table.pack_hash() == pack) else { break };
+        let front = or_nothing(objects.get(&object, 0..bytes.min(Table::MAX_BYTES.into())).await)?;
+        let Some(table) = Table::of_pack(pack, &front) else { break };
         let (present, known) = (table.present(), &record.value.present);
         let has_more = present.contains_all(known) && !known.contains_all(&present);
-        if !has_more && front_of(objects, &record.value.object, 1).await?.is_some() {
+        if !has_more && !or_nothing(objects.get(&record.value.object, 0..1).await)?.is_empty() {
             break;
         }
 
-        let entries = table.entries();
-        let relinked = PackRecord {
-            object: object.clone(),
-            object_bytes: bytes,
-            table_bytes: Table::bytes_for(entries.len() as u32),
-            plain_bytes: present.iter().map(|n| u64::from(entries[n as usize].plain_bytes)).sum(),
-            present,
-            condemned: ChunkSet::default(),
-            damaged: false,
-            ..record.value
-        };
+        let relinked = PackRecord::new(object.clone(), &table);
         if metadata.put_if(&key, Some(record.version), &relinked).await?.is_committed() {
             return Ok(true);
         }
     }
     Ok(false)
-}
-
-async fn front_of(
-    objects: &Objects,
-    object: &ObjectKey,
-    bytes: u64,
-) -> Result<Option<bytes::Bytes>> {
-    match objects.get(object, 0..bytes).await {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => Ok(None),
-        read => Ok(Some(read?)),
-    }
 }

@@ -61,6 +61,12 @@ impl Entry {
         Ok(plain.into())
     }
 
+    /// The verified chunk, if the whole `object` has it and it is sound.
+    pub fn read_from(&self, object: &Bytes) -> Option<Bytes> {
+        let stored = object.get(self.span()).filter(|_| self.is_present())?;
+        self.decode(object.slice_ref(stored)).ok()
+    }
+
     /// Decodes and verifies the chunk into `plain`, which must be [`Self::plain_bytes`] long.
     pub fn decode_into(&self, stored: &[u8], plain: &mut [u8]) -> Result<()> {
         assert_eq!(plain.len(), self.plain_bytes as usize);
@@ -120,6 +126,11 @@ impl Table {
         }
         let entries = body[HEADER_BYTES..].chunks_exact(ENTRY_BYTES).map(parse_entry);
         Ok(Self::lay_out(entries.collect::<Option<_>>().ok_or(DAMAGED)?))
+    }
+
+    /// The table at the start of `object`, if it is sound and is that of `pack`.
+    pub fn of_pack(pack: Hash, object: &[u8]) -> Option<Self> {
+        Self::parse(object).ok().filter(|table| table.pack_hash() == pack)
     }
 
     pub(crate) fn write(&self, object: &mut Vec<u8>) {

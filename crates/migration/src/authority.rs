@@ -58,7 +58,7 @@ impl Migration {
     /// Reads a name's record, and waits for the outcome of any seal that it finds.
     ///
     /// Unless the result is switched, there was a moment during this call when the name was not
-    /// sealed. It may have been sealed again since, but that seal's listing has yet to begin.
+    /// sealed. It may have been sealed again since, but that seal's listing began after that moment.
     pub(crate) async fn settled(&self, name: &RepositoryName) -> Result<Option<Repository>> {
         let found = self.catalog.lookup(name).await?;
         let Some(sealed) = found.clone().filter(is_sealed) else { return Ok(found) };

@@ -1,4 +1,4 @@
-//! Waiting out a failure that may pass. Every layer that repeats a step does so here.
+//! Waiting out a failure that may pass, with pauses that grow.
 
 use std::fmt::Display;
 use std::time::Duration;

@@ -66,9 +66,9 @@ impl Store {
         let record = self.metadata().get(&PackRecord::key(self.metadata(), pack)).await?;
         let record = record.ok_or(Error::Gone { pack: *pack })?;
         let object = self.objects().get_whole(&record.value.object).await.unwrap_or_default();
-        let (table, object) = match Table::parse(&object) {
-            Ok(table) if table.pack_hash() == *pack => (table, object),
-            _ => (self.open_pack(pack).await?.table.clone(), Bytes::new()),
+        let (table, object) = match Table::of_pack(*pack, &object) {
+            Some(table) => (table, object),
+            None => (self.open_pack(pack).await?.table.clone(), Bytes::new()),
         };
 
         let mut supplied = BTreeMap::new();
@@ -108,11 +108,7 @@ fn rebuild(
 ) -> tessera_formats::Pack {
     let mut builder = PackBuilder::new();
     for (number, entry) in (0..).zip(table.entries()) {
-        let remaining = || {
-            let stored = object.get(entry.span()).filter(|_| entry.is_present())?;
-            entry.decode(object.slice_ref(stored)).ok()
-        };
-        match supplied.remove(&number).or_else(remaining) {
+        match supplied.remove(&number).or_else(|| entry.read_from(object)) {
             Some(plain) if Hash::of_chunk(&plain) == entry.hash => builder.push(entry.hash, &plain),
             _ => builder.push_absent(entry.hash, entry.plain_bytes),
         };

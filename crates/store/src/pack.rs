@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
-use tessera_formats::ChunkSet;
+use tessera_formats::{ChunkSet, Table};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_objects::ObjectKey;
 use tessera_runtime::Timestamp;
@@ -35,6 +35,21 @@ impl Record for PackRecord {
 }
 
 impl PackRecord {
+    /// The record of a sound object that starts with `table`.
+    pub fn new(object: ObjectKey, table: &Table) -> Self {
+        let present = table.entries().iter().filter(|entry| entry.is_present());
+        Self {
+            object,
+            object_bytes: table.object_bytes(),
+            table_bytes: table.table_bytes(),
+            plain_bytes: present.map(|entry| u64::from(entry.plain_bytes)).sum(),
+            present: table.present(),
+            condemned: ChunkSet::default(),
+            condemned_at: Timestamp::default(),
+            damaged: false,
+        }
+    }
+
     /// The key of a pack's record. Its suffix is the pack's hash.
     pub fn key(metadata: &Metadata, pack: &Hash) -> Key<Self> {
         Key::new(metadata.partition_of(pack.as_bytes())).with(pack.as_bytes())

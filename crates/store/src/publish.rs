@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
-use tessera_formats::{ChunkSet, Pack};
+use tessera_formats::Pack;
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
 use tessera_objects::{Cell, ObjectKey};
 use tessera_runtime::{Timestamp, fault, random};
@@ -99,18 +99,7 @@ impl Store {
         self.0.metrics.stored_bytes.inc_by(pack.table.object_bytes());
         fault::gate("after-put").await;
 
-        let present = pack.table.present();
-        let entries = pack.table.entries();
-        let record = PackRecord {
-            object,
-            object_bytes: pack.table.object_bytes(),
-            table_bytes: pack.table_bytes,
-            plain_bytes: present.iter().map(|n| u64::from(entries[n as usize].plain_bytes)).sum(),
-            present,
-            condemned: ChunkSet::default(),
-            condemned_at: Timestamp::default(),
-            damaged: false,
-        };
+        let record = PackRecord::new(object, &pack.table);
         Ok(Staged { pack: pack.hash, intent, record })
     }
 

@@ -11,7 +11,8 @@ use crate::{Manifest, RepositoryId, Result, Store};
 
 /// A file of one repository, whose bytes were seen to have the SHA-256 in its key.
 ///
-/// It stays until it is purged or its repository is deleted. Only healing ever rewrites it.
+/// It stays until it is purged or its repository is deleted. A later upload of the same bytes may
+/// heal it, or make an inline file a large one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Root {
     /// The file's length in bytes.

@@ -4,12 +4,12 @@ use bytes::Bytes;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Table};
 use tessera_metadata::Versioned;
-use tessera_runtime::{ErrorKind, background};
+use tessera_runtime::background;
 use tessera_store::PackRecord;
 
 use super::{Check, Depth};
 use crate::Result;
-use crate::steps::REQUEST_BYTES;
+use crate::steps::{REQUEST_BYTES, or_nothing};
 
 impl Check<'_> {
     /// Whether a pack is damaged. One that has come back, with its disk, is marked sound again.
@@ -51,7 +51,7 @@ impl Check<'_> {
             objects.get(&record.object, record.object_bytes - 1..record.object_bytes),
         );
         let has_end = !or_nothing(end)?.is_empty();
-        let table = table_of(pack, &or_nothing(front)?);
+        let table = Table::of_pack(pack, &or_nothing(front)?);
         Ok(has_end && table.is_some_and(|table| table.present().contains_all(&record.present)))
     }
 
@@ -73,27 +73,11 @@ impl Check<'_> {
     }
 }
 
-/// An object that is missing or short is a finding, and not a failure of the check.
-fn or_nothing(read: tessera_objects::Result<Bytes>) -> Result<Bytes> {
-    match read {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
-            Ok(Bytes::new())
-        }
-        read => Ok(read?),
-    }
-}
-
-fn table_of(pack: Hash, object: &[u8]) -> Option<Table> {
-    Table::parse(object).ok().filter(|table| table.pack_hash() == pack)
-}
-
 /// The pack's name vouches for its table, and the table's hashes for its chunks.
 fn sound_chunks(pack: Hash, object: &Bytes) -> ChunkSet {
-    let Some(table) = table_of(pack, object) else { return ChunkSet::new() };
+    let Some(table) = Table::of_pack(pack, object) else { return ChunkSet::new() };
     let sound = (0..).zip(table.entries()).filter(|(_, entry)| {
-        let stored = object.get(entry.span()).filter(|_| entry.is_present());
-        let plain = stored.and_then(|stored| entry.decode(object.slice_ref(stored)).ok());
-        plain.is_some_and(|plain| Hash::of_chunk(&plain) == entry.hash)
+        entry.read_from(object).is_some_and(|plain| Hash::of_chunk(&plain) == entry.hash)
     });
     sound.map(|(number, _)| number).collect()
 }

@@ -7,7 +7,7 @@ use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
 
-use super::{Guard, GuardError, Peer, Result};
+use super::{Error, Guard, Peer, Result};
 use crate::MAX_BYTES;
 use crate::etcd::batches::MAX_TXN_OPERATIONS;
 
@@ -76,7 +76,7 @@ impl Daemon {
             command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
         }
         let mut child =
-            command.spawn().map_err(GuardError::io(format!("run {}", guard.etcd.display())))?;
+            command.spawn().map_err(Error::io(format!("run {}", guard.etcd.display())))?;
         let log = BufReader::new(child.stderr.take().expect("it is piped"));
         Ok(Self { child, log })
     }
@@ -96,7 +96,7 @@ impl Daemon {
             bad_machine |= SIGNS_OF_A_BAD_MACHINE.iter().any(|sign| text.contains(sign));
             line.clear();
         }
-        let status = self.child.wait().await.map_err(GuardError::io("wait for etcd"))?;
+        let status = self.child.wait().await.map_err(Error::io("wait for etcd"))?;
         Ok(Ending { status, blames_disk: bad_disk && !bad_machine && status.code().is_some() })
     }
 
@@ -128,7 +128,7 @@ fn flags(guard: &Guard, me: &Peer, group_is_new: bool) -> Result<Vec<String>> {
     ];
     if let Some(tls) = &guard.tls {
         let (Some(certificate), Some(key)) = (&tls.certificate, &tls.key) else {
-            return Err(GuardError::invalid("a member needs a certificate and its key"));
+            return Err(Error::invalid("a member needs a certificate and its key"));
         };
         for side in ["--", "--peer-"] {
             flags.extend([

@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 
 use super::wal::{self, LogEnd};
-use super::{GuardError, Result};
+use super::{Error, Result};
 
 /// Present from before the data is wiped until the member has its vote again.
 const JOINING: &str = "joining";
@@ -36,10 +36,7 @@ impl Disk {
     /// Lets the next start found a new group. An empty folder never implies that by itself.
     pub fn mark_new(&self) -> Result<()> {
         if self.holds_a_member() {
-            return Err(GuardError::invalid(format!(
-                "{} already holds a member",
-                self.0.display()
-            )));
+            return Err(Error::invalid(format!("{} already holds a member", self.0.display())));
         }
         self.mark(Word::New.mark(), None)
     }
@@ -49,10 +46,7 @@ impl Disk {
     pub fn vouch(&self) -> Result<()> {
         let log_end = self.log_end()?;
         if log_end.is_none() {
-            return Err(GuardError::invalid(format!(
-                "{} holds no log to vouch for",
-                self.0.display()
-            )));
+            return Err(Error::invalid(format!("{} holds no log to vouch for", self.0.display())));
         }
         self.mark(Word::Good.mark(), log_end)
     }
@@ -134,7 +128,7 @@ impl Disk {
         File::open(&self.0)?.sync_all()
     }
 
-    fn cannot(&self, action: &str) -> impl FnOnce(io::Error) -> GuardError + use<> {
-        GuardError::io(format!("{action} {}", self.0.display()))
+    fn cannot(&self, action: &str) -> impl FnOnce(io::Error) -> Error + use<> {
+        Error::io(format!("{action} {}", self.0.display()))
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Guard, GuardError, Peer, RETRY_INTERVAL, Result};
+use super::{Error, Guard, Peer, RETRY_INTERVAL, Result};
 use crate::etcd::member::Member;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -62,12 +62,10 @@ impl Membership {
             guard.members.iter().cloned().partition(|member| member.name == guard.name);
         let (Ok([me]), Ok(others)) = (<[Peer; 1]>::try_from(me), <[Peer; 2]>::try_from(others))
         else {
-            return Err(GuardError::invalid(
-                "name three members, exactly one of which is this one",
-            ));
+            return Err(Error::invalid("name three members, exactly one of which is this one"));
         };
         let client = |peer: &Peer| {
-            Member::new(&peer.client.to_string(), guard.tls.as_ref()).map_err(GuardError::invalid)
+            Member::new(&peer.client.to_string(), guard.tls.as_ref()).map_err(Error::invalid)
         };
         let (own_client, other_clients) =
             (client(&me)?, [client(&others[0])?, client(&others[1])?]);

@@ -18,24 +18,29 @@
 
 mod daemon;
 mod disk;
+mod error;
 mod membership;
+mod peer;
 mod report;
 mod wal;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::pin::pin;
-use std::str::FromStr;
 use std::time::Duration;
 
 use futures::future;
-use tessera_runtime::{ErrorKind, fault};
+use tessera_runtime::fault;
 use tracing::{info, warn};
 
 use self::daemon::{Daemon, Ending};
 pub use self::disk::Disk;
 use self::disk::Word;
+pub use self::error::Error;
+use self::error::Result;
 use self::membership::Membership;
+pub use self::peer::Peer;
+use self::peer::Url;
 use self::report::{Report, Reporter};
 use crate::EtcdTls;
 
@@ -43,96 +48,6 @@ use crate::EtcdTls;
 const MAX_STARTS: usize = 5;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-
-/// A failure of the guard.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each message says what its variant and fields mean")]
-pub enum GuardError {
-    #[error("{problem}")]
-    Invalid { problem: String },
-    #[error("cannot {action}: {cause}")]
-    Io { action: String, cause: std::io::Error },
-    #[error("etcd ended ({status}); its log says why")]
-    Ended { status: std::process::ExitStatus },
-}
-
-impl GuardError {
-    /// What the caller should do next.
-    pub fn kind(&self) -> ErrorKind {
-        match self {
-            Self::Invalid { .. } => ErrorKind::Invalid,
-            Self::Io { .. } | Self::Ended { .. } => ErrorKind::Internal,
-        }
-    }
-
-    fn invalid(problem: impl ToString) -> Self {
-        Self::Invalid { problem: problem.to_string() }
-    }
-
-    fn io(action: impl ToString) -> impl FnOnce(std::io::Error) -> Self {
-        move |cause| Self::Io { action: action.to_string(), cause }
-    }
-}
-
-type Result<T, E = GuardError> = std::result::Result<T, E>;
-
-/// One member of a group, written `NAME=CLIENT_URL,PEER_URL`.
-#[derive(Clone, Debug)]
-pub struct Peer {
-    name: String,
-    client: Url,
-    peer: Url,
-}
-
-/// A URL of the only form that etcd takes: a scheme, a host and a port.
-#[derive(Clone, Debug)]
-struct Url {
-    scheme: String,
-    host: String,
-    port: u16,
-}
-
-impl FromStr for Peer {
-    type Err = GuardError;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let url = |text: &str| {
-            let url: http::Uri = text.parse().ok()?;
-            Some(Url {
-                scheme: url.scheme_str()?.into(),
-                host: url.host()?.into(),
-                port: url.port_u16()?,
-            })
-        };
-        let parse = || {
-            let (name, urls) = text.split_once('=')?;
-            let (client, peer) = urls.split_once(',')?;
-            Some(Self { name: name.into(), client: url(client)?, peer: url(peer)? })
-        };
-        parse().ok_or_else(|| {
-            GuardError::invalid("write a member as NAME=http://HOST:2379,http://HOST:2380")
-        })
-    }
-}
-
-impl Url {
-    fn address(&self) -> String {
-        format!("{}:{}", self.host, self.port)
-    }
-
-    /// etcd binds only to numeric addresses.
-    fn listening(&self) -> Self {
-        let numeric =
-            self.address().parse::<std::net::SocketAddr>().is_ok() || self.host == "localhost";
-        Self { host: if numeric { self.host.clone() } else { "0.0.0.0".into() }, ..self.clone() }
-    }
-}
-
-impl std::fmt::Display for Url {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{}://{}", self.scheme, self.address())
-    }
-}
 
 /// Everything needed to run one member.
 #[derive(Clone, Debug)]
@@ -190,7 +105,7 @@ impl Guard {
                 Ending { status, .. }
                     if starts < MAX_STARTS && status.code().is_some() && self.disk.is_joining() => {
                 }
-                Ending { status, .. } => return Err(GuardError::Ended { status }),
+                Ending { status, .. } => return Err(Error::Ended { status }),
             }
         }
     }
@@ -255,8 +170,7 @@ impl Guard {
         membership.wait_until_serving().await;
         info!(pid, "the member votes and answers");
         if let Some(file) = &self.pid_file {
-            std::fs::write(file, format!("{pid}\n"))
-                .map_err(GuardError::io("write the pid file"))?;
+            std::fs::write(file, format!("{pid}\n")).map_err(Error::io("write the pid file"))?;
         }
         future::pending().await
     }

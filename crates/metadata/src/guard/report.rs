@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::wal::LogEnd;
-use super::{GuardError, Peer, RETRY_INTERVAL, Result, Url};
+use super::{Error, Peer, RETRY_INTERVAL, Result, Url};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -76,7 +76,7 @@ impl Reporter {
                 Err(_) if began.elapsed() < PORT_PATIENCE => sleep(RETRY_INTERVAL).await,
                 bound => {
                     let action = format!("listen on {address} (is this member already running?)");
-                    return bound.map(Self).map_err(GuardError::io(action));
+                    return bound.map(Self).map_err(Error::io(action));
                 }
             }
         }

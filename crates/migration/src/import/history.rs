@@ -86,12 +86,7 @@ impl Import<'_> {
                 items = 0;
             }
         }
-        let objects = std::mem::take(&mut self.objects).into_iter();
-        self.wanted.extend(objects.map(|it| Wanted {
-            object: it.object,
-            path: it.path,
-            like: Vec::new(),
-        }));
+        self.wanted.extend(self.objects.drain(..).map(Wanted::from));
         self.store_batch(batch, &mut stored).await?;
 
         let heads = refs.iter().map(|(name, id)| (name.clone(), stored.heads[id])).collect();

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Sha256, Sha256Hasher};
-use tessera_legacy::Object;
+use tessera_legacy::{Object, StoredObject};
 use tessera_metadata::{Key, Record};
 use tessera_store::RepositoryId;
 
@@ -26,6 +26,12 @@ pub(crate) struct Wanted {
     pub(crate) path: String,
     /// The files that it probably resembles, likeliest first.
     pub(crate) like: Vec<Sha256>,
+}
+
+impl From<StoredObject> for Wanted {
+    fn from(StoredObject { object, path, .. }: StoredObject) -> Self {
+        Self { object, path, like: Vec::new() }
+    }
 }
 
 impl Wanted {

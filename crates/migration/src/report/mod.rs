@@ -4,7 +4,9 @@ mod census;
 mod compare;
 mod figures;
 mod impostor;
+mod late;
 mod plan;
+mod read_back;
 mod status;
 mod verify;
 

@@ -123,11 +123,7 @@ impl Migration {
             Err(error) if error.is_overtaken() => Vec::new(),
             objects => objects?,
         };
-        let wanted = objects.into_iter().map(|it| Wanted {
-            object: it.object,
-            path: it.path,
-            like: Vec::new(),
-        });
+        let wanted = objects.into_iter().map(Wanted::from);
         let mut candidates = Vec::new();
         for Strand { files } in Strand::spin(wanted.collect()) {
             for (index, file) in files.iter().enumerate() {

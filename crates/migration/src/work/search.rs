@@ -1,6 +1,6 @@
 //! Finds the next job at a cost that does not grow with the queue, and shares work between accounts.
 //!
-//! A sweep takes a few notices from the board, in rotation, and reads one page of each one's queue.
+//! A survey takes a few notices from the board, in rotation, and reads one page of each one's queue.
 //! It keeps a few jobs of every account that it meets and leaps over the rest, so an account with
 //! one job is found as soon as one with a million. Of what it kept, a job in demand goes first, and
 //! then the account with the fewest jobs running here.
@@ -22,8 +22,8 @@ use crate::{Migration, Result};
 const PAGE_JOBS: usize = 64;
 /// How many of one account's jobs are kept from one page.
 const JOBS_PER_ACCOUNT: usize = 16;
-/// After this long, what a sweep found says little about the queue.
-const SWEEP_LIFETIME: Duration = Duration::from_secs(1);
+/// After this long, what a survey found says little about the queue.
+const SURVEY_LIFETIME: Duration = Duration::from_secs(1);
 
 type Found = (Key<Job>, Versioned<Job>);
 /// A partition's jobs, or those of one repository in it.
@@ -44,8 +44,8 @@ pub(super) struct Search<'a> {
     /// For each queue that is longer than a page, the key after which its next page starts.
     cursors: BTreeMap<Queue, Key<Job>>,
     candidates: Vec<Found>,
-    swept_at: Instant,
-    /// Whether the last sweep cleared notices away, behind which there may be others.
+    surveyed_at: Instant,
+    /// Whether the last survey cleared notices away, behind which there may be others.
     pub(super) is_making_way: bool,
 }
 
@@ -58,12 +58,12 @@ impl<'a> Search<'a> {
             board_cursor: Some(Notice::at(Notice::AT_ONCE, start).key()),
             cursors: BTreeMap::new(),
             candidates: Vec::new(),
-            swept_at: Instant::now(),
+            surveyed_at: Instant::now(),
             is_making_way: false,
         }
     }
 
-    /// A job that was due a moment ago. `None` means only that this sweep met none.
+    /// A job that was due a moment ago. `None` means only that this survey met none.
     pub(super) async fn next(
         &mut self,
         room: Room,
@@ -72,18 +72,18 @@ impl<'a> Search<'a> {
         let fits = |job: &Job| {
             (room.for_any || job.demand().is_some()) && (room.for_strands || !job.task.is_strand())
         };
-        let age = self.swept_at.elapsed();
+        let age = self.surveyed_at.elapsed();
         // A full worker looks only for demand, and no more often than an idle one.
         let is_spent = match room.for_any {
             true => !self.candidates.iter().any(|(_, job)| fits(&job.value)),
             false => age >= self.migration.poll_interval(),
         };
         self.is_making_way = false;
-        if is_spent || age > SWEEP_LIFETIME.max(self.migration.poll_interval()) {
-            if let Err(error) = self.sweep(room).await {
+        if is_spent || age > SURVEY_LIFETIME.max(self.migration.poll_interval()) {
+            if let Err(error) = self.survey(room).await {
                 tracing::debug!(%error, "cannot read the board");
             }
-            self.swept_at = Instant::now();
+            self.surveyed_at = Instant::now();
         }
         let mut needs = BTreeMap::new();
         let jobs = self.candidates.iter().map(|(_, job)| &job.value).enumerate();
@@ -95,7 +95,7 @@ impl<'a> Search<'a> {
         Some(self.candidates.swap_remove(index))
     }
 
-    async fn sweep(&mut self, room: Room) -> Result<()> {
+    async fn survey(&mut self, room: Room) -> Result<()> {
         self.candidates.clear();
         let migration = self.migration;
         let notices = self.next_notices(room).await?;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::json;
 use tessera_metadata::EtcdTls;
-use tessera_metadata::guard::{Disk, Guard, GuardError, Peer};
+use tessera_metadata::guard::{Disk, Error as GuardError, Guard, Peer};
 
 use crate::exit::failure;
 use crate::node::{StopSignals, raise_file_limit, start_logging};

@@ -1,0 +1,63 @@
+//! The names and addresses of a group's members.
+
+use std::str::FromStr;
+
+use super::{Error, Result};
+
+/// One member of a group, written `NAME=CLIENT_URL,PEER_URL`.
+#[derive(Clone, Debug)]
+pub struct Peer {
+    pub(super) name: String,
+    pub(super) client: Url,
+    pub(super) peer: Url,
+}
+
+/// A URL of the only form that etcd takes: a scheme, a host and a port.
+#[derive(Clone, Debug)]
+pub(super) struct Url {
+    scheme: String,
+    host: String,
+    port: u16,
+}
+
+impl FromStr for Peer {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let url = |text: &str| {
+            let url: http::Uri = text.parse().ok()?;
+            Some(Url {
+                scheme: url.scheme_str()?.into(),
+                host: url.host()?.into(),
+                port: url.port_u16()?,
+            })
+        };
+        let parse = || {
+            let (name, urls) = text.split_once('=')?;
+            let (client, peer) = urls.split_once(',')?;
+            Some(Self { name: name.into(), client: url(client)?, peer: url(peer)? })
+        };
+        parse().ok_or_else(|| {
+            Error::invalid("write a member as NAME=http://HOST:2379,http://HOST:2380")
+        })
+    }
+}
+
+impl Url {
+    pub(super) fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
+    /// etcd binds only to numeric addresses.
+    pub(super) fn listening(&self) -> Self {
+        let numeric =
+            self.address().parse::<std::net::SocketAddr>().is_ok() || self.host == "localhost";
+        Self { host: if numeric { self.host.clone() } else { "0.0.0.0".into() }, ..self.clone() }
+    }
+}
+
+impl std::fmt::Display for Url {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}://{}", self.scheme, self.address())
+    }
+}
