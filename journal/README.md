@@ -25,6 +25,5 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [A frozen node at peak](frozen-storage.md) | That a cache hides it. |
 | Checking | [The simulation](simulation.md) | That long random stories find every planted bug. |
 | | [Checking from outside](faults.md) | That a planted bug which goes unseen has no effect. |
-| | [The torture run](faults.md) | |
 | | [A second legacy hub, and a hostile reading](review.md) | That `verify` read from the disks. |
 | | [Every bug that was found](bugs.md) | |

@@ -6,7 +6,6 @@
 mod body;
 mod range;
 
-use std::fmt::Write;
 use std::ops::Range;
 
 use axum::Router;
@@ -21,6 +20,7 @@ use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tessera_hub::{ContentTicket, Hub};
 
 pub(crate) use self::body::{Source, respond};
@@ -28,6 +28,8 @@ pub(crate) use self::range::{Wanted, content_range, unsatisfiable};
 use crate::Shared;
 use crate::error::Result;
 use crate::request::Path;
+
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
 
 pub(crate) fn routes() -> Router<Shared> {
     Router::new().route("/content/{ticket}", get(content))
@@ -84,15 +86,8 @@ fn describe(ticket: &ContentTicket, etag: String, headers: &mut HeaderMap) {
         headers.insert("x-repo-commit", printable(commit.to_string()));
     }
     if !ticket.file_name.is_empty() {
-        let mut disposition = "attachment; filename*=UTF-8''".to_owned();
-        for byte in ticket.file_name.bytes() {
-            match byte {
-                b'0'..=b'9' | b'A'..=b'Z' | b'a'..=b'z' | b'-' | b'.' | b'_' => {
-                    disposition.push(byte.into())
-                }
-                _ => write!(disposition, "%{byte:02X}").expect("a string takes any text"),
-            }
-        }
+        let name = utf8_percent_encode(&ticket.file_name, ESCAPED);
+        let disposition = format!("attachment; filename*=UTF-8''{name}");
         headers.insert(CONTENT_DISPOSITION, printable(disposition));
     }
 }
