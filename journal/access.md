@@ -65,7 +65,8 @@ failed. But it did turn one route into another, so such revisions are now refuse
   can fill the disk, or state a file of 2 TiB in a small shard and have us hash it.
 - An upload of bytes that someone else has stored finishes sooner, which tells a patient attacker
   that those bytes exist. It is the price of deduplicating across tenants.
-- A grant outlives the right that earned it. Someone who was offered chunks while they could read
-  them can name them until the grant expires or they are collected, even if the file was purged.
+- A grant ends with its token, and when its holder leaves an organisation. It outlives a purge, and a
+  public repository's being made private: whoever was offered chunks while they could have copied
+  them can name them until they are collected, or until the grant has lain unused for 35 days.
 - While a legacy hub lives, its names are ours. Whoever registers a name there has that name's
   rights here, so a user made only in Tessera should be reserved on the legacy hub too.

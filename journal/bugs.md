@@ -31,3 +31,7 @@ test that would now fail without it. Add new ones at the end.
 | **`migrate verify` could pass without looking at a repository.** A worker still listing for an abandoned round queued its job under the same key as the new round's, and the verdict went to the old round. In the test it compared nothing, and said that the legacy hub could be turned off. | Review: what if this write lands late? | A job's key holds its round. | `a_stalled_round_of_verify_hides_no_repository_from_the_next` |
 | A worker that found another's seal went on importing with that seal's version, which `import.pml` does not allow. It could move `main` to a commit whose large file was not copied yet, after the sealer had checked. The file then read as absent. | Review, with the model beside the code | A worker that finds a seal starts again. | `a_worker_imports_nothing_under_the_seal_of_another` |
 | `tessera check` says to upload a damaged file again, but `tessera push` of it said "Up to date" and left it damaged: it did not state a file that the branch already had. | Review, by following the advice | It states every file. | `pushing_a_damaged_file_again_heals_it_though_there_is_nothing_to_commit` |
+| A purge was acknowledged up to a second before other nodes stopped serving its URLs. | The torture run on 30 machines, above | The purge waits that second, so downloads still need not ask. | `no_node_serves_a_signed_url_once_its_purge_is_acknowledged` |
+| A node whose metadata always took over 100 ms never noticed a purge, because it gave up each check. | Reading the code for that fix | The check goes on in the background. | None |
+| Someone who had left an organisation could still name its chunks in files of their own. | Review | Grants belong to a token together with its organisations. | `whoever_leaves_an_organisation_can_no_longer_name_its_chunks` |
+| A range of a damaged legacy file was relayed unless someone had read it whole. | Review | A node checks a file of up to 10 MiB whole before its first range. Larger ones remain open. | `no_range_is_relayed_of_a_small_file_whose_damage_nobody_has_seen` |

@@ -91,7 +91,11 @@ impl Hub {
                 .await?;
                 (
                     Some(UploadId::random()),
-                    format!("{token}-{:x}", epoch.map_or(0, |epoch| epoch.value.0)),
+                    format!(
+                        "{}-{:x}",
+                        hex::encode(grantee(caller).0),
+                        epoch.map_or(0, |epoch| epoch.value.0)
+                    ),
                 )
             }
         };
@@ -200,10 +204,8 @@ impl Hub {
     pub async fn admit_upload(&self, pass: &Pass) -> Result<Upload> {
         let id = pass.upload.ok_or(Error::PassOnlyReads)?;
         self.reopen(pass.token, pass.repository, Access::Write).await?;
-        // Grants follow the token and not its user, or a limited token would inherit the others'.
-        let mut grantee = [0; 16];
-        grantee[..8].copy_from_slice(&pass.token.0);
-        Ok(Upload { repository: pass.repository, id, grantee: Grantee(grantee) })
+        let caller = hold(|| self.accounts.caller(pass.token)).await?.ok_or(Error::RightsEnded)?;
+        Ok(Upload { repository: pass.repository, id, grantee: grantee(&caller) })
     }
 
     async fn begin_epoch(&self, token: TokenId) -> Result<(), StoreError> {
@@ -213,4 +215,16 @@ impl Hub {
     fn epoch_key(&self, token: TokenId) -> Key<Epoch> {
         Key::new(self.store.metadata().partition_of(&token.0)).with(token)
     }
+}
+
+/// Grants follow the token and not its user, or a limited token would inherit the others'. They
+/// follow its organisations too, so that whoever leaves one can no longer name its chunks.
+fn grantee(caller: &Caller) -> Grantee {
+    let mut grantee = [0; 16];
+    grantee[..8].copy_from_slice(&caller.token_id().0);
+    for organisation in caller.organisations() {
+        let hash = Sha256::of(&[&grantee, organisation.as_bytes()].concat());
+        grantee[8..].copy_from_slice(&hash.0[..8]);
+    }
+    Grantee(grantee)
 }

@@ -17,6 +17,7 @@ mod copy;
 mod download;
 mod error;
 mod forwarded;
+mod gateways;
 mod hold;
 mod objects;
 mod refs;

@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 use crate::{Hub, Result, hold};
 
 /// For how long a URL or a pass may go on working after another node has deleted or hidden a file.
-const DELETION_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const DELETION_DELAY: Duration = Duration::from_secs(1);
 /// While metadata takes longer than this to answer, downloads go on with what they knew.
 const RECHECK_PATIENCE: Duration = Duration::from_millis(100);
 const SERVED_FILES: usize = 50_000;
@@ -194,10 +194,15 @@ impl Hub {
     async fn check_unless_rooted(&self, file: FileId) -> Result<Standing> {
         match self.served.roots.get(&file) {
             Some((root, sighting)) if self.served.is_recent(sighting) => Ok(Standing::Rooted(root)),
-            Some((root, _)) => match timeout(RECHECK_PATIENCE, self.check(file)).await {
-                Ok(Ok(checked)) => Ok(checked),
-                Ok(Err(_)) | Err(_) => Ok(Standing::Rooted(root)),
-            },
+            Some((root, _)) => {
+                // A slow check goes on without us, or slow metadata would never end a purged file.
+                let hub = self.clone();
+                let check = tokio::spawn(async move { hub.check(file).await });
+                match timeout(RECHECK_PATIENCE, check).await {
+                    Ok(Ok(Ok(checked))) => Ok(checked),
+                    _ => Ok(Standing::Rooted(root)),
+                }
+            }
             None => hold(|| self.check(file)).await,
         }
     }

@@ -4,8 +4,9 @@
 //! and a download that began before the switch ends after it.
 //!
 //! Invariant (exact): a read of a whole file releases its last bytes only once their hash has been
-//! seen to be right. A range of a large file cannot be checked: it is as good as the legacy hub's,
-//! and is refused once that file has been seen to fail its hash.
+//! seen to be right. A range has no hash of its own, so a small file is checked whole first. For a
+//! large one that would outlast the client: its range is as good as the legacy hub's, and is refused
+//! once that file has been seen to fail its hash.
 
 use std::ops::Range;
 
@@ -19,6 +20,9 @@ use tessera_store::{FileId, RepositoryId};
 
 use super::Forwarding;
 use crate::{ContentTicket, Error, Hub, Result, hold};
+
+/// Download clients split no file of this size, so only true readers of ranges pay for the check.
+const SMALL_FILE_BYTES: u64 = 10 << 20;
 
 type Body = BoxStream<'static, Result<Bytes>>;
 
@@ -53,14 +57,24 @@ impl Hub {
         if failed_hash && !is_whole && !range.is_empty() {
             return Err(Error::DamagedOnLegacy(object.sha256.to_string()));
         }
-        let mut relay = Relay {
+        let file = FileId { repository, sha256: object.sha256 };
+        let relay = |range: Range<u64>| Relay {
             hub: self.clone(),
-            file: FileId { repository, sha256: object.sha256 },
+            file,
             source: forwarding.migration.relay(&name, object, range.clone()).err_into().boxed(),
-            hasher: is_whole.then(Sha256Hasher::new),
+            hasher: (range == (0..object.size)).then(Sha256Hasher::new),
             failed_hash,
             left: range,
         };
+        if !is_whole && !range.is_empty() && object.size <= SMALL_FILE_BYTES {
+            let check = async {
+                let mut whole = relay(0..object.size);
+                while whole.next().await?.is_some() {}
+                Ok::<_, Error>(())
+            };
+            forwarding.checked.get_or_insert_async(&file, check).await?;
+        }
+        let mut relay = relay(range);
         // A failure to begin can still be given a status.
         let first = relay.next().await?;
         let rest = stream::try_unfold(relay, |mut relay| async move {
@@ -107,7 +121,7 @@ impl Hub {
         files: &[Sha256],
     ) -> Result<Vec<Option<u64>>> {
         let forwarding = self.forwarding_for(Some(repository))?.filter(|_| !files.is_empty());
-        let Some(Forwarding { migration, sizes: known }) = forwarding else {
+        let Some(Forwarding { migration, sizes: known, .. }) = forwarding else {
             return Ok(vec![None; files.len()]);
         };
         // They were admitted to this incarnation, and not to one that has taken its name.

@@ -26,7 +26,7 @@ use tessera_store::FileId;
 use crate::access::hidden;
 use crate::{Error, Hub, Result, hold};
 
-const CACHED_SIZES: usize = 100_000;
+const CACHED_FILES: usize = 100_000;
 
 /// What a hub needs in order to forward.
 #[derive(Clone)]
@@ -34,6 +34,8 @@ pub(crate) struct Forwarding {
     pub(crate) migration: Migration,
     /// The sizes of large files that had no root, since a Xet client comes back with only a hash.
     sizes: Arc<Cache<FileId, u64>>,
+    /// The small ones that this node has read whole from the legacy hub, and found sound.
+    checked: Arc<Cache<FileId, ()>>,
 }
 
 /// Which side has the answer.
@@ -69,8 +71,8 @@ impl Hub {
         let (store, catalog, accounts) =
             (self.store.clone(), self.catalog.clone(), self.accounts.clone());
         let migration = Migration::new(store, catalog, accounts, legacy, settings);
-        let sizes = Arc::new(Cache::new(CACHED_SIZES));
-        Self { forwarding: Some(Forwarding { migration, sizes }), ..self }
+        let (sizes, checked) = (Cache::new(CACHED_FILES).into(), Cache::new(CACHED_FILES).into());
+        Self { forwarding: Some(Forwarding { migration, sizes, checked }), ..self }
     }
 
     /// The migration, if there is a legacy hub.

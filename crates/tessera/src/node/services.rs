@@ -70,6 +70,7 @@ impl Assembly {
             }
         }
         let gateway = if settings.roles.contains(&Role::Gateway) {
+            hub.enlist(&node.name).await?;
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
             tessera_gateway::router(hub.clone(), tessera_gateway::Settings { public_url })

@@ -96,6 +96,18 @@ async fn no_range_is_relayed_of_a_file_that_is_known_to_fail_its_hash() -> Resul
 }
 
 #[tokio::test]
+async fn no_range_is_relayed_of_a_small_file_whose_damage_nobody_has_seen() -> Result<()> {
+    for protocol in Protocol::BOTH {
+        let world = World::start().await?;
+        let model = world.old_model(ID).await?;
+        let sha256 = texts(&model.large_files().await?.into(), "fileOid").remove(0);
+        std::fs::write(world.legacy.data().join("objects").join(sha256), weights(9))?;
+        ensure!(model.pull_range(protocol, "main", WEIGHTS, 100..200).await.is_err(), "{protocol}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_download_that_failed_its_hash_cannot_be_resumed_until_the_file_is_mended() -> Result<()>
 {
     let world = World::start().await?;

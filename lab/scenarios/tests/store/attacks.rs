@@ -334,6 +334,34 @@ async fn a_pass_ends_when_its_holder_leaves_or_the_repository_is_hidden() -> Res
 }
 
 #[tokio::test]
+async fn whoever_leaves_an_organisation_can_no_longer_name_its_chunks() -> Result<()> {
+    let Heist { scene, mallory, den, .. } = Heist::start().await?;
+    scene.node.operator.run(&["org", "add", "lab", "mallory"]).await?;
+    let (shared, (_, content, pointer)) = (mallory.model("lab/shared"), file(2, MIB).await);
+    shared.create(true).await?;
+    let mut upload = shared.xet_upload("main").await?;
+    upload.add(&pointer, &content).await?;
+    let shard = upload.shard.clone();
+    upload.finish().await?;
+
+    scene.node.operator.run(&["org", "remove", "lab", "mallory"]).await?;
+    assert_refused(den.xet_upload("main").await?.session.send_shard(&shard).await, 400, "");
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_node_serves_a_signed_url_once_its_purge_is_acknowledged() -> Result<()> {
+    let Heist { scene, pointer, .. } = Heist::start().await?;
+    let other = Node::options().beside(&scene.node).start().await?;
+    let url = scene.engine.at(&other.url).resolve("main", "secret").await?.url;
+    let (stranger, path) = (Client::new(&other.url), url.replace(&other.url, ""));
+    assert_eq!(Scene::status(stranger.request(Method::GET, &path)).await?, 200);
+    scene.engine.purge(&pointer.sha256).await?;
+    assert_eq!(Scene::status(stranger.request(Method::GET, &path)).await?, 404);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_signed_value_is_good_only_for_what_it_was_signed_for() -> Result<()> {
     let Heist { scene, mallory, den, pointer, .. } = Heist::start().await?;
     let last_part = |url: &str| url.rsplit('/').next().unwrap().to_owned();
