@@ -212,7 +212,7 @@ paths:
       responses:
         "200":
           description: Done
-          content: { application/json: { schema: { type: string, enum: [not_started, work, nothing] } } }
+          content: { application/json: { schema: { type: string, enum: [not_started, work, blocked, nothing] } } }
         default: { $ref: "#/components/responses/Error" }
   /api/migration/plan:
     post:

@@ -35,3 +35,6 @@ test that would now fail without it. Add new ones at the end.
 | A node whose metadata always took over 100 ms never noticed a purge, because it gave up each check. | Reading the code for that fix | The check goes on in the background. | None |
 | Someone who had left an organisation could still name its chunks in files of their own. | Review | Grants belong to a token together with its organisations. | `whoever_leaves_an_organisation_can_no_longer_name_its_chunks` |
 | A range of a damaged legacy file was relayed unless someone had read it whole. | Review | A node checks a file of up to 10 MiB whole before its first range. Larger ones remain open. | `no_range_is_relayed_of_a_small_file_whose_damage_nobody_has_seen` |
+| `migrate wait` waited for ever on a blocked repository. | Review | It fails, and names the files, once every job that is left has failed nine times. Passing faults count only up to six, so an outage does not end it. | `wait_gives_up_on_blocked_repositories_and_mending_them_leaves_no_mark` |
+| The marks of legacy files that failed their hash were never deleted. | Review | They go when their repository switches or is deleted. | The same |
+| Each worker of a new store wrote the scrub's record in every partition, and each partition's scrub began by reading all of them. | 48 idle nodes made 600 to 1,000 commits a second | One record stands for all that have none, and the search stops at the first that is due. | `a_new_store_writes_one_record_and_a_due_scrub_does_not_ask_every_partition` |

@@ -167,7 +167,14 @@ impl Migration {
         if !record.deleted {
             self.enqueue(&mut transaction, Task::Repository(name.clone()));
         }
-        let version = self.metadata.commit(transaction).await?.version();
-        Ok(version.map(|version| Repository { name: name.clone(), record, version }))
+        let Some(version) = self.metadata.commit(transaction).await?.version() else {
+            return Ok(None);
+        };
+        if let Some(gone) = seen.filter(|seen| record.deleted || record.id != seen.id) {
+            self.forget_failed_hashes(gone.id).await;
+            // Its blocked strands would otherwise take minutes to notice.
+            self.retry_strands(name).await.ok();
+        }
+        Ok(Some(Repository { name: name.clone(), record, version }))
     }
 }

@@ -36,4 +36,9 @@ impl Migration {
         }
         Ok(self.metadata.commit(transaction).await.map(drop)?)
     }
+
+    /// Drops the marks of a repository that has switched or gone. One that is left does no harm.
+    pub(crate) async fn forget_failed_hashes(&self, repository: RepositoryId) {
+        self.metadata.delete_all(repository.key::<FailedHash>()).await.ok();
+    }
 }

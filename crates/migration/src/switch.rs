@@ -116,6 +116,7 @@ impl Migration {
             if matches!(left, Ok(Left::Finished)) {
                 tracing::info!(repository = %seen.name, "switched");
                 self.metrics.switches.inc();
+                self.forget_failed_hashes(seen.id).await;
                 return left;
             }
             self.release(seal).await?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
-use tessera_metadata::{Key, Partition, Record, Version, Versioned};
+use tessera_metadata::{Key, Partition, Record, Version};
 use tessera_runtime::{Throttle, Timestamp, random};
 use tessera_store::PackRecord;
 
@@ -15,6 +15,7 @@ use crate::{Collector, Result};
 
 /// How many packs are read between two records of progress.
 const PACKS_PER_STEP: usize = 64;
+const PARTITIONS_PER_LOOK: usize = 16;
 
 /// A partition whose scrub has made no progress for this long is taken over.
 const STALLED_AFTER: Duration = Duration::from_secs(3600);
@@ -30,41 +31,52 @@ impl Record for Progress {
     const TABLE: &'static str = "scrub";
 }
 
+/// When a worker first looked for something to scrub. It stands for every partition that has no
+/// record, so that a new store need not write one in each.
+#[derive(Serialize, Deserialize)]
+struct FirstLook(Timestamp);
+
+impl Record for FirstLook {
+    const TABLE: &'static str = "scrub-first-look";
+}
+
 impl Collector {
     /// Scrubs one partition that has not been scrubbed within `interval`, and says whether there
     /// was one. A new store waits one interval.
-    pub(crate) async fn scrub_if_due(
-        &self,
-        interval: Duration,
-        throttle: &Throttle,
-    ) -> Result<bool> {
+    pub async fn scrub_if_due(&self, interval: Duration, throttle: &Throttle) -> Result<bool> {
         let check = Check::new(self, throttle);
-        let keys: Vec<Key<Progress>> = check.metadata().partitions().map(Key::new).collect();
-        let mut due = Vec::new();
-        for (key, progress) in keys.iter().zip(check.metadata().get_many(&keys).await?) {
-            let partition = key.partition();
-            let Some(Versioned { value: progress, version }) = progress else {
-                check.record(partition, None, Progress::Finished(Timestamp::now())).await?;
-                continue;
-            };
-            match progress {
-                Progress::Finished(at) if has_passed(at, interval) => {
-                    due.push((partition, version, None, false));
-                }
-                Progress::Reading { after, found_damage, at }
-                    if has_passed(at, STALLED_AFTER.min(interval)) =>
-                {
-                    due.push((partition, version, after, found_damage));
-                }
-                _ => {}
+        let never = Progress::Finished(self.first_look().await?);
+        let mut keys: Vec<Key<Progress>> = check.metadata().partitions().map(Key::new).collect();
+        // Each worker begins somewhere else, and stops at the first that is due.
+        let start = random::<u32>() as usize % keys.len();
+        keys.rotate_left(start);
+        for keys in keys.chunks(PARTITIONS_PER_LOOK) {
+            for (key, found) in keys.iter().zip(check.metadata().get_many(keys).await?) {
+                let (progress, version) = found.map(|it| (it.value, it.version)).unzip();
+                let (after, found_damage) = match progress.unwrap_or_else(|| never.clone()) {
+                    Progress::Finished(at) if has_passed(at, interval) => (None, false),
+                    Progress::Reading { after, found_damage, at }
+                        if has_passed(at, STALLED_AFTER.min(interval)) =>
+                    {
+                        (after, found_damage)
+                    }
+                    _ => continue,
+                };
+                check.scrub(key.partition(), version, after, found_damage).await?;
+                return Ok(true);
             }
         }
-        if due.is_empty() {
-            return Ok(false);
+        Ok(false)
+    }
+
+    async fn first_look(&self) -> Result<Timestamp> {
+        let (metadata, key) = (self.store.metadata(), Key::<FirstLook>::new(Partition(0)));
+        if let Some(found) = metadata.get(&key).await? {
+            return Ok(found.value.0);
         }
-        let (partition, version, after, found_damage) = due[random::<u32>() as usize % due.len()];
-        check.scrub(partition, version, after, found_damage).await?;
-        Ok(true)
+        let now = Timestamp::now();
+        // Whoever won wrote much the same.
+        Ok(metadata.put_if(&key, None, &FirstLook(now)).await.map(|_| now)?)
     }
 }
 
@@ -72,7 +84,7 @@ impl Check<'_> {
     async fn scrub(
         &self,
         partition: Partition,
-        mut version: Version,
+        mut version: Option<Version>,
         mut after: Option<Hash>,
         mut found_damage: bool,
     ) -> Result<()> {
@@ -80,10 +92,10 @@ impl Check<'_> {
         loop {
             let progress = Progress::Reading { after, found_damage, at: Timestamp::now() };
             // After a conflict the partition is another worker's.
-            let Some(recorded) = self.record(partition, Some(version), progress).await? else {
+            let Some(recorded) = self.record(partition, version, progress).await? else {
                 return Ok(());
             };
-            version = recorded;
+            version = Some(recorded);
             let Some((last, damaged)) = patiently(settings, || self.step(partition, after)).await?
             else {
                 break;
@@ -96,7 +108,7 @@ impl Check<'_> {
         } else {
             patiently(settings, || self.roots_in(partition)).await?;
         }
-        self.record(partition, Some(version), Progress::Finished(Timestamp::now())).await.map(drop)
+        self.record(partition, version, Progress::Finished(Timestamp::now())).await.map(drop)
     }
 
     /// Reads the next packs, if there are any. Returns the last, and whether any was damaged.

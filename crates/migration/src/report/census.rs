@@ -161,8 +161,10 @@ impl Migration {
                 }
                 readings => readings,
             };
-        let (next_due, busy) =
-            (began + began.elapsed() * REST_FACTOR, remaining == Remaining::Work);
+        let (next_due, busy) = (
+            began + began.elapsed() * REST_FACTOR,
+            matches!(remaining, Remaining::Work | Remaining::Blocked),
+        );
         let accounts = accounts.into();
         let census = Census {
             began,

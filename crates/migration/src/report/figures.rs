@@ -152,6 +152,8 @@ pub enum Remaining {
     NotStarted,
     /// Some selected repository has not reached its goal.
     Work,
+    /// Each that has not is held up by a fault that keeps recurring, such as a damaged file.
+    Blocked,
     /// All have.
     Nothing,
 }

@@ -20,7 +20,6 @@ impl Migration {
         if control.started.is_none() {
             return Ok(Remaining::NotStarted);
         }
-        let is_work = |task: &Task| matches!(task, Task::Repository(_) | Task::Strand { .. });
         let mut queues: Vec<_> =
             selection.repositories.iter().map(|name| self.jobs_of(name)).collect();
         for queue in self.metadata.partitions().map(Key::new) {
@@ -34,15 +33,25 @@ impl Migration {
         let needs_listing = selection.repositories.is_empty()
             || !selection.accounts.is_empty()
             || !selection.repositories.iter().all(by_name);
-        let busy = needs_listing && control.listings_done < control.listings_asked
-            || self.any_job(queues, is_work).await?;
-        Ok(if busy { Remaining::Work } else { Remaining::Nothing })
+        if needs_listing && control.listings_done < control.listings_asked {
+            return Ok(Remaining::Work);
+        }
+        let is_moving = |job: &Job| is_work(job) && !job.is_blocked() && !job.awaits_strands();
+        Ok(if !self.any_job(queues.clone(), is_work).await? {
+            Remaining::Nothing
+        } else if !self.any_job(queues.clone(), is_moving).await?
+            && self.any_job(queues, |job| is_work(job) && job.is_blocked()).await?
+        {
+            Remaining::Blocked
+        } else {
+            Remaining::Work
+        })
     }
 
     pub(super) async fn any_job(
         &self,
         mut queues: Vec<Key<Job>>,
-        wanted: fn(&Task) -> bool,
+        wanted: fn(&Job) -> bool,
     ) -> Result<bool> {
         // While there is work, those on the board answer, so they go first and batches start small.
         let noticed = self.noticed_partitions().await?;
@@ -51,7 +60,7 @@ impl Migration {
         while queues.peek().is_some() {
             let looks = queues.by_ref().take(at_once).map(|queue| {
                 let jobs = self.metadata.scan_all(queue);
-                jobs.try_any(move |(_, job)| std::future::ready(wanted(&job.value.task)))
+                jobs.try_any(move |(_, job)| std::future::ready(wanted(&job.value)))
             });
             if try_join_all(looks).await?.contains(&true) {
                 return Ok(true);
@@ -69,8 +78,8 @@ impl Migration {
         let total = census.total;
         let phase = match remaining {
             Remaining::NotStarted => Phase::NotStarted,
-            Remaining::Work if control.paused => Phase::Paused,
-            Remaining::Work => Phase::Running,
+            Remaining::Work | Remaining::Blocked if control.paused => Phase::Paused,
+            Remaining::Work | Remaining::Blocked => Phase::Running,
             Remaining::Nothing if total.unswitched() > 0 => Phase::Idle,
             Remaining::Nothing if control.verified.is_some() => Phase::Verified,
             Remaining::Nothing => Phase::Switched,
@@ -134,4 +143,8 @@ impl Migration {
             waiting_for,
         })
     }
+}
+
+fn is_work(job: &Job) -> bool {
+    matches!(job.task, Task::Repository(_) | Task::Strand { .. })
 }

@@ -96,7 +96,7 @@ impl Migration {
         }
         let queues = self.metadata.partitions().map(Key::new).collect();
         if control.rounds_listed < round
-            || self.any_job(queues, |task| matches!(task, Task::Verify { .. })).await?
+            || self.any_job(queues, |job| matches!(job.task, Task::Verify { .. })).await?
         {
             return Ok(None);
         }

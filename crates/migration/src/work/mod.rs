@@ -40,8 +40,6 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
 const JOBS_PER_SPARE: usize = 4;
 /// A failed job is put off for this long, doubled with each failure in a row.
 const FIRST_DELAY: Duration = Duration::from_millis(250);
-/// The most that a passing fault puts a job off, so that an outage does not outlast its cause.
-const LONGEST_RETRY_DELAY: Duration = Duration::from_secs(8);
 /// How many failures in a row make a passing fault worth an operator's attention.
 const FAILURES_WORTH_TELLING: u32 = 2;
 /// A repository's last strand wakes it. This is for when that worker dies first.
@@ -122,8 +120,7 @@ impl Migration {
             Ok(Next::After(delay)) => (0, Some(delay), Vec::new()),
             Err(Error::Paused | Error::LeaseLost) => (0, Some(Duration::ZERO), Vec::new()),
             Err(error) => {
-                let failures = lease.job.failures.saturating_add(1);
-                let (delay, problems) = self.judge(&lease, error, failures);
+                let (failures, delay, problems) = self.judge(&lease, error);
                 (failures, Some(delay), problems)
             }
         };
@@ -177,23 +174,24 @@ impl Migration {
         }
     }
 
-    /// How long to put off a job that has failed, and what to tell the operator.
-    fn judge(&self, lease: &Lease, error: Error, failures: u32) -> (Duration, Vec<String>) {
+    /// A failed job's count of failures, how long to put it off, and what to tell the operator.
+    fn judge(&self, lease: &Lease, error: Error) -> (u32, Duration, Vec<String>) {
         let passing = error.is_overtaken() || error.kind() == ErrorKind::Retry;
+        let most = if passing { queue::MOST_PASSING_FAILURES } else { u32::MAX };
+        let failures = lease.job.failures.saturating_add(1).min(most);
         if !error.is_overtaken() {
             let repository = lease.job.task.name().map(ToString::to_string);
             tracing::warn!(%error, repository, failures, "a migration job failed, and will be retried");
             self.metrics.failed_jobs.inc();
         }
-        let longest = if passing { LONGEST_RETRY_DELAY } else { LONGEST_DELAY };
-        let delay = (FIRST_DELAY * (1 << (failures - 1).min(16))).min(longest);
+        let delay = (FIRST_DELAY * (1 << (failures - 1).min(16))).min(LONGEST_DELAY);
         let problems = match error {
             Error::BadFiles(named) => named,
             _ if passing && failures < FAILURES_WORTH_TELLING => Vec::new(),
             error => vec![error.to_string()],
         };
         // The random part keeps two workers who broke each other's seals from meeting again.
-        (delay.mul_f64(0.5 + random::<f64>() / 2.0), problems)
+        (failures, delay.mul_f64(0.5 + random::<f64>() / 2.0), problems)
     }
 }
 

@@ -26,6 +26,12 @@ use crate::{Error, MAX_ATTEMPTS, Migration, Result};
 /// No job is put off for longer. One that seems to be was dated by a wrong clock.
 pub(super) const LONGEST_DELAY: Duration = Duration::from_secs(600);
 
+/// Passing faults count only up to this, which puts a job off for 8 s. So an outage neither outlasts
+/// its cause, nor blocks anything.
+pub(super) const MOST_PASSING_FAILURES: u32 = 6;
+/// It takes half a minute to a minute to fail this often.
+const BLOCKING_FAILURES: u32 = MOST_PASSING_FAILURES + 3;
+
 /// Something for a worker to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Task {
@@ -90,6 +96,16 @@ impl Job {
 
     pub(crate) fn is_running(&self) -> bool {
         self.holder.is_some() && !self.is_due()
+    }
+
+    /// Whether it has failed for so long, and not by a passing fault, that someone must step in.
+    pub(crate) fn is_blocked(&self) -> bool {
+        self.holder.is_none() && self.failures >= BLOCKING_FAILURES
+    }
+
+    pub(crate) fn awaits_strands(&self) -> bool {
+        let is_resting = self.holder.is_none() && !self.is_due() && self.failures == 0;
+        is_resting && matches!(self.task, Task::Repository(_))
     }
 
     /// The file that users are pulling from its repository, if they are.

@@ -90,7 +90,7 @@ impl Migration {
     }
 
     /// Brings forward those of a repository's strands that were put off for having failed.
-    pub(super) async fn retry_strands(&self, name: &RepositoryName) -> Result<()> {
+    pub(crate) async fn retry_strands(&self, name: &RepositoryName) -> Result<()> {
         let mut jobs = self.metadata.scan_all::<Job>(self.jobs_of(name));
         while let Some((key, seen)) = jobs.try_next().await? {
             if seen.value.failures > 0 && !seen.value.is_running() {

@@ -4,6 +4,8 @@ use anyhow::{Result, ensure};
 use lab_cluster::{LegacyHub, Node};
 use lab_driver::{Client, Edit, Protocol};
 use lab_scenarios::eventually;
+use tessera_metadata::engine::Engine;
+use tessera_metadata::{Partition, SqliteEngine};
 
 use crate::world::{ADA, BOB, Setup, WEIGHTS, World, ensure_file, texts, weights};
 
@@ -122,6 +124,31 @@ async fn a_download_that_failed_its_hash_cannot_be_resumed_until_the_file_is_men
     std::fs::write(&stored, weights(0))?;
     model.pull(Protocol::WholeFile, "main", WEIGHTS).await?;
     ensure!(resume().await? == weights(0)[100..200]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn wait_gives_up_on_blocked_repositories_and_mending_them_leaves_no_mark() -> Result<()> {
+    let world = World::start().await?;
+    let (mended, deleted) = (world.old_model(ID).await?, world.old_model("ada/other").await?);
+    let sha256 = texts(&mended.large_files().await?.into(), "fileOid").remove(0);
+    std::fs::write(world.legacy.data().join("objects").join(&sha256), weights(9))?;
+    world.migrate(&["start"]).await?;
+    let shown = world.migrate(&["wait", "--timeout=4m"]).await.unwrap_err().to_string();
+    ensure!(shown.contains("all that is left is blocked") && shown.contains(&sha256), "{shown}");
+
+    let metadata = SqliteEngine::open(world.gateway.data().join("metadata.sqlite"))?;
+    let marks = async || {
+        let table = || "migration-failed-hash/".into().."migration-failed-hash0".into();
+        let scans = (0..16).map(|partition| metadata.scan(Partition(partition), table(), 10));
+        anyhow::Ok(futures::future::try_join_all(scans).await?.concat().len())
+    };
+    ensure!(marks().await? == 2);
+    deleted.delete().await?;
+    mended.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+    world.migrate(&["start"]).await?;
+    world.migrate(&["wait", "--timeout=2m"]).await?;
+    ensure!(marks().await? == 0);
     Ok(())
 }
 

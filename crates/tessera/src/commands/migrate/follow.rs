@@ -38,6 +38,12 @@ pub(super) async fn wait(
         match ask(operator, "/api/migration/remaining", &query, patience).await? {
             Remaining::Nothing => break,
             Remaining::Work => patience = LONGEST_ABSENCE,
+            Remaining::Blocked => {
+                let status: Status = ask(operator, "/api/migration", &(), patience).await?;
+                let causes = Vec::from_iter(describe::blocked(&status.blocked)).join("\n");
+                let fix = "all that is left is blocked; mend it, and run `tessera migrate start`";
+                return Err(failure(ErrorKind::Conflict, format!("{fix}\n{causes}")));
+            }
             Remaining::NotStarted => {
                 let fix = "there is nothing to wait for; run `tessera migrate start` first";
                 return Err(failure(ErrorKind::Conflict, fix));
