@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tessera_runtime::fault;
 use tokio::time::{Instant, timeout_at};
 
 use super::member::Member;
@@ -48,7 +49,8 @@ impl UnanimousReads {
         }
         let success = reads.iter().cloned().map(RequestOp::of_own_copy).collect();
         let request = TxnRequest { compare: vec![condition], success, failure: Vec::new() };
-        let Some(answers) = ask_all(members, &request).await else {
+        let calls = members.iter().map(|member| member.txn(request.clone())).collect();
+        let Some(answers) = hear_all(calls).await else {
             *self.suspended_until.lock() = Some(Instant::now() + SUSPENSION);
             return None;
         };
@@ -56,13 +58,16 @@ impl UnanimousReads {
     }
 }
 
-async fn ask_all(members: &[Member], request: &TxnRequest) -> Option<Vec<TxnResponse>> {
-    let mut calls: FuturesUnordered<_> =
-        members.iter().map(|member| member.txn(request.clone())).collect();
+async fn hear_all<E>(
+    mut calls: FuturesUnordered<impl Future<Output = Result<TxnResponse, E>>>,
+) -> Option<Vec<TxnResponse>> {
     let (began, mut answers) = (Instant::now(), Vec::new());
     let mut deadline = began + FIRST_ANSWER_WITHIN;
     while let Some(answer) = timeout_at(deadline, calls.next()).await.ok()? {
         answers.push(answer.ok()?);
+        if answers.len() == voices_needed() && fault::planted("BUG_A_MAJORITY_IS_ENOUGH") {
+            break;
+        }
         deadline = deadline.min(began + 2 * began.elapsed() + GRACE);
     }
     Some(answers)
@@ -73,8 +78,13 @@ fn agreed(mut answers: Vec<TxnResponse>) -> Option<TxnResponse> {
     let voices: BTreeSet<_> =
         answers.iter_mut().filter_map(|answer| Some(answer.header.take()?.member_id)).collect();
     let answer = answers.pop()?;
-    let is_unanimous = voices.len() == GROUP_SIZE && answers.iter().all(|other| *other == answer);
+    let is_unanimous =
+        voices.len() == voices_needed() && answers.iter().all(|other| *other == answer);
     is_unanimous.then_some(answer)
+}
+
+fn voices_needed() -> usize {
+    GROUP_SIZE - usize::from(fault::planted("BUG_A_MAJORITY_IS_ENOUGH"))
 }
 
 #[cfg(test)]
@@ -82,13 +92,36 @@ mod tests {
     use super::super::wire::{KeyValue, RangeResponse, ResponseHeader, ResponseOp};
     use super::*;
 
+    fn answer(&(member_id, value): &(u64, u8)) -> TxnResponse {
+        let kvs = vec![KeyValue { key: vec![0], value: vec![value] }];
+        let responses = vec![ResponseOp { range: Some(RangeResponse { kvs }), txn: None }];
+        TxnResponse { header: Some(ResponseHeader { member_id }), succeeded: true, responses }
+    }
+
     fn is_agreed(members_and_values: &[(u64, u8)]) -> bool {
-        let answer = |&(member_id, value): &(u64, u8)| {
-            let kvs = vec![KeyValue { key: vec![0], value: vec![value] }];
-            let responses = vec![ResponseOp { range: Some(RangeResponse { kvs }), txn: None }];
-            TxnResponse { header: Some(ResponseHeader { member_id }), succeeded: true, responses }
-        };
         agreed(members_and_values.iter().map(answer).collect()).is_some()
+    }
+
+    /// Tries each way for members to lag or be slow, when at least one has applied a write.
+    async fn can_be_stale(bug: Option<&'static str>) -> bool {
+        let _simulation = tessera_runtime::simulation::enter(0, bug);
+        for (applied, slow) in (1..8).flat_map(|applied| (0..8).map(move |slow| (applied, slow))) {
+            let call = |member: u64| async move {
+                tokio::time::sleep(Duration::from_secs(slow >> member & 1)).await;
+                Ok::<_, ()>(answer(&(member, applied >> member & 1)))
+            };
+            let read = hear_all((0..3).map(call).collect()).await.and_then(agreed);
+            if read.is_some_and(|read| read.responses == answer(&(0, 0)).responses) {
+                return true;
+            }
+        }
+        false
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_read_is_stale_unless_a_majority_is_taken_for_enough() {
+        assert!(!can_be_stale(None).await);
+        assert!(can_be_stale(Some("BUG_A_MAJORITY_IS_ENOUGH")).await);
     }
 
     #[test]

@@ -102,6 +102,40 @@ async fn a_member_that_wakes_far_behind_makes_no_read_stale() -> Result<()> {
     Ok(())
 }
 
+/// `BUG_ANSWERS_BEFORE_CATCHING_UP` of `reads.pml` would be etcd's, so it is looked for there.
+#[tokio::test]
+async fn a_restarted_member_has_caught_up_before_its_first_answer() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let writer = Notebook::open(&cluster).await?;
+    let urls = cluster.etcd_config().groups.remove(0);
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let own_revision = async |url: &str| {
+        let own_copy = serde_json::json!({ "key": "AA==", "serializable": true });
+        let reply = http.post(format!("{url}/v3/kv/range")).json(&own_copy).send().await.ok()?;
+        let reply: serde_json::Value = reply.json().await.ok()?;
+        reply["header"]["revision"].as_str()?.parse::<u64>().ok()
+    };
+    for (member, url) in MEMBERS.into_iter().zip(&urls) {
+        cluster.kill(member).await?;
+        assert_eq!(own_revision(url).await, None);
+        for number in 0..300 {
+            writer.write(&format!("{member} {number}")).await?;
+        }
+        let others = future::join_all(urls.iter().map(|url| own_revision(url))).await;
+        let acknowledged = others.into_iter().flatten().max().expect("two members are up");
+        let first_answer = async {
+            loop {
+                if let Some(revision) = own_revision(url).await {
+                    return Ok(revision);
+                }
+            }
+        };
+        let (first, _) = tokio::try_join!(first_answer, cluster.start(member))?;
+        assert!(first >= acknowledged, "{member} answered at {first}, before {acknowledged}");
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn no_call_fails_while_any_one_member_is_frozen_or_dead() -> Result<()> {
     let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;

@@ -1,5 +1,7 @@
 //! Short runs of `tessera-lab torture`. `docs/faults.md` has the long ones.
 
+mod syncs;
+
 use anyhow::{Context, Result, ensure};
 use lab_cluster::binary;
 use serde_json::Value;
@@ -68,6 +70,7 @@ async fn a_skipped_fsync_is_caught() -> Result<()> {
     let complaints = String::from_utf8_lossy(&output.stderr);
     if complaints.contains("leaving out blackout") {
         eprintln!("this machine cannot cut a disk's power: {complaints}");
+        ensure!(!syncs::are_packs_synced("BUG_SKIP_FSYNC").await?);
         return Ok(());
     }
     let report: Value = serde_json::from_slice(&output.stdout).context(complaints.into_owned())?;
