@@ -81,13 +81,14 @@ them the whole repository for good.
 a new version of its file. That was acknowledged, and could not be read. To prevent it, every upload
 would have to read back all that it deduplicates against. The read fails and never gives wrong bytes;
 from then on, or once the scrub has passed, nothing new relies on that pack, and uploading again heals it.
+Later we measured that cost, and [made the embedded store pay it](unseen-damage.md).
 
 ## What a gateway cannot know
 
 - A legacy token is kept only as a hash. One that is revoked there, and not shown again before the
   hub goes off, stays valid here until `tessera token revoke`.
-- A read-only legacy token can write here, unless the hub's `whoami` says that it is read-only.
-- If `TESSERA_LEGACY_TOKEN` is an ordinary user's, other people's private repositories seem not to
-  exist, and `verify` passes without them. Compare `migrate plan` with the hub's own count.
+- We listed two more here: that a token is read-only, and that `TESSERA_LEGACY_TOKEN` is an ordinary
+  user's. That was wrong. Asking for leave to upload changes nothing and [shows both](bugs.md), wherever
+  there is a repository to try it on.
 - The hub must put its own address in the URLs that it hands out, and not the name that the gateways
   have taken over. Only the links between pages are corrected.

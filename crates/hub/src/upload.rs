@@ -4,6 +4,8 @@
 //! this same repository whose packs are whole. A hash alone earns nothing. Until the switch, the
 //! legacy hub must have the file too.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -12,6 +14,7 @@ use tessera_catalog::{RepositoryName, check_path};
 use tessera_legacy::Object;
 use tessera_runtime::Timestamp;
 use tessera_store::{Claim, Origin, RepositoryId, Root, WriteOptions};
+use tokio::time::{Instant, timeout_at};
 
 use crate::forwarded::{Side, There};
 use crate::{Error, FileInfo, Hub, Result};
@@ -27,6 +30,8 @@ const LFS_EXTENSIONS: &str = "7z arrow bin bz2 ckpt ftz gguf gz h5 joblib mlmode
     npz onnx ot parquet pb pickle pkl pt pth rar safetensors tar tflite tgz wasm xz zip zst";
 
 const CHECKS_AT_ONCE: usize = 16;
+/// git-lfs waits 30 s for a batch. A file that is not found whole by this time is asked for again.
+const LONGEST_CHECK: Duration = Duration::from_secs(20);
 
 /// A file that a client means to commit.
 #[derive(Clone, Debug)]
@@ -124,6 +129,7 @@ impl Hub {
             true => self.are_mirrored(&opened, objects).await?,
             false => vec![false; objects.len()],
         };
+        let deadline = Instant::now() + LONGEST_CHECK;
         let known = objects.iter().copied().zip(roots).zip(mirrored);
         let offers = known.map(|((object, root), is_mirrored)| async move {
             if let Some(root) = root {
@@ -131,7 +137,12 @@ impl Hub {
                     return Ok(Err(refusal));
                 }
                 // Sending a damaged file again heals it, and an inline one makes it an object.
-                if is_mirrored && !root.inline && self.store.is_whole(&root).await? {
+                if is_mirrored
+                    && !root.inline
+                    && timeout_at(deadline, self.store.is_whole(&root))
+                        .await
+                        .unwrap_or(Ok(false))?
+                {
                     return Ok(Ok(None));
                 }
             }

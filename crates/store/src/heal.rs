@@ -16,9 +16,11 @@ use crate::manifest::PlacedRun;
 use crate::{Error, PackRecord, Published, Result, Root, Store};
 
 impl Store {
-    /// Whether no pack of a file is known to be damaged. Only then may an upload be skipped.
+    /// Whether no pack of a file is known, or now found, to be damaged. Only then may an upload be
+    /// skipped.
     pub async fn is_whole(&self, root: &Root) -> Result<bool> {
-        Ok(self.unsound_packs(root).await?.is_some_and(|packs| packs.is_empty()))
+        let seems_whole = self.unsound_packs(root).await?.is_some_and(|packs| packs.is_empty());
+        Ok(seems_whole && self.inspect_file(root).await?)
     }
 
     /// Repairs what it can of `earlier` from `fresh`, and says whether it was whole to begin with.

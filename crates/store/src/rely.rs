@@ -129,12 +129,22 @@ impl Store {
         }
     }
 
+    async fn rescue_inspected(&self, pack: &Hash, chunks: &ChunkSet) -> Result<Rescue> {
+        match self.rescue(pack, chunks).await? {
+            Rescue::Safe if !self.inspect(&[(*pack, chunks.clone())].into()).await? => {
+                let key = PackRecord::key(self.metadata(), pack);
+                Ok(Rescue::TooLate(self.metadata().get(&key).await?))
+            }
+            rescue => Ok(rescue),
+        }
+    }
+
     /// Checks a pinned pack whose bytes are at hand, and stores it if any of it is missing.
     pub(crate) async fn store_pinned(&self, pack: &Pack) -> Result<()> {
         let all = pack.table.present();
         self.patiently(|| async {
             let mut staged = None;
-            while let Rescue::TooLate(replaced) = self.rescue(&pack.hash, &all).await? {
+            while let Rescue::TooLate(replaced) = self.rescue_inspected(&pack.hash, &all).await? {
                 let candidate = match staged.take() {
                     Some(candidate) => candidate,
                     None => self.stage(pack).await?,
@@ -194,6 +204,9 @@ impl Store {
             }
             let mut root = secured.root.clone();
             if let Some(Versioned { value: earlier, .. }) = &earlier {
+                if origin == Origin::User && earlier.manifest != root.manifest {
+                    self.inspect_file(earlier).await?;
+                }
                 if self.heal(earlier, &secured.root).await? {
                     root.manifest = earlier.manifest.clone();
                     root.file_hash = earlier.file_hash;

@@ -28,6 +28,8 @@ pub struct Settings {
     pub pack_bytes: u64,
     /// The fragmentation cap may store chunks again, up to this share of a whole file's new bytes.
     pub rewrite_percent: u8,
+    /// Whether a user's upload reads back the stored chunks that it reuses.
+    pub inspect_reused: bool,
     /// How much of its predecessors one dedup answer describes to a client that sends chunks.
     pub instalment_bytes: u64,
     /// How long a step is repeated while an engine is unavailable, before the caller is told.
@@ -46,6 +48,7 @@ impl Default for Settings {
             spool_directory: std::env::temp_dir(),
             pack_bytes: 64 * MIB,
             rewrite_percent: 0,
+            inspect_reused: false,
             instalment_bytes: 4096 * MIB,
             patience: Duration::from_secs(120),
         }

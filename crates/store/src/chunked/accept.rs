@@ -90,18 +90,37 @@ impl Store {
 
     async fn verify(&self, upload: &Upload, file: &StatedFile) -> Result<Verified> {
         // Grants come first, so that no other error tells a stranger whether a pack exists.
-        self.require_grants(upload.grantee, &named_chunks(&file.terms)?).await?;
+        let named = named_chunks(&file.terms)?;
+        self.require_grants(upload.grantee, &named).await?;
         let (draft, samples) = self.draft(file).await?;
         let claim = Claim { size: draft.root.size, sha256: file.sha256 };
         let secured = self.secure(upload.repository, upload.id, draft).await?;
-        let digest = self.digest(upload, &secured.root).await;
-        match digest.and_then(|sha256| claim.check_sha256(sha256).map(|()| sha256)) {
+        let digest = futures::try_join!(
+            self.digest(upload, &secured.root),
+            self.inspect_unsent(upload, named)
+        );
+        match digest.and_then(|(sha256, ())| claim.check_sha256(sha256).map(|()| sha256)) {
             Ok(sha256) => Ok(Verified { secured, sha256, samples }),
             Err(error) => {
                 self.abandon(secured).await;
                 Err(error)
             }
         }
+    }
+
+    /// The digest may come from caches. If a pack fails, the client's next attempt sends its bytes.
+    async fn inspect_unsent(&self, upload: &Upload, named: BTreeMap<Hash, ChunkSet>) -> Result<()> {
+        if !self.0.settings.inspect_reused {
+            return Ok(());
+        }
+        let keys: Vec<_> = named.keys().map(|pack| upload.pin_key(pack.as_bytes())).collect();
+        let sent = self.patiently(|| self.metadata().get_many(&keys)).await?;
+        for ((pack, chunks), sent) in named.into_iter().zip(sent) {
+            if sent.is_none() && !self.inspect(&[(pack, chunks)].into()).await? {
+                return Err(Error::damaged(&pack, "it does not read back"));
+            }
+        }
+        Ok(())
     }
 
     /// Checks the terms and the file hash against our own tables, and builds the manifest.

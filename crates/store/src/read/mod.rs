@@ -10,6 +10,7 @@
 
 mod ahead;
 mod fetch;
+mod inspect;
 mod open;
 mod plan;
 

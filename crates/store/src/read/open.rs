@@ -100,6 +100,10 @@ impl Store {
         self.0.reading.packs.0.insert(pack, Arc::new(OpenPack::new(pack, object, table)));
     }
 
+    pub(super) fn forget_table(&self, pack: &Hash) {
+        self.0.reading.packs.0.remove(pack);
+    }
+
     /// Runs `read` on a pack as it was last seen, and if that fails, as it is now.
     pub(super) async fn with_pack<T, F>(
         &self,

@@ -1,6 +1,6 @@
 //! The chunks that one write knows the place of. It forgets the oldest, so its size is bounded.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
@@ -9,7 +9,7 @@ use tessera_formats::ChunkSet;
 const GENERATION_CHUNKS: usize = 256 << 10;
 
 /// A pack, as this write numbers them. A new pack has a slot before it has a hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
 pub(super) struct Slot(u32);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +22,8 @@ pub(super) struct Place {
 #[derive(Default)]
 pub(super) struct Known {
     packs: Vec<Option<Hash>>,
+    /// Those that earlier writes made.
+    learned: HashSet<Slot>,
     young: Generation,
     old: Generation,
 }
@@ -36,6 +38,17 @@ struct Generation {
 impl Known {
     pub(super) fn place_of(&self, chunk: &Hash) -> Option<Place> {
         self.young.chunks.get(chunk).or_else(|| self.old.chunks.get(chunk)).map(|found| found.0)
+    }
+
+    /// A chunk's pack and number, if it was learned and not put.
+    pub(super) fn earlier_place_of(&self, chunk: &Hash) -> Option<(Hash, u32)> {
+        let place = self.place_of(chunk).filter(|place| self.learned.contains(&place.pack))?;
+        Some((self.hash_of(place.pack)?, place.number))
+    }
+
+    pub(super) fn forget(&mut self, chunk: &Hash) {
+        self.young.chunks.remove(chunk);
+        self.old.chunks.remove(chunk);
     }
 
     /// Whether a pack was learned recently enough to be remembered for a good while yet.
@@ -54,6 +67,7 @@ impl Known {
         self.make_room();
         let slot = self.old.packs.get(&pack).copied().unwrap_or_else(|| self.new_slot());
         self.name(slot, pack);
+        self.learned.insert(slot);
         for (chunk, number) in chunks {
             let copy = (Place { pack: slot, number }, in_use.contains(number));
             let known = self.young.chunks.entry(chunk).or_insert(copy);

@@ -16,6 +16,7 @@ mod cap;
 mod cut;
 mod filling;
 mod finder;
+mod inspector;
 mod known;
 mod memory;
 mod packer;
@@ -32,6 +33,7 @@ pub(crate) use self::cut::Chunk;
 use self::cut::Cut;
 pub(crate) use self::filling::Filling;
 use self::finder::Finder;
+use self::inspector::Inspector;
 use self::known::Known;
 pub(crate) use self::memory::Memory;
 use self::packer::Packer;
@@ -118,7 +120,11 @@ impl Store {
         rivals: Option<&Rivals<'_>>,
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<(Sha256, Root)> {
+        // An import needs none: the legacy hub keeps its copy until `verify` has read ours back.
+        let inspects = self.0.settings.inspect_reused && options.origin == Origin::User;
         let mut writer = Writer {
+            store: self,
+            inspector: inspects.then(Inspector::default),
             known: Known::default(),
             finder: Finder::new(self, pins, claim.size, &options.like, rivals),
             packer: Packer::new(self, pins),
@@ -133,7 +139,7 @@ impl Store {
         )?;
         claim.check_sha256(sha256)?;
 
-        let Writer { mut known, finder, packer, tree, samples, .. } = writer;
+        let Writer { mut known, inspector, finder, packer, tree, samples, .. } = writer;
         let (runs, last) = packer.finish(&mut known).await?;
         let (last_pack, _memory) = last.unzip();
         let draft =
@@ -141,6 +147,7 @@ impl Store {
         let file = FileId { repository: pins.repository, sha256 };
         let commit = async {
             let secured = self.secure(pins.repository, pins.upload, draft).await?;
+            self.inspect(&inspector.unwrap_or_default().suspects).await.ok();
             self.make_root(secured, &sha256, options.origin).await
         };
         let (root, ()) = futures::join!(commit, self.advertise(file, claim.size, samples));
@@ -181,6 +188,8 @@ impl Store {
 
 /// Gives each chunk a place: where it already is, or in a new pack.
 struct Writer<'a> {
+    store: &'a Store,
+    inspector: Option<Inspector>,
     known: Known,
     finder: Finder<'a>,
     packer: Packer<'a>,
@@ -209,6 +218,9 @@ impl Writer<'_> {
             return Ok(());
         }
         self.finder.look_for(&window, self.offset, &mut self.known).await?;
+        if let Some(inspector) = &mut self.inspector {
+            inspector.look_at(self.store, &window, &mut self.known).await;
+        }
         for chunk in &window {
             self.samples.consider(&chunk.hash, self.offset);
             self.tree.push(chunk.hash, chunk.plain.len() as u64);

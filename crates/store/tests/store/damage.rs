@@ -1,9 +1,9 @@
 //! Damage gives an error and never wrong bytes, and an upload heals it.
 
-use tessera_store::{Error, PackRecord, Root, Store};
+use tessera_store::{Error, PackRecord, Root, Settings, Store};
 
 use crate::fixture::{
-    MIB, assert_reads, cold, edited, noise, read, records, repository, store, write,
+    MIB, assert_reads, cold, edited, noise, read, records, repository, store, store_with, write,
 };
 
 async fn flip(store: &Store, pack: &PackRecord, offsets: &[usize]) {
@@ -66,4 +66,24 @@ async fn a_pack_stays_damaged_while_any_chunk_is_lost() {
     let healed = write(&cold(&store), owner, &first).await;
     assert_reads(&store, &healed, &first).await;
     assert_reads(&store, &first_root, &first).await;
+}
+
+#[tokio::test]
+async fn an_upload_that_inspects_inherits_no_unseen_damage_and_reports_it() {
+    let first = noise(1, 20 * MIB);
+    // The table, the first window, and one that follows others which rely on the same pack.
+    for offset in [100, 3 * MIB, 19 * MIB] {
+        for second in [edited(&first, 0..MIB, 2), first.clone()] {
+            let store = store_with(Settings { inspect_reused: true, ..Settings::default() });
+            let owner = repository("a");
+            let first_root = write(&store, owner, &first).await;
+            read(&store, &first_root, 0..first_root.size).await.unwrap();
+            flip(&store, &records::<PackRecord>(&store).await[0], &[offset]).await;
+
+            let root = write(&store, owner, &second).await;
+            assert_reads(&store, &root, &second).await;
+            let is_whole = cold(&store).is_whole(&first_root).await.unwrap();
+            assert_eq!(is_whole, second == first, "the damage is either mended or on record");
+        }
+    }
 }

@@ -122,8 +122,9 @@ async fn compaction_never_copies_damage_and_drops_it_with_the_dead() -> Result<(
         let site = Site::start().await?;
         let bytes = noise(1, 4 * MIB);
         let (model, pointer) = site.model_with("model", &bytes).await?;
-        flip_bit(&site.only_object()?, damaged_percent)?;
+        let object = site.only_object()?;
         model.push(Protocol::WholeFile, "main", PATH, &bytes[..2 * MIB]).await?;
+        flip_bit(&object, damaged_percent)?;
         model.purge(&pointer.sha256).await?;
 
         assert_eq!(site.collect().await?["compacted_packs"], compacted);

@@ -120,6 +120,30 @@ async fn a_file_found_damaged_is_asked_for_again_and_healed() -> Result<()> {
 }
 
 #[tokio::test]
+async fn no_upload_is_acknowledged_on_the_strength_of_damage_that_a_cache_hides() -> Result<()> {
+    let first = noise(1, 3 * MIB);
+    for protocol in Protocol::BOTH {
+        for second in [first.clone(), [&first[..], &noise(2, MIB)].concat()] {
+            let mut scene = Scene::start().await?;
+            scene.engine.push(Protocol::WholeFile, "main", "weights", first.clone()).await?;
+            ensure_both_read(&scene.engine, "weights", &first).await?;
+            let (path, mut stored) = pack(&scene)?;
+            stored[MIB] ^= 1;
+            fs::write(path, stored)?;
+
+            let push = || scene.engine.push(protocol, "main", "second", second.clone());
+            if let Err(refusal) = push().await {
+                assert!(protocol != Protocol::WholeFile, "the bytes were there: {refusal}");
+                push().await?;
+            }
+            scene.node.process.restart().await?;
+            ensure_both_read(&scene.engine, "second", &second).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_flipped_bit_in_the_metadata_is_not_believed() -> Result<()> {
     const TEXT: &[u8] = b"a small file lives in its root";
     // A bit of a file's content, and then a bit of its path in the tree.

@@ -1,0 +1,27 @@
+# Deduplicating against damage that nobody has found
+
+Flip a bit in a pack, and upload the next checkpoint. The upload had the right bytes in its hands, threw them
+away because a table said that we had them, and was acknowledged. It then read as an error. That breaks
+**saved**, and the sender may well have deleted their copy. We first [wrote it down as a limit](review.md),
+guessing that reading back would be too dear.
+
+## The options
+
+| | Catches | Why not |
+|---|---|---|
+| The scrub alone | Damage older than its interval, and newer by luck | This was the bug. |
+| Read back packs that nobody has verified lately | Damage older than "lately" | The promise would rest on a clock, and the pack most likely to be reused is the one just written. Not built. |
+| Read the whole file back before the root is made | All | The bytes are gone by then, so it can only refuse. And git-lfs waits 30 s after the last byte. Not built. |
+| **Read back each window's reused chunks, as they go by** | All | Chosen. |
+
+Every way of being acknowledged without storing bytes needed its own case (`store/src/read/inspect.rs`):
+
+- **A whole file** stores again whatever does not read back, and succeeds. The damage is recorded only once the
+  file is secured, because nothing may rely on a damaged pack, and its earlier windows may rely on the sound part.
+- **A pack that we already have** is read back, and replaced if it fails.
+- **A Xet file** names chunks that it never sent. It is refused, and its next attempt sends them. Its SHA-256
+  was being computed from our own chunks already, but from the cache, which hid the damage.
+- **"Already exists"** reads the file back. If that takes over 20 s, the client is asked for the bytes.
+
+Imports are exempt. The legacy hub keeps its copy until `verify` has read ours, and copied it again if need be.
+A fork is exempt too, as it has no bytes to offer. And a client that sees its file's hash on the branch sends nothing.
