@@ -9,7 +9,7 @@ use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::Method;
-use axum::middleware::{self, Next};
+use axum::middleware;
 use axum::response::Response;
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
@@ -132,23 +132,32 @@ impl Traffic {
 impl Admin {
     /// The gateway's routes as clients meet them: counted, logged, and beside the health probes.
     pub fn observe(&self, gateway: Router) -> Router {
+        // One layer, since each costs every request a dozen allocations.
+        let observe = |State(admin): State<Admin>, request, next| {
+            with_id(async move {
+                count(&admin.0.traffic, request, |request| audit_deletions(&admin, request, next))
+                    .await
+            })
+        };
         gateway
-            .layer(middleware::from_fn_with_state(self.clone(), audit_deletions))
-            .layer(middleware::from_fn_with_state(self.0.traffic.clone(), count))
-            .layer(middleware::from_fn(identify))
+            .layer(middleware::from_fn_with_state(self.clone(), observe))
             .merge(crate::health::probes().with_state(self.clone()))
     }
 }
 
 /// Puts one id on the answer and on all that is logged for it. Clients show it with any error.
-pub(crate) async fn identify(request: Request, next: Next) -> Response {
+pub(crate) async fn with_id(answer: impl Future<Output = Response>) -> Response {
     let id = format!("{:016x}", tessera_runtime::random::<u64>());
-    let mut response = next.run(request).instrument(tracing::error_span!("request", id)).await;
+    let mut response = answer.instrument(tracing::error_span!("request", id)).await;
     response.headers_mut().insert("x-request-id", id.try_into().expect("digits suit a header"));
     response
 }
 
-async fn count(State(traffic): State<Arc<Traffic>>, request: Request, next: Next) -> Response {
+async fn count<F: Future<Output = Response>>(
+    traffic: &Arc<Traffic>,
+    request: Request,
+    answer: impl FnOnce(Request) -> F,
+) -> Response {
     let method =
         ["GET", "HEAD", "POST", "PUT", "DELETE"].into_iter().find(|m| request.method() == m);
     let route = request.extensions().get::<MatchedPath>().map_or("other", MatchedPath::as_str);
@@ -162,8 +171,7 @@ async fn count(State(traffic): State<Arc<Traffic>>, request: Request, next: Next
     };
 
     let bytes = traffic.received_bytes.clone();
-    let response =
-        next.run(request.map(|body| Body::new(Counted { body, bytes, open: None }))).await;
+    let response = answer(request.map(|body| Body::new(Counted { body, bytes, open: None }))).await;
 
     // The path is not logged, because a signed URL is a credential.
     let (Route { method, route }, status) = (route, response.status());

@@ -10,6 +10,7 @@ use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_objects::{Error, ObjectKey, Objects};
+use tessera_runtime::Buffer;
 
 use crate::{DiskCache, Flights, MemoryCache, Promised};
 
@@ -161,7 +162,7 @@ impl BlockCache {
         let ids = run.iter().map(|&number| (object, number));
         match self.get_uncached(&span.object, start..end).await {
             Ok(bytes) => {
-                let copies = bytes.chunks(BLOCK_BYTES as usize).map(Bytes::copy_from_slice);
+                let copies = bytes.chunks(BLOCK_BYTES as usize).map(Buffer::copy_of);
                 let blocks: Vec<_> = ids
                     .zip(copies)
                     .inspect(|(id, block)| self.land(*id, Ok(block.clone())))

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_formats::checksum;
-use tessera_runtime::compute;
+use tessera_runtime::{Buffer, compute};
 use tokio::sync::Semaphore;
 
 use crate::blocks::{BLOCK_BYTES, BlockId};
@@ -108,11 +108,11 @@ impl DiskCache {
 
 impl Shared {
     fn read(&self, id: BlockId, slot: &Slot) -> Option<Bytes> {
-        let mut block = vec![0; slot.length as usize];
+        let mut block = Buffer::new(slot.length as usize);
         if self.file.read_exact_at(&mut block, slot.offset()).is_ok()
             && checksum(&block) == slot.checksum
         {
-            return Some(block.into());
+            return Some(block.freeze());
         }
         tracing::warn!("a block in the disk cache was damaged, and is fetched again");
         self.index.remove(&id);

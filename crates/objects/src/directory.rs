@@ -8,8 +8,9 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, IoSlice, Read, Seek, SeekFrom, Write};
+use std::io::{self, ErrorKind, IoSlice, Write};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,14 +19,12 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tessera_runtime::{compute, fault, random};
+use tessera_runtime::{Buffer, compute, fault, random};
 
 use crate::bucket::check_name;
 use crate::{Bucket, Error, Payload, Result};
 
 const STAGING: &str = ".staging";
-/// A longer range may only mean "to the end".
-const USUAL_READ_BYTES: u64 = 8 << 20;
 
 /// A [`Bucket`] in a local folder.
 pub struct DirectoryBucket(Arc<Directory>);
@@ -69,11 +68,7 @@ impl Bucket for DirectoryBucket {
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        // Each of the many threads that block would otherwise keep half-empty pages of its own.
-        let wanted = range.end - range.start;
-        let buffer =
-            Vec::with_capacity(if wanted <= USUAL_READ_BYTES { wanted as usize } else { 0 });
-        let read = self.with_file(name, |_, path| unless_missing(read_range(path, range, buffer)));
+        let read = self.with_file(name, |_, path| unless_missing(read_range(path, range)));
         read.await?.ok_or_else(|| Error::NotFound { name: name.into() })
     }
 
@@ -167,14 +162,13 @@ fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-fn read_range(path: &Path, range: Range<u64>, mut bytes: Vec<u8>) -> io::Result<Bytes> {
-    let mut file = File::open(path)?;
+fn read_range(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+    let file = File::open(path)?;
     let size = file.metadata()?.len();
     let (start, end) = (range.start.min(size), range.end.min(size));
-    bytes.reserve_exact((end - start) as usize);
-    file.seek(SeekFrom::Start(start))?;
-    file.take(end - start).read_to_end(&mut bytes)?;
-    Ok(bytes.into())
+    let mut buffer = Buffer::new((end - start) as usize);
+    file.read_exact_at(&mut buffer, start)?;
+    Ok(buffer.freeze())
 }
 
 /// The objects under `prefix` in one folder. Folders that may hold more are added to `folders`.

@@ -3,6 +3,7 @@
 //! Code that keeps a promise reads the clock, draws random numbers and leaves its thread only
 //! through this crate. Inside [`simulation::enter`] all three become functions of a seed.
 
+mod buffer;
 mod clock;
 mod error;
 mod patience;
@@ -13,6 +14,7 @@ mod throttle;
 pub mod fault;
 pub mod simulation;
 
+pub use buffer::Buffer;
 pub use clock::Timestamp;
 pub use error::ErrorKind;
 pub use patience::patiently;

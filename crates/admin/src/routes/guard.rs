@@ -4,7 +4,7 @@ use axum::body::{Body, to_bytes};
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use serde_json::Value;
 use tessera_accounts::Caller;
 use tessera_runtime::{ErrorKind, Timestamp};
@@ -45,21 +45,18 @@ pub(super) async fn operators_only(
 }
 
 /// Records those of users' requests that destroy or publish something. It refuses none: the hub does.
-pub(crate) async fn audit_deletions(
-    State(admin): State<Admin>,
-    request: Request,
-    next: Next,
-) -> Result<Response> {
+pub(crate) async fn audit_deletions(admin: &Admin, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
     if AUDITED_ROUTES.iter().any(|ending| route.ends_with(ending)) {
+        // Boxed, so that the other requests need not carry room for it.
         let token = tessera_gateway::shown_token(request.headers());
-        let caller = admin.hub.authenticate(token.as_deref()).await;
+        let caller = Box::pin(admin.hub.authenticate(token.as_deref())).await;
         // Strangers can change nothing, and must not be able to fill the log.
         if let Some(caller) = caller.ok().filter(|caller| !caller.is_anonymous()) {
-            return run_audited(&admin, &caller, request, next).await;
+            return Box::pin(run_audited(admin, &caller, request, next)).await.into_response();
         }
     }
-    Ok(next.run(request).await)
+    next.run(request).await
 }
 
 async fn run_audited(

@@ -12,6 +12,7 @@ pub(crate) mod guard;
 mod metrics;
 mod sharing;
 
+use axum::middleware::Next;
 use axum::{Router, middleware};
 use tessera_runtime::ErrorKind;
 
@@ -39,7 +40,7 @@ impl Admin {
             .fallback(async || {
                 Error::new(ErrorKind::NotFound, "no such route; is this node an older release?")
             })
-            .layer(middleware::from_fn(traffic::identify))
+            .layer(middleware::from_fn(|request, next: Next| traffic::with_id(next.run(request))))
             .with_state(self.clone())
     }
 }

@@ -48,6 +48,11 @@ impl ReadAhead {
         (self.window_bytes / 4).clamp(LEAST_WINDOW_BYTES, LARGEST_BATCH_BYTES)
     }
 
+    /// Whether what remains is a single batch, of which nothing has been asked for.
+    pub(super) fn is_needless(&self, remaining: Range<u64>) -> bool {
+        self.unasked == remaining && remaining.end - remaining.start <= self.batch_bytes()
+    }
+
     /// The next range to ask for, if any is due now that the reader is at `position`.
     pub(super) fn next(&mut self, position: u64) -> Option<Range<u64>> {
         let (lap_bytes, lap) = (position - self.lap.0, self.lap.1.elapsed());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use tessera_cache::{Flights, Promised, Span};
 use tessera_chunking::Hash;
-use tessera_formats::Codec;
+use tessera_runtime::Buffer;
 use tokio::sync::Semaphore;
 
 use super::open::Route;
@@ -18,8 +18,7 @@ use crate::{Error, Result, Store};
 
 /// A request costs an object store about as much as this many unwanted bytes in another.
 const LARGEST_GAP_BYTES: u64 = 512 << 10;
-/// These decode in a quarter of a millisecond, so it is done in place. On a pool, each of hundreds
-/// of threads came to own half-empty pages of cached chunks.
+/// These decode in a quarter of a millisecond, so it is done in place.
 const CHUNKS_PER_TURN: usize = 8;
 
 /// The fetches under way.
@@ -141,9 +140,11 @@ impl Store {
             let entry = &pack.table.entries()[number as usize];
             pieces.skip((place.start - position) as usize);
             position = place.end;
-            // In the cache, a slice would keep its whole piece alive.
-            let stored = pieces.take((place.end - place.start) as usize, entry.codec == Codec::Raw);
-            chunks.push(entry.decode(stored).map_err(|error| Error::damaged(&pack.hash, error))?);
+            let stored = pieces.take((place.end - place.start) as usize);
+            let mut plain = Buffer::new(entry.plain_bytes as usize);
+            let decoded = entry.decode_into(&stored, &mut plain);
+            decoded.map_err(|error| Error::damaged(&pack.hash, error))?;
+            chunks.push(plain.freeze());
             if chunks.len() % CHUNKS_PER_TURN == 0 {
                 tokio::task::yield_now().await;
             }
@@ -175,8 +176,8 @@ impl Pieces {
         }
     }
 
-    fn take(&mut self, length: usize, must_copy: bool) -> Bytes {
-        if self.0[0].len() >= length && !must_copy {
+    fn take(&mut self, length: usize) -> Bytes {
+        if self.0[0].len() >= length {
             return self.0[0].split_to(length);
         }
         let mut joined = Vec::with_capacity(length);

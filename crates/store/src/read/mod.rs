@@ -141,7 +141,9 @@ impl Reader {
         if start == end {
             return Ok(None);
         }
-        while let Some(step) = self.ahead.next(start) {
+        // A read that is one batch looks for its chunks only once.
+        let is_short = self.ahead.is_needless(start..end);
+        while !is_short && let Some(step) = self.ahead.next(start) {
             let range = step.start..self.end_of_short_run(step).await;
             self.ahead.skip_to(range.end);
             let prefetch = self.prefetch(range.clone());
@@ -159,7 +161,8 @@ impl Reader {
             (end - batch.end).min((last.entry().plain_bytes as usize - last.within.end) as u64);
         last.within.end += rest as usize;
         let batch = start..batch.end + rest;
-        let requested = self.store.request(&pieces, Interest::Counted);
+        let requested =
+            self.store.request(&pieces, if is_short { Interest::New } else { Interest::Counted });
         if requested.began_fetch {
             self.ahead.was_too_early(batch.end);
         }

@@ -30,6 +30,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 /// What one connection may have waiting to be sent, here and again in the kernel. The defaults come
 /// to 4 MiB, for which every slow reader would have chunks fetched, decoded and held.
 const UNSENT_BYTES: u32 = 128 << 10;
+/// Sending in larger pieces is cheaper, so one that arrives while few are open may have this much.
+const UNSENT_BYTES_OF_FEW: u32 = 512 << 10;
+const FEW_CONNECTIONS: usize = 512;
 
 pub(super) struct Listener {
     socket: TcpListener,
@@ -69,8 +72,14 @@ impl Listener {
         while let Some((place, accepted)) = stop.run_until_cancelled(accept()).await {
             match accepted {
                 Ok((stream, _)) => {
-                    let served =
-                        greet(stream, self.tls.clone(), router.clone(), stop.child_token());
+                    let are_few = connections.len() < FEW_CONNECTIONS;
+                    let connection = Connection {
+                        unsent_bytes: if are_few { UNSENT_BYTES_OF_FEW } else { UNSENT_BYTES },
+                        tls: self.tls.clone(),
+                        router: router.clone(),
+                        stop: stop.child_token(),
+                    };
+                    let served = connection.greet(stream);
                     connections.spawn(async move { (served.await, place) });
                 }
                 Err(error) => {
@@ -86,46 +95,53 @@ impl Listener {
     }
 }
 
-async fn greet(stream: TcpStream, tls: Option<Tls>, router: Router, stop: CancellationToken) {
-    let _ = stream.set_nodelay(true);
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES);
-    let Some(tls) = tls else { return converse(stream, false, router, stop).await };
-    match timeout(HANDSHAKE_TIMEOUT, tls.acceptor().accept(stream)).await {
-        Ok(Ok(stream)) => converse(stream, true, router, stop).await,
-        Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
-        Err(_) => tracing::debug!("a TLS handshake timed out"),
-    }
-}
-
-async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    is_secure: bool,
+struct Connection {
+    unsent_bytes: u32,
+    tls: Option<Tls>,
     router: Router,
     stop: CancellationToken,
-) {
-    let service = service_fn(move |mut request: Request<_>| {
-        // The gateway builds its URLs the same way whether TLS ends here or at a proxy.
-        if is_secure {
-            request.headers_mut().insert("x-forwarded-proto", HeaderValue::from_static("https"));
+}
+
+impl Connection {
+    async fn greet(self, stream: TcpStream) {
+        let _ = stream.set_nodelay(true);
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(self.unsent_bytes);
+        let Some(tls) = &self.tls else { return self.converse(stream).await };
+        match timeout(HANDSHAKE_TIMEOUT, tls.acceptor().accept(stream)).await {
+            Ok(Ok(stream)) => self.converse(stream).await,
+            Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
+            Err(_) => tracing::debug!("a TLS handshake timed out"),
         }
-        router.clone().call(request)
-    });
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .max_buf_size(UNSENT_BYTES as usize)
-        .header_read_timeout(IDLE_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), service);
-    let mut connection = std::pin::pin!(connection);
-    let outcome = tokio::select! {
-        biased;
-        outcome = &mut connection => outcome,
-        () = stop.cancelled() => {
-            connection.as_mut().graceful_shutdown();
-            connection.await
+    }
+
+    async fn converse(self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let Self { unsent_bytes, tls, router, stop } = self;
+        let service = service_fn(move |mut request: Request<_>| {
+            // The gateway builds its URLs the same way whether TLS ends here or at a proxy.
+            if tls.is_some() {
+                request
+                    .headers_mut()
+                    .insert("x-forwarded-proto", HeaderValue::from_static("https"));
+            }
+            router.clone().call(request)
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .max_buf_size(unsent_bytes as usize)
+            .header_read_timeout(IDLE_TIMEOUT)
+            .serve_connection(TokioIo::new(stream), service);
+        let mut connection = std::pin::pin!(connection);
+        let outcome = tokio::select! {
+            biased;
+            outcome = &mut connection => outcome,
+            () = stop.cancelled() => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        };
+        if let Err(error) = outcome {
+            tracing::debug!(%error, "a connection ended early");
         }
-    };
-    if let Err(error) = outcome {
-        tracing::debug!(%error, "a connection ended early");
     }
 }

@@ -4,12 +4,12 @@ use std::io::IsTerminal;
 
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tessera_runtime::ErrorKind;
+use tessera_runtime::{Buffer, ErrorKind};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use crate::exit::failure;
-use crate::settings::{LogFormat, Logging};
+use crate::settings::{Limits, LogFormat, Logging};
 
 pub(crate) fn start_logging(logging: &Logging) -> Result<()> {
     let filter = EnvFilter::try_new(&logging.log).map_err(|error| {
@@ -35,11 +35,19 @@ pub(crate) fn raise_file_limit() {
     }
 }
 
-/// The allocator gives each thread a stretch of memory for each size. With huge pages, one chunk
+/// Makes the arena for cached bytes and those being fetched, and keeps huge pages for it alone.
+///
+/// The allocator gives each thread a stretch of memory for each size. With huge pages, one value
 /// makes a whole stretch resident, and a node takes up to three times what it holds.
-pub(crate) fn decline_huge_pages() {
+pub(super) fn arrange_memory(limits: &Limits) {
+    if let Err(error) = Buffer::reserve(limits.cache_memory + limits.read_memory) {
+        tracing::warn!(%error, "cannot reserve memory for the cache, so reads will cost more");
+    }
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+    if std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled")
+        .is_ok_and(|choices| choices.contains("[always]"))
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
         tracing::warn!(%error, "cannot decline huge pages, so memory may exceed its limits");
     }
 }
