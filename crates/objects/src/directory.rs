@@ -8,7 +8,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, IoSlice, Write};
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tessera_runtime::{Buffer, compute, fault, random};
 
 use crate::bucket::check_name;
-use crate::{Bucket, Error, Payload, Result};
+use crate::{Bucket, Error, Payload, Result, direct};
 
 const STAGING: &str = ".staging";
 
@@ -122,7 +122,7 @@ impl Directory {
         let aside = self.staging.join(format!("{:032x}", random::<u128>()));
         let durably = !fault::planted("BUG_SKIP_FSYNC");
         let stored = File::create_new(&aside).and_then(|mut file| {
-            write_parts(&mut file, payload)?;
+            direct::write(&mut file, payload)?;
             if durably {
                 file.sync_data()?;
             }
@@ -143,19 +143,6 @@ impl Directory {
         }
         Ok(())
     }
-}
-
-fn write_parts(file: &mut File, payload: &Payload) -> io::Result<()> {
-    let parts = payload.iter().filter(|part| !part.is_empty());
-    let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
-    let mut rest = &mut slices[..];
-    while !rest.is_empty() {
-        match file.write_vectored(rest)? {
-            0 => return Err(ErrorKind::WriteZero.into()),
-            written => IoSlice::advance_slices(&mut rest, written),
-        }
-    }
-    Ok(())
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {

@@ -4,6 +4,7 @@
 //! and nothing ever has to move.
 
 mod bucket;
+mod direct;
 mod directory;
 mod error;
 mod failover;

@@ -1,0 +1,92 @@
+//! Writes a new file past the kernel's cache.
+//!
+//! Most packs are not read for days. Caching one costs a fresh page for every 4 KiB, pushes out
+//! what is being read, and leaves the whole pack for its sync, behind which other syncs then wait.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+
+use crate::Payload;
+
+/// What direct writes must be multiples of, in memory and in the file, on any usual disk.
+const SECTOR_BYTES: usize = 4096;
+const STEP_BYTES: usize = 4 << 20;
+/// Manifests are smaller, and are read back at once.
+const LEAST_DIRECT_BYTES: usize = 256 << 10;
+
+/// Writes `payload` to an empty file. The caller must still sync it.
+pub(crate) fn write(file: &mut File, payload: &Payload) -> io::Result<()> {
+    let total = payload.content_length();
+    let mut buffer = Vec::<u8>::with_capacity(total.min(STEP_BYTES) + SECTOR_BYTES);
+    let start = buffer.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
+    buffer.resize(start, 0);
+    if total >= LEAST_DIRECT_BYTES {
+        // A file system that refuses is written through the cache.
+        set_direct(file, true).ok();
+    }
+    for mut part in payload.iter().map(|part| &part[..]) {
+        while !part.is_empty() {
+            let taken;
+            (taken, part) = part.split_at(part.len().min(start + STEP_BYTES - buffer.len()));
+            buffer.extend_from_slice(taken);
+            if buffer.len() == start + STEP_BYTES {
+                write_sectors(file, &buffer[start..])?;
+                buffer.truncate(start);
+            }
+        }
+    }
+    let (sectors, rest) = buffer[start..].as_chunks::<SECTOR_BYTES>();
+    write_sectors(file, sectors.as_flattened())?;
+    set_direct(file, false)?;
+    file.write_all(rest)
+}
+
+/// If the disk's sectors are larger, or a short write has left one half done, the cache takes over.
+fn write_sectors(file: &mut File, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        match file.write(bytes) {
+            Ok(written @ 1..) => bytes = &bytes[written..],
+            Err(error) if error.kind() != ErrorKind::InvalidInput => return Err(error),
+            _ => return set_direct(file, false).and_then(|()| file.write_all(bytes)),
+        }
+    }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+fn set_direct(file: &File, is_direct: bool) -> io::Result<()> {
+    use rustix::fs::{OFlags, fcntl_setfl};
+    Ok(fcntl_setfl(file, if is_direct { OFlags::DIRECT } else { OFlags::empty() })?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_direct(_: &File, _: bool) -> io::Result<()> {
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use tempfile::NamedTempFile;
+
+    use super::*;
+
+    #[test]
+    fn a_file_has_exactly_its_bytes_wherever_it_ends() {
+        let all: Bytes = (0..2 * STEP_BYTES + 5000).map(|at| (at % 251) as u8).collect();
+        for length in [0, 1, LEAST_DIRECT_BYTES + 1, STEP_BYTES - 1, STEP_BYTES, all.len()] {
+            let parts = all[..length].chunks(44_001).map(|part| all.slice_ref(part));
+            let mut file = NamedTempFile::new().unwrap();
+            write(file.as_file_mut(), &parts.collect()).unwrap();
+            assert!(std::fs::read(file.path()).unwrap() == all[..length], "{length} bytes");
+        }
+    }
+
+    #[test]
+    fn what_the_disk_will_not_take_directly_goes_through_the_cache() {
+        let mut file = NamedTempFile::new().unwrap();
+        set_direct(file.as_file(), true).ok();
+        write_sectors(file.as_file_mut(), b"less than a sector").unwrap();
+        assert_eq!(std::fs::read(file.path()).unwrap(), b"less than a sector");
+    }
+}
