@@ -12,10 +12,14 @@ use tessera_runtime::background;
 use tokio::sync::mpsc;
 
 use super::body::{Block, Payer, Room, gather};
+use super::memory::Memory;
 use crate::Result;
 
 /// A window's worth, so that the body keeps coming while one is placed.
-pub(super) const QUEUE_BLOCKS: usize = 8;
+const QUEUE_BLOCKS: usize = 8;
+/// Placing a window may wait for a commit, or for a pack to be stored. While memory is plentiful,
+/// SHA-256 goes on meanwhile for this far.
+pub(super) const MOST_BLOCKS_AHEAD: usize = 64;
 /// A stage that has work waiting keeps its thread for up to so many blocks, and then lets others in.
 const BLOCKS_PER_CUTTING_TURN: usize = 4;
 const BLOCKS_PER_DIGEST_TURN: usize = 32;
@@ -47,7 +51,7 @@ pub(super) async fn cut(
         gather(body, size, payer, [to_digest, to_chunker]),
         async { Ok(digest(for_digest).await) },
         async {
-            chunk(for_chunker, chunks).await;
+            chunk(for_chunker, payer.0, chunks).await;
             Ok(())
         },
     )?;
@@ -70,7 +74,7 @@ async fn digest(mut queue: mpsc::Receiver<Block>) -> Sha256 {
     hasher.finish()
 }
 
-async fn chunk(mut queue: mpsc::Receiver<Block>, out: mpsc::Sender<Cut>) {
+async fn chunk(mut queue: mpsc::Receiver<Block>, memory: &Memory, out: mpsc::Sender<Cut>) {
     let (mut chunker, mut blocks) = (Chunker::new(), Vec::new());
     while queue.recv_many(&mut blocks, BLOCKS_PER_CUTTING_TURN).await > 0 {
         let blocks = std::mem::take(&mut blocks);
@@ -80,6 +84,9 @@ async fn chunk(mut queue: mpsc::Receiver<Block>, out: mpsc::Sender<Cut>) {
         })
         .await;
         for cut in cuts {
+            if !memory.is_plentiful() {
+                out.reserve_many(MOST_BLOCKS_AHEAD - QUEUE_BLOCKS + 1).await.ok();
+            }
             out.send(cut).await.ok();
         }
     }

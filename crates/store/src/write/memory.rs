@@ -70,6 +70,11 @@ impl Memory {
             && self.spare.available_permits() < self.spare_bytes - self.spare_bytes / 8
     }
 
+    /// Whether there is so much spare memory that a quick upload may take more than it needs.
+    pub(super) fn is_plentiful(&self) -> bool {
+        self.spare.available_permits() > self.spare_bytes - self.spare_bytes / 4
+    }
+
     pub(super) async fn wait_for_passing(&self, bytes: usize) -> Reservation {
         let bytes = bytes.min(self.passing_bytes) as u32;
         self.passing.clone().acquire_many_owned(bytes).await.expect("never closed")

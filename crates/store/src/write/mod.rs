@@ -132,7 +132,7 @@ impl Store {
             samples: Samples::default(),
             offset: 0,
         };
-        let (chunks, cut) = mpsc::channel(cut::QUEUE_BLOCKS);
+        let (chunks, cut) = mpsc::channel(cut::MOST_BLOCKS_AHEAD);
         let (sha256, ()) = futures::try_join!(
             cut::cut(body, claim.size, (&self.0.memory, options.origin), chunks),
             writer.place_all(cut)
