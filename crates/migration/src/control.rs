@@ -29,6 +29,8 @@ pub(crate) struct Control {
     /// For all nodes together.
     pub(crate) bytes_per_second: Option<u64>,
     pub(crate) goals: Goals,
+    /// When any of this last changed. Time that was lost before then is not made up for.
+    pub(crate) changed: Timestamp,
     /// How many listings of the legacy hub have been asked for.
     pub(crate) listings_asked: u64,
     /// The last of them that ran to its end.
@@ -199,6 +201,7 @@ impl Migration {
             transaction.require(&key, seen.as_ref().map(|seen| seen.version));
             let mut control = seen.map(|seen| seen.value).unwrap_or_default();
             change(&mut control, &mut transaction);
+            control.changed = Timestamp::now();
             transaction.put(&key, &control);
             if self.metadata.commit(transaction).await?.is_committed() {
                 self.current_control().await?;

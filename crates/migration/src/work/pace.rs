@@ -3,8 +3,13 @@
 //! The rate is divided into lanes, and a record for each says until when it is booked. A node books
 //! the next tenth of a second of a lane, and may then read what the lane allows in that time. So one
 //! busy node can use the share of any number of idle ones, no record is written more than ten times
-//! a second, and no booking lets a node copy for so long that its users would notice.
+//! a second, and no booking lets a node copy for so long that its users would notice. A booking also
+//! takes what the lane has lately left unused, so the rate is met however slow bookings are.
+//!
+//! On a node, copies take turns at what it has booked, and the longest strand takes most at a turn.
+//! A strand cannot be split, so one that was left until last could not use the rate by itself.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -20,11 +25,14 @@ const MOST_LANES: u64 = 1024;
 /// A node books the emptiest of this many lanes.
 const LANES_COMPARED: u64 = 4;
 /// Time that nobody booked can be made up for this long afterwards.
-const CATCH_UP: Duration = Duration::from_millis(300);
+const CATCH_UP: Duration = Duration::from_secs(1);
 /// An urgent copy may use a slot this long before it begins. Others then find it taken.
 const HEAD_START: Duration = Duration::from_secs(1);
 /// A booking further ahead than this was made by a node with a wrong clock.
 const HORIZON: Duration = Duration::from_secs(300);
+/// What the longest strand takes at a turn, and the least that any other does.
+const LARGEST_RATION_BYTES: u64 = 4 << 20;
+const LEAST_RATION_BYTES: u64 = 256 << 10;
 
 /// Whether users are waiting for a copy.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,45 +52,82 @@ impl Record for Bookings {
     const TABLE: &'static str = "migration-pace";
 }
 
-/// The bytes that this node has booked and not yet read.
+/// The bytes that this node has booked and not yet handed out.
 #[derive(Default)]
 pub(crate) struct Credit {
     bytes: u64,
     bytes_per_second: u64,
+    /// What the longest strand here has left. It fades, in case that strand has gone elsewhere.
+    longest_bytes: u64,
+}
+
+/// What a copy asks for.
+#[derive(Clone, Copy)]
+pub(crate) struct Wish {
+    /// What it cannot go on without.
+    pub(crate) least_bytes: u64,
+    /// What is left of its file, and of its strand.
+    pub(crate) file_bytes: u64,
+    pub(crate) strand_bytes: u64,
+    pub(crate) haste: Haste,
+}
+
+impl Wish {
+    /// For a file that is read in one piece.
+    pub(crate) fn whole(bytes: u64) -> Self {
+        Self { least_bytes: bytes, file_bytes: bytes, strand_bytes: bytes, haste: Haste::Ordinary }
+    }
+}
+
+impl Credit {
+    fn ration(&mut self, wish: Wish) -> Option<u64> {
+        self.longest_bytes = self.longest_bytes.max(wish.strand_bytes);
+        let share = wish.strand_bytes as f64 / self.longest_bytes.max(1) as f64;
+        let fair = ((LARGEST_RATION_BYTES as f64 * share) as u64).max(LEAST_RATION_BYTES);
+        let ration = fair.min(wish.file_bytes).min(self.bytes).max(wish.least_bytes);
+        self.bytes = self.bytes.checked_sub(ration)?;
+        self.longest_bytes = self.longest_bytes.saturating_sub(ration);
+        Some(ration)
+    }
 }
 
 impl Migration {
-    /// Waits until the migration is not paused, and `bytes` more fit within its rate.
-    pub(crate) async fn pace(&self, bytes: u64, haste: Haste) {
-        // A copy may be hours old, and must not be lost to a hiccup of the metadata store.
-        while let Err(error) = self.try_to_pace(bytes, haste).await {
-            tracing::debug!(%error, "the rate limit cannot be read");
+    /// Waits until the migration is not paused, and says how many more bytes fit within its rate.
+    pub(crate) async fn pace(&self, wish: Wish) -> u64 {
+        loop {
+            match self.try_to_pace(wish).await {
+                Ok(ration) => return ration,
+                // A copy may be hours old, and must not be lost to a hiccup of the metadata store.
+                Err(error) => tracing::debug!(%error, "the rate limit cannot be read"),
+            }
             sleep(SLOT).await;
         }
     }
 
-    async fn try_to_pace(&self, bytes: u64, haste: Haste) -> Result<()> {
-        let mut credit = self.credit[haste as usize].lock().await;
-        let head_start = if haste == Haste::Urgent { HEAD_START } else { Duration::ZERO };
+    async fn try_to_pace(&self, wish: Wish) -> Result<u64> {
+        let mut credit = self.credit[wish.haste as usize].lock().await;
+        let head_start = if wish.haste == Haste::Urgent { HEAD_START } else { Duration::ZERO };
         loop {
-            let Some(rate) = self.allowed_rate().await? else { return Ok(()) };
+            let Some(rate) = self.allowed_rate().await? else {
+                return Ok(wish.least_bytes.max(LARGEST_RATION_BYTES.min(wish.file_bytes)));
+            };
             if rate == 0 {
                 sleep(SLOT).await;
             } else if credit.bytes_per_second != rate {
-                *credit = Credit { bytes: 0, bytes_per_second: rate };
-            } else if credit.bytes >= bytes {
-                credit.bytes -= bytes;
-                return Ok(());
-            } else if let Some(slot) = self.book(rate).await? {
+                *credit = Credit { bytes_per_second: rate, ..Credit::default() };
+            } else if let Some(ration) = credit.ration(wish) {
+                return Ok(ration);
+            } else if let Some(Range { start, end }) = self.book(rate).await? {
                 // Counted down, so that a clock which jumps back cannot prolong the wait.
-                let mut left =
-                    Duration::from_millis(slot.0.saturating_sub((Timestamp::now() + head_start).0));
+                let mut left = Duration::from_millis(
+                    start.0.saturating_sub((Timestamp::now() + head_start).0),
+                );
                 while !left.is_zero() && self.allowed_rate().await? == Some(rate) {
                     sleep(left.min(SLOT)).await;
                     left = left.saturating_sub(SLOT);
                 }
-                credit.bytes +=
-                    (rate as f64 / lanes(rate) as f64 * SLOT.as_secs_f64()).ceil() as u64;
+                let seconds = (end.0 - start.0) as f64 / 1e3;
+                credit.bytes += (rate as f64 / lanes(rate) as f64 * seconds).ceil() as u64;
             } else {
                 sleep(SLOT.mul_f64(random::<f64>() / 4.0)).await;
             }
@@ -94,8 +139,8 @@ impl Migration {
         Ok(if control.paused { Some(0) } else { control.bytes_per_second })
     }
 
-    /// When the slot that was booked begins. `None` if another node took it.
-    async fn book(&self, bytes_per_second: u64) -> Result<Option<Timestamp>> {
+    /// The time that was booked. `None` if another node took it.
+    async fn book(&self, bytes_per_second: u64) -> Result<Option<Range<Timestamp>>> {
         let lanes = lanes(bytes_per_second);
         let first = random::<u64>() % lanes;
         let keys: Vec<Key<Bookings>> = (first..first + lanes.min(LANES_COMPARED))
@@ -103,22 +148,45 @@ impl Migration {
             .map(|lane| Key::new(self.metadata.partition_of(&lane)).with(lane))
             .collect();
         let seen = self.metadata.get_many(&keys).await?;
+        let changed = self.recent_control().await?.changed;
         let now = Timestamp::now();
-        let earliest = Timestamp(now.0.saturating_sub(CATCH_UP.as_millis() as u64));
+        let earliest =
+            Timestamp(now.0.saturating_sub(CATCH_UP.as_millis() as u64)).max(changed.min(now));
         let offers = keys.iter().zip(seen).map(|(key, seen)| {
-            let slot = (seen.as_ref().map(|seen| &seen.value))
+            let start = (seen.as_ref().map(|seen| &seen.value))
                 .filter(|it| it.bytes_per_second == bytes_per_second && it.until < now + HORIZON)
-                .map_or(now, |seen| seen.until.max(earliest));
-            (slot, key, seen.map(|seen| seen.version))
+                .map_or(earliest, |seen| seen.until.max(earliest));
+            (start, key, seen.map(|seen| seen.version))
         });
-        let (slot, key, version) = offers.min_by_key(|offer| offer.0).expect("there is a lane");
+        let (start, key, version) = offers.min_by_key(|offer| offer.0).expect("there is a lane");
+        let until = start.max(now) + SLOT;
         let mut transaction = Transaction::new(key.partition());
         transaction.require(key, version);
-        transaction.put(key, &Bookings { bytes_per_second, until: slot + SLOT });
-        Ok(self.metadata.commit(transaction).await?.is_committed().then_some(slot))
+        transaction.put(key, &Bookings { bytes_per_second, until });
+        Ok(self.metadata.commit(transaction).await?.is_committed().then_some(start..until))
     }
 }
 
 fn lanes(bytes_per_second: u64) -> u64 {
     bytes_per_second.div_ceil(LANE_BYTES_PER_SECOND).min(MOST_LANES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rations_follow_what_strands_have_left_and_never_exceed_the_credit() {
+        let mut credit = Credit { bytes: 6 << 20, ..Credit::default() };
+        let mut ration = |least_bytes, file_bytes, strand_bytes| {
+            credit.ration(Wish { least_bytes, file_bytes, strand_bytes, haste: Haste::Ordinary })
+        };
+        let long = (1 << 40) + LARGEST_RATION_BYTES;
+        assert_eq!(ration(1, 1 << 30, long), Some(LARGEST_RATION_BYTES));
+        assert_eq!(ration(1, 1 << 30, 1 << 38), Some(LARGEST_RATION_BYTES / 4));
+        assert_eq!(ration(1, 1 << 30, 1 << 30), Some(LEAST_RATION_BYTES));
+        assert_eq!(ration(1, 256 << 10, long), Some(256 << 10));
+        assert_eq!(ration(1 << 20, 1 << 30, long), None);
+        assert_eq!(ration(1, 1 << 30, long), Some(512 << 10));
+    }
 }
