@@ -10,6 +10,7 @@ mod legacy_hub;
 mod node;
 mod operator;
 mod ports;
+mod postgres;
 mod process;
 
 pub use binaries::{binary, choose_tessera};
@@ -19,4 +20,5 @@ pub use legacy_hub::{LEGACY_TOKEN, LegacyHub};
 pub use node::{ADMIN_TOKEN, Node, NodeOptions};
 pub use operator::Operator;
 pub use ports::free_address;
+pub use postgres::PostgresGroup;
 pub use process::{Launch, Process, Ready};

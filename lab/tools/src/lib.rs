@@ -36,6 +36,11 @@ pub fn etcd() -> anyhow::Result<Debian> {
     debian("etcd", &["etcd-server", "etcd-client"])
 }
 
+/// PostgreSQL, and what fails it over.
+pub fn postgres() -> anyhow::Result<Debian> {
+    debian("postgres", &["postgresql-15", "patroni", "python3-etcd"])
+}
+
 /// The object store of a cluster, with its S3 gateway.
 pub fn ceph() -> anyhow::Result<Debian> {
     debian("ceph", &["ceph-mon", "ceph-osd", "radosgw", "curl"])

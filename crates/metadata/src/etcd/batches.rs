@@ -38,6 +38,7 @@ pub(super) struct Gets {
 }
 
 impl Batch for Gets {
+    type Server = Group;
     type Call = (Partition, Vec<Bytes>);
     type Answer = Result<Vec<Option<Entry>>>;
 
@@ -72,6 +73,7 @@ impl Batch for Gets {
 pub(super) struct Scans(Vec<RequestOp>);
 
 impl Batch for Scans {
+    type Server = Group;
     type Call = (Partition, Range<Bytes>, usize);
     type Answer = Result<Vec<(Bytes, Entry)>>;
 
@@ -103,6 +105,7 @@ pub(super) struct Commits {
 }
 
 impl Batch for Commits {
+    type Server = Group;
     type Call = (Partition, Change);
     type Answer = Verdict;
 

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::group::Group;
 use super::metrics::LaneMetrics;
 use crate::{Error, Result};
 
@@ -22,7 +21,8 @@ const MAX_WAITING_CALLS: usize = 20_000;
 const MAX_PASSED_OVER: usize = 64;
 
 /// Calls of one kind that travel as one etcd transaction.
-pub(super) trait Batch: Default + Send + 'static {
+pub(crate) trait Batch: Default + Send + 'static {
+    type Server: Send + Sync + 'static;
     type Call: Send + 'static;
     type Answer: Send + 'static;
 
@@ -30,13 +30,13 @@ pub(super) trait Batch: Default + Send + 'static {
     fn try_add(&mut self, call: &Self::Call) -> bool;
 
     /// Returns an answer for each call, in the order in which they were added.
-    fn send(self, group: &Group) -> impl Future<Output = Result<Vec<Self::Answer>>> + Send;
+    fn send(self, server: &Self::Server) -> impl Future<Output = Result<Vec<Self::Answer>>> + Send;
 }
 
 type Reply<B> = oneshot::Sender<Result<<B as Batch>::Answer>>;
 
-pub(super) struct Lane<B: Batch> {
-    group: Arc<Group>,
+pub(crate) struct Lane<B: Batch> {
+    group: Arc<B::Server>,
     queue: Mutex<Queue<B>>,
     metrics: LaneMetrics,
 }
@@ -47,12 +47,12 @@ struct Queue<B: Batch> {
 }
 
 impl<B: Batch> Lane<B> {
-    pub(super) fn new(group: Arc<Group>, metrics: LaneMetrics) -> Arc<Self> {
+    pub(crate) fn new(group: Arc<B::Server>, metrics: LaneMetrics) -> Arc<Self> {
         let queue = Mutex::new(Queue { waiting: VecDeque::new(), senders: 0 });
         Arc::new(Self { group, queue, metrics })
     }
 
-    pub(super) async fn call(self: &Arc<Self>, call: B::Call) -> Result<B::Answer> {
+    pub(crate) async fn call(self: &Arc<Self>, call: B::Call) -> Result<B::Answer> {
         let (reply, answer) = oneshot::channel();
         {
             let mut queue = self.queue.lock();

@@ -16,7 +16,7 @@ pub(super) struct Metrics {
 }
 
 #[derive(Clone)]
-pub(super) struct LaneMetrics {
+pub(crate) struct LaneMetrics {
     calls: Counter,
     pub(super) failures: Counter,
     batch_seconds: Histogram,

@@ -6,9 +6,9 @@
 
 pub(crate) mod batches;
 mod group;
-mod lane;
+pub(crate) mod lane;
 pub(crate) mod member;
-mod metrics;
+pub(crate) mod metrics;
 mod unanimous;
 mod wire;
 

@@ -17,6 +17,7 @@ mod migration_cost;
 mod migration_dedup;
 mod open_streams;
 mod outage;
+mod postgres_group;
 mod programs;
 mod slow_uploads;
 mod stream;
@@ -76,6 +77,8 @@ enum Benchmark {
     OpenStreams(open_streams::Args),
     /// The main job on a cluster, while one process is frozen or dead.
     Outage(outage::Args),
+    /// One PostgreSQL group with the same share as `etcd-group`.
+    PostgresGroup(postgres_group::Args),
     /// The node's memory, and one quick upload's speed, among many slow uploads.
     SlowUploads(slow_uploads::Args),
     /// The speed and cost of one pushed or migrated file, against one core's SHA-256.
@@ -108,6 +111,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::MigrationDedup(args) => migration_dedup::run(args).await?,
         Benchmark::OpenStreams(args) => open_streams::run(args).await?,
         Benchmark::Outage(args) => outage::run(args).await?,
+        Benchmark::PostgresGroup(args) => postgres_group::run(args).await?,
         Benchmark::SlowUploads(args) => slow_uploads::run(args).await?,
         Benchmark::Stream(args) => stream::run(args).await?,
         Benchmark::Switch(args) => switch::run(args).await?,

@@ -5,6 +5,7 @@ mod ceph;
 mod etcd;
 mod guard;
 mod nodes;
+mod postgres;
 
 use std::path::Path;
 use std::process::Command;
