@@ -46,7 +46,6 @@ impl Run<'_> {
             earlier = Some(marks);
         }
         let noted = self.note().await?;
-        fault::gate("gc-after-note").await;
         let marked = match earlier {
             Some(_) if noted.0.is_empty() => return Ok(()),
             Some(marks) if fault::planted("BUG_MARK_BEFORE_CONDEMN") => Marked { noted, marks },
@@ -125,7 +124,6 @@ impl Run<'_> {
             return roots.await.and(pins.await);
         }
         pins.await?;
-        fault::gate("gc-between-pins-and-roots").await;
         roots.await
     }
 

@@ -10,7 +10,6 @@ use futures::stream::TryChunksError;
 use tessera_chunking::Hash;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition};
 use tessera_objects::{Cell, ObjectKey};
-use tessera_runtime::fault;
 use tessera_store::{Intent, PackRecord};
 
 use crate::Result;
@@ -63,7 +62,6 @@ impl Run<'_> {
             return Ok(());
         }
         self.throttle.admit(REQUEST_BYTES).await;
-        fault::gate("gc-before-stray").await;
         if self.options.dry_run || self.store.discard(&pack, &object).await? {
             let mut report = self.report.lock();
             report.strays += 1;

@@ -9,7 +9,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tessera_catalog::{CommitId, Error as CatalogError};
-use tessera_hub::Error as HubError;
+use tessera_hub::{Absent, Error as HubError, LegacyError};
 use tessera_runtime::ErrorKind;
 use tessera_store::Error::Retired;
 
@@ -68,11 +68,16 @@ impl Error {
 impl From<HubError> for Error {
     fn from(error: HubError) -> Self {
         let mut reply = Self::of_kind(error.kind(), &error);
-        if let Some((status, code)) = tessera_hub::legacy_refusal(&error) {
-            (reply.status, reply.code) =
-                (StatusCode::from_u16(status).unwrap_or(reply.status), code);
-        }
         match error {
+            HubError::Legacy(LegacyError::Refused(refusal)) => {
+                reply.status = StatusCode::from_u16(refusal.status).unwrap_or(reply.status);
+                reply.code = match refusal.absent {
+                    Some(Absent::Repository) => Some("RepoNotFound"),
+                    Some(Absent::Revision) => Some("RevisionNotFound"),
+                    Some(Absent::Entry) => Some("EntryNotFound"),
+                    Some(Absent::Object) | None => None,
+                };
+            }
             HubError::HiddenFromAnonymous(_) => {
                 (reply.status, reply.code) = (StatusCode::UNAUTHORIZED, Some("RepoNotFound"));
             }

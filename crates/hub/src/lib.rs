@@ -37,12 +37,12 @@ pub use chunks::{IssuedPass, Pass};
 pub use commit::{CommitHeader, Draft, MAX_INLINE_BYTES, Operation};
 pub use download::{ContentTicket, Resolved};
 pub use error::{Error, Result};
-pub use forwarded::legacy_refusal;
+
 pub use hold::hold;
 pub use repositories::Filter;
 pub use tessera_accounts::{Access, Caller, TokenId};
 pub use tessera_catalog::{Kind, Repository, RepositoryName};
-pub use tessera_legacy::Object;
+pub use tessera_legacy::{Absent, Error as LegacyError, Object};
 pub use upload::{Announced, Placement, UploadTicket};
 
 /// What can be tuned.
@@ -85,19 +85,9 @@ impl Hub {
         }
     }
 
-    /// Users and tokens.
-    pub fn accounts(&self) -> &Accounts {
-        &self.accounts
-    }
-
     /// Names, refs and trees. It checks nobody's rights.
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
-    }
-
-    /// The files' bytes. It checks nobody's rights.
-    pub fn store(&self) -> &Store {
-        &self.store
     }
 
     /// Signs what any node can verify.

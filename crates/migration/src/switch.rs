@@ -140,7 +140,6 @@ impl Migration {
             Some(refs) => refs,
             None => self.legacy_refs(&sealed.name).await?,
         };
-        fault::gate("worker-after-sealed-listing").await;
         // An id is never reused. If the name still has it after the listing, it had it throughout.
         let import = Import::new(self, sealed, Occasion::Sealed);
         let (there, imported) =

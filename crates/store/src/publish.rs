@@ -125,7 +125,6 @@ impl Store {
             return Ok(if stands { Published::RecordChanged } else { Published::Cancelled });
         }
         if let Some(replaced) = replaced {
-            fault::gate("before-delete-replaced").await;
             self.discard_or_leave(&staged.pack, &replaced.value.object).await;
         }
         Ok(Published::Yes)

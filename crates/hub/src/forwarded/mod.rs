@@ -19,7 +19,7 @@ use std::sync::Arc;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
-use tessera_legacy::{self as legacy, Absent, Credential, LegacyHub};
+use tessera_legacy::{Absent, Credential, LegacyHub};
 use tessera_migration::Migration;
 use tessera_store::FileId;
 
@@ -140,18 +140,6 @@ impl From<tessera_migration::Error> for Error {
             error => Self::Migration(error),
         }
     }
-}
-
-/// The status and the name of the exception with which to pass on the legacy hub's refusal.
-pub fn legacy_refusal(error: &Error) -> Option<(u16, Option<&'static str>)> {
-    let Error::Legacy(legacy::Error::Refused(refusal)) = error else { return None };
-    let code = refusal.absent.and_then(|absent| match absent {
-        Absent::Repository => Some("RepoNotFound"),
-        Absent::Revision => Some("RevisionNotFound"),
-        Absent::Entry => Some("EntryNotFound"),
-        Absent::Object => None,
-    });
-    Some((refusal.status, code))
 }
 
 fn not_uploaded(path: &str) -> Error {

@@ -3,8 +3,6 @@
 //! Invariant (saved): a file gets a root only if its bytes have the hash that the legacy hub gave.
 //! One that is missing or different is reported by name, and never skipped.
 
-use std::sync::Arc;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
 use tessera_legacy::{self as legacy, Absent};
@@ -84,7 +82,10 @@ impl Migration {
                 self.note_hash(FileId { repository, sha256 }, false).await?;
                 format!("the legacy hub's bytes have another hash, {actual}")
             }
-            Err(store::Error::Body(cause)) => blame(cause)?,
+            Err(store::Error::Body(cause)) => match cause.downcast_ref() {
+                Some(Error::Legacy(error)) => self.blame(name, error.clone()).await?,
+                _ => return Err(store::Error::Body(cause).into()),
+            },
             Err(error) => return Err(error.into()),
         };
         let path = if file.path.is_empty() { "an uncommitted object" } else { &file.path };
@@ -101,8 +102,8 @@ impl Migration {
         let bad =
             |reason: &str| Error::BadFiles(vec![format!("{path} (commit {commit}): {reason}")]);
         let content = match self.legacy.read_inline(&repository.name, commit, path).await {
-            Err(error) if is_about_the_file(&error) => return Err(bad(&error.to_string())),
-            content => content?,
+            Ok(content) => content,
+            Err(error) => return Err(bad(&self.blame(&repository.name, error).await?)),
         };
         self.metrics.copied_bytes.inc_by(content.len() as u64);
         let file = File::inline(&content);
@@ -117,19 +118,15 @@ impl Migration {
             Err(error) => Err(error.into()),
         }
     }
-}
 
-/// What is wrong with a file whose download broke off, or an error if the file is not to blame.
-fn blame(cause: Arc<dyn std::error::Error + Send + Sync>) -> Result<String> {
-    match cause.downcast_ref() {
-        Some(Error::Legacy(error)) if is_about_the_file(error) => Ok(error.to_string()),
-        Some(Error::Legacy(error)) => Err(error.clone().into()),
-        _ => Err(store::Error::Body(cause).into()),
+    /// What is wrong with a file that could not be read, or an error if the file is not to blame.
+    async fn blame(&self, name: &RepositoryName, error: legacy::Error) -> Result<String> {
+        match (&error, error.absent()) {
+            (legacy::Error::Refused(_), None | Some(Absent::Entry | Absent::Object)) => {}
+            // A hub that keeps failing on one file may have lost it, unless it fails on everything.
+            (legacy::Error::Unknown { .. }, _) => drop(self.legacy.repository(name).await?),
+            _ => return Err(error.into()),
+        }
+        Ok(error.to_string())
     }
-}
-
-/// A hub that keeps failing on one file may have lost it, so that too is reported by name.
-fn is_about_the_file(error: &legacy::Error) -> bool {
-    matches!(error, legacy::Error::Refused(_) | legacy::Error::Unknown { .. })
-        && !matches!(error.absent(), Some(Absent::Repository | Absent::Revision))
 }

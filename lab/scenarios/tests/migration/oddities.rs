@@ -4,10 +4,11 @@ use anyhow::{Result, ensure};
 use lab_cluster::{LegacyHub, Node};
 use lab_driver::{Client, Edit, Protocol};
 use lab_scenarios::eventually;
+use lab_scenarios::files::{MIB, noise};
 use tessera_metadata::engine::Engine;
 use tessera_metadata::{Partition, SqliteEngine};
 
-use crate::world::{ADA, BOB, Setup, WEIGHTS, World, ensure_file, texts, weights};
+use crate::world::{ADA, BOB, Setup, WEIGHTS, World, counted, ensure_file, texts, weights};
 
 const ID: &str = "ada/model";
 
@@ -189,4 +190,27 @@ async fn a_purged_file_that_comes_back_inline_can_be_read_by_both_protocols() ->
     model.purge(&pushed.pointer.sha256).await?;
     model.commit("main", &[Edit::Inline("copy", &weights(0))]).await?;
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn no_file_is_blamed_while_a_proxy_answers_for_the_legacy_hub() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.direct(ID);
+    model.create(false).await?;
+    // So large a file is copied by a job of its own.
+    model.push(Protocol::WholeFile, "main", WEIGHTS, noise(0, 17 * MIB)).await?;
+    let copying = world.worker.gates.close("worker-before-copy")?;
+    world.migrate(&["start"]).await?;
+    copying.reached().await?;
+
+    world.legacy.process.kill();
+    let listener = tokio::net::TcpListener::bind(world.legacy.address).await?;
+    let proxy = axum::Router::new().fallback(async || axum::http::StatusCode::BAD_GATEWAY);
+    tokio::spawn(axum::serve(listener, proxy).into_future());
+    copying.open();
+    // The repository's own job fails twice before that one has.
+    eventually("jobs fail", async || Ok(counted(&world.worker, "failed_jobs").await? >= 3)).await?;
+    let log = world.worker.process.log();
+    ensure!(!log.contains(WEIGHTS), "{log}");
+    Ok(())
 }
