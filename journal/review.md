@@ -47,6 +47,19 @@ the collector, which have models. They were all at the edges that no model cover
 - **An operator who skips a step.** With the hub off and `verify` not run, some requests hung.
 - **One file under two forms**, inline and large, which left a Xet hash that led nowhere.
 
+## A second reading
+
+A newcomer read all of `crates/` and asked at each `await`: what if the process sleeps here for a week,
+or the call takes effect after it timed out? The second hub was run again, and showed no difference.
+Reading found four [bugs](bugs.md), each by a question that is worth asking again:
+
+| Question | What it found |
+|---|---|
+| What does this write replace, if it arrives late? | A stalled round of `verify` replaced a job of the next round, which then passed without looking at that repository. |
+| Does the code allow a step that its model does not? | A worker imported under another's seal, and the switch could go ahead with a file uncopied. |
+| Does our own advice work? | "Upload it again" healed nothing with `tessera push`, which skipped unchanged files. |
+| How else can this fail, beyond the ways that the stand-in has? | Our outages were refused connections. Behind a proxy they are 502s, for which the files were blamed. |
+
 ## A test of the checker that depended on luck
 
 A torture run with `BUG_CACHED_AUTHORITY` planted must report a stale read, and sometimes did not.
