@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use crate::{Admin, Result};
 
 const SMALL_STORE_RECORDS: u64 = 1_000_000;
-const CONCURRENT_PARTITIONS: usize = 8;
+const PARTITIONS_AT_ONCE: usize = 8;
 const SHORTEST_REST: Duration = Duration::from_secs(5);
 const REST_FACTOR: u32 = 20;
 
@@ -174,9 +174,7 @@ impl Admin {
         estate.lock().census.counted_at = Timestamp::now();
         stream::iter(metadata.partitions())
             .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_PARTITIONS, |each| {
-                count_in(metadata, each, &estate)
-            })
+            .try_for_each_concurrent(PARTITIONS_AT_ONCE, |each| count_in(metadata, each, &estate))
             .await?;
         let estate = Arc::new(tessera_runtime::compute(|| estate.into_inner().ranked()).await);
         let next_due = began + SHORTEST_REST.max(began.elapsed() * REST_FACTOR);

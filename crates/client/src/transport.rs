@@ -24,7 +24,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 const ATTEMPTS_AFTER_MISMATCH: u32 = 3;
 /// A body is handed over in slices, each of which shows that the connection is alive.
 const SLICE_BYTES: usize = 128 << 10;
-const MOST_ANSWER_BYTES: usize = 1 << 30;
+const MAX_ANSWER_BYTES: usize = 1 << 30;
 
 #[derive(Debug)]
 pub(crate) struct Transport {
@@ -135,7 +135,7 @@ impl Transport {
     pub(crate) async fn body(&self, mut answer: Response) -> Result<Vec<u8>> {
         let mut body = Vec::new();
         while let Some(piece) = self.piece(&mut answer).await? {
-            if body.len() + piece.len() > MOST_ANSWER_BYTES {
+            if body.len() + piece.len() > MAX_ANSWER_BYTES {
                 return Err(Error::garbled("it does not end"));
             }
             body.extend_from_slice(&piece);

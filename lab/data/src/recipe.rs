@@ -7,7 +7,7 @@ use crate::{Checkpoint, Dice, Precision};
 
 /// Files are scaled down but chunks are not, so smaller edits would mostly measure their edges.
 const LEAST_EDIT_BYTES: u64 = 1 << 20;
-const MOST_EDITS: u64 = 256;
+const MAX_EDITS: u64 = 256;
 const TENSORS: u64 = 16;
 /// Edits fall on whole weights of every precision.
 const ALIGNMENT: u64 = 8;
@@ -113,7 +113,7 @@ impl Recipe {
         }
         // One edit falls in each of several equal zones, so edits never overlap.
         let edits = (changed / dice.log_uniform(self.least_edit_bytes, 4 * self.least_edit_bytes))
-            .clamp(1, MOST_EDITS);
+            .clamp(1, MAX_EDITS);
         let (zone, edit) = (align(length / edits), align(changed / edits));
         for index in (0..edits).rev() {
             let start = index * zone + align(dice.below(zone - edit));

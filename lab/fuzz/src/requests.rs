@@ -31,7 +31,7 @@ pub(crate) const SIGNED_URL: Target =
     Target { name: "signed-url", seeds: signed_texts, run: verify };
 
 const SEPARATOR: &[u8] = b"\n----\n";
-const MOST_REQUESTS: usize = 8;
+const MAX_REQUESTS: usize = 8;
 
 /// In virtual time.
 const LONGEST_REQUEST: Duration = Duration::from_secs(24 * 3600);
@@ -127,7 +127,7 @@ impl Site {
     /// Whether none was refused.
     async fn send_all(&mut self, mut input: &[u8]) -> bool {
         let mut is_accepted = true;
-        for _ in 0..MOST_REQUESTS {
+        for _ in 0..MAX_REQUESTS {
             let (text, rest) = split(input, SEPARATOR);
             is_accepted &= self.send(text).await.is_some_and(|it| !it.status().is_client_error());
             if rest.is_empty() {

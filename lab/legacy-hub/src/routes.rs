@@ -17,7 +17,7 @@ use crate::refusal::{Refusal, Reply, json_reply};
 use crate::ticket::Ticket;
 use crate::{Hub, browse, download, upload, write};
 
-const MOST_BODY_BYTES: usize = 1 << 30;
+const MAX_BODY_BYTES: usize = 1 << 30;
 
 /// A request, without its body.
 #[derive(Clone)]
@@ -132,7 +132,7 @@ async fn storage(call: Call, method: &str, ticket: &str, body: Body) -> Reply {
 }
 
 async fn read(body: Body) -> Result<Bytes, Refusal> {
-    axum::body::to_bytes(body, MOST_BODY_BYTES).await.map_err(Refusal::invalid)
+    axum::body::to_bytes(body, MAX_BODY_BYTES).await.map_err(Refusal::invalid)
 }
 
 /// An empty body counts as an empty object.

@@ -20,7 +20,7 @@ use crate::routes::Call;
 use crate::ticket::Ticket;
 use crate::{Hub, browse, download};
 
-pub(crate) const MOST_INLINE_BYTES: u64 = 10 << 20;
+pub(crate) const MAX_INLINE_BYTES: u64 = 10 << 20;
 const LARGE_SUFFIXES: [&str; 5] = [".safetensors", ".bin", ".pt", ".gguf", ".parquet"];
 
 #[derive(Deserialize)]
@@ -55,7 +55,7 @@ pub(crate) fn modes(call: &Call, name: &Name, revision: &str, request: Preupload
     call.caller.writable(&call.hub.estate.read(), name)?;
     let tree = browse::tree_at(call, name, revision)?;
     let files = request.files.into_iter().map(|Candidate { path, size, sample }| {
-        let large = size > MOST_INLINE_BYTES
+        let large = size > MAX_INLINE_BYTES
             || LARGE_SUFFIXES.iter().any(|suffix| path.ends_with(suffix))
             || BASE64_STANDARD.decode(sample).is_ok_and(|sample| sample.contains(&0));
         let mode = if large && size > 0 { "lfs" } else { "regular" };

@@ -12,7 +12,7 @@ use crate::estate::{
 };
 use crate::refusal::{Refusal, Reply, json_reply};
 use crate::routes::{Call, parse};
-use crate::upload::MOST_INLINE_BYTES;
+use crate::upload::MAX_INLINE_BYTES;
 
 #[derive(Deserialize)]
 pub(crate) struct Target {
@@ -174,7 +174,7 @@ impl Line {
             Self::Header { .. } => Err(Refusal::invalid("A commit has one header")),
             Self::File { path, content } => {
                 let bytes = BASE64_STANDARD.decode(content).map_err(Refusal::invalid)?;
-                if bytes.len() as u64 > MOST_INLINE_BYTES {
+                if bytes.len() as u64 > MAX_INLINE_BYTES {
                     return Err(Refusal::invalid(format!("{path} is too large to go inline")));
                 }
                 Ok(vec![(path, Some(File::inline(&bytes)))])

@@ -33,7 +33,7 @@ const SEGMENT_CHUNKS: usize = 512;
 /// reads this far into the next, to cover the chunks which that one miscuts.
 const OVERLAP_BYTES: u64 = 1 << 20;
 const BLOCK_BYTES: usize = 2 << 20;
-const MOST_DISK_THREADS: usize = 8;
+const MAX_DISK_THREADS: usize = 8;
 
 /// The file's chunks, once they have been seen to have its hash.
 pub(super) async fn list(
@@ -141,8 +141,7 @@ async fn in_segments(
     step: usize,
     work: impl Fn(Range<usize>) -> Result<()> + Send + Sync + 'static,
 ) -> Result<()> {
-    let threads =
-        std::thread::available_parallelism().map_or(1, usize::from).min(MOST_DISK_THREADS);
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_DISK_THREADS);
     let work = Arc::new(work);
     stream::iter((0..count).step_by(step))
         .map(|start| {

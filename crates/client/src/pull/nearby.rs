@@ -15,7 +15,7 @@ use super::{Pull, SMALLEST_CHUNKED_BYTES};
 use crate::{Entry, Error, Result};
 
 /// The destination may be someone's home folder, which is not worth walking to its end.
-const MOST_ENTRIES_SURVEYED: usize = 20_000;
+const MAX_ENTRIES_SURVEYED: usize = 20_000;
 
 #[derive(Debug)]
 struct Candidate {
@@ -110,5 +110,5 @@ fn candidates(top: &Path, depth: usize) -> Vec<Candidate> {
             modified: metadata.modified().ok(),
         })
     };
-    visible.take(MOST_ENTRIES_SURVEYED).flatten().filter_map(candidate).collect()
+    visible.take(MAX_ENTRIES_SURVEYED).flatten().filter_map(candidate).collect()
 }

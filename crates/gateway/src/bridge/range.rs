@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 
 use crate::error::Error;
 
-const MOST_RANGES: usize = 256;
+const MAX_RANGES: usize = 256;
 
 /// Which bytes a request asks for. Ranges are never empty, and lie within the file.
 #[derive(Debug, PartialEq, Eq)]
@@ -49,7 +49,7 @@ impl Wanted {
         }
         match ranges.len() {
             1 => ranges.pop().map(Self::One),
-            2..=MOST_RANGES => Some(Self::Several(ranges)),
+            2..=MAX_RANGES => Some(Self::Several(ranges)),
             _ => None,
         }
     }

@@ -185,7 +185,7 @@ impl Store {
 fn named_chunks(terms: &[Term]) -> Result<BTreeMap<Hash, ChunkSet>> {
     /// A few bytes of terms can describe a file that would take days to hash.
     const LARGEST_FILE_BYTES: u64 = 2 << 40;
-    const MOST_CHUNKS: u64 = 32 << 20;
+    const MAX_CHUNKS: u64 = 32 << 20;
     let mut named: BTreeMap<Hash, ChunkSet> = BTreeMap::new();
     let (mut bytes, mut chunks) = (0, 0);
     for term in terms {
@@ -194,7 +194,7 @@ fn named_chunks(terms: &[Term]) -> Result<BTreeMap<Hash, ChunkSet>> {
         }
         bytes += u64::from(term.plain_bytes);
         chunks += term.chunks.len() as u64;
-        if bytes > LARGEST_FILE_BYTES || chunks > MOST_CHUNKS {
+        if bytes > LARGEST_FILE_BYTES || chunks > MAX_CHUNKS {
             return Err(Error::TooLarge);
         }
         named.entry(term.pack).or_default().insert_range(term.chunks.clone());

@@ -11,7 +11,7 @@ use tessera_runtime::Timestamp;
 use crate::recent::{SMALLEST_FILE_BYTES, distance};
 use crate::{FileId, RepositoryId, Store};
 
-const MOST_PREDECESSORS: usize = 64;
+const MAX_PREDECESSORS: usize = 64;
 /// Announcements this close together are taken for one push.
 const SAME_PUSH: Duration = Duration::from_secs(2);
 const EXPECTED_FOR: Duration = Duration::from_secs(3600);
@@ -40,7 +40,7 @@ impl Store {
         let (mut recent, earlier) =
             futures::join!(self.recent(repository), self.metadata().get(&key));
         let mut predecessors = Vec::new();
-        for &&(size, replaced) in files.iter().take(MOST_PREDECESSORS) {
+        for &&(size, replaced) in files.iter().take(MAX_PREDECESSORS) {
             let nearest = (0..recent.len()).min_by_key(|&at| distance(size, recent[at].1));
             predecessors.extend(match replaced {
                 Some(sha256) => Some(FileId { repository, sha256 }),
@@ -53,7 +53,7 @@ impl Store {
             let others =
                 earlier.value.predecessors.into_iter().filter(|file| !predecessors.contains(file));
             predecessors.extend(others.take(predecessors.len().max(8)).collect::<Vec<_>>());
-            predecessors.truncate(MOST_PREDECESSORS);
+            predecessors.truncate(MAX_PREDECESSORS);
             largest_bytes = largest_bytes.max(earlier.value.largest_bytes);
         }
         let mut transaction = Transaction::new(key.partition());

@@ -20,8 +20,8 @@ use crate::{FileId, Pin, Pinned, RepositoryId, Result, Store};
 /// Of a file that a hint leads to, this much before the chunk is offered, and this much after.
 const AROUND_BYTES: (u64, u64) = (1 << 30, 15 << 30);
 /// However many predecessors share an instalment, each gets at least one part in this many.
-const MOST_SHARES: usize = 16;
-const MOST_INSTALMENTS: u64 = 256;
+const MAX_SHARES: usize = 16;
+const MAX_INSTALMENTS: u64 = 256;
 /// A larger file is offered no relatives, because beside it 64 MiB is nothing.
 const LARGEST_RELATIVE_BYTES: u64 = 8 << 30;
 /// A client asks about many files at once. After this long it has loaded the first answer.
@@ -66,9 +66,9 @@ impl Store {
     ) -> Result<Guess> {
         let Expected { mut predecessors, largest_bytes, since } =
             self.expected(upload.repository).await;
-        let shares = predecessors.len().clamp(1, MOST_SHARES) as u64;
+        let shares = predecessors.len().clamp(1, MAX_SHARES) as u64;
         let share = self.0.settings.instalment_bytes / shares;
-        let keys: Vec<_> = (0..largest_bytes.div_ceil(share).min(MOST_INSTALMENTS))
+        let keys: Vec<_> = (0..largest_bytes.div_ceil(share).min(MAX_INSTALMENTS))
             .map(|number| Sha256::of(format!("instalment {number} of {since:?}").as_bytes()))
             .map(|label| upload.pin_key(label.as_bytes()))
             .collect();

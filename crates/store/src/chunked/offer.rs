@@ -16,9 +16,9 @@ use crate::manifest::chunks_of;
 use crate::{FileId, Pinned, RepositoryId, Result, Store};
 
 /// Each takes 48 bytes of the answer.
-const MOST_LISTED_CHUNKS: u32 = 512 << 10;
+const MAX_LISTED_CHUNKS: u32 = 512 << 10;
 /// They must fit in one pin.
-const MOST_PACKS: usize = 8192;
+const MAX_PACKS: usize = 8192;
 const LOADS_AT_ONCE: usize = 32;
 
 /// A pack, as far as a client may know it.
@@ -69,7 +69,7 @@ impl Store {
         let listed = |chunks: &ChunkSet| chunks.ranges().last().map_or(0, |last| last.end);
         let loads: Vec<_> = stretches.into_iter().map(|stretch| self.chunks_in(stretch)).collect();
         let mut loaded = stream::iter(loads).buffered(LOADS_AT_ONCE);
-        let (mut chosen, mut room) = (BTreeMap::<_, ChunkSet>::new(), MOST_LISTED_CHUNKS);
+        let (mut chosen, mut room) = (BTreeMap::<_, ChunkSet>::new(), MAX_LISTED_CHUNKS);
         while let Some(packs) = loaded.try_next().await? {
             // A long chain leaves a few chunks each in many old packs, which are the first to go.
             let mut packs: Vec<_> = packs.into_iter().collect();
@@ -77,7 +77,7 @@ impl Store {
             for (pack, chunks) in packs {
                 let earlier = chosen.get(&pack);
                 let cost = listed(&chunks).saturating_sub(earlier.map_or(0, listed));
-                if cost <= room && (earlier.is_some() || chosen.len() < MOST_PACKS) {
+                if cost <= room && (earlier.is_some() || chosen.len() < MAX_PACKS) {
                     room -= cost;
                     let all = chosen.entry(pack).or_default();
                     *all = all.union(&chunks);

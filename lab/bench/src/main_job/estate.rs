@@ -18,7 +18,7 @@ pub(crate) const TOKEN: &str = "laboratory-user-token";
 pub(crate) const USERS_FILE: &str = "users";
 
 const LEAST_FILE_BYTES: f64 = 1e6;
-const MOST_FILE_BYTES: f64 = 200e6;
+const MAX_FILE_BYTES: f64 = 200e6;
 const GIANT: &str = "giant";
 const GIANT_SHARE: f64 = 1.0 / 3.0;
 const TEAMS: usize = 15;
@@ -127,7 +127,7 @@ fn team(number: usize) -> String {
 fn chain(seed: u64, number: usize, dice: &mut Dice) -> Recipe {
     // Steps of the golden ratio spread even the first few sizes over the whole range.
     let scale = (0.7 + number as f64 * 0.618_033_988_75).fract();
-    let bytes = LEAST_FILE_BYTES * (MOST_FILE_BYTES / LEAST_FILE_BYTES).powf(scale);
+    let bytes = LEAST_FILE_BYTES * (MAX_FILE_BYTES / LEAST_FILE_BYTES).powf(scale);
     Recipe {
         precision: if dice.below(4) == 0 { Precision::Fp32 } else { Precision::Bf16 },
         overlap: Overlap::ALL[number % Overlap::ALL.len()],

@@ -11,7 +11,7 @@ use super::workload::{PUSH_SHARE, Workload};
 
 /// Ranges run from one tensor's worth to the piece that hf_transfer asks for.
 const LEAST_RANGE_BYTES: u64 = 64 << 10;
-const MOST_RANGE_BYTES: u64 = 10 << 20;
+const MAX_RANGE_BYTES: u64 = 10 << 20;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Transfer {
@@ -57,7 +57,7 @@ fn pulls(workload: &Workload, estate: &Estate, dice: &mut Dice) -> Vec<Transfer>
         let size = versions[version].size();
         let length = match dice.below(2) {
             0 => size,
-            _ => dice.log_uniform(LEAST_RANGE_BYTES, MOST_RANGE_BYTES.min(size / 2)),
+            _ => dice.log_uniform(LEAST_RANGE_BYTES, MAX_RANGE_BYTES.min(size / 2)),
         };
         let offset = dice.below(size - length);
         bytes += length as f64;
