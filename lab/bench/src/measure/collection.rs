@@ -8,14 +8,14 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use lab_cluster::Node;
 use lab_data::{Dice, Overlap, Recipe, parse_bytes};
-use lab_driver::{Protocol, Repository};
+use lab_driver::{Client, Protocol, Repository};
 use serde_json::Value;
 
 use super::new_model;
+use super::store::Store;
 use super::table::Table;
 use crate::main_job::load::pull;
 use crate::main_job::record::Outcome;
-use crate::processes::{Processes, TESSERA};
 use crate::quantile;
 
 const CHAINS: [(Overlap, u8); 4] = [
@@ -44,16 +44,19 @@ pub(crate) struct Args {
     /// The manifests of the first mark. They are then doubled, three times.
     #[arg(long, value_name = "N", default_value_t = 100)]
     manifests: usize,
+    /// Times only the marks, on etcd and Ceph.
+    #[arg(long)]
+    cluster: bool,
 }
 
 pub(crate) async fn run(args: Args) -> Result<Table> {
     let mut table = Table::default();
-    for (overlap, shared_percent) in CHAINS {
+    for (overlap, shared_percent) in CHAINS.into_iter().filter(|_| !args.cluster) {
         let chain = Recipe { overlap, shared_percent, ..Recipe::new(rand::random(), args.size) };
         let case = format!("nine in ten purged, {overlap:?}, {shared_percent}% shared");
         measure_space(&mut table, &case, chain, args.versions).await?;
     }
-    measure_marks(&mut table, args.manifests).await?;
+    measure_marks(&mut table, args.manifests, args.cluster).await?;
     Ok(table)
 }
 
@@ -107,35 +110,44 @@ fn pack_sizes(node: &Node) -> Result<BTreeMap<String, u64>> {
     Ok(sizes)
 }
 
-async fn measure_marks(table: &mut Table, fewest: usize) -> Result<()> {
-    let node = Node::start().await?;
+async fn measure_marks(table: &mut Table, fewest: usize, cluster: bool) -> Result<()> {
+    let store = Store::start(cluster).await?;
+    let (url, operator) = store.addresses();
+    let ada = Client::new(&url).token(&operator.create_token("ada").await?);
     let (mut added, mut costs) = (0, Vec::new());
     for round in 0..4 {
         let more = (fewest << round) - std::mem::replace(&mut added, fewest << round);
         let add = async |number| {
-            let model = new_model(&node, &format!("scattered-{round}-{number}")).await?;
+            let model = ada.model(&format!("ada/scattered-{round}-{number}"));
+            model.create(false).await?;
             upload_scattered(&model, more / REPOSITORIES).await
         };
         try_join_all((0..REPOSITORIES).map(add)).await?;
 
         let collect = async {
-            let mut marks = Vec::new();
+            let mut reports = Vec::new();
             for _ in 0..MARKS {
-                marks.push(node.operator.json(&["gc", "run"]).await?["mark"].take());
+                reports.push(operator.json(&["gc", "run"]).await?);
             }
-            anyhow::Ok(marks)
+            anyhow::Ok(reports)
         };
-        let (marks, used) =
-            Processes(vec![(TESSERA.into(), node.process.pid())]).meter(collect).await;
-        let marks = marks?;
-        let seconds: Result<Vec<_>> = marks.iter().map(|mark| figure(mark, "seconds")).collect();
-        let (seconds, runs) = (quantile(seconds?, 0.5), figure(&marks[0], "runs")?);
+        let (reports, used) = store.daemons().meter(collect).await;
+        let (reports, used) = (reports?, used.values().sum::<f64>() / MARKS as f64);
+        let marks: Vec<_> = reports.iter().map(|report| report["mark"].clone()).collect();
+        let (seconds, runs) = (median_seconds(&marks)?, figure(&marks[0], "runs")?);
         let manifests = figure(&marks[0], "manifests")?;
         let case = format!("a mark of {manifests} manifests");
         table.add(&case, "median seconds", seconds);
         table.add(&case, "microseconds for each manifest", seconds / manifests * 1e6);
-        table.add(&case, "processor ns for each run", used[TESSERA] / MARKS as f64 / runs * 1e9);
+        table.add(&case, "processor ns for each run", used / runs * 1e9);
+        table.add(&case, "processor ms for each manifest", used / manifests * 1e3);
         table.add(&case, "bytes read for each run", figure(&marks[0], "manifest_bytes")? / runs);
+        let (packs, whole) = (
+            ((round + 1) * REPOSITORIES as u64 * PACKS) as f64 + manifests,
+            median_seconds(&reports)?,
+        );
+        table.add(&case, "packs", packs);
+        table.add(&case, "seconds for the rest of the collection", whole - seconds);
         costs.push(seconds / manifests);
     }
     let growth = costs[costs.len() - 1] / costs[0];
@@ -158,6 +170,11 @@ async fn upload_scattered(model: &Repository, files: usize) -> Result<()> {
         upload.add_chunks(&chunks.collect::<Vec<_>>()).await?;
     }
     Ok(upload.finish().await?)
+}
+
+fn median_seconds(reports: &[Value]) -> Result<f64> {
+    let seconds: Result<Vec<_>> = reports.iter().map(|report| figure(report, "seconds")).collect();
+    Ok(quantile(seconds?, 0.5))
 }
 
 fn figure(report: &Value, name: &str) -> Result<f64> {

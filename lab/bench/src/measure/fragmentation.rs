@@ -9,15 +9,14 @@ use std::slice;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use lab_cluster::{Cluster, Node, Operator, Options, Shape};
 use lab_data::{Checkpoint, DedupCounter, Recipe, parse_bytes};
 use lab_driver::{Client, Protocol, Repository};
 
+use super::store::Store;
 use super::table::Table;
 use crate::main_job::load::pull;
 use crate::main_job::record::Outcome;
 use crate::metrics::Metrics;
-use crate::processes::{Processes, evict};
 use crate::quantile;
 
 const RANGE_BYTES: u64 = 10 << 20;
@@ -154,51 +153,4 @@ fn report(table: &mut Table, case: &str, ends: [&[Reading]; 2]) {
     let [first, last] = medians(|reading| reading.fetched_bytes);
     table.add(case, "first, stored bytes fetched / served", first).at_most(1.2);
     table.add(case, "last, stored bytes fetched / served", last).at_most(1.2);
-}
-
-enum Store {
-    Embedded(Box<Node>),
-    Cluster(Box<Cluster>),
-}
-
-impl Store {
-    async fn start(cluster: bool) -> Result<Self> {
-        if !cluster {
-            return Ok(Self::Embedded(Node::start().await?.into()));
-        }
-        let shape = Shape { nodes: 1, etcd_groups: 1, ..Shape::default() };
-        Ok(Self::Cluster(Cluster::temporary(shape, Options::default()).await?.into()))
-    }
-
-    fn addresses(&self) -> (String, Operator) {
-        match self {
-            Self::Embedded(node) => (node.url.clone(), node.operator.clone()),
-            Self::Cluster(cluster) => (cluster.describe().gateways.remove(0), cluster.operator()),
-        }
-    }
-
-    fn daemons(&self) -> Processes {
-        let pids = match self {
-            Self::Embedded(node) => vec![node.process.pid()],
-            Self::Cluster(cluster) => {
-                cluster.describe().processes.iter().filter_map(|entry| entry.pid).collect()
-            }
-        };
-        Processes(pids.into_iter().map(|pid| (String::new(), pid)).collect())
-    }
-
-    async fn make_cold(&mut self) -> Result<()> {
-        match self {
-            Self::Embedded(node) => {
-                node.process.terminate().await?;
-                evict(&node.data());
-                node.process.restart().await
-            }
-            Self::Cluster(cluster) => {
-                let node = cluster.describe().processes.pop().expect("nodes come last");
-                cluster.kill(&node.name).await?;
-                cluster.up().await
-            }
-        }
-    }
 }

@@ -19,6 +19,7 @@ mod open_streams;
 mod outage;
 mod programs;
 mod slow_uploads;
+mod store;
 mod stream;
 mod switch;
 mod table;
