@@ -3,6 +3,7 @@
 //! `journal/metadata-size.md` compares runs with and without `--bucketed`.
 
 use std::process::Command;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use lab_cluster::{Cluster, Options, Shape};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
+use tessera_metadata::engine::Engine;
 use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Record, Transaction, backup};
 use tessera_objects::{Cell, ObjectKey};
 use tessera_runtime::Timestamp;
@@ -61,46 +63,13 @@ pub(super) async fn run(Args { records, bucketed, seconds, etcd_flags }: Args) -
     let options = Options { bucketed, etcd_flags, ..Options::default() };
     let cluster = Cluster::temporary(shape, options.clone()).await?;
     let engine = EtcdEngine::connect(cluster.etcd_config()).await?;
-    let places = records.div_ceil(2 * u64::from(PARTITIONS));
-    let estate = Estate { metadata: Metadata::open(engine.clone(), PARTITIONS).await?.0, places };
+    let estate = Estate::open(engine.clone(), records).await?;
     let members = cluster.describe().processes;
     let processes =
         Processes(members.iter().filter_map(|m| Some((m.name.clone(), m.pid?))).collect());
-    let busiest = |used: std::collections::BTreeMap<_, f64>| used.into_values().fold(0.0, f64::max);
     let mut table = Table::default();
 
-    let began = Instant::now();
-    estate.load(pack_record).await?;
-    estate.load(hint).await?;
-    table.add("loading", "records a second", records as f64 / began.elapsed().as_secs_f64());
-
-    let (waits, used) = processes.meter(estate.steady(Duration::from_secs(seconds))).await;
-    let waits = waits?;
-    for (name, quantile) in
-        [("median wait, ms", 0.5), ("p99 wait, ms", 0.99), ("longest wait, ms", 1.0)]
-    {
-        table.add("steady load", name, waits[((waits.len() - 1) as f64 * quantile) as usize]);
-    }
-    table.add("steady load", "cores, busiest member", busiest(used) / seconds as f64);
-
-    for (case, write) in [("reads at saturation", false), ("read and swap at saturation", true)] {
-        let (calls, used) = processes.meter(estate.saturate(write)).await;
-        let calls = calls? as f64;
-        table.add(case, "calls a second", calls / SATURATION.as_secs_f64());
-        table.add(case, "calls per core-second, busiest member", calls / busiest(used));
-    }
-
-    let began = Instant::now();
-    let scanned = estate
-        .metadata
-        .scan_all(Key::<PackRecord>::new(Partition(0)))
-        .try_collect::<Vec<_>>()
-        .await?;
-    table.add(
-        "scanning a partition",
-        "records a second",
-        scanned.len() as f64 / began.elapsed().as_secs_f64(),
-    );
+    estate.measure(&mut table, &processes, seconds).await?;
 
     let peaks =
         processes.0.iter().map(|(_, pid)| peak_memory_bytes(*pid)).collect::<Result<Vec<_>>>()?;
@@ -114,22 +83,20 @@ pub(super) async fn run(Args { records, bucketed, seconds, etcd_flags }: Args) -
     table.add("size", "disk GiB, one member", disk_bytes / GIB);
 
     // One of the three is the leader, and one is the member that the client prefers.
-    let mut longest = 0.0_f64;
     for member in &members {
-        let freeze = async {
-            sleep(Duration::from_secs(1)).await;
-            cluster.pause(&member.name)
-        };
-        let (waits, ()) = tokio::try_join!(estate.steady(FAULT), freeze)?;
+        let role =
+            if cluster.etcd_leader(0).await? == member.name { "the leader" } else { "a follower" };
+        let longest = estate.longest_wait(async { cluster.pause(&member.name) }).await?;
+        table.add(format!("{role} frozen"), "longest wait, ms", longest).at_most(3000.0);
         cluster.resume(&member.name)?;
-        longest = longest.max(waits[waits.len() - 1]);
         sleep(FAULT).await;
     }
-    table.add("faults", "longest wait with a member frozen, ms", longest).at_most(3000.0);
-    cluster.kill(&members[0].name).await?;
+    let leader = cluster.etcd_leader(0).await?;
+    let longest = estate.longest_wait(cluster.kill(&leader)).await?;
+    table.add("the leader killed", "longest wait, ms", longest).at_most(3000.0);
     let began = Instant::now();
-    cluster.start(&members[0].name).await?;
-    table.add("faults", "seconds to restart a member", began.elapsed().as_secs_f64());
+    cluster.start(&leader).await?;
+    table.add("the leader killed", "seconds to restart it", began.elapsed().as_secs_f64());
 
     let (file, began) = (tempfile::NamedTempFile::new()?, Instant::now());
     backup::create::<PackRecord>(engine, File::create(&file).await?).await?;
@@ -144,6 +111,66 @@ pub(super) async fn run(Args { records, bucketed, seconds, etcd_flags }: Args) -
 }
 
 impl Estate {
+    async fn open(engine: Arc<dyn Engine>, records: u64) -> Result<Self> {
+        let places = records.div_ceil(2 * u64::from(PARTITIONS));
+        Ok(Self { metadata: Metadata::open(engine, PARTITIONS).await?.0, places })
+    }
+
+    /// Loads the records, and times calls on them.
+    async fn measure(&self, table: &mut Table, processes: &Processes, seconds: u64) -> Result<()> {
+        let busiest =
+            |used: std::collections::BTreeMap<_, f64>| used.into_values().fold(0.0, f64::max);
+        let began = Instant::now();
+        self.load(pack_record).await?;
+        self.load(hint).await?;
+        table.add(
+            "loading",
+            "records a second",
+            (2 * self.places * u64::from(PARTITIONS)) as f64 / began.elapsed().as_secs_f64(),
+        );
+
+        let (waits, used) = processes.meter(self.steady(Duration::from_secs(seconds))).await;
+        let waits = waits?;
+        for (name, quantile) in
+            [("median wait, ms", 0.5), ("p99 wait, ms", 0.99), ("longest wait, ms", 1.0)]
+        {
+            table.add("steady load", name, waits[((waits.len() - 1) as f64 * quantile) as usize]);
+        }
+        table.add("steady load", "cores, busiest member", busiest(used) / seconds as f64);
+
+        for (case, write) in [("reads at saturation", false), ("read and swap at saturation", true)]
+        {
+            let (calls, used) = processes.meter(self.saturate(write)).await;
+            let calls = calls? as f64;
+            table.add(case, "calls a second", calls / SATURATION.as_secs_f64());
+            table.add(case, "calls per core-second, busiest member", calls / busiest(used));
+        }
+
+        let began = Instant::now();
+        let scanned = self
+            .metadata
+            .scan_all(Key::<PackRecord>::new(Partition(0)))
+            .try_collect::<Vec<_>>()
+            .await?;
+        table.add(
+            "scanning a partition",
+            "records a second",
+            scanned.len() as f64 / began.elapsed().as_secs_f64(),
+        );
+
+        Ok(())
+    }
+
+    /// The longest wait, in milliseconds, under a steady load into which `fault` falls.
+    async fn longest_wait(&self, fault: impl Future<Output = Result<()>>) -> Result<f64> {
+        let strike = async {
+            sleep(Duration::from_secs(1)).await;
+            fault.await
+        };
+        let (waits, ()) = tokio::try_join!(self.steady(FAULT), strike)?;
+        Ok(waits[waits.len() - 1])
+    }
+
     /// Hashes rise with `place`, so that loading writes each bucket about once.
     fn key<R: Record>(&self, partition: u16, place: u64) -> Key<R> {
         let (front, rest) = (u64::MAX / self.places * place, Hash::of_chunk(&place.to_le_bytes()));

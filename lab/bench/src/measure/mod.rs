@@ -9,6 +9,7 @@ mod dashboard;
 mod dedup;
 mod engine_calls;
 mod etcd_group;
+mod failover;
 mod fragmentation;
 mod large_file;
 mod long_manifest;
@@ -61,6 +62,8 @@ enum Benchmark {
     EngineCalls(engine_calls::Args),
     /// One etcd group with its share of the full-size estate.
     EtcdGroup(etcd_group::Args),
+    /// How long each kind of call waits while an etcd member is frozen.
+    Failover(failover::Args),
     /// Cold reads of the last checkpoint of a long chain, against those of the first.
     Fragmentation(fragmentation::Args),
     /// The speed and the node's peak memory for one large file, up and down.
@@ -101,6 +104,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Dedup(args) => dedup::run(args).await?,
         Benchmark::EngineCalls(args) => engine_calls::run(args).await?,
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
+        Benchmark::Failover(args) => failover::run(args).await?,
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
         Benchmark::LargeFile(args) => large_file::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
