@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::group::{Group, PATIENCE};
+use super::group::Group;
 use super::lane::Batch;
 use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp, TxnRequest};
 use crate::engine::{Change, Entry, Verdict};
@@ -23,7 +23,7 @@ pub(crate) const MAX_TXN_OPERATIONS: usize = 1024;
 const MAX_SCANS: usize = 16;
 
 /// A long scan should not be mistaken for a frozen member, and repeated on the others.
-const SCAN_PATIENCE: Duration = Duration::from_secs(1);
+const SCAN_GRACE: Duration = Duration::from_millis(750);
 
 const KEY_PREFIX_BYTES: usize = 3;
 const VALUE_PREFIX_BYTES: usize = 17;
@@ -59,7 +59,7 @@ impl Batch for Gets {
     }
 
     async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
-        let responses = group.read(self.reads, PATIENCE).await?.into_iter();
+        let responses = group.read(self.reads, Duration::ZERO).await?.into_iter();
         let entry = |response| Ok(entries(response)?.pop().map(|(_, entry)| entry));
         let found: Vec<Result<_>> = responses.map(entry).collect();
         let answer =
@@ -87,7 +87,7 @@ impl Batch for Scans {
     }
 
     async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
-        Ok(group.read(self.0, SCAN_PATIENCE).await?.into_iter().map(entries).collect())
+        Ok(group.read(self.0, SCAN_GRACE).await?.into_iter().map(entries).collect())
     }
 }
 

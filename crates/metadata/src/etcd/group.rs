@@ -5,15 +5,20 @@
 //!
 //! Invariant (reachable): every request is conditional on the group's label, so a group that was
 //! wiped or swapped under a running node gives errors, and never "no such record".
+//!
+//! A request that was on its way to a frozen leader is never answered, and looks like a slow one. A
+//! fixed timeout would be too short for a busy group or too long for an election. So a request is
+//! taken for lost once it is *overtaken*: a later one has passed through the log.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::member::{Failure, Member};
 use super::metrics::Metrics;
@@ -24,11 +29,17 @@ use crate::{Error, Result};
 const LABEL_KEY: Bytes = Bytes::from_static(b"label");
 const NEVER_KEY: Bytes = Bytes::from_static(b"never");
 
-/// The least time that a member gets before the next is asked too.
-pub(super) const PATIENCE: Duration = Duration::from_millis(250);
+/// The least time that a request gets before it can count as overtaken.
+const PATIENCE: Duration = Duration::from_millis(250);
 
-/// How long an unanswered attempt is kept alive beside its successors.
-const ATTEMPT_LIFETIME: Duration = Duration::from_secs(8);
+/// How often an empty request is sent while none passes, and so how soon a new leader is noticed.
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What is left of any grace after an election, for the answer to a request that outlived it.
+const GRACE_AFTER_ELECTION: Duration = Duration::from_millis(50);
+
+/// How long an unanswered probe is kept alive beside its successors.
+const PROBE_LIFETIME: Duration = Duration::from_secs(8);
 
 /// The pause after a member has refused, so that a group without a leader is not hammered.
 const PAUSE: Duration = Duration::from_millis(15);
@@ -36,13 +47,25 @@ const PAUSE: Duration = Duration::from_millis(15);
 pub(super) struct Group {
     members: Vec<Member>,
     unanimous: UnanimousReads,
-    /// The member that last answered first.
+    /// The member that passed the latest request, or the next after one that failed.
     preferred: AtomicUsize,
-    /// A moving average of the time to pass through the log.
-    latency_micros: AtomicU64,
+    passed: Mutex<Passed>,
+    /// Held by the one request that probes on behalf of all that wait.
+    probing: tokio::sync::Mutex<()>,
     deadline: Duration,
     label: Bytes,
     metrics: Metrics,
+}
+
+/// What is known from the requests that have passed through the log.
+#[derive(Clone, Copy, Default)]
+struct Passed {
+    /// When the latest of them was sent.
+    sent: Option<Instant>,
+    /// Raft's count of elections.
+    term: u64,
+    /// A moving average of the time that they took.
+    latency: Duration,
 }
 
 impl Group {
@@ -54,10 +77,9 @@ impl Group {
         metrics: Metrics,
     ) -> Result<Self> {
         let preferred = AtomicUsize::new(tessera_runtime::random::<u16>().into());
-        let latency_micros = AtomicU64::new(0);
-        let (unanimous, label) = Default::default();
+        let (unanimous, passed, probing, label) = Default::default();
         let group =
-            Self { members, unanimous, preferred, latency_micros, deadline, label, metrics };
+            Self { members, unanimous, preferred, passed, probing, deadline, label, metrics };
         let proposed = format!("{place}, {:032x}", tessera_runtime::random::<u128>());
         // A group that is full refuses any request with a put in it, so the first has none.
         let label = match group.label_or(RequestOp::delete(NEVER_KEY)).await? {
@@ -82,34 +104,34 @@ impl Group {
             success: vec![otherwise],
             failure: vec![RequestOp::get(LABEL_KEY)],
         };
-        let responses = self.hedge(&request, PATIENCE).await?.responses;
+        let responses = self.insist(&request, Duration::ZERO).await?.responses;
         let found = responses.into_iter().find_map(|response| response.range?.kvs.pop());
         Ok(found.map(|found| String::from_utf8_lossy(&found.value).into()))
     }
 
-    /// Runs `reads` as of one instant. It may send them many times.
+    /// Runs `reads` as of one instant. It may send them many times, though not within `grace` of
+    /// being overtaken.
     pub(super) async fn read(
         &self,
         reads: Vec<RequestOp>,
-        patience: Duration,
+        grace: Duration,
     ) -> Result<Vec<ResponseOp>> {
         let count = reads.len();
         if let Some(response) = self.unanimous.read(&self.members, self.is_ours(), &reads).await {
             return unwrap(response, count);
         }
         self.metrics.logged_reads.inc();
-        unwrap(self.hedge(&self.wrap(reads), patience).await?, count)
+        unwrap(self.insist(&self.wrap(reads), grace).await?, count)
     }
 
     /// Puts `writes` into the log at most once. `None` means that it cannot tell whether it did.
     pub(super) async fn write(&self, writes: Vec<RequestOp>) -> Result<Option<Vec<ResponseOp>>> {
         let (count, request, began) = (writes.len(), self.wrap(writes), Instant::now());
         loop {
-            let member = self.preferred.load(Relaxed);
             let answer = tokio::select! {
                 biased;
-                answer = self.member(member).txn(request.clone()) => answer,
-                () = self.overtaken() => return Ok(None),
+                answer = self.send(self.preferred.load(Relaxed), request.clone()) => answer,
+                _ = timeout(self.deadline, self.overtaken(PATIENCE)) => return Ok(None),
             };
             match answer {
                 Ok(response) => return unwrap(response, count).map(Some),
@@ -121,69 +143,82 @@ impl Group {
                 Err(Failure::NotTaken(cause)) if began.elapsed() >= self.deadline => {
                     return Err(Error::Unavailable { cause });
                 }
-                Err(Failure::NotTaken(_)) => {
-                    let _ = self.preferred.compare_exchange(member, member + 1, Relaxed, Relaxed);
-                    sleep(PAUSE).await;
-                }
+                Err(Failure::NotTaken(_)) => sleep(PAUSE).await,
             }
         }
     }
 
-    /// Returns once a write sent now should be given up: a later request has passed through the
-    /// log and the write is still unanswered. A fixed timeout would be too short for a busy group,
-    /// or too long for a frozen member.
-    async fn overtaken(&self) {
-        sleep(self.patience(PATIENCE)).await;
-        if self.hedge(&self.wrap(Vec::new()), PATIENCE).await.is_ok() {
-            sleep(self.patience(PATIENCE)).await;
-        }
-    }
-
-    /// Asks one member after another, without giving up on those already asked.
-    async fn hedge(&self, request: &TxnRequest, patience: Duration) -> Result<TxnResponse> {
-        let mut deadline = pin!(sleep(self.deadline));
-        let mut attempts = FuturesUnordered::new();
-        let (mut next, mut next_at) = (self.preferred.load(Relaxed), Instant::now());
+    /// Sends a request again whenever it fails or is overtaken, without giving up on earlier tries.
+    async fn insist(&self, request: &TxnRequest, grace: Duration) -> Result<TxnResponse> {
+        let (mut deadline, mut attempts) = (pin!(sleep(self.deadline)), FuturesUnordered::new());
         let mut cause = "no member answered".to_owned();
         loop {
-            let member = next;
-            if Instant::now() >= next_at {
-                if !attempts.is_empty() {
-                    self.metrics.hedges.inc();
-                }
-                attempts.push(async move {
-                    let (sent, call) = (Instant::now(), self.member(member).txn(request.clone()));
-                    (member, sent, timeout(ATTEMPT_LIFETIME, call).await)
-                });
-                (next, next_at) = (member + 1, Instant::now() + self.patience(patience));
-            }
+            attempts.push(self.send(self.preferred.load(Relaxed), request.clone()));
             tokio::select! {
                 biased;
-                Some((member, sent, answer)) = attempts.next() => match answer {
-                    Ok(Ok(response)) => {
-                        self.prefer(member, sent.elapsed());
-                        return Ok(response);
+                Some(answer) = attempts.next() => match answer {
+                    Ok(response) => return Ok(response),
+                    Err(Failure::Refused(error)) => return Err(error),
+                    Err(Failure::NotTaken(why) | Failure::InDoubt(why)) => {
+                        cause = why;
+                        sleep(PAUSE).await;
                     }
-                    Ok(Err(Failure::Refused(error))) => return Err(error),
-                    Ok(Err(Failure::NotTaken(why) | Failure::InDoubt(why))) => {
-                        (cause, next_at) = (why, next_at.min(Instant::now() + PAUSE));
-                    }
-                    Err(_expired) => {}
                 },
                 () = &mut deadline => return Err(Error::Unavailable { cause }),
-                () = sleep_until(next_at) => {}
+                () = self.overtaken(grace) => drop(self.metrics.hedges.inc()),
             }
         }
     }
 
-    fn prefer(&self, member: usize, latency: Duration) {
-        self.preferred.store(member % self.members.len(), Relaxed);
-        let average = (7 * self.latency_micros.load(Relaxed) + latency.as_micros() as u64) / 8;
-        self.latency_micros.store(average, Relaxed);
+    /// Returns once a request sent now has been overtaken, and `grace` has passed since.
+    async fn overtaken(&self, grace: Duration) {
+        let (sent, before) = (Instant::now(), *self.passed.lock());
+        let slowness = (3 * before.latency).saturating_sub(PATIENCE);
+        sleep(PATIENCE + slowness).await;
+        {
+            let _turn = self.probing.lock().await;
+            if self.passed.lock().sent <= Some(sent) {
+                self.probe().await;
+            }
+        }
+        let is_same_leader = self.passed.lock().term == before.term;
+        sleep(if is_same_leader { grace + slowness } else { GRACE_AFTER_ELECTION }).await;
     }
 
-    fn patience(&self, at_least: Duration) -> Duration {
-        at_least.max(3 * Duration::from_micros(self.latency_micros.load(Relaxed)))
+    /// Sends empty requests to each member in turn, until one passes through the log.
+    async fn probe(&self) {
+        let (mut member, mut attempts) = (self.preferred.load(Relaxed), FuturesUnordered::new());
+        loop {
+            member += 1;
+            attempts.push(timeout(PROBE_LIFETIME, self.send(member, self.wrap(Vec::new()))));
+            let mut interval = pin!(sleep(PROBE_INTERVAL));
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(answer) = attempts.next() => if let Ok(Ok(_)) = answer { return },
+                    () = &mut interval => break,
+                }
+            }
+        }
+    }
+
+    /// Sends a request through the log, and learns from its fate whom to ask next.
+    async fn send(&self, member: usize, request: TxnRequest) -> Result<TxnResponse, Failure> {
+        let sent = Instant::now();
+        let response = self.member(member).txn(request).await.inspect_err(|_| {
+            let _ = self.preferred.compare_exchange(member, member + 1, Relaxed, Relaxed);
+        })?;
+        let term = response.header.as_ref().map_or(0, |header| header.raft_term);
+        let mut passed = self.passed.lock();
+        // The first answer from a new leader has timed the election, and not the log.
+        if term == passed.term {
+            passed.latency = (7 * passed.latency + sent.elapsed()) / 8;
+        }
+        if passed.sent < Some(sent) {
+            (passed.sent, passed.term) = (Some(sent), term);
+            self.preferred.store(member % self.members.len(), Relaxed);
+        }
+        Ok(response)
     }
 
     fn member(&self, number: usize) -> &Member {

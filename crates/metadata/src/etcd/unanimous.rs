@@ -95,7 +95,11 @@ mod tests {
     fn answer(&(member_id, value): &(u64, u8)) -> TxnResponse {
         let kvs = vec![KeyValue { key: vec![0], value: vec![value] }];
         let responses = vec![ResponseOp { range: Some(RangeResponse { kvs }), txn: None }];
-        TxnResponse { header: Some(ResponseHeader { member_id }), succeeded: true, responses }
+        TxnResponse {
+            header: Some(ResponseHeader { member_id, raft_term: 1 }),
+            succeeded: true,
+            responses,
+        }
     }
 
     fn is_agreed(members_and_values: &[(u64, u8)]) -> bool {
