@@ -173,6 +173,10 @@ impl Engine for BucketedEngine {
         Err(Error::Overloaded)
     }
 
+    fn glancing(&self) -> Option<Arc<dyn Engine>> {
+        Some(Arc::new(Self { inner: self.inner.glancing()?, prefixes: self.prefixes.clone() }))
+    }
+
     fn register_metrics(&self, registry: &mut Registry) {
         self.inner.register_metrics(registry);
     }

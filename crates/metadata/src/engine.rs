@@ -7,6 +7,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -105,6 +106,12 @@ pub trait Engine: Send + Sync + 'static {
     /// will be; any doubt is [`Verdict::Unknown`]. The one exception is etcd's: it applies the
     /// change that fills it, and then says that it is full.
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict>;
+
+    /// The same store through cheaper reads, if it has any, which may be of any earlier instant.
+    /// Nothing is committed through it.
+    fn glancing(&self) -> Option<Arc<dyn Engine>> {
+        None
+    }
 
     /// Adds whatever the engine counts.
     fn register_metrics(&self, _registry: &mut Registry) {}

@@ -11,7 +11,7 @@ use prometheus_client::registry::Registry;
 
 use crate::engine::{Engine, Entry};
 use crate::record::decode;
-use crate::{Key, MAX_OPERATIONS, MemoryEngine, Partition, Record, Result, Versioned};
+use crate::{Glance, Key, MAX_OPERATIONS, MemoryEngine, Partition, Record, Result, Versioned};
 
 /// How many calls one `get_many` keeps in flight.
 const CONCURRENT_READS: usize = 256;
@@ -23,6 +23,7 @@ const PAGE_RECORDS: usize = 500;
 #[derive(Clone)]
 pub struct Metadata {
     engine: Arc<dyn Engine>,
+    glancing: Arc<dyn Engine>,
     partitions: u16,
 }
 
@@ -30,7 +31,7 @@ impl Metadata {
     /// Takes an engine on trust, as a simulation does. A node calls [`Self::open`] instead.
     pub fn new(engine: Arc<dyn Engine>, partitions: u16) -> Self {
         assert!(partitions > 0, "a store has at least one partition");
-        Self { engine, partitions }
+        Self { glancing: engine.glancing().unwrap_or_else(|| engine.clone()), engine, partitions }
     }
 
     /// An empty store that forgets everything when dropped.
@@ -122,6 +123,11 @@ impl Metadata {
             Ok(Some((stream::iter(page).map(Ok), cursor)))
         });
         pages.try_flatten().boxed()
+    }
+
+    /// Cheaper reads, which are not linearizable.
+    pub fn glance(&self) -> Glance {
+        Glance(Self { engine: self.glancing.clone(), ..self.clone() })
     }
 
     /// Adds whatever the engine counts, under `metadata_`.

@@ -72,7 +72,7 @@ impl Store {
     /// The hints for some chunks, in the order asked. A failure counts as having none.
     pub(crate) async fn hints(&self, chunks: &[Hash]) -> Vec<Hint> {
         let keys: Vec<_> = chunks.iter().map(|chunk| Hint::key(self.metadata(), chunk)).collect();
-        match self.metadata().get_many(&keys).await {
+        match self.metadata().glance().get_many(&keys).await {
             Ok(hints) => hints
                 .into_iter()
                 .map(|hint| hint.map(|hint| hint.value).unwrap_or_default())
@@ -86,6 +86,10 @@ impl Store {
         let mut by_partition: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for ((chunk, offset), mut hint) in chunks.iter().zip(offsets).zip(self.hints(&chunks).await)
         {
+            // An import has claimed most of its new chunks already.
+            if hint.places == [(file, offset)] {
+                continue;
+            }
             hint.places.retain(|(other, _)| other.repository != file.repository);
             hint.places.insert(0, (file, offset));
             hint.places.truncate(PLACES_PER_HINT);

@@ -44,7 +44,7 @@ impl Store {
         }
         let note = async |key: Key<Recent>, limit, attempts| {
             for _ in 0..attempts {
-                let seen = self.metadata().get(&key).await.ok()?;
+                let seen = self.metadata().glance().get(&key).await.ok()?;
                 let mut transaction = Transaction::new(key.partition());
                 transaction.require(&key, seen.as_ref().map(|seen| seen.version));
                 let mut recent = seen.map(|seen| seen.value).unwrap_or_default();
@@ -72,7 +72,7 @@ impl Store {
     /// The repository's latest files, or if it has none, its account's.
     pub(crate) async fn recent(&self, repository: RepositoryId) -> Vec<(FileId, u64)> {
         for key in [repository.key(), self.account_key(repository)] {
-            if let Ok(Some(recent)) = self.metadata().get(&key).await {
+            if let Ok(Some(recent)) = self.metadata().glance().get(&key).await {
                 return recent.value.files;
             }
         }
@@ -135,7 +135,7 @@ impl Store {
     }
 
     async fn of_like_size(&self, key: Key<Recent>, size: u64) -> Vec<FileId> {
-        let recent = self.metadata().get(&key).await.ok().flatten();
+        let recent = self.metadata().glance().get(&key).await.ok().flatten();
         let files = recent.into_iter().flat_map(|recent| recent.value.files);
         files.filter(|&(_, other)| distance(size, other) <= 2).map(|(file, _)| file).collect()
     }

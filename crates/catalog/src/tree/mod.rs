@@ -210,8 +210,8 @@ impl Tree<'_> {
         {
             return Ok(node);
         }
-        let stored = self.catalog.metadata.get(&Node::key(self.repository, id)).await?;
-        let node = Arc::new(stored.ok_or(Error::BrokenHistory)?.value);
+        let stored = self.catalog.metadata.get_any_version(&Node::key(self.repository, id)).await?;
+        let node = Arc::new(stored.ok_or(Error::BrokenHistory)?);
         self.catalog.memory.nodes.insert(id, node.clone());
         Ok(node)
     }

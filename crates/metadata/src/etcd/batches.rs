@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::group::Group;
+use super::group::{Freshness, Group};
 use super::lane::Batch;
 use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp, TxnRequest};
 use crate::engine::{Change, Entry, Verdict};
@@ -34,14 +34,15 @@ pub(super) struct Gets {
     places: HashMap<(Partition, Bytes), usize>,
     reads: Vec<RequestOp>,
     places_by_call: Vec<Vec<usize>>,
+    freshness: Freshness,
     bytes: usize,
 }
 
 impl Batch for Gets {
-    type Call = (Partition, Vec<Bytes>);
+    type Call = (Partition, Vec<Bytes>, Freshness);
     type Answer = Result<Vec<Option<Entry>>>;
 
-    fn try_add(&mut self, (partition, keys): &Self::Call) -> bool {
+    fn try_add(&mut self, (partition, keys, freshness): &Self::Call) -> bool {
         let bytes = self.bytes + keys.iter().map(Bytes::len).sum::<usize>();
         let fits = self.reads.len() + keys.len() <= MAX_TXN_OPERATIONS && bytes <= MAX_BYTES;
         if !fits && !self.places_by_call.is_empty() {
@@ -54,12 +55,12 @@ impl Batch for Gets {
             })
         };
         self.places_by_call.push(keys.iter().map(place_of).collect());
-        self.bytes = bytes;
+        (self.bytes, self.freshness) = (bytes, self.freshness.max(*freshness));
         true
     }
 
     async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
-        let responses = group.read(self.reads, Duration::ZERO).await?.into_iter();
+        let responses = group.read(self.reads, self.freshness, Duration::ZERO).await?.into_iter();
         let entry = |response| Ok(entries(response)?.pop().map(|(_, entry)| entry));
         let found: Vec<Result<_>> = responses.map(entry).collect();
         let answer =
@@ -69,25 +70,34 @@ impl Batch for Gets {
 }
 
 #[derive(Default)]
-pub(super) struct Scans(Vec<RequestOp>);
+pub(super) struct Scans {
+    reads: Vec<RequestOp>,
+    freshness: Freshness,
+}
 
 impl Batch for Scans {
-    type Call = (Partition, Range<Bytes>, usize);
+    type Call = (Partition, Range<Bytes>, usize, Freshness);
     type Answer = Result<Vec<(Bytes, Entry)>>;
 
-    fn try_add(&mut self, (partition, range, limit): &Self::Call) -> bool {
-        if self.0.len() == MAX_SCANS {
+    fn try_add(&mut self, (partition, range, limit, freshness): &Self::Call) -> bool {
+        if self.reads.len() == MAX_SCANS {
             return false;
         }
         let (start, end) =
             (stored_key(*partition, &range.start), stored_key(*partition, &range.end));
         // etcd adds one to the limit.
-        self.0.push(RequestOp::range(start, end, (*limit).min(i32::MAX as usize) as i64));
+        self.reads.push(RequestOp::range(start, end, (*limit).min(i32::MAX as usize) as i64));
+        self.freshness = self.freshness.max(*freshness);
         true
     }
 
     async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
-        Ok(group.read(self.0, SCAN_GRACE).await?.into_iter().map(entries).collect())
+        Ok(group
+            .read(self.reads, self.freshness, SCAN_GRACE)
+            .await?
+            .into_iter()
+            .map(entries)
+            .collect())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Gets a request through an etcd group's log, whichever of its members is dead or frozen.
 //!
-//! Invariant (fresh): a read that is not [unanimous](super::unanimous) goes through the log like a
-//! write. etcd's own linearizable reads can be stale after a process is paused (etcd issue 20418).
+//! Invariant (fresh): a linearizable read that is not [unanimous](super::unanimous) goes through
+//! the log like a write. etcd's own can be stale after a process is paused (etcd issue 20418).
 //!
 //! Invariant (reachable): every request is conditional on the group's label, so a group that was
 //! wiped or swapped under a running node gives errors, and never "no such record".
@@ -43,6 +43,17 @@ const PROBE_LIFETIME: Duration = Duration::from_secs(8);
 
 /// The pause after a member has refused, so that a group without a leader is not hammered.
 const PAUSE: Duration = Duration::from_millis(15);
+
+/// How long one member gets to answer a glance.
+const GLANCE_PATIENCE: Duration = Duration::from_millis(100);
+
+/// What a read must see. A batch is as strict as the strictest call in it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Freshness {
+    #[default]
+    Glance,
+    Linearizable,
+}
 
 pub(super) struct Group {
     members: Vec<Member>,
@@ -114,14 +125,33 @@ impl Group {
     pub(super) async fn read(
         &self,
         reads: Vec<RequestOp>,
+        freshness: Freshness,
         grace: Duration,
     ) -> Result<Vec<ResponseOp>> {
         let count = reads.len();
-        if let Some(response) = self.unanimous.read(&self.members, self.is_ours(), &reads).await {
+        let success = reads.iter().cloned().map(RequestOp::of_own_copy).collect();
+        let own_copy = TxnRequest { compare: vec![self.is_ours()], success, failure: Vec::new() };
+        if freshness == Freshness::Glance
+            && let Some(response) = self.glance(&own_copy).await
+        {
+            return unwrap(response, count);
+        }
+        if let Some(response) = self.unanimous.read(&self.members, &own_copy).await {
             return unwrap(response, count);
         }
         self.metrics.logged_reads.inc();
         unwrap(self.insist(&self.wrap(reads), grace).await?, count)
+    }
+
+    /// Asks the member that takes our writes, which has therefore applied them.
+    async fn glance(&self, request: &TxnRequest) -> Option<TxnResponse> {
+        self.metrics.glances.inc();
+        let member = self.preferred.load(Relaxed);
+        match timeout(GLANCE_PATIENCE, self.member(member).txn(request.clone())).await {
+            Ok(Ok(response)) if response.succeeded => return Some(response),
+            _ => self.pass_over(member),
+        }
+        None
     }
 
     /// Puts `writes` into the log at most once. `None` means that it cannot tell whether it did.
@@ -205,9 +235,8 @@ impl Group {
     /// Sends a request through the log, and learns from its fate whom to ask next.
     async fn send(&self, member: usize, request: TxnRequest) -> Result<TxnResponse, Failure> {
         let sent = Instant::now();
-        let response = self.member(member).txn(request).await.inspect_err(|_| {
-            let _ = self.preferred.compare_exchange(member, member + 1, Relaxed, Relaxed);
-        })?;
+        let response =
+            self.member(member).txn(request).await.inspect_err(|_| self.pass_over(member))?;
         let term = response.header.as_ref().map_or(0, |header| header.raft_term);
         let mut passed = self.passed.lock();
         // The first answer from a new leader has timed the election, and not the log.
@@ -219,6 +248,10 @@ impl Group {
             self.preferred.store(member % self.members.len(), Relaxed);
         }
         Ok(response)
+    }
+
+    fn pass_over(&self, member: usize) {
+        let _ = self.preferred.compare_exchange(member, member + 1, Relaxed, Relaxed);
     }
 
     fn member(&self, number: usize) -> &Member {

@@ -12,6 +12,7 @@ pub(super) struct Metrics {
     pub(super) scans: LaneMetrics,
     pub(super) commits: LaneMetrics,
     pub(super) hedges: Counter,
+    pub(super) glances: Counter,
     pub(super) logged_reads: Counter,
 }
 
@@ -28,6 +29,11 @@ impl Metrics {
             "hedges",
             "Reads repeated because a member was slow",
             self.hedges.clone(),
+        );
+        registry.register(
+            "glances",
+            "Batches of reads that asked only one member",
+            self.glances.clone(),
         );
         registry.register("logged_reads", "Batches of reads that went through the log, because members differed or one was missing", self.logged_reads.clone());
         for (name, lane) in [("get", &self.gets), ("scan", &self.scans), ("commit", &self.commits)]

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use self::batches::{Commits, Gets, Scans};
-use self::group::Group;
+use self::group::{Freshness, Group};
 use self::lane::Lane;
 pub use self::member::EtcdTls;
 use self::member::Member;
@@ -52,8 +52,10 @@ pub struct EtcdSettings {
 }
 
 /// An [`Engine`] on etcd. Partition `p` lives in group `p` modulo the number of groups.
+#[derive(Clone)]
 pub struct EtcdEngine {
-    groups: Vec<Lanes>,
+    groups: Arc<[Lanes]>,
+    freshness: Freshness,
     metrics: Metrics,
 }
 
@@ -89,7 +91,7 @@ impl EtcdEngine {
         };
         let groups = future::try_join_all((0..settings.groups.len()).map(join)).await?;
         Ok(Arc::new(BucketedEngine::new(
-            Arc::new(Self { groups, metrics }),
+            Arc::new(Self { groups: groups.into(), freshness: Freshness::Linearizable, metrics }),
             &settings.bucketed_tables,
         )))
     }
@@ -102,7 +104,7 @@ impl EtcdEngine {
 #[async_trait]
 impl Engine for EtcdEngine {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
-        let call = self.lanes(partition).gets.call((partition, keys));
+        let call = self.lanes(partition).gets.call((partition, keys, self.freshness));
         timeout(CALL_DEADLINE, call).await.map_err(|_| too_slow())??
     }
 
@@ -116,13 +118,17 @@ impl Engine for EtcdEngine {
         if limit == 0 {
             return Ok(Vec::new());
         }
-        let call = self.lanes(partition).scans.call((partition, range, limit));
+        let call = self.lanes(partition).scans.call((partition, range, limit, self.freshness));
         timeout(CALL_DEADLINE, call).await.map_err(|_| too_slow())??
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
         let call = self.lanes(partition).commits.call((partition, change));
         timeout(CALL_DEADLINE, call).await.unwrap_or(Ok(Verdict::Unknown))
+    }
+
+    fn glancing(&self) -> Option<Arc<dyn Engine>> {
+        Some(Arc::new(Self { freshness: Freshness::Glance, ..self.clone() }))
     }
 
     fn register_metrics(&self, registry: &mut Registry) {

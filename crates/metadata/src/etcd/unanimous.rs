@@ -17,7 +17,7 @@ use tessera_runtime::fault;
 use tokio::time::{Instant, timeout_at};
 
 use super::member::Member;
-use super::wire::{Compare, RequestOp, TxnRequest, TxnResponse};
+use super::wire::{TxnRequest, TxnResponse};
 
 /// The guard runs groups of no other size.
 const GROUP_SIZE: usize = 3;
@@ -41,14 +41,11 @@ impl UnanimousReads {
     pub(super) async fn read(
         &self,
         members: &[Member],
-        condition: Compare,
-        reads: &[RequestOp],
+        request: &TxnRequest,
     ) -> Option<TxnResponse> {
         if self.suspended_until.lock().is_some_and(|until| Instant::now() < until) {
             return None;
         }
-        let success = reads.iter().cloned().map(RequestOp::of_own_copy).collect();
-        let request = TxnRequest { compare: vec![condition], success, failure: Vec::new() };
         let calls = members.iter().map(|member| member.txn(request.clone())).collect();
         let Some(answers) = hear_all(calls).await else {
             *self.suspended_until.lock() = Some(Instant::now() + SUSPENSION);

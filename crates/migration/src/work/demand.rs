@@ -69,7 +69,9 @@ impl Migration {
         }
         let partition = self.partition_of(&name);
         let (mut transaction, mut marked) = (Transaction::new(partition), Vec::new());
-        for (key, seen) in self.metadata.scan(&self.jobs_of(&name), None, MOST_JOBS_MARKED).await? {
+        for (key, seen) in
+            self.metadata.glance().scan(&self.jobs_of(&name), None, MOST_JOBS_MARKED).await?
+        {
             let job = seen.value;
             let can_hurry = match job.task {
                 Task::Strand { .. } => job.is_due() || job.is_running(),
@@ -98,7 +100,7 @@ impl Migration {
         while pause < RENEWAL * 3 {
             sleep(pause).await;
             pause += pause / 4;
-            if let Ok(Some(job)) = self.metadata.get(&lease.key).await {
+            if let Ok(Some(job)) = self.metadata.glance().get(&lease.key).await {
                 lease.note(&job.value);
             }
         }

@@ -147,7 +147,7 @@ impl Migration {
             .map(|lane| (lane % lanes).to_be_bytes())
             .map(|lane| Key::new(self.metadata.partition_of(&lane)).with(lane))
             .collect();
-        let seen = self.metadata.get_many(&keys).await?;
+        let seen = self.metadata.glance().get_many(&keys).await?;
         let changed = self.recent_control().await?.changed;
         let now = Timestamp::now();
         let earliest =

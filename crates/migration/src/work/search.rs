@@ -164,7 +164,8 @@ impl<'a> Search<'a> {
     }
 
     async fn due_notices(&self, after: Option<&Key<Notice>>) -> Result<Vec<Versioned<Notice>>> {
-        let page = self.migration.metadata.scan(&Key::new(HOME), after, PAGE_NOTICES).await?;
+        let page =
+            self.migration.metadata.glance().scan(&Key::new(HOME), after, PAGE_NOTICES).await?;
         let now = Timestamp::now();
         Ok(page.into_iter().map(|(_, notice)| notice).filter(|it| it.value.due <= now).collect())
     }

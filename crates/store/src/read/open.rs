@@ -86,13 +86,19 @@ impl Store {
         let packs = &self.0.reading.packs.0;
         match packs.get(pack) {
             Some(open) => Ok(open),
-            None => {
-                let load = self.with_current_object(pack, |record, route| {
-                    self.load_table(pack, record, route)
-                });
-                Box::pin(packs.get_or_insert_async(pack, load)).await
-            }
+            None => Box::pin(packs.get_or_insert_async(pack, self.find_table(pack))).await,
         }
+    }
+
+    /// A table from an old record is no worse than one that has been in the cache for as long.
+    async fn find_table(&self, pack: &Hash) -> Result<Arc<OpenPack>> {
+        let key = PackRecord::key(self.metadata(), pack);
+        if let Ok(Some(record)) = self.metadata().glance().get(&key).await
+            && let Ok(open) = self.load_table(pack, record.value, Route::Cached).await
+        {
+            return Ok(open);
+        }
+        self.with_current_object(pack, |record, route| self.load_table(pack, record, route)).await
     }
 
     /// Spares the first reader of a pack that this node has just published a fetch of its table.

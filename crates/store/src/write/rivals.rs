@@ -84,7 +84,7 @@ impl<'a> Rivals<'a> {
     pub(super) async fn claim(&self, chunks: &[(Hash, u64)], ended: &mut Ended) -> Result<bool> {
         let metadata = self.store.metadata();
         let keys: Vec<_> = chunks.iter().map(|(chunk, _)| Hint::key(metadata, chunk)).collect();
-        let hints = metadata.get_many(&keys).await?;
+        let hints = metadata.glance().get_many(&keys).await?;
         for (other, _) in hints.iter().flatten().flat_map(|hint| &hint.value.places) {
             if *other != self.file && !ended.contains(other) && self.wait_for(*other).await? {
                 ended.insert(*other);

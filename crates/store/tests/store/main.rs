@@ -5,5 +5,6 @@ mod crowding;
 mod damage;
 mod deduplication;
 mod fixture;
+mod glances;
 mod ranges;
 mod refusals;

@@ -3,9 +3,11 @@
 use anyhow::Result;
 use futures::future;
 use lab_cluster::{Cluster, Options, Shape};
-use tessera_metadata::{Error, EtcdEngine, EtcdSettings, EtcdTls, conformance};
+use tessera_metadata::{
+    Error, EtcdEngine, EtcdSettings, EtcdTls, Key, Metadata, Partition, conformance,
+};
 
-use crate::{MEMBERS, Notebook, ONE_ETCD_GROUP};
+use crate::{MEMBERS, Note, Notebook, ONE_ETCD_GROUP};
 
 #[tokio::test]
 async fn three_groups_conform_and_know_their_places() -> Result<()> {
@@ -195,5 +197,23 @@ async fn a_group_at_its_quota_says_that_it_is_full_and_still_answers_reads() -> 
     assert!(matches!(refusal.downcast_ref(), Some(Error::Full)), "{refusal}");
     assert!(notebook.has("early").await?);
     assert!(Notebook::open(&cluster).await?.has("early").await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_glance_finds_an_old_record_whichever_member_is_frozen() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let settings = EtcdSettings { bucketed_tables: vec!["note".into()], ..cluster.etcd_config() };
+    let notebook = Notebook(Metadata::new(EtcdEngine::connect(settings).await?, 1));
+    let (glance, table) = (notebook.0.glance(), Key::<Note>::new(Partition(0)));
+    let key = table.clone().with("old");
+    notebook.write("old").await?;
+    for member in MEMBERS {
+        // A member may lag for any time, but not for ever.
+        while glance.get(&key).await?.is_none() {}
+        cluster.pause(member)?;
+        while glance.scan(&table, None, 2).await?.len() != 1 {}
+        cluster.resume(member)?;
+    }
     Ok(())
 }

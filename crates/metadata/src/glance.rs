@@ -1,0 +1,42 @@
+//! Reads that may be out of date, for what only spares work. On etcd they ask one member, not three.
+//!
+//! Invariant (fresh): no promise rests on a glance. It may show the store as it was at any earlier
+//! time, even before a write that the same node has seen acknowledged.
+
+use crate::{Key, Metadata, Record, Result, Versioned};
+
+/// The store as it was at some time, usually a moment ago. It cannot be written.
+pub struct Glance(pub(crate) Metadata);
+
+impl Glance {
+    /// Like [`Metadata::get`].
+    pub async fn get<R: Record>(&self, key: &Key<R>) -> Result<Option<Versioned<R>>> {
+        self.0.get(key).await
+    }
+
+    /// Like [`Metadata::get_many`].
+    pub async fn get_many<R: Record>(&self, keys: &[Key<R>]) -> Result<Vec<Option<Versioned<R>>>> {
+        self.0.get_many(keys).await
+    }
+
+    /// Like [`Metadata::scan`].
+    pub async fn scan<R: Record>(
+        &self,
+        prefix: &Key<R>,
+        after: Option<&Key<R>>,
+        limit: usize,
+    ) -> Result<Vec<(Key<R>, Versioned<R>)>> {
+        self.0.scan(prefix, after, limit).await
+    }
+}
+
+impl Metadata {
+    /// Any version that a record has had. `None` means that it has none now.
+    pub async fn get_any_version<R: Record>(&self, key: &Key<R>) -> Result<Option<R>> {
+        let found = match self.glance().get(key).await? {
+            None => self.get(key).await?,
+            found => found,
+        };
+        Ok(found.map(|found| found.value))
+    }
+}
