@@ -67,6 +67,7 @@ struct Shared {
     settings: Settings,
     reading: read::Reading,
     memory: write::Memory,
+    leads: write::Leads,
     metrics: metrics::Metrics,
 }
 
@@ -81,6 +82,7 @@ impl Store {
                 settings.block_cache_bytes,
                 settings.disk_cache.clone(),
             ),
+            leads: write::Leads::default(),
             metrics: metrics::Metrics::default(),
             metadata,
             objects,

@@ -184,7 +184,7 @@ impl<'a> Finder<'a> {
     }
 
     /// Pins packs, then checks them, and then lets the write use them. False if any is damaged.
-    async fn learn(
+    pub(super) async fn learn(
         &mut self,
         in_use: &BTreeMap<Hash, ChunkSet>,
         known: &mut Known,

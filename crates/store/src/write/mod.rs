@@ -13,6 +13,7 @@
 
 mod body;
 mod cap;
+mod convoy;
 mod cut;
 mod filling;
 mod finder;
@@ -26,9 +27,12 @@ mod spool;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use tessera_chunking::{Hash, Sha256, TreeHasher};
+use tessera_formats::ChunkSet;
 use tessera_runtime::Timestamp;
 use tokio::sync::mpsc;
 
+pub(crate) use self::convoy::Leads;
+use self::convoy::{Convoy, Stored};
 pub(crate) use self::cut::Chunk;
 use self::cut::Cut;
 pub(crate) use self::filling::Filling;
@@ -50,6 +54,8 @@ const EMBEDDED_BYTES: u64 = 2 << 10;
 const CLAIMING_BYTES: u64 = 512 << 10;
 /// Chunks are placed this much at a time, so a hint also helps the chunks just before it.
 const WINDOW_BYTES: usize = 8 << 20;
+/// How many other uploads one window may wait for.
+const MOST_LEADERS: usize = 16;
 
 /// What the sender says of a file. Both are checked against the bytes.
 #[derive(Clone, Copy, Debug)]
@@ -122,12 +128,14 @@ impl Store {
     ) -> Result<(Sha256, Root)> {
         // An import needs none: the legacy hub keeps its copy until `verify` has read ours back.
         let inspects = self.0.settings.inspect_reused && options.origin == Origin::User;
+        let stored = Stored::default();
         let mut writer = Writer {
             store: self,
             inspector: inspects.then(Inspector::default),
+            convoy: (options.origin == Origin::User).then(|| Convoy::new(&self.0.leads, &stored)),
             known: Known::default(),
             finder: Finder::new(self, pins, claim.size, &options.like, rivals),
-            packer: Packer::new(self, pins),
+            packer: Packer::new(self, pins, &stored),
             tree: TreeHasher::new(),
             samples: Samples::default(),
             offset: 0,
@@ -140,13 +148,16 @@ impl Store {
         claim.check_sha256(sha256)?;
 
         let Writer { mut known, inspector, finder, packer, tree, samples, .. } = writer;
+        let ordinal = packer.flushed;
         let (runs, last) = packer.finish(&mut known).await?;
         let (last_pack, _memory) = last.unzip();
+        let last_hash = last_pack.as_ref().map(|pack| (ordinal, pack.hash));
         let draft =
             Draft { last_pack, ..Draft::new(runs, claim.size, tree.file_hash(), options.inline)? };
         let file = FileId { repository: pins.repository, sha256 };
         let commit = async {
             let secured = self.secure(pins.repository, pins.upload, draft).await?;
+            stored.send_modify(|all| all.extend(last_hash));
             self.inspect(&inspector.unwrap_or_default().suspects).await.ok();
             self.make_root(secured, &sha256, options.origin).await
         };
@@ -190,6 +201,7 @@ impl Store {
 struct Writer<'a> {
     store: &'a Store,
     inspector: Option<Inspector>,
+    convoy: Option<Convoy<'a>>,
     known: Known,
     finder: Finder<'a>,
     packer: Packer<'a>,
@@ -218,6 +230,7 @@ impl Writer<'_> {
             return Ok(());
         }
         self.finder.look_for(&window, self.offset, &mut self.known).await?;
+        self.follow_others(&window).await?;
         if let Some(inspector) = &mut self.inspector {
             inspector.look_at(self.store, &window, &mut self.known).await;
         }
@@ -227,5 +240,31 @@ impl Writer<'_> {
             self.offset += chunk.plain.len() as u64;
         }
         self.packer.place(window, &mut self.known).await
+    }
+
+    /// Learns the packs into which other uploads are putting this window's chunks.
+    async fn follow_others(&mut self, window: &[Chunk]) -> Result<()> {
+        let convoy = self.convoy.as_mut().filter(|_| self.store.0.memory.is_plentiful());
+        let (Some(convoy), known) = (convoy, &mut self.known) else { return Ok(()) };
+        for _ in 0..MOST_LEADERS {
+            let hashes = window.iter().map(|chunk| chunk.hash);
+            let unknown: Vec<_> = hashes.filter(|hash| known.place_of(hash).is_none()).collect();
+            let Some((chunk, mut lead)) = convoy.claim(&unknown, self.packer.flushed) else {
+                break;
+            };
+            // Whoever waits has nothing left to store, so no two wait for each other.
+            self.packer.flush(known).await?;
+            for _ in 0..2 {
+                if known.place_of(&chunk).is_none()
+                    && let Some(pack) = convoy.next_pack(&mut lead, self.offset).await
+                {
+                    self.finder.learn(&[(pack, ChunkSet::new())].into(), known).await.ok();
+                }
+            }
+            if known.place_of(&chunk).is_none() {
+                break;
+            }
+        }
+        Ok(())
     }
 }

@@ -10,6 +10,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Chunk;
 use super::cap::Cap;
+use super::convoy::Stored;
 use super::filling::{Filling, Held};
 use super::known::{Known, Place, Slot};
 use crate::pin::Pins;
@@ -29,13 +30,17 @@ pub(super) struct Packer<'a> {
     unlisted: Vec<(Place, u32)>,
     runs: ManifestBuilder,
     storing: VecDeque<AbortOnDropHandle<Result<()>>>,
+    /// How many packs have been handed over to be stored, which is the open one's ordinal.
+    pub(super) flushed: usize,
+    stored: &'a Stored,
 }
 
 impl<'a> Packer<'a> {
-    pub(super) fn new(store: &'a Store, pins: &'a Pins) -> Self {
+    pub(super) fn new(store: &'a Store, pins: &'a Pins, stored: &'a Stored) -> Self {
         let runs = ManifestBuilder::new();
         let cap = Cap::new(store.0.settings.rewrite_percent);
-        Self { store, pins, cap, open: None, unlisted: Vec::new(), runs, storing: VecDeque::new() }
+        let (open, unlisted, storing, flushed) = Default::default();
+        Self { store, pins, cap, open, unlisted, runs, storing, flushed, stored }
     }
 
     /// Lists a window's chunks, packing those that have no place yet.
@@ -90,14 +95,18 @@ impl<'a> Packer<'a> {
     }
 
     /// Closes the open pack, if there is one, and stores it in a task of its own.
-    async fn flush(&mut self, known: &mut Known) -> Result<()> {
+    pub(super) async fn flush(&mut self, known: &mut Known) -> Result<()> {
         let Some((pack, memory)) = self.close(known).await? else { return Ok(()) };
         self.wait_until_storing(PACKS_IN_FLIGHT - 1).await?;
         let (store, pin) = (self.store.clone(), self.pins.next());
+        let (stored, ordinal) = (self.stored.clone(), self.flushed);
+        self.flushed += 1;
         self.storing.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
             let _memory = memory;
             store.pin(&pin, Pinned::Packs(vec![pack.hash])).await?;
-            store.store_pinned(&pack).await
+            store.store_pinned(&pack).await?;
+            stored.send_modify(|all| _ = all.insert(ordinal, pack.hash));
+            Ok(())
         })));
         Ok(())
     }

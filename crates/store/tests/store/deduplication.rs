@@ -1,11 +1,16 @@
 //! Whole files find their earlier chunks.
 
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
 use tessera_chunking::Sha256;
-use tessera_store::{Pin, Settings};
+use tessera_store::{Pin, Settings, WriteOptions};
 
 use crate::fixture::{
-    MIB, assert_reads, cold, counter, edited, noise, read, records, repository, store, store_with,
-    unique_bytes, write,
+    MIB, assert_reads, claim, cold, counter, edited, noise, read, records, repository, store,
+    store_with, unique_bytes, write,
 };
 
 #[tokio::test]
@@ -38,6 +43,43 @@ async fn purging_the_newest_sharer_does_not_hide_an_older_one() {
     store.purge(second, &[Sha256::of(&file)]).await.unwrap();
     write(&store, repository("c"), &edited(&file, 0..10, 2)).await;
     assert!(unique_bytes(&store).await < 4 * MIB + MIB / 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn like_files_that_arrive_together_are_stored_once() {
+    let store = store_with(Settings { pack_bytes: 20 << 20, ..Settings::default() });
+    let mut files = vec![noise(0, 48 * MIB)];
+    for version in 1..5 {
+        let start = version * 9 * MIB;
+        files.push(edited(&files[version - 1], start..start + 4 * MIB, version as u64));
+    }
+    let owner = repository("a");
+    let roots = join_all(files.iter().map(|file| write(&store, owner, file))).await;
+    for (root, file) in roots.iter().zip(&files) {
+        assert_reads(&store, root, file).await;
+    }
+    let (kept, exact) = (unique_bytes(&store).await, 64 * MIB);
+    println!("{} of exact", kept as f64 / exact as f64);
+    assert!(kept < exact * 3 / 2, "{} MiB were kept", kept / MIB);
+    assert!(records::<Pin>(&store).await.is_empty());
+}
+
+#[tokio::test]
+async fn an_upload_does_not_wait_for_ever_for_a_like_one_that_has_stalled() {
+    let (store, file) = (store(), noise(1, 32 * MIB));
+    let begun = stream::iter([Ok::<_, Infallible>(Bytes::copy_from_slice(&file[..20 * MIB]))]);
+    let body = begun.chain(stream::pending());
+    let stalled = store.write(repository("a"), claim(&file), WriteOptions::default(), body);
+    let second = async {
+        while counter(&store, "new_bytes") == 0 {
+            tokio::task::yield_now().await;
+        }
+        write(&store, repository("b"), &file).await
+    };
+    tokio::select! {
+        _ = stalled => unreachable!("its body never ends"),
+        root = second => assert_reads(&store, &root, &file).await,
+    }
 }
 
 #[tokio::test]
