@@ -13,6 +13,7 @@ use tessera_catalog::{CommitId, Repository};
 use tessera_chunking::{Hash, Sha256};
 use tessera_migration::FailedHash;
 use tessera_store::{FileId, Purged, RepositoryId, Retired, Root};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use crate::{Hub, Result, hold};
@@ -21,6 +22,7 @@ use crate::{Hub, Result, hold};
 pub(crate) const DELETION_DELAY: Duration = Duration::from_secs(1);
 /// While metadata takes longer than this to answer, downloads go on with what they knew.
 const RECHECK_PATIENCE: Duration = Duration::from_millis(100);
+const MOST_SLOW_CHECKS: usize = 256;
 const SERVED_FILES: usize = 50_000;
 
 /// Where a file's bytes are.
@@ -51,6 +53,7 @@ pub(crate) struct Served {
     /// A file hash means the same bytes for ever.
     aliases: Cache<(RepositoryId, Hash), Sha256>,
     deletions: AtomicU64,
+    slow_checks: Arc<Semaphore>,
 }
 
 /// The moment before a read of metadata began.
@@ -69,6 +72,7 @@ impl Default for Served {
             commits: Cache::new(SERVED_FILES),
             aliases: Cache::new(SERVED_FILES),
             deletions: AtomicU64::new(0),
+            slow_checks: Semaphore::new(MOST_SLOW_CHECKS).into(),
         }
     }
 }
@@ -195,13 +199,16 @@ impl Hub {
         match self.served.roots.get(&file) {
             Some((root, sighting)) if self.served.is_recent(sighting) => Ok(Standing::Rooted(root)),
             Some((root, _)) => {
-                // A slow check goes on without us, or slow metadata would never end a purged file.
                 let hub = self.clone();
-                let check = tokio::spawn(async move { hub.check(file).await });
-                match timeout(RECHECK_PATIENCE, check).await {
-                    Ok(Ok(Ok(checked))) => Ok(checked),
-                    _ => Ok(Standing::Rooted(root)),
+                let mut check = Box::pin(async move { hub.check(file).await });
+                let checked = timeout(RECHECK_PATIENCE, &mut check).await;
+                // A slow check goes on without us, or slow metadata would never end a purged file.
+                if checked.is_err()
+                    && let Ok(place) = self.served.slow_checks.clone().try_acquire_owned()
+                {
+                    tokio::spawn(async move { (check.await, place) });
                 }
+                Ok(checked.ok().and_then(Result::ok).unwrap_or(Standing::Rooted(root)))
             }
             None => hold(|| self.check(file)).await,
         }
