@@ -34,19 +34,24 @@ impl Chunker {
 
     /// Takes the next bytes of the file, and appends the chunks that they complete.
     pub fn push(&mut self, mut input: Bytes, chunks: &mut Vec<Bytes>) {
-        while let Some(cut) = self.find_cut(&input) {
-            let end = input.split_to(cut);
-            if self.carried.is_empty() {
-                chunks.push(end);
-            } else {
-                self.carried.extend_from_slice(&end);
-                chunks.push(std::mem::take(&mut self.carried).freeze());
+        chunks.extend(std::iter::from_fn(|| self.next(&mut input)));
+    }
+
+    /// Takes bytes from `input` up to the next boundary, or all of them if there is none.
+    pub(crate) fn next(&mut self, input: &mut Bytes) -> Option<Bytes> {
+        let Some(cut) = self.find_cut(input) else {
+            if !input.is_empty() {
+                self.carried.reserve(MAX_CHUNK_BYTES - self.carried.len());
+                self.carried.extend_from_slice(&std::mem::take(input));
             }
+            return None;
+        };
+        let end = input.split_to(cut);
+        if self.carried.is_empty() {
+            return Some(end);
         }
-        if !input.is_empty() {
-            self.carried.reserve(MAX_CHUNK_BYTES - self.carried.len());
-            self.carried.extend_from_slice(&input);
-        }
+        self.carried.extend_from_slice(&end);
+        Some(std::mem::take(&mut self.carried).freeze())
     }
 
     /// Ends the file, and gives its last chunk unless it ended on a boundary.

@@ -20,6 +20,9 @@
 mod chunker;
 mod digest;
 mod hash;
+#[cfg(target_arch = "x86_64")]
+mod paired;
+mod predict;
 mod sha256;
 mod tree;
 #[cfg(target_arch = "x86_64")]
@@ -28,5 +31,6 @@ mod wide;
 pub use chunker::{Chunker, MAX_CHUNK_BYTES, MIN_CHUNK_BYTES};
 pub use digest::ParseHashError;
 pub use hash::{Hash, verification_hash};
+pub use predict::Predictor;
 pub use sha256::{Sha256, Sha256Hasher};
 pub use tree::TreeHasher;

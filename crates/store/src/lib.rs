@@ -68,6 +68,7 @@ struct Shared {
     reading: read::Reading,
     memory: write::Memory,
     leads: write::Leads,
+    digests: write::Digests,
     metrics: metrics::Metrics,
 }
 
@@ -83,6 +84,7 @@ impl Store {
                 settings.disk_cache.clone(),
             ),
             leads: write::Leads::default(),
+            digests: write::Digests::default(),
             metrics: metrics::Metrics::default(),
             metadata,
             objects,

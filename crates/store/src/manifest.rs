@@ -53,7 +53,8 @@ impl Draft {
                 Built::Inline(page) => (Manifest::Inline(page.into()), None),
                 Built::Paged(pack) => (Manifest::Paged(pack.hash), Some(pack)),
             };
-        let root = Root { size, file_hash, manifest, inline, created: Timestamp::now() };
+        let created = Timestamp::now();
+        let root = Root { size, file_hash, is_cut_here: false, manifest, inline, created };
         Ok(Self { pages, ..Self::of(root) })
     }
 }

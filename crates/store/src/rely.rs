@@ -210,6 +210,7 @@ impl Store {
                 if self.heal(earlier, &secured.root).await? {
                     root.manifest = earlier.manifest.clone();
                     root.file_hash = earlier.file_hash;
+                    root.is_cut_here = earlier.is_cut_here;
                 }
                 root.created = earlier.created;
                 root.inline &= earlier.inline;

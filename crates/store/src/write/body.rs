@@ -1,5 +1,6 @@
 //! Reads a body that must have a stated length, no faster than there is memory for it.
 
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -24,7 +25,7 @@ pub(super) type Payer<'a> = (&'a Memory, Origin);
 /// The unit that passes between stages.
 #[derive(Clone)]
 pub(super) struct Block {
-    pub(super) pieces: Vec<Bytes>,
+    pub(super) pieces: VecDeque<Bytes>,
     pub(super) room: Arc<Room>,
 }
 
@@ -55,8 +56,8 @@ pub(super) async fn gather(
         received += rest.len() as u64;
         check_size(received, size, false)?;
         while !rest.is_empty() {
-            open.add(rest.split_to(rest.len().min(BLOCK_BYTES - open.bytes)), payer).await;
-            if open.bytes == BLOCK_BYTES || open.room.is_wanted_back {
+            open.add(rest.split_to(rest.len().min((BLOCK_BYTES * *super::cut::X_BLOCK) - open.bytes)), payer).await;
+            if open.bytes == BLOCK_BYTES * *super::cut::X_BLOCK || open.room.is_wanted_back {
                 send(open.close()).await;
                 open = OpenBlock::new();
             }
@@ -120,6 +121,6 @@ impl OpenBlock {
 
     fn close(mut self) -> Block {
         self.pieces.push(self.small.freeze());
-        Block { pieces: self.pieces, room: self.room.into() }
+        Block { pieces: self.pieces.into(), room: self.room.into() }
     }
 }

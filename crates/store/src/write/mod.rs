@@ -15,12 +15,14 @@ mod body;
 mod cap;
 mod convoy;
 mod cut;
+mod digest;
 mod filling;
 mod finder;
 mod inspector;
 mod known;
 mod memory;
 mod packer;
+mod predecessor;
 mod rivals;
 mod spool;
 
@@ -35,6 +37,7 @@ pub(crate) use self::convoy::Leads;
 use self::convoy::{Convoy, Stored};
 pub(crate) use self::cut::Chunk;
 use self::cut::Cut;
+pub(crate) use self::digest::Digests;
 pub(crate) use self::filling::Filling;
 use self::finder::Finder;
 use self::inspector::Inspector;
@@ -140,9 +143,11 @@ impl Store {
             samples: Samples::default(),
             offset: 0,
         };
-        let (chunks, cut) = mpsc::channel(cut::MOST_BLOCKS_AHEAD);
+        let predecessor =
+            options.like.first().map(|&sha256| FileId { repository: pins.repository, sha256 });
+        let (chunks, cut) = mpsc::channel(cut::most_blocks_ahead());
         let (sha256, ()) = futures::try_join!(
-            cut::cut(body, claim.size, (&self.0.memory, options.origin), chunks),
+            cut::cut(self, body, claim.size, options.origin, predecessor, chunks),
             writer.place_all(cut)
         )?;
         claim.check_sha256(sha256)?;
@@ -152,8 +157,9 @@ impl Store {
         let (runs, last) = packer.finish(&mut known).await?;
         let (last_pack, _memory) = last.unzip();
         let last_hash = last_pack.as_ref().map(|pack| (ordinal, pack.hash));
-        let draft =
+        let mut draft =
             Draft { last_pack, ..Draft::new(runs, claim.size, tree.file_hash(), options.inline)? };
+        draft.root.is_cut_here = true;
         let file = FileId { repository: pins.repository, sha256 };
         let commit = async {
             let secured = self.secure(pins.repository, pins.upload, draft).await?;
@@ -183,6 +189,7 @@ impl Store {
         let root = Root {
             size: claim.size,
             file_hash: TreeHasher::from_iter(only_chunk).file_hash(),
+            is_cut_here: true,
             manifest: Manifest::Embedded(bytes),
             inline: options.inline,
             created: Timestamp::now(),

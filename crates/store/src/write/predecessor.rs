@@ -1,0 +1,38 @@
+//! Tells the cutting of a file which chunks its predecessor has around the same offset.
+//!
+//! They only spare a search for boundaries, so nothing is pinned, and a failure costs only time.
+
+use std::time::Duration;
+
+use tessera_chunking::Hash;
+
+use crate::{FileId, Root, Store};
+
+/// How far the files may have shifted against each other, and how often more is learned.
+const REACH_BYTES: u64 = 128 << 20;
+const TIME_LIMIT: Duration = Duration::from_secs(2);
+
+pub(super) struct Predecessor<'a> {
+    store: &'a Store,
+    root: Root,
+    next_offset: u64,
+}
+
+impl<'a> Predecessor<'a> {
+    /// Nothing, unless the file is there and we cut it ourselves: a client may cut anywhere.
+    pub(super) async fn open(store: &'a Store, file: FileId) -> Option<Self> {
+        let root = store.root(file.repository, &file.sha256).await.ok()??;
+        root.is_cut_here.then_some(Self { store, root, next_offset: 0 })
+    }
+
+    /// Its chunks around `offset`, if the last ones no longer reach far enough.
+    pub(super) async fn chunks_near(&mut self, offset: u64) -> Option<Vec<(Hash, u32)>> {
+        if !(self.next_offset..self.root.size).contains(&offset) {
+            return None;
+        }
+        self.next_offset = offset + REACH_BYTES;
+        let near = offset.saturating_sub(REACH_BYTES)..self.root.size.min(offset + 2 * REACH_BYTES);
+        let listing = tokio::time::timeout(TIME_LIMIT, self.store.list_chunks(&self.root, near));
+        listing.await.ok()?.ok().map(|(_, chunks)| chunks)
+    }
+}
