@@ -21,6 +21,8 @@ pub enum Error {
     Body(Arc<dyn std::error::Error + Send + Sync>),
     #[error("the upload could not wait in this node's data directory: {0}")]
     Spool(Arc<io::Error>),
+    #[error("slow uploads have used up this node's upload_disk: try again, or raise that setting")]
+    SpoolFull,
     #[error("the upload was declared as {declared} bytes, but {received} arrived")]
     WrongSize { declared: u64, received: u64 },
     #[error("the upload was declared as SHA-256 {declared}, but its bytes have {actual}")]
@@ -71,7 +73,7 @@ impl Error {
             | Self::TooFragmented(_) => ErrorKind::Invalid,
             Self::NoRoot { .. } | Self::Purged { .. } | Self::Retired => ErrorKind::NotFound,
             Self::Spool(error) if error.kind() == io::ErrorKind::StorageFull => ErrorKind::Full,
-            Self::Spool(_) | Self::UploadEnded | Self::Gone { .. } => ErrorKind::Retry,
+            Self::Spool(_) | Self::SpoolFull | Self::UploadEnded | Self::Gone { .. } => ErrorKind::Retry,
             Self::Damaged { .. } => ErrorKind::Corrupt,
         }
     }

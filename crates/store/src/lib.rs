@@ -77,7 +77,7 @@ impl Store {
     pub fn new(metadata: Metadata, objects: Objects, settings: Settings) -> Self {
         Self(Arc::new(Shared {
             reading: read::Reading::new(&settings),
-            memory: write::Memory::new(settings.upload_memory_bytes),
+            memory: write::Memory::new(settings.upload_memory_bytes, settings.upload_disk_bytes),
             blocks: BlockCache::new(
                 objects.clone(),
                 settings.block_cache_bytes,

@@ -24,6 +24,8 @@ pub struct Settings {
     pub upload_memory_bytes: u64,
     /// Where packs fill when that is short.
     pub spool_directory: PathBuf,
+    /// How much they may take there together.
+    pub upload_disk_bytes: u64,
     /// A pack is closed once its chunks hold this much, before compression.
     pub pack_bytes: u64,
     /// The fragmentation cap may store chunks again, up to this share of a whole file's new bytes.
@@ -46,6 +48,7 @@ impl Default for Settings {
             read_memory_bytes: 512 * MIB,
             upload_memory_bytes: 4096 * MIB,
             spool_directory: std::env::temp_dir(),
+            upload_disk_bytes: 16384 * MIB,
             pack_bytes: 64 * MIB,
             rewrite_percent: 0,
             inspect_reused: false,

@@ -5,6 +5,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use tessera_chunking::Hash;
 use tessera_formats::{Encoded, Pack, PackBuilder};
 use tessera_runtime::{Share, background, compute};
@@ -22,6 +23,7 @@ pub(crate) struct Filling {
     unsettled_bytes: usize,
     spare: Option<Reservation>,
     spool: Option<Spool>,
+    disk: Option<Reservation>,
 }
 
 /// The memory of a finished pack. Keep it until the pack is stored.
@@ -39,6 +41,7 @@ impl Filling {
             unsettled_bytes: 0,
             spare: None,
             spool: None,
+            disk: None,
         }
     }
 
@@ -62,6 +65,9 @@ impl Filling {
     pub(crate) async fn move_to_disk(&mut self) -> Result<()> {
         let (store, spool, chunks) =
             (self.store.clone(), self.spool.take(), self.builder.take_stored());
+        if !store.0.memory.take_disk(chunks.iter().map(Bytes::len).sum(), &mut self.disk) {
+            return Err(Error::SpoolFull);
+        }
         let write = move || {
             let mut spool =
                 spool.map_or_else(|| Spool::create(&store.0.settings.spool_directory), Ok)?;
@@ -80,7 +86,7 @@ impl Filling {
         if !self.stay_in_memory() {
             self.move_to_disk().await?;
         }
-        let Self { store, mut builder, spare, spool, .. } = self;
+        let Self { store, mut builder, spare, spool, disk: _disk, .. } = self;
         let mut loading = None;
         if let Some(spool) = spool {
             loading = Some(store.0.memory.wait_for_loading(upload, spool.bytes()).await);

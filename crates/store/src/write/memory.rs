@@ -8,6 +8,9 @@
 //! | spare | windows and packs that are filling, for as long as the sender takes | does with the other two, and the disk |
 //! | passing | one piece of a body, until it is in a pack | waits, and so does its sender |
 //! | loading | a pack that filled on disk, until it is stored | waits |
+//!
+//! The disk has a quota, which senders keep too, so nobody waits for that either: an upload with
+//! neither spare memory nor disk is refused. Slow ones leave memory first, and so are refused first.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +34,7 @@ pub(crate) type Reservation = OwnedSemaphorePermit;
 pub(crate) struct Memory {
     spare: Arc<Semaphore>,
     spare_bytes: usize,
+    disk: Arc<Semaphore>,
     passing: Arc<Semaphore>,
     passing_bytes: usize,
     loading_kib: Pool,
@@ -38,12 +42,13 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
-    pub(crate) fn new(bytes: u64) -> Self {
+    pub(crate) fn new(bytes: u64, disk_bytes: u64) -> Self {
         let eighth = (bytes as usize / 8).max(1);
         let loading_kib = (2 * eighth).div_ceil(1024) as u32;
         Self {
             spare: Arc::new(Semaphore::new(5 * eighth)),
             spare_bytes: 5 * eighth,
+            disk: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS.min(disk_bytes as usize))),
             passing: Arc::new(Semaphore::new(eighth)),
             passing_bytes: eighth,
             loading_kib: Pool::with_most_for_one(loading_kib, LOADING_KIB_PER_UPLOAD),
@@ -53,14 +58,12 @@ impl Memory {
 
     /// Adds spare memory to `held`, if there is so much.
     pub(super) fn take_spare(&self, bytes: usize, held: &mut Option<Reservation>) -> bool {
-        let Ok(more) = self.spare.clone().try_acquire_many_owned(bytes as u32) else {
-            return false;
-        };
-        match held {
-            Some(held) => held.merge(more),
-            None => *held = Some(more),
-        }
-        true
+        take(&self.spare, bytes, held)
+    }
+
+    /// The same, for room on the disk.
+    pub(super) fn take_disk(&self, bytes: usize, held: &mut Option<Reservation>) -> bool {
+        take(&self.disk, bytes, held)
     }
 
     /// Whether something that has gathered only `bytes` in all this time should give its spare
@@ -90,4 +93,13 @@ impl Memory {
             .await
             .ok()
     }
+}
+
+fn take(from: &Arc<Semaphore>, bytes: usize, held: &mut Option<Reservation>) -> bool {
+    let Ok(more) = from.clone().try_acquire_many_owned(bytes as u32) else { return false };
+    match held {
+        Some(held) => held.merge(more),
+        None => *held = Some(more),
+    }
+    true
 }

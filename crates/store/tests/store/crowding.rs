@@ -102,3 +102,18 @@ async fn with_neither_memory_nor_disk_an_upload_is_told_to_try_again() {
     let written = write_as(&store, repository("a"), claim(&file), WriteOptions::default(), &file);
     assert_eq!(written.await.unwrap_err().kind(), ErrorKind::Retry);
 }
+
+#[tokio::test]
+async fn packs_on_disk_keep_to_their_quota_and_give_it_back() {
+    let upload_disk_bytes = 4 * MIB as u64;
+    let store =
+        store_with(Settings { upload_memory_bytes: 1, upload_disk_bytes, ..Settings::default() });
+    let send = async |seed, mib| {
+        let (name, chunks) = chunks(seed, mib);
+        store.receive_pack(&upload(), name, stream::iter([Ok::<_, Infallible>(chunks)])).await
+    };
+    stall_a_pack(&store, upload(), 2).await;
+    assert_eq!(send(2, 3).await.unwrap_err().kind(), ErrorKind::Retry);
+    send(3, 2).await.unwrap();
+    send(4, 2).await.unwrap();
+}

@@ -118,6 +118,7 @@ fn store_settings(settings: &Settings, engines: &Engines) -> Result<tessera_stor
         upload_memory_bytes: limits.upload_memory,
         rewrite_percent: limits.rewrite_percent,
         inspect_reused: limits.inspect_reused.unwrap_or(!engines.has_cells()),
+        upload_disk_bytes: limits.upload_disk,
         spool_directory: settings.data.clone(),
         patience: limits.patience,
         ..tessera_store::Settings::default()

@@ -133,6 +133,10 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_UPLOAD_MEMORY", value_name = "SIZE", default_value = "4GiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) upload_memory: u64,
+    /// How much those packs may take there together. Beyond it, uploads are told to try again
+    #[arg(long, env = "TESSERA_UPLOAD_DISK", value_name = "SIZE", default_value = "16GiB")]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) upload_disk: u64,
     /// How much a whole-file upload may add to its new bytes by storing scattered chunks again, so
     /// that it is read in fewer requests
     #[arg(long, env = "TESSERA_REWRITE_PERCENT", value_name = "PERCENT", default_value = "0")]
