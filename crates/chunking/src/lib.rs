@@ -20,8 +20,6 @@
 mod chunker;
 mod digest;
 mod hash;
-#[cfg(target_arch = "x86_64")]
-mod paired;
 mod predict;
 mod sha256;
 mod tree;

@@ -4,7 +4,9 @@
 //! what is being read, and leaves the whole pack for its sync, behind which other syncs then wait.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
+
+use tessera_runtime::Buffer;
 
 use crate::Payload;
 
@@ -17,25 +19,24 @@ const LEAST_DIRECT_BYTES: usize = 256 << 10;
 /// Writes `payload` to an empty file. The caller must still sync it.
 pub(crate) fn write(file: &mut File, payload: &Payload) -> io::Result<()> {
     let total = payload.content_length();
-    let mut buffer = Vec::<u8>::with_capacity(total.min(STEP_BYTES) + SECTOR_BYTES);
+    let step_bytes = total.min(STEP_BYTES).next_multiple_of(SECTOR_BYTES);
+    let mut buffer = Buffer::new(step_bytes + SECTOR_BYTES);
     let start = buffer.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
-    buffer.resize(start, 0);
+    let (step, mut filled) = (&mut buffer[start..][..step_bytes], 0);
     if total >= LEAST_DIRECT_BYTES {
         // A file system that refuses is written through the cache.
         set_direct(file, true).ok();
     }
     for mut part in payload.iter().map(|part| &part[..]) {
         while !part.is_empty() {
-            let taken;
-            (taken, part) = part.split_at(part.len().min(start + STEP_BYTES - buffer.len()));
-            buffer.extend_from_slice(taken);
-            if buffer.len() == start + STEP_BYTES {
-                write_sectors(file, &buffer[start..])?;
-                buffer.truncate(start);
+            filled += part.read(&mut step[filled..])?;
+            if filled == step_bytes {
+                write_sectors(file, step)?;
+                filled = 0;
             }
         }
     }
-    let (sectors, rest) = buffer[start..].as_chunks::<SECTOR_BYTES>();
+    let (sectors, rest) = step[..filled].as_chunks::<SECTOR_BYTES>();
     write_sectors(file, sectors.as_flattened())?;
     set_direct(file, false)?;
     file.write_all(rest)

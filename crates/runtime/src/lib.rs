@@ -19,7 +19,7 @@ pub use clock::Timestamp;
 pub use error::ErrorKind;
 pub use patience::patiently;
 pub use pool::{Pool, Share};
-pub use threads::{background, compute, set_background_niceness};
+pub use threads::{background, background_threads, compute, set_background_niceness};
 pub use throttle::Throttle;
 
 use rand::Rng;

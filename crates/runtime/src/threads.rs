@@ -14,10 +14,13 @@ use crate::simulation;
 
 static NICENESS: AtomicU8 = AtomicU8::new(0);
 
+static CORES: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
+
 /// Only its pool of blocking threads is used.
 static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_current_thread()
-        .max_blocking_threads(std::thread::available_parallelism().map_or(1, NonZero::get))
+        .max_blocking_threads(*CORES)
         .thread_name("background")
         .on_thread_start(lower_priority)
         .build()
@@ -33,6 +36,11 @@ pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
 /// reader takes, since it may be kept waiting with the lock in hand.
 pub async fn background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     if simulation::is_active() { work() } else { join(BACKGROUND.spawn_blocking(work)).await }
+}
+
+/// How much [`background`] work can run at once. A simulation must not depend on its machine.
+pub fn background_threads() -> usize {
+    if simulation::is_active() { 2 } else { *CORES }
 }
 
 /// Says how far [`background`] work gives way, from 0 to 19 as for `nice`. Call it before any.

@@ -73,7 +73,9 @@ impl Error {
             | Self::TooFragmented(_) => ErrorKind::Invalid,
             Self::NoRoot { .. } | Self::Purged { .. } | Self::Retired => ErrorKind::NotFound,
             Self::Spool(error) if error.kind() == io::ErrorKind::StorageFull => ErrorKind::Full,
-            Self::Spool(_) | Self::SpoolFull | Self::UploadEnded | Self::Gone { .. } => ErrorKind::Retry,
+            Self::Spool(_) | Self::SpoolFull | Self::UploadEnded | Self::Gone { .. } => {
+                ErrorKind::Retry
+            }
             Self::Damaged { .. } => ErrorKind::Corrupt,
         }
     }

@@ -68,7 +68,8 @@ struct Shared {
     reading: read::Reading,
     memory: write::Memory,
     leads: write::Leads,
-    digests: write::Digests,
+    /// Each whole file that is being cut holds a clone.
+    bodies: Arc<()>,
     metrics: metrics::Metrics,
 }
 
@@ -84,7 +85,7 @@ impl Store {
                 settings.disk_cache.clone(),
             ),
             leads: write::Leads::default(),
-            digests: write::Digests::default(),
+            bodies: Arc::default(),
             metrics: metrics::Metrics::default(),
             metadata,
             objects,

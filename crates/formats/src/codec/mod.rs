@@ -9,6 +9,7 @@ mod zstd;
 
 use bytes::Bytes;
 use tessera_chunking::MAX_CHUNK_BYTES;
+use tessera_runtime::Buffer;
 
 use self::sample::Shape;
 
@@ -65,9 +66,9 @@ pub fn encode(plain: &[u8]) -> Encoded {
     };
     let (codec, bytes) = if codec != Codec::Raw && is_worthwhile(stored.len(), plain.len()) {
         // Shrinking in place would give no memory back, and a pack holds its chunks for long.
-        (codec, Bytes::copy_from_slice(&stored))
+        (codec, Buffer::copy_of(&stored))
     } else {
-        (Codec::Raw, Bytes::copy_from_slice(plain))
+        (Codec::Raw, Buffer::copy_of(plain))
     };
     Encoded { codec, bytes, plain_bytes: plain.len() as u32, checksum: checksum(plain) }
 }

@@ -1,6 +1,5 @@
 //! Reads a body that must have a stated length, no faster than there is memory for it.
 
-use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -25,7 +24,7 @@ pub(super) type Payer<'a> = (&'a Memory, Origin);
 /// The unit that passes between stages.
 #[derive(Clone)]
 pub(super) struct Block {
-    pub(super) pieces: VecDeque<Bytes>,
+    pub(super) pieces: Vec<Bytes>,
     pub(super) room: Arc<Room>,
 }
 
@@ -38,12 +37,12 @@ pub(super) struct Room {
     pub(super) is_wanted_back: bool,
 }
 
-/// Sends the body to both stages, in blocks.
+/// Sends the body to each stage, in blocks.
 pub(super) async fn gather(
     body: impl Stream<Item = Result<Bytes>>,
     size: u64,
     payer: Payer<'_>,
-    stages: [mpsc::Sender<Block>; 2],
+    stages: Vec<mpsc::Sender<Block>>,
 ) -> Result<()> {
     let send = async |block: Block| {
         for stage in &stages {
@@ -56,8 +55,8 @@ pub(super) async fn gather(
         received += rest.len() as u64;
         check_size(received, size, false)?;
         while !rest.is_empty() {
-            open.add(rest.split_to(rest.len().min((BLOCK_BYTES * *super::cut::X_BLOCK) - open.bytes)), payer).await;
-            if open.bytes == BLOCK_BYTES * *super::cut::X_BLOCK || open.room.is_wanted_back {
+            open.add(rest.split_to(rest.len().min(BLOCK_BYTES - open.bytes)), payer).await;
+            if open.bytes == BLOCK_BYTES || open.room.is_wanted_back {
                 send(open.close()).await;
                 open = OpenBlock::new();
             }
@@ -121,6 +120,6 @@ impl OpenBlock {
 
     fn close(mut self) -> Block {
         self.pieces.push(self.small.freeze());
-        Block { pieces: self.pieces.into(), room: self.room.into() }
+        Block { pieces: self.pieces, room: self.room.into() }
     }
 }

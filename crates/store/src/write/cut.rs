@@ -1,31 +1,29 @@
-//! Turns a body into hashed chunks, and has its SHA-256 taken on the side.
+//! Turns a body into hashed chunks, and takes its SHA-256.
+//!
+//! SHA-256 cannot be split, so it sets the speed of one stream, and has a thread to itself while
+//! there are threads to spare. Otherwise one pass does everything, while the bytes are in the cache.
 
-use std::sync::{Arc, LazyLock};
+use std::iter;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::Stream;
 use tessera_chunking::{Hash, Predictor, Sha256, Sha256Hasher};
-use tessera_runtime::background;
+use tessera_runtime::{background, background_threads};
 use tokio::sync::mpsc;
 
 use super::body::{Block, Room, gather};
 use super::predecessor::Predecessor;
 use crate::{FileId, Origin, Result, Store};
 
-fn x(name: &str) -> Option<usize> { std::env::var(name).ok()?.parse().ok() }
-pub(super) static X_ALONE: LazyLock<bool> = LazyLock::new(|| x("X_ALONE").is_some());
-pub(super) static X_BLOCK: LazyLock<usize> = LazyLock::new(|| x("X_BLOCK").unwrap_or(1));
-static X_FUSED: LazyLock<bool> = LazyLock::new(|| x("X_FUSED").is_some());
-static X_SEARCH: LazyLock<bool> = LazyLock::new(|| x("X_SEARCH").is_some());
-pub(super) fn most_blocks_ahead() -> usize { x("X_AHEAD").unwrap_or(MOST_BLOCKS_AHEAD) / *X_BLOCK }
-
 /// A window's worth, so that the body keeps coming while one is placed.
 const QUEUE_BLOCKS: usize = 8;
 /// Placing a window may wait for a commit, or for a pack to be stored. While memory is plentiful,
 /// SHA-256 goes on meanwhile for this far.
 pub(super) const MOST_BLOCKS_AHEAD: usize = 64;
-/// Cutting keeps its thread for up to so many blocks that are waiting, and then lets others in.
-const BLOCKS_PER_TURN: usize = 4;
+/// A stage that has work waiting keeps its thread for up to so many blocks, and then lets others in.
+const BLOCKS_PER_CUTTING_TURN: usize = 4;
+const BLOCKS_PER_DIGEST_TURN: usize = 32;
 
 pub(crate) struct Chunk {
     pub(crate) hash: Hash,
@@ -45,67 +43,95 @@ pub(super) type Cut = (Vec<Chunk>, Arc<Room>);
 pub(super) async fn cut(
     store: &Store,
     body: impl Stream<Item = Result<Bytes>>,
-    size: u64,
-    origin: Origin,
+    (size, origin): (u64, Origin),
     predecessor: Option<FileId>,
     chunks: mpsc::Sender<Cut>,
 ) -> Result<Sha256> {
-    let (to_digest, mut for_digest) = mpsc::channel(QUEUE_BLOCKS / *X_BLOCK);
-    let (to_chunker, for_chunker) = mpsc::channel(QUEUE_BLOCKS / *X_BLOCK);
-    if *X_FUSED { for_digest.close(); }
-    let ((), sha256, fused) = futures::try_join!(
-        gather(body, size, (&store.0.memory, origin), [to_digest, to_chunker]),
-        async { Ok(store.0.digests.digest(for_digest).await) },
-        async { Ok(chunk(store, predecessor, for_chunker, chunks).await) },
+    let counted = store.0.bodies.clone();
+    let bodies = Arc::strong_count(&counted) - 1;
+    let is_one_pass = 2 * bodies > background_threads();
+
+    let (to_cutter, for_cutter) = mpsc::channel(QUEUE_BLOCKS);
+    let (to_digest, for_digest) = (!is_one_pass).then(|| mpsc::channel(QUEUE_BLOCKS)).unzip();
+    let stages = to_digest.into_iter().chain([to_cutter]).collect();
+    let cutter = Cutter { hasher: is_one_pass.then(Sha256Hasher::new), ..Cutter::default() };
+    let ((), apart, together) = futures::try_join!(
+        gather(body, size, (&store.0.memory, origin), stages),
+        async { Ok(digest(for_digest).await) },
+        async { Ok(cutter.run(store, predecessor, for_cutter, chunks).await) },
     )?;
-    Ok(if *X_FUSED { fused } else { sha256 })
+    Ok(apart.or(together).expect("one of them had a hasher").finish())
 }
 
-async fn chunk(
-    store: &Store,
-    predecessor: Option<FileId>,
-    mut queue: mpsc::Receiver<Block>,
-    out: mpsc::Sender<Cut>,
-) -> Sha256 {
-    let mut predecessor = match predecessor {
-        Some(file) if !*X_SEARCH => Predecessor::open(store, file).await,
-        _ => None,
-    };
-    let (mut predictor, mut blocks, mut offset) = (Predictor::default(), Vec::new(), 0);
-    let mut hasher = Sha256Hasher::new();
-    while queue.recv_many(&mut blocks, BLOCKS_PER_TURN / *X_BLOCK).await > 0 {
-        let likely = match &mut predecessor {
-            Some(predecessor) => predecessor.chunks_near(offset).await,
-            None => None,
-        };
-        let blocks = std::mem::take(&mut blocks);
-        let cuts: Vec<_>;
-        (cuts, predictor, hasher) = background(move || {
-            likely.inspect(|likely| predictor.learn(likely));
-            (blocks.into_iter().map(|block| cut_block(&mut predictor, &mut hasher, block)).collect(), predictor, hasher)
+async fn digest(queue: Option<mpsc::Receiver<Block>>) -> Option<Sha256Hasher> {
+    let (mut queue, mut hasher) = (queue?, Sha256Hasher::new());
+    while let Some(first) = queue.recv().await {
+        (hasher, queue) = background(move || {
+            // It feeds itself, since a stream stands still whenever this waits for a thread to wake.
+            let waiting = iter::from_fn(|| queue.try_recv().ok());
+            for block in iter::once(first).chain(waiting).take(BLOCKS_PER_DIGEST_TURN) {
+                block.pieces.iter().for_each(|piece| hasher.update(piece));
+            }
+            (hasher, queue)
         })
         .await;
-        for cut in cuts {
-            offset += cut.0.iter().map(|chunk| chunk.plain.len() as u64).sum::<u64>();
-            if !store.0.memory.is_plentiful() {
-                out.reserve_many(out.max_capacity() - QUEUE_BLOCKS / *X_BLOCK + 1).await.ok();
-            }
-            out.send(cut).await.ok();
-        }
     }
-    let mut last = Vec::new();
-    predictor.finish(&mut last);
-    out.send((named(last), Arc::default())).await.ok();
-    hasher.finish()
+    Some(hasher)
 }
 
-fn cut_block(predictor: &mut Predictor, hasher: &mut Sha256Hasher, Block { pieces, room }: Block) -> Cut {
-    let mut chunks = Vec::new();
-    for piece in pieces {
-        if *X_FUSED { hasher.update(&piece); }
-        predictor.push(piece, &mut chunks);
+#[derive(Default)]
+struct Cutter {
+    predictor: Predictor,
+    hasher: Option<Sha256Hasher>,
+    offset: u64,
+}
+
+impl Cutter {
+    async fn run(
+        mut self,
+        store: &Store,
+        predecessor: Option<FileId>,
+        mut queue: mpsc::Receiver<Block>,
+        out: mpsc::Sender<Cut>,
+    ) -> Option<Sha256Hasher> {
+        let (mut predecessor, mut blocks) =
+            (Predecessor::open(store, predecessor).await, Vec::new());
+        while queue.recv_many(&mut blocks, BLOCKS_PER_CUTTING_TURN).await > 0 {
+            let likely = predecessor.chunks_near(self.offset).await;
+            let blocks = std::mem::take(&mut blocks);
+            let cuts: Vec<_>;
+            (cuts, self) = background(move || {
+                if let Some(likely) = likely {
+                    self.predictor.learn(&likely);
+                }
+                (blocks.into_iter().map(|block| self.cut_block(block)).collect(), self)
+            })
+            .await;
+            for cut in cuts {
+                if !store.0.memory.is_plentiful() {
+                    out.reserve_many(MOST_BLOCKS_AHEAD - QUEUE_BLOCKS + 1).await.ok();
+                }
+                out.send(cut).await.ok();
+            }
+        }
+        let mut last = Vec::new();
+        self.predictor.finish(&mut last);
+        out.send((named(last), Arc::default())).await.ok();
+        self.hasher
     }
-    (named(chunks), room)
+
+    fn cut_block(&mut self, Block { pieces, room }: Block) -> Cut {
+        let mut chunks = Vec::new();
+        for piece in pieces {
+            // First, because it is slow enough that fetching the piece from memory costs it nothing.
+            if let Some(hasher) = &mut self.hasher {
+                hasher.update(&piece);
+            }
+            self.offset += piece.len() as u64;
+            self.predictor.push(piece, &mut chunks);
+        }
+        (named(chunks), room)
+    }
 }
 
 fn named(chunks: Vec<(Hash, Bytes)>) -> Vec<Chunk> {

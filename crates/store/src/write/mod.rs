@@ -15,7 +15,6 @@ mod body;
 mod cap;
 mod convoy;
 mod cut;
-mod digest;
 mod filling;
 mod finder;
 mod inspector;
@@ -37,7 +36,6 @@ pub(crate) use self::convoy::Leads;
 use self::convoy::{Convoy, Stored};
 pub(crate) use self::cut::Chunk;
 use self::cut::Cut;
-pub(crate) use self::digest::Digests;
 pub(crate) use self::filling::Filling;
 use self::finder::Finder;
 use self::inspector::Inspector;
@@ -145,9 +143,9 @@ impl Store {
         };
         let predecessor =
             options.like.first().map(|&sha256| FileId { repository: pins.repository, sha256 });
-        let (chunks, cut) = mpsc::channel(cut::most_blocks_ahead());
+        let (chunks, cut) = mpsc::channel(cut::MOST_BLOCKS_AHEAD);
         let (sha256, ()) = futures::try_join!(
-            cut::cut(self, body, claim.size, options.origin, predecessor, chunks),
+            cut::cut(self, body, (claim.size, options.origin), predecessor, chunks),
             writer.place_all(cut)
         )?;
         claim.check_sha256(sha256)?;

@@ -14,25 +14,24 @@ const TIME_LIMIT: Duration = Duration::from_secs(2);
 
 pub(super) struct Predecessor<'a> {
     store: &'a Store,
-    root: Root,
+    /// Only if we cut that file ourselves: a client may cut anywhere.
+    root: Option<Root>,
     next_offset: u64,
 }
 
 impl<'a> Predecessor<'a> {
-    /// Nothing, unless the file is there and we cut it ourselves: a client may cut anywhere.
-    pub(super) async fn open(store: &'a Store, file: FileId) -> Option<Self> {
-        let root = store.root(file.repository, &file.sha256).await.ok()??;
-        root.is_cut_here.then_some(Self { store, root, next_offset: 0 })
+    pub(super) async fn open(store: &'a Store, file: Option<FileId>) -> Self {
+        let root = async { store.root(file?.repository, &file?.sha256).await.ok()? };
+        Self { store, root: root.await.filter(|root| root.is_cut_here), next_offset: 0 }
     }
 
     /// Its chunks around `offset`, if the last ones no longer reach far enough.
     pub(super) async fn chunks_near(&mut self, offset: u64) -> Option<Vec<(Hash, u32)>> {
-        if !(self.next_offset..self.root.size).contains(&offset) {
-            return None;
-        }
+        let root =
+            self.root.as_ref().filter(|root| (self.next_offset..root.size).contains(&offset))?;
         self.next_offset = offset + REACH_BYTES;
-        let near = offset.saturating_sub(REACH_BYTES)..self.root.size.min(offset + 2 * REACH_BYTES);
-        let listing = tokio::time::timeout(TIME_LIMIT, self.store.list_chunks(&self.root, near));
+        let near = offset.saturating_sub(REACH_BYTES)..root.size.min(offset + 2 * REACH_BYTES);
+        let listing = tokio::time::timeout(TIME_LIMIT, self.store.list_chunks(root, near));
         listing.await.ok()?.ok().map(|(_, chunks)| chunks)
     }
 }

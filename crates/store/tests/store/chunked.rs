@@ -64,6 +64,25 @@ async fn a_sent_file_becomes_a_root_and_leaves_no_pin() {
 }
 
 #[tokio::test]
+async fn a_file_is_cut_by_the_rule_whoever_cut_its_predecessor() {
+    let (store, upload, file) = (store(), upload(repository("a"), 1), noise(1, 4 * MIB));
+    // The first chunk follows the rule, so that its successor would be guessed.
+    let first = chunks(&file).remove(0);
+    let rest = file[first.len()..].chunks(10_000).map(Bytes::copy_from_slice);
+    let odd: Vec<_> = [first.clone()].into_iter().chain(rest).collect();
+    let pack = tree(&odd).pack_hash();
+    send(&store, &upload, pack, &odd).await.unwrap();
+    let mut like = store.accept(&upload, &[stated(pack, 0, &odd)]).await.unwrap()[0].0;
+    for seed in [2, 3] {
+        let next = edited(&file, 2 * MIB..2 * MIB + 100_000, seed);
+        let options = WriteOptions { like: vec![like], ..WriteOptions::default() };
+        let root = write_as(&store, upload.repository, claim(&next), options, &next).await.unwrap();
+        assert_eq!(root.file_hash, tree(&chunks(&next)).file_hash());
+        like = Sha256::of(&next);
+    }
+}
+
+#[tokio::test]
 async fn every_false_statement_is_refused_and_no_file_of_its_shard_is_kept() {
     let (store, upload, chunks) = (store(), upload(repository("a"), 1), chunks(&noise(1, MIB)));
     let (pack, other) = (tree(&chunks).pack_hash(), Hash::of_chunk(b"other"));

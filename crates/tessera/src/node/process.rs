@@ -35,12 +35,14 @@ pub(crate) fn raise_file_limit() {
     }
 }
 
-/// Makes the arena for cached bytes and those being fetched, and keeps huge pages for it alone.
+/// Makes the arena for bytes that are cached, fetched or packed, and keeps huge pages for it alone.
 ///
 /// The allocator gives each thread a stretch of memory for each size. With huge pages, one value
 /// makes a whole stretch resident, and a node takes up to three times what it holds.
 pub(super) fn arrange_memory(limits: &Limits) {
-    if let Err(error) = Buffer::reserve(limits.cache_memory + limits.read_memory) {
+    if let Err(error) =
+        Buffer::reserve(limits.cache_memory + limits.read_memory + limits.upload_memory)
+    {
         tracing::warn!(%error, "cannot reserve memory for the cache, so reads will cost more");
     }
     #[cfg(target_os = "linux")]
