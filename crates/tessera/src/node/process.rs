@@ -1,5 +1,6 @@
 //! What a node asks of its operating system: logs, open files, pages and signals.
 
+use std::ffi::{c_int, c_long};
 use std::io::IsTerminal;
 
 use anyhow::Result;
@@ -40,6 +41,7 @@ pub(crate) fn raise_file_limit() {
 /// The allocator gives each thread a stretch of memory for each size. With huge pages, one value
 /// makes a whole stretch resident, and a node takes up to three times what it holds.
 pub(super) fn arrange_memory(limits: &Limits) {
+    keep_freed_memory();
     if let Err(error) =
         Buffer::reserve(limits.cache_memory + limits.read_memory + limits.upload_memory)
     {
@@ -52,6 +54,18 @@ pub(super) fn arrange_memory(limits: &Limits) {
     {
         tracing::warn!(%error, "cannot decline huge pages, so memory may exceed its limits");
     }
+}
+
+/// By default the allocator gives the kernel its free pages every second, and the buffers into which
+/// bodies are read must then be faulted and cleared again.
+#[allow(unsafe_code, reason = "the allocator's crate does not pass this option on")]
+fn keep_freed_memory() {
+    /// `mi_option_purge_delay` in mimalloc.h, where the numbers are stable.
+    const PURGE_DELAY_MS: c_int = 15;
+    unsafe extern "C" {
+        safe fn mi_option_set_default(option: c_int, value: c_long);
+    }
+    mi_option_set_default(PURGE_DELAY_MS, 10_000);
 }
 
 pub(super) fn host_name() -> String {
