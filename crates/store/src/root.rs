@@ -19,14 +19,14 @@ pub struct Root {
     pub size: u64,
     /// The hash of its chunks, by which Xet clients know it.
     pub file_hash: Hash,
-    /// Whether we chose its chunks' boundaries. A client's may not follow the rule.
-    pub is_cut_here: bool,
     /// Where its bytes are.
     pub manifest: Manifest,
     /// Whether it was stored as an inline file of a commit, and not as an LFS object.
     pub inline: bool,
     /// When it was first acknowledged.
     pub created: Timestamp,
+    /// Whether we chose its chunks' boundaries. A client's may not follow the rule.
+    pub is_cut_here: bool,
 }
 
 impl Record for Root {
