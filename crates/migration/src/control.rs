@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::RepositoryName;
-use tessera_metadata::{Key, Partition, Record, Transaction};
+use tessera_metadata::{Key, Partition, Record, Transaction, with_last_field_zero};
 use tessera_runtime::Timestamp;
 use tokio::time::Instant;
 
@@ -29,8 +29,6 @@ pub(crate) struct Control {
     /// For all nodes together.
     pub(crate) bytes_per_second: Option<u64>,
     pub(crate) goals: Goals,
-    /// When any of this last changed. Time that was lost before then is not made up for.
-    pub(crate) changed: Timestamp,
     /// How many listings of the legacy hub have been asked for.
     pub(crate) listings_asked: u64,
     /// The last of them that ran to its end.
@@ -42,10 +40,17 @@ pub(crate) struct Control {
     pub(crate) round_is_whole: bool,
     /// When `verify` found that the legacy hub can be turned off, unless it has failed since.
     pub(crate) verified: Option<Timestamp>,
+    /// When any of this last changed. Time that was lost before then is not made up for.
+    pub(crate) changed: Timestamp,
 }
 
 impl Record for Control {
     const TABLE: &'static str = "migration";
+    const FORMAT: u8 = 2;
+
+    fn upgrade(format: u8, fields: &[u8]) -> Option<Self> {
+        with_last_field_zero(fields).filter(|_| format == 1)
+    }
 }
 
 impl Control {
