@@ -9,7 +9,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Measuring | [The main job](main-job.md), [its data](checkpoint-data.md), [the baseline](baseline.md) | That processor time is steady on a shared machine. |
 | | [From 16 machines to 128](scaling.md) | That sharing caches costs the same at any size. |
 | Storing | [Chunking](chunking.md) | That our four-lane scan beat the library's. |
-| | [The stored formats](formats.md), [the codec](codec.md), [trees](trees.md) | |
+| | [The stored formats](formats.md), [the codec](codec.md), [trees](trees.md) | That serving as stored would at least be quicker for Xet clients. |
 | | [Finding earlier chunks](deduplication.md) | That an account's latest files are what a new one resembles. |
 | | [Unseen damage](unseen-damage.md) | That reading back what an upload reuses is too dear. |
 | | [Fragmentation](fragmentation.md) | That it needs a cap. |
@@ -23,6 +23,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Collecting | [Collection](collection.md) | |
 | Engines | [The choice of engines](engines.md) | That every read must go through etcd's log. |
 | | [200 million records](metadata-size.md), [backup](backup.md) | |
+| | [Asking etcd less, and waiting for it less](metadata-calls.md) | That a frozen leader costs only its election. |
 | | [A frozen node at peak](frozen-storage.md) | That a cache hides it. |
 | Checking | [The simulation](simulation.md) | That long random stories find every planted bug. |
 | | [Checking from outside](faults.md) | That a planted bug which goes unseen has no effect. |

@@ -77,7 +77,21 @@ There is one request for each file: 18 million at most, since files have a gigab
 that lasts more than ten seconds is offered to other workers in up to 256 stretches. Marks that
 outgrow about 250 MB are spilled to the object store, sorted by partition, so memory stays bounded.
 
-**Not measured:** a mark on etcd and Ceph, with spills, or with millions of pack records. And only
+**On etcd and Ceph** (`measure collection --cluster`) the request costs more than the runs. One node, a busy
+machine, Ceph's caches warm, three runs:
+
+| Manifests | Milliseconds for each manifest | Processor milliseconds for each, over every daemon | Seconds for the rest of the collection |
+|---|---|---|---|
+| 100 | 8.5, 5.4, 6.6 | 16.9, 19.8, 17.3 | 0.8, 0.6, 0.5 |
+| 200 | 2.4, 4.8, 3.9 | 11.9, 12.3, 13.2 | 0.4, 0.7, 0.5 |
+| 400 | 3.3, 2.0, 4.2 | 8.9, 9.9, 8.7 | 0.7, 0.4, 1.0 |
+| 800 | 2.9, 5.4, 3.3 | 7.7, 7.7, 7.3 | 0.8, 1.7, 1.1 |
+
+Each further manifest takes about 6 ms of processor, five times what it does on the embedded engines. For 18 million
+files that adds up to 30 core-hours to the table above, which had left it out. One worker at this pace would take
+15 to 27 hours. The store had only 500 to 2,400 packs, too few to tell what each adds to the rest of a collection.
+
+**Not measured:** a mark with spills, or with millions of pack records. And only
 the mark is shared. One worker scans all the pack records twice, lists every object and reads its
 record, and goes through the hints. With 200 million packs we expect that to be the larger cost.
 

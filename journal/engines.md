@@ -89,7 +89,7 @@ A node makes three calls where it made one, and on that machine a quarter of the
 after all. etcd's cost seems to be in waking up for a request, of whatever kind. We kept unanimous reads
 for the syncs, which a slow disk makes dear, and for the wait on a quiet group. But we have not compared
 the two on separate machines, and that could still reverse the choice. What surely helps is to ask less
-often: see [reading](reading.md) and [migration](migration.md).
+often: see [who calls](metadata-calls.md).
 
 Logged reads alone are in commit b50f71a. The other costs are three times the bytes on the network, and
 that a read waits for the slowest member. When one is missing, a read loses 25 ms finding out, and then all
