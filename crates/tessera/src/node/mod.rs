@@ -2,6 +2,7 @@
 
 mod engines;
 mod legacy;
+mod lending;
 mod listener;
 mod peers;
 mod process;
