@@ -6,7 +6,6 @@
 mod buffer;
 mod clock;
 mod error;
-mod extent;
 mod patience;
 mod pool;
 mod threads;
@@ -18,7 +17,6 @@ pub mod simulation;
 pub use buffer::Buffer;
 pub use clock::Timestamp;
 pub use error::ErrorKind;
-pub use extent::Lendable;
 pub use patience::patiently;
 pub use pool::{Pool, Share};
 pub use threads::{background, background_threads, compute, set_background_niceness};

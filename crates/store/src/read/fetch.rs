@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use tessera_cache::{Flights, Promised, Span};
 use tessera_chunking::Hash;
-use tessera_runtime::{Buffer, Lendable};
+use tessera_runtime::Buffer;
 use tokio::sync::Semaphore;
 
 use super::open::Route;
@@ -141,7 +141,10 @@ impl Store {
             pieces.skip((place.start - position) as usize);
             position = place.end;
             let stored = pieces.take((place.end - place.start) as usize);
-            chunks.push(decode(entry, &stored).map_err(|error| Error::damaged(&pack.hash, error))?);
+            let mut plain = Buffer::new(entry.plain_bytes as usize);
+            let decoded = entry.decode_into(&stored, &mut plain);
+            decoded.map_err(|error| Error::damaged(&pack.hash, error))?;
+            chunks.push(plain.freeze());
             if chunks.len() % CHUNKS_PER_TURN == 0 {
                 tokio::task::yield_now().await;
             }
@@ -187,15 +190,6 @@ impl Pieces {
         self.skip(length);
         joined.into()
     }
-}
-
-fn decode(entry: &tessera_formats::Entry, stored: &[u8]) -> tessera_formats::Result<Bytes> {
-    let length = entry.plain_bytes as usize;
-    if let Some(mut plain) = Lendable::new(length) {
-        return entry.decode_into(stored, plain.as_mut()).map(|()| plain.freeze());
-    }
-    let mut plain = Buffer::new(length);
-    entry.decode_into(stored, &mut plain).map(|()| plain.freeze())
 }
 
 /// Where a chunk is in its pack's object, unless it has been swept.

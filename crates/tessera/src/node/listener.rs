@@ -18,7 +18,6 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
-use super::lending::Lending;
 use super::tls::Tls;
 
 const BACKLOG: u32 = 8192;
@@ -108,7 +107,7 @@ impl Connection {
         let _ = stream.set_nodelay(true);
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(self.unsent_bytes);
-        let Some(tls) = &self.tls else { return self.converse(Lending(stream)).await };
+        let Some(tls) = &self.tls else { return self.converse(stream).await };
         match timeout(HANDSHAKE_TIMEOUT, tls.acceptor().accept(stream)).await {
             Ok(Ok(stream)) => self.converse(stream).await,
             Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),

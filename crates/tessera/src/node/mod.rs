@@ -2,7 +2,6 @@
 
 mod engines;
 mod legacy;
-mod lending;
 mod listener;
 mod peers;
 mod process;

@@ -41,10 +41,6 @@ pub(crate) fn raise_file_limit() {
 /// The allocator gives each thread a stretch of memory for each size. With huge pages, one value
 /// makes a whole stretch resident, and a node takes up to three times what it holds.
 pub(super) fn arrange_memory(limits: &Limits) {
-    // An experiment. Extents need a quarter more than the cache, since few are wholly in use.
-    if std::env::var_os("LEND_PAGES").is_some() {
-        tessera_runtime::Lendable::reserve(limits.cache_memory / 4 * 5).ok();
-    }
     keep_freed_memory();
     if let Err(error) =
         Buffer::reserve(limits.cache_memory + limits.read_memory + limits.upload_memory)
