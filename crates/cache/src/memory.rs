@@ -51,7 +51,8 @@ impl<K: Eq + Hash> MemoryCache<K> {
         self.0.peek(key)
     }
 
-    /// Adds an entry. It must own its memory, and not be a slice of something larger.
+    /// Adds an entry. It should be a whole [`Buffer`](tessera_runtime::Buffer): a slice would keep more
+    /// alive, and bytes on the heap would leave their share of the arena resident and idle.
     pub fn insert(&self, key: K, bytes: Bytes) {
         self.0.insert(key, bytes);
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use tessera_chunking::Hash;
 use tessera_formats::encode;
-use tessera_runtime::background;
+use tessera_runtime::{Buffer, background};
 
 use super::Upload;
 use crate::write::{Chunk, Filling};
@@ -65,7 +65,7 @@ impl Store {
             }
             filling.push(hash, encoded);
             // The file's SHA-256 is about to be checked, which reads them again.
-            self.0.reading.chunks.insert(hash, plain);
+            self.0.reading.chunks.insert(hash, Buffer::copy_of(&plain));
         }
         filling.settle().await
     }

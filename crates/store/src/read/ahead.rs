@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::ceiling::Ceiling;
+
 const MIB: u64 = 1 << 20;
 const LEAST_WINDOW_BYTES: u64 = 32 << 10;
 const FIRST_WINDOW_BYTES: u64 = 8 * MIB;
@@ -25,21 +27,21 @@ pub(super) struct ReadAhead {
     /// What has not been asked for yet.
     unasked: Range<u64>,
     window_bytes: u64,
-    largest_window_bytes: u64,
+    ceiling: Ceiling,
     /// Where the reader was, and when, at the last change of window.
     lap: (u64, Instant),
 }
 
 impl ReadAhead {
     /// Nothing is known of a new reader, so it starts with no more than its share of the cache.
-    pub(super) fn new(range: Range<u64>, share_bytes: u64, largest_window_bytes: u64) -> Self {
-        let largest_window_bytes = largest_window_bytes.max(MIB);
-        let first_window_bytes = FIRST_WINDOW_BYTES.min(largest_window_bytes / 3 * 2);
+    pub(super) fn new(range: Range<u64>, share_bytes: u64, trusted_bytes: u64) -> Self {
+        let ceiling = Ceiling::new(trusted_bytes.max(MIB), range.start);
+        let first_window_bytes = FIRST_WINDOW_BYTES.min(ceiling.bytes / 3 * 2);
         Self {
             lap: (range.start, Instant::now()),
             unasked: range,
             window_bytes: share_bytes.clamp(LEAST_WINDOW_BYTES, first_window_bytes),
-            largest_window_bytes,
+            ceiling,
         }
     }
 
@@ -55,6 +57,7 @@ impl ReadAhead {
 
     /// The next range to ask for, if any is due now that the reader is at `position`.
     pub(super) fn next(&mut self, position: u64) -> Option<Range<u64>> {
+        self.ceiling.follow(position);
         let (lap_bytes, lap) = (position - self.lap.0, self.lap.1.elapsed());
         if lap_bytes >= self.window_bytes.max(LEAST_LAP_BYTES) {
             match lap.mul_f64(self.window_bytes as f64 / lap_bytes as f64) {
@@ -63,7 +66,7 @@ impl ReadAhead {
                 _ => self.resize(self.window_bytes, position),
             }
         }
-        let largest_step = LARGEST_STEP_BYTES.min(self.largest_window_bytes / 3);
+        let largest_step = LARGEST_STEP_BYTES.min(self.ceiling.bytes / 3);
         let step = (self.window_bytes / 2).clamp(LEAST_WINDOW_BYTES, largest_step);
         let start = self.unasked.start.max(position);
         let range = start..self.unasked.end.min(start + step);
@@ -86,7 +89,7 @@ impl ReadAhead {
     }
 
     fn resize(&mut self, window_bytes: u64, position: u64) {
-        self.window_bytes = window_bytes.clamp(LEAST_WINDOW_BYTES, self.largest_window_bytes);
+        self.window_bytes = window_bytes.clamp(LEAST_WINDOW_BYTES, self.ceiling.bytes);
         self.lap = (position, Instant::now());
     }
 }

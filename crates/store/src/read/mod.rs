@@ -9,6 +9,7 @@
 //! costs little memory.
 
 mod ahead;
+mod ceiling;
 mod fetch;
 mod inspect;
 mod open;
