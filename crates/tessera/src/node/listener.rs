@@ -68,9 +68,6 @@ impl Listener {
     ) {
         let (connections, places) =
             (TaskTracker::new(), Arc::new(Semaphore::new(most_connections as usize)));
-        // An experiment: each connection stays on one thread, which has its own poller.
-        let threads = std::env::var("PINNED_THREADS").ok().and_then(|count| count.parse().ok());
-        let threads = threads.map(tokio_util::task::LocalPoolHandle::new);
         let accept = async || (places.clone().acquire_owned().await, self.socket.accept().await);
         while let Some((place, accepted)) = stop.run_until_cancelled(accept()).await {
             match accepted {
@@ -82,16 +79,6 @@ impl Listener {
                         router: router.clone(),
                         stop: stop.child_token(),
                     };
-                    if let Some(threads) = &threads {
-                        let Ok(stream) = stream.into_std() else { continue };
-                        let served = threads.spawn_pinned(async move || {
-                            if let Ok(stream) = TcpStream::from_std(stream) {
-                                connection.greet(stream).await;
-                            }
-                        });
-                        connections.spawn(async move { (served.await, place) });
-                        continue;
-                    }
                     let served = connection.greet(stream);
                     connections.spawn(async move { (served.await, place) });
                 }
