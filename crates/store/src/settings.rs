@@ -16,7 +16,7 @@ pub struct Settings {
     pub block_cache_bytes: u64,
     /// A disk for more of them.
     pub disk_cache: Option<DiskCache>,
-    /// How far ahead of its reader one stream may fetch.
+    /// How far ahead of its reader a stream may fetch before it has shown that more is faster.
     pub read_ahead_bytes: u64,
     /// Memory for chunks that are being fetched and decoded.
     pub read_memory_bytes: u64,
@@ -45,7 +45,7 @@ impl Default for Settings {
             block_cache_bytes: 0,
             disk_cache: None,
             read_ahead_bytes: 32 * MIB,
-            read_memory_bytes: 512 * MIB,
+            read_memory_bytes: 256 * MIB,
             upload_memory_bytes: 4096 * MIB,
             spool_directory: std::env::temp_dir(),
             upload_disk_bytes: 16384 * MIB,

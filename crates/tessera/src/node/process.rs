@@ -36,7 +36,8 @@ pub(crate) fn raise_file_limit() {
     }
 }
 
-/// Makes the arena for bytes that are cached, fetched or packed, and keeps huge pages for it alone.
+/// Makes the arena for bytes that are cached, fetched or packed. Nothing else gets huge pages, so
+/// a kernel that would give them unasked is told to give none, even to the arena.
 ///
 /// The allocator gives each thread a stretch of memory for each size. With huge pages, one value
 /// makes a whole stretch resident, and a node takes up to three times what it holds.

@@ -117,12 +117,12 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_CACHE_DISK", value_name = "SIZE", default_value = "0")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) cache_disk: u64,
-    /// How far ahead one download may fetch. More speeds a lone cold stream from a distant store,
-    /// and makes small reads queue behind it [default: 6MiB, or 32MiB with a directory]
+    /// How far ahead any download may fetch; small reads queue behind that. A long one goes further,
+    /// to 32MiB at most, while that makes it faster [default: 6MiB, or 32MiB with a directory]
     #[arg(long, env = "TESSERA_READ_AHEAD", value_name = "SIZE", value_parser = parse_bytes)]
     pub(crate) read_ahead: Option<u64>,
     /// Memory for chunks that are being fetched and decoded
-    #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE", default_value = "512MiB")]
+    #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE", default_value = "256MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) read_memory: u64,
     /// The most connections that are served at once. A stalled download holds about 400 KiB
