@@ -53,6 +53,6 @@ pub use handle::{KeyTuple, Metadata};
 pub use identity::Identity;
 pub use key::Key;
 pub use memory::MemoryEngine;
-pub use record::{Record, Versioned, with_last_field_zero};
+pub use record::{Record, Versioned};
 pub use sqlite::SqliteEngine;
 pub use transaction::Transaction;

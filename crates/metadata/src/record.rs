@@ -26,11 +26,6 @@ pub trait Record: Serialize + DeserializeOwned {
     }
 }
 
-/// Upgrades a record that has gained a last field, which becomes zero, false, `None` or empty.
-pub fn with_last_field_zero<R: Record>(fields: &[u8]) -> Option<R> {
-    postcard::from_bytes(&[fields, &[0]].concat()).ok()
-}
-
 /// A record as it was read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Versioned<R> {

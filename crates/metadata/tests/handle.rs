@@ -138,7 +138,7 @@ async fn an_earlier_format_is_upgraded_and_a_later_one_refused() {
         const FORMAT: u8 = 2;
 
         fn upgrade(_: u8, fields: &[u8]) -> Option<Self> {
-            tessera_metadata::with_last_field_zero(fields)
+            postcard::from_bytes(fields).ok().map(|Note(number)| Self(number, "anonymous".into()))
         }
     }
 
@@ -146,7 +146,7 @@ async fn an_earlier_format_is_upgraded_and_a_later_one_refused() {
     assert!(create_note(&metadata, "a").await.unwrap().is_committed());
     let key = Key::<SignedNote>::new(FIRST).with("a");
     let upgraded = metadata.get(&key).await.unwrap().unwrap().value;
-    assert_eq!(upgraded, SignedNote(1, String::new()));
+    assert_eq!(upgraded, SignedNote(1, "anonymous".into()));
 
     let mut transaction = Transaction::new(FIRST);
     transaction.put(&key, &upgraded);

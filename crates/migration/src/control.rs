@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::RepositoryName;
-use tessera_metadata::{Key, Partition, Record, Transaction, with_last_field_zero};
+use tessera_metadata::{Key, Partition, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tokio::time::Instant;
 
@@ -46,11 +46,6 @@ pub(crate) struct Control {
 
 impl Record for Control {
     const TABLE: &'static str = "migration";
-    const FORMAT: u8 = 2;
-
-    fn upgrade(format: u8, fields: &[u8]) -> Option<Self> {
-        with_last_field_zero(fields).filter(|_| format == 1)
-    }
 }
 
 impl Control {

@@ -31,11 +31,6 @@ pub struct Root {
 
 impl Record for Root {
     const TABLE: &'static str = "root";
-    const FORMAT: u8 = 2;
-
-    fn upgrade(format: u8, fields: &[u8]) -> Option<Self> {
-        tessera_metadata::with_last_field_zero(fields).filter(|_| format == 1)
-    }
 }
 
 impl Root {
