@@ -22,7 +22,7 @@ use crate::{Hub, Result, hold};
 pub(crate) const DELETION_DELAY: Duration = Duration::from_secs(1);
 /// While metadata takes longer than this to answer, downloads go on with what they knew.
 const RECHECK_PATIENCE: Duration = Duration::from_millis(100);
-const MOST_SLOW_CHECKS: usize = 256;
+const MAX_SLOW_CHECKS: usize = 256;
 const SERVED_FILES: usize = 50_000;
 
 /// Where a file's bytes are.
@@ -72,7 +72,7 @@ impl Default for Served {
             commits: Cache::new(SERVED_FILES),
             aliases: Cache::new(SERVED_FILES),
             deletions: AtomicU64::new(0),
-            slow_checks: Semaphore::new(MOST_SLOW_CHECKS).into(),
+            slow_checks: Semaphore::new(MAX_SLOW_CHECKS).into(),
         }
     }
 }

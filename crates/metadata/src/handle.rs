@@ -14,7 +14,7 @@ use crate::record::decode;
 use crate::{Glance, Key, MAX_OPERATIONS, MemoryEngine, Partition, Record, Result, Versioned};
 
 /// How many calls one `get_many` keeps in flight.
-const CONCURRENT_READS: usize = 256;
+const READS_AT_ONCE: usize = 256;
 
 /// How many records `scan_all` reads at a time.
 const PAGE_RECORDS: usize = 500;
@@ -77,7 +77,7 @@ impl Metadata {
             }
         }
         let mut found = Vec::with_capacity(keys.len());
-        for calls in calls.chunks_mut(CONCURRENT_READS) {
+        for calls in calls.chunks_mut(READS_AT_ONCE) {
             found.extend(future::try_join_all(calls).await?.into_iter().flatten());
         }
         let mut records: Vec<_> = keys.iter().map(|_| None).collect();

@@ -21,7 +21,7 @@ use crate::{Migration, Result};
 
 const SLOT: Duration = Duration::from_millis(100);
 const LANE_BYTES_PER_SECOND: u64 = 200_000_000;
-const MOST_LANES: u64 = 1024;
+const MAX_LANES: u64 = 1024;
 /// A node books the emptiest of this many lanes.
 const LANES_COMPARED: u64 = 4;
 /// Time that nobody booked can be made up for this long afterwards.
@@ -168,7 +168,7 @@ impl Migration {
 }
 
 fn lanes(bytes_per_second: u64) -> u64 {
-    bytes_per_second.div_ceil(LANE_BYTES_PER_SECOND).min(MOST_LANES)
+    bytes_per_second.div_ceil(LANE_BYTES_PER_SECOND).min(MAX_LANES)
 }
 
 #[cfg(test)]

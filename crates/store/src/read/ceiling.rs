@@ -6,7 +6,7 @@
 
 use tokio::time::Instant;
 
-const MOST_BYTES: u64 = 32 << 20;
+const MAX_BYTES: u64 = 32 << 20;
 /// A speed is measured over this many windows. Short reads end before any trial.
 const WINDOWS_PER_LAP: u64 = 6;
 /// Doubling gains a third merely by crowding out one equal stream.
@@ -49,7 +49,7 @@ impl Ceiling {
     }
 
     fn try_double(&mut self, speed: f64) {
-        if self.bytes <= MOST_BYTES / 2 {
+        if self.bytes <= MAX_BYTES / 2 {
             (self.bytes, self.speed_before) = (2 * self.bytes, Some(speed));
         }
     }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 /// One chunk in a megabyte.
 const SAMPLING: u8 = 16;
 /// An upload forgets its older claims, so this is how far behind another may be: some 16 GB.
-const MOST_CLAIMS: usize = 16 << 10;
+const MAX_CLAIMS: usize = 16 << 10;
 /// Well inside the 30 s for which git-lfs lets a server not read.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// Past the first [`LONGEST_WAIT`], a slow leader holds nobody below about this speed.
@@ -65,7 +65,7 @@ impl<'a> Convoy<'a> {
             leads.insert(*chunk, Lead { stored: self.stored.clone(), ordinal });
             self.claims.push_back(*chunk);
         }
-        for old in self.claims.drain(..self.claims.len().saturating_sub(MOST_CLAIMS)) {
+        for old in self.claims.drain(..self.claims.len().saturating_sub(MAX_CLAIMS)) {
             leads.remove(&old);
         }
         None

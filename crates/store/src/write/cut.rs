@@ -20,7 +20,7 @@ use crate::{FileId, Origin, Result, Store};
 const QUEUE_BLOCKS: usize = 8;
 /// Placing a window may wait for a commit, or for a pack to be stored. While memory is plentiful,
 /// SHA-256 goes on meanwhile for this far.
-pub(super) const MOST_BLOCKS_AHEAD: usize = 64;
+pub(super) const MAX_BLOCKS_AHEAD: usize = 64;
 /// A stage that has work waiting keeps its thread for up to so many blocks, and then lets others in.
 const BLOCKS_PER_CUTTING_TURN: usize = 4;
 const BLOCKS_PER_DIGEST_TURN: usize = 32;
@@ -109,7 +109,7 @@ impl Cutter {
             .await;
             for cut in cuts {
                 if !store.0.memory.is_plentiful() {
-                    out.reserve_many(MOST_BLOCKS_AHEAD - QUEUE_BLOCKS + 1).await.ok();
+                    out.reserve_many(MAX_BLOCKS_AHEAD - QUEUE_BLOCKS + 1).await.ok();
                 }
                 out.send(cut).await.ok();
             }

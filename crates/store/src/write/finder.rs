@@ -20,15 +20,15 @@ use crate::manifest::chunks_of;
 use crate::pin::Pins;
 use crate::{Error, FileId, Pinned, Result, Root, Store};
 
-const MOST_SOURCES: usize = 6;
+const MAX_SOURCES: usize = 6;
 const RECENT_SOURCES: usize = 2;
 /// How far a source is learned on either side of where the new file is thought to be in it.
 const REACH_BYTES: Range<u64> = 4 * WINDOW_BYTES as u64..512 << 20;
 /// Bounds what one step pins and loads, however fragmented its source.
-const MOST_PACKS_PER_STEP: usize = 1024;
+const MAX_PACKS_PER_STEP: usize = 1024;
 const TABLES_AT_ONCE: usize = 32;
 /// How often one window is searched, while other imports keep ending or claiming its chunks.
-const MOST_SEARCHES: usize = 32;
+const MAX_SEARCHES: usize = 32;
 /// Past this, storing a window again is better than holding the upload up.
 const TIME_LIMIT: Duration = Duration::from_secs(20);
 
@@ -81,7 +81,7 @@ impl<'a> Finder<'a> {
         offset: u64,
         known: &mut Known,
     ) -> Result<()> {
-        for _ in 0..MOST_SEARCHES {
+        for _ in 0..MAX_SEARCHES {
             match tokio::time::timeout(TIME_LIMIT, self.search(window, offset, known)).await {
                 Ok(Err(Error::Retired)) => return Err(Error::Retired),
                 Ok(Err(error)) => tracing::warn!(%error, "a window may be stored twice"),
@@ -104,7 +104,7 @@ impl<'a> Finder<'a> {
 
     async fn search(&mut self, window: &[Chunk], offset: u64, known: &mut Known) -> Result<()> {
         let repository = self.pins.repository;
-        for &sha256 in std::mem::take(&mut self.like).iter().take(MOST_SOURCES) {
+        for &sha256 in std::mem::take(&mut self.like).iter().take(MAX_SOURCES) {
             self.open(FileId { repository, sha256 }, 0).await?;
         }
         self.follow(offset, known).await?;
@@ -142,7 +142,7 @@ impl<'a> Finder<'a> {
         if let Some(source) = self.sources.iter_mut().find(|source| source.file == file) {
             source.shift = shift;
         } else if let Some(root) = self.store.root(file.repository, &file.sha256).await? {
-            if self.sources.len() == MOST_SOURCES {
+            if self.sources.len() == MAX_SOURCES {
                 self.sources.remove(0);
             }
             self.sources.push(Source { file, root, shift, learned: 0..0 });
@@ -174,7 +174,7 @@ impl<'a> Finder<'a> {
                 Err(_) => false,
             };
             if !whole
-                && self.damaged.len() < MOST_SOURCES
+                && self.damaged.len() < MAX_SOURCES
                 && self.damaged_twins(&file.sha256).count() == 0
             {
                 self.damaged.push((file.sha256, root));
@@ -191,7 +191,7 @@ impl<'a> Finder<'a> {
     ) -> Result<bool> {
         let store = self.store;
         let packs = in_use.keys().copied().filter(|pack| !known.has_pack(pack));
-        let packs: Vec<_> = packs.take(MOST_PACKS_PER_STEP).collect();
+        let packs: Vec<_> = packs.take(MAX_PACKS_PER_STEP).collect();
         let unpinned: Vec<_> =
             packs.iter().filter(|pack| !self.pinned.contains(pack)).copied().collect();
         if !unpinned.is_empty() {

@@ -56,7 +56,7 @@ const CLAIMING_BYTES: u64 = 512 << 10;
 /// Chunks are placed this much at a time, so a hint also helps the chunks just before it.
 const WINDOW_BYTES: usize = 8 << 20;
 /// How many other uploads one window may wait for.
-const MOST_LEADERS: usize = 16;
+const MAX_LEADERS: usize = 16;
 
 /// What the sender says of a file. Both are checked against the bytes.
 #[derive(Clone, Copy, Debug)]
@@ -143,7 +143,7 @@ impl Store {
         };
         let predecessor =
             options.like.first().map(|&sha256| FileId { repository: pins.repository, sha256 });
-        let (chunks, cut) = mpsc::channel(cut::MOST_BLOCKS_AHEAD);
+        let (chunks, cut) = mpsc::channel(cut::MAX_BLOCKS_AHEAD);
         let (sha256, ()) = futures::try_join!(
             cut::cut(self, body, (claim.size, options.origin), predecessor, chunks),
             writer.place_all(cut)
@@ -251,7 +251,7 @@ impl Writer<'_> {
     async fn follow_others(&mut self, window: &[Chunk]) -> Result<()> {
         let convoy = self.convoy.as_mut().filter(|_| self.store.0.memory.is_plentiful());
         let (Some(convoy), known) = (convoy, &mut self.known) else { return Ok(()) };
-        for _ in 0..MOST_LEADERS {
+        for _ in 0..MAX_LEADERS {
             let hashes = window.iter().map(|chunk| chunk.hash);
             let unknown: Vec<_> = hashes.filter(|hash| known.place_of(hash).is_none()).collect();
             let Some((chunk, mut lead)) = convoy.claim(&unknown, self.packer.flushed) else {

@@ -19,7 +19,7 @@ use crate::{Pinned, Result, Store};
 const PACKS_IN_FLIGHT: usize = 2;
 const CHUNKS_PER_THREAD: usize = 48;
 /// A file with few new chunks closes its pack early, so that this list stays short.
-const MOST_UNLISTED: usize = 512 << 10;
+const MAX_UNLISTED: usize = 512 << 10;
 
 pub(super) struct Packer<'a> {
     store: &'a Store,
@@ -59,7 +59,7 @@ impl<'a> Packer<'a> {
             self.unlisted.push((place, chunk.plain.len() as u32));
         }
         match &mut self.open {
-            Some((_, filling)) if self.unlisted.len() <= MOST_UNLISTED => filling.settle().await,
+            Some((_, filling)) if self.unlisted.len() <= MAX_UNLISTED => filling.settle().await,
             _ => self.flush(known).await,
         }
     }

@@ -40,7 +40,8 @@ pub(crate) fn raise_file_limit() {
 /// a kernel that would give them unasked is told to give none, even to the arena.
 ///
 /// The allocator gives each thread a stretch of memory for each size. With huge pages, one value
-/// makes a whole stretch resident, and a node takes up to three times what it holds.
+/// makes a whole stretch resident, and a node takes up to three times what it holds. So where the
+/// kernel would give them to everything, the whole process goes without, and the arena too.
 pub(super) fn arrange_memory(limits: &Limits) {
     keep_freed_memory();
     if let Err(error) =
