@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tessera_cache::{Keepers, Span};
 use tessera_runtime::Timestamp;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::members::Member;
 use crate::{PATH, PURPOSE, Peers};
@@ -31,9 +31,10 @@ impl Peers {
     async fn ask_keeper(&self, keeper: &Member, span: &Span) -> Option<Vec<Bytes>> {
         let signed = self.signer.sign(PURPOSE, span, Timestamp::now() + SIGNED_FOR);
         let request = self.http.get(format!("{}{PATH}/{signed}", keeper.url)).send();
+        let began = Instant::now();
         let response = timeout(HEADERS_WITHIN, request).await.ok().and_then(Result::ok);
         let response = response.filter(|response| response.status().is_success());
-        keeper.note(response.is_some());
+        self.members.note(keeper, response.is_some().then(|| began.elapsed()));
         let Some(mut response) = response else {
             tracing::debug!(url = keeper.url, "a peer does not answer");
             return None;

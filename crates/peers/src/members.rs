@@ -1,6 +1,8 @@
 //! Who keeps what: rendezvous hashing over the gateways that are thought to be up.
 //!
 //! When one comes or goes only its own share of objects moves, and it moves evenly to all others.
+//! One that is much slower than the rest is passed over like one that is down. So a busy gateway is
+//! relieved of its peers, and an object that is too popular for one keeper gets a second.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,23 +14,25 @@ use tokio::time::Instant;
 
 /// For how long a peer that failed is passed over, before one request tries it again.
 const SHUN: Duration = Duration::from_secs(2);
+/// A peer is slow if it takes this many times as long as is usual, and a little more.
+const SLOW_FACTOR: f64 = 1.4;
+const SLOW_MARGIN: Duration = Duration::from_millis(10);
 
 pub(crate) struct Members {
     own_seed: u64,
+    /// How long peers have lately taken to answer. That includes this node's own queues.
+    usual_delay: Mutex<Duration>,
     all: RwLock<Vec<Arc<Member>>>,
 }
 
 pub(crate) struct Member {
     pub(crate) url: String,
     seed: u64,
+    delay: Mutex<Duration>,
     shunned_until: Mutex<Option<Instant>>,
 }
 
 impl Member {
-    pub(crate) fn note(&self, answered: bool) {
-        *self.shunned_until.lock() = (!answered).then(|| Instant::now() + SHUN);
-    }
-
     fn admits(&self) -> bool {
         let mut until = self.shunned_until.lock();
         let Some(until) = until.as_mut() else { return true };
@@ -42,7 +46,16 @@ impl Member {
 
 impl Members {
     pub(crate) fn new(own_name: &str) -> Self {
-        Self { own_seed: seed(own_name), all: RwLock::default() }
+        Self { own_seed: seed(own_name), usual_delay: Mutex::default(), all: RwLock::default() }
+    }
+
+    /// Notes how long a peer took to answer, or that it did not.
+    pub(crate) fn note(&self, member: &Member, took: Option<Duration>) {
+        let is_prompt = took.is_some_and(|took| {
+            blend(&member.delay, took, 2)
+                < blend(&self.usual_delay, took, 32).mul_f64(SLOW_FACTOR) + SLOW_MARGIN
+        });
+        *member.shunned_until.lock() = (!is_prompt).then(|| Instant::now() + SHUN);
     }
 
     pub(crate) fn update(&self, gateways: impl IntoIterator<Item = (String, String)>) {
@@ -52,7 +65,14 @@ impl Members {
         all.extend(gateways.into_iter().map(|(name, url)| {
             let seed = seed(&name);
             let same = earlier.remove(&seed).filter(|member| member.url == url);
-            same.unwrap_or_else(|| Arc::new(Member { url, seed, shunned_until: Mutex::default() }))
+            same.unwrap_or_else(|| {
+                Arc::new(Member {
+                    url,
+                    seed,
+                    delay: Mutex::default(),
+                    shunned_until: Mutex::default(),
+                })
+            })
         }));
     }
 
@@ -76,6 +96,13 @@ impl Members {
         }
         None
     }
+}
+
+/// Moves an average towards a sample, as if it were of so many.
+fn blend(average: &Mutex<Duration>, sample: Duration, samples: u32) -> Duration {
+    let mut average = average.lock();
+    *average = (*average * (samples - 1) + sample) / samples;
+    *average
 }
 
 fn seed(name: &str) -> u64 {
@@ -109,9 +136,27 @@ mod tests {
             let share = before.iter().filter(|url| **url == n.to_string()).count();
             assert!((880..1120).contains(&share), "{share}");
         }
-        members.all.read()[3].note(false);
+        members.note(&members.all.read()[3], None);
         for (before, after) in before.iter().zip(keepers(&members)) {
             assert_eq!(*before == "3", *before != after);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_is_passed_over_while_it_is_slower_than_the_rest_but_not_when_all_are_slow() {
+        let members = Members::new("a worker");
+        members.update((0..8).map(|n| (n.to_string(), n.to_string())));
+        let keeps_any_after = async |ms_of_the_rest, own_ms| {
+            for member in members.all.read().iter().cycle().take(400) {
+                let ms = if member.url == "3" { own_ms } else { ms_of_the_rest };
+                members.note(member, Some(Duration::from_millis(ms)));
+            }
+            keepers(&members).iter().any(|url| url == "3")
+        };
+        assert!(keeps_any_after(1, 8).await);
+        assert!(!keeps_any_after(20, 80).await);
+        tokio::time::advance(SHUN).await;
+        assert_eq!(keepers(&members).iter().filter(|url| *url == "3").count(), 1);
+        assert!(keeps_any_after(200, 200).await);
     }
 }
