@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use crate::health::Health;
+use crate::health::{Health, Usual};
 use crate::metrics::Metrics;
 use crate::owner::CLAIMS;
 use crate::{Bucket, Error, MemoryBucket, Owner, Payload, Result};
@@ -61,8 +61,12 @@ impl Objects {
     pub fn new(owner: Owner, buckets: Vec<Arc<dyn Bucket>>) -> Self {
         assert!(!buckets.is_empty(), "a store has at least one cell");
         let count = u16::try_from(buckets.len()).expect("cells are numbered in 16 bits");
-        let cell =
-            |bucket| CellState { bucket, claimed: OnceCell::new(), health: Health::default() };
+        let usual = Usual::default();
+        let cell = |bucket| CellState {
+            bucket,
+            claimed: OnceCell::new(),
+            health: Health::new(usual.clone()),
+        };
         Self {
             owner,
             cells: buckets.into_iter().map(cell).collect(),
@@ -91,12 +95,17 @@ impl Objects {
         (0..self.cells.len() as u16).map(Cell)
     }
 
-    /// A cell for a new object: any writable one that is not stalled, if there is such a cell.
+    /// A cell for a new object: the less busy of two that are not stalled, if there are any such.
+    ///
+    /// A cell is as slow as its slowest disk. Chosen blindly, the slowest cell would come to hold
+    /// every writer, and set the pace of all the others.
     pub fn choose_cell(&self) -> Cell {
         let flowing: Vec<_> =
             self.writable.iter().copied().filter(|&cell| !self.is_stalled(cell)).collect();
         let choice = if flowing.is_empty() { &*self.writable } else { &flowing };
-        choice[tessera_runtime::random::<u32>() as usize % choice.len()]
+        let draw = || choice[tessera_runtime::random::<u32>() as usize % choice.len()];
+        let burden = |cell: &Cell| self.cells[usize::from(cell.0)].health.writes_in_flight();
+        std::cmp::min_by_key(draw(), draw(), burden)
     }
 
     /// Whether `cell` is stalled while another could take its writes.

@@ -1,19 +1,40 @@
-//! Notices that a cell has stopped taking writes, so that new objects can go elsewhere.
+//! Notices that a cell is slow to take writes, or has stopped, so that new objects can go elsewhere.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A write that has waited this long marks its cell as stalled.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// A write that has waited this long marks its cell as stalled,
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+/// or this many times as long as is usual. Giving up writes because all cells are busy would only
+/// make them busier.
+const PATIENCE_FACTOR: u32 = 4;
 
 /// How long a cell is avoided after a write to it has failed or was given up while stalled.
 const PENALTY: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
-pub(crate) struct Health(Mutex<State>);
+/// How long writes to any cell have lately taken. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct Usual(Arc<Mutex<Duration>>);
+
+impl Usual {
+    fn note(&self, took: Duration) {
+        let mut usual = self.0.lock();
+        *usual = (*usual * 7 + took) / 8;
+    }
+
+    fn patience(&self) -> Duration {
+        LEAST_PATIENCE.max(*self.0.lock() * PATIENCE_FACTOR)
+    }
+}
+
+pub(crate) struct Health {
+    state: Mutex<State>,
+    usual: Usual,
+}
 
 #[derive(Default)]
 struct State {
@@ -24,14 +45,22 @@ struct State {
 }
 
 impl Health {
+    pub(crate) fn new(usual: Usual) -> Self {
+        Self { state: Mutex::default(), usual }
+    }
+
+    pub(crate) fn writes_in_flight(&self) -> usize {
+        self.state.lock().writes.len()
+    }
+
     pub(crate) fn is_stalled(&self) -> bool {
-        let state = self.0.lock();
-        state.writes.first().is_some_and(|(began, _)| began.elapsed() >= PATIENCE)
+        let state = self.state.lock();
+        state.writes.first().is_some_and(|(began, _)| began.elapsed() >= self.usual.patience())
             || state.avoided_until.is_some_and(|until| Instant::now() < until)
     }
 
     pub(crate) fn watch_write(&self) -> WatchedWrite<'_> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.serial += 1;
         let id = (Instant::now(), state.serial);
         state.writes.insert(id);
@@ -54,9 +83,12 @@ impl WatchedWrite<'_> {
 
 impl Drop for WatchedWrite<'_> {
     fn drop(&mut self) {
-        let mut state = self.health.0.lock();
+        let mut state = self.health.state.lock();
         state.writes.remove(&self.id);
-        if !self.succeeded.unwrap_or(self.id.0.elapsed() < PATIENCE) {
+        let (took, usual) = (self.id.0.elapsed(), &self.health.usual);
+        if self.succeeded == Some(true) {
+            usual.note(took);
+        } else if self.succeeded == Some(false) || took >= usual.patience() {
             state.avoided_until = Some(Instant::now() + PENALTY);
         }
     }

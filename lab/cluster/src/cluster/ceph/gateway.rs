@@ -1,4 +1,4 @@
-//! Ceph's S3 gateways. They hold nothing. The first of a cell makes its pools, user and bucket.
+//! Ceph's S3 gateways. They hold nothing. One of each cell's makes its pools, user and bucket.
 
 use anyhow::Result;
 use serde_json::json;
@@ -48,7 +48,7 @@ impl Cell<'_> {
             match self.recall("furnished").await {
                 Ok(furnished) if furnished == true => {}
                 Ok(_)
-                    if self.is_first(daemon)
+                    if self.is_founder(daemon)
                         && self.osds_up().await >= self.osd_count() * 9 / 10 =>
                 {
                     if let Err(error) = self.furnish().await {
@@ -83,7 +83,7 @@ impl Cell<'_> {
 
     pub(in crate::cluster) async fn gateway_serves(self, daemon: &Daemon) -> bool {
         self.ask_for_bucket(daemon, "--head").await
-            || (self.is_first(daemon) && self.ask_for_bucket(daemon, "-XPUT").await)
+            || (self.is_founder(daemon) && self.ask_for_bucket(daemon, "-XPUT").await)
     }
 
     async fn furnish(self) -> Result<()> {
@@ -123,7 +123,9 @@ impl Cell<'_> {
         self.cluster.plan.with_role(Role::S3Gateway { cell: self.number })
     }
 
-    fn is_first(self, gateway: &Daemon) -> bool {
-        self.gateways()[0].name == gateway.name
+    /// Each cell's is on another machine, since one core cannot furnish many at once.
+    fn is_founder(self, gateway: &Daemon) -> bool {
+        let gateways = self.gateways();
+        gateways[self.number % gateways.len()].name == gateway.name
     }
 }
