@@ -17,8 +17,8 @@ use crate::{Error, MAX_ATTEMPTS, Migration, Result};
 /// Where the few records that belong to no repository are kept.
 pub(crate) const HOME: Partition = Partition(0);
 
-/// How long a node goes on with old orders.
-pub(crate) const CONTROL_LIFETIME: Duration = Duration::from_millis(250);
+/// How long a node goes on with old orders, at most. It is less where there are few workers.
+const CONTROL_LIFETIME: Duration = Duration::from_secs(2);
 
 /// The operator's standing orders, and the milestones of the whole migration.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -171,9 +171,10 @@ impl Migration {
 
     /// The orders as they were a moment ago.
     pub(crate) async fn recent_control(&self) -> Result<Arc<Control>> {
-        let cached = self.control.lock().clone();
+        let (cached, lifetime) =
+            (self.control.lock().clone(), self.poll_interval().min(CONTROL_LIFETIME));
         match cached {
-            Some((control, read_at)) if read_at.elapsed() < CONTROL_LIFETIME => Ok(control),
+            Some((control, read_at)) if read_at.elapsed() < lifetime => Ok(control),
             _ => self.current_control().await,
         }
     }

@@ -32,7 +32,7 @@ mod work;
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -116,6 +116,8 @@ pub struct Shared {
     /// When this node last said that a repository is in demand.
     demanded: Cache<RepositoryName, Instant>,
     workers: AtomicU32,
+    /// Whether this node's worker has room for a job, and can find none.
+    wants_work: AtomicBool,
     /// One for each [`work::Haste`], so that an urgent copy never queues behind another's wait.
     credit: [tokio::sync::Mutex<work::Credit>; 2],
     courtesy: work::Courtesy,
@@ -157,6 +159,7 @@ impl Migration {
             tokens_probed: Cache::new(CACHED_ITEMS),
             demanded: Cache::new(CACHED_ITEMS),
             workers: AtomicU32::new(1),
+            wants_work: AtomicBool::new(false),
             credit: Default::default(),
             courtesy: work::Courtesy::new(settings.jobs.max(1)),
             census: Mutex::new(None),

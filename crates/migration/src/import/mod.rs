@@ -5,7 +5,7 @@
 //!
 //! Invariant (kept): a commit is stored only after its parent, and only once each of its files has
 //! a root, or a tombstone, or a place in a stored strand. A strand is removed only when each of its
-//! files has one of the first two.
+//! files has one of the first two, or a place in a shorter strand.
 
 mod copy;
 mod history;
@@ -15,7 +15,7 @@ mod strand;
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::Repository;
+use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{StoredObject, all_pages};
 use tessera_metadata::Transaction;
@@ -103,7 +103,7 @@ impl<'a> Import<'a> {
                     copied => return copied,
                 }
             }
-            migration.store_strand(repository, &strand).await
+            migration.store_strand(&repository.name, repository.id, &strand, strand.bytes()).await
         };
         let at_once = if on_the_spot { 1 } else { REQUESTS_AT_ONCE };
         stream::iter(strands).map(secure).buffered(at_once).try_collect().await
@@ -112,10 +112,7 @@ impl<'a> Import<'a> {
 
 impl Migration {
     /// A repository's large files on the legacy hub, in order of upload.
-    pub(crate) async fn legacy_objects(
-        &self,
-        name: &tessera_catalog::RepositoryName,
-    ) -> Result<Vec<StoredObject>> {
+    pub(crate) async fn legacy_objects(&self, name: &RepositoryName) -> Result<Vec<StoredObject>> {
         let pages = all_pages(|cursor| self.legacy.objects(name, cursor));
         let mut objects: Vec<StoredObject> = pages.try_collect().await?;
         objects.sort_by_key(|stored| stored.pushed);
@@ -149,18 +146,21 @@ impl Migration {
         Ok(!self.metadata.scan(&repository.key::<Strand>(), None, 1).await?.is_empty())
     }
 
-    async fn store_strand(&self, repository: &Repository, files: &Strand) -> Result<()> {
-        let (name, strand, bytes_left) = (repository.name.clone(), files.id(), files.bytes());
-        let mut transaction = Transaction::new(repository.id.partition());
-        self.store.require_alive(&mut transaction, repository.id);
-        transaction.put(&Strand::key(repository.id, strand), files);
-        self.enqueue(
-            &mut transaction,
-            Task::Strand { name, repository: repository.id, strand, bytes_left },
-        );
+    pub(crate) async fn store_strand(
+        &self,
+        name: &RepositoryName,
+        repository: RepositoryId,
+        files: &Strand,
+        bytes_left: u64,
+    ) -> Result<()> {
+        let (name, strand) = (name.clone(), files.id());
+        let mut transaction = Transaction::new(repository.partition());
+        self.store.require_alive(&mut transaction, repository);
+        transaction.put(&Strand::key(repository, strand), files);
+        self.enqueue(&mut transaction, Task::Strand { name, repository, strand, bytes_left });
         if !self.metadata.commit(transaction).await?.is_committed() {
             return Err(Error::Overtaken);
         }
-        self.announce([repository.id.partition()].into()).await
+        self.announce([repository.partition()].into()).await
     }
 }

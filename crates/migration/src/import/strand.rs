@@ -3,6 +3,10 @@
 //! Two versions of a checkpoint that are copied at the same time cannot find each other's chunks.
 //! So files that are probably alike form a *strand*, which one worker copies one at a time.
 //! Different strands, such as the shards of one model, are copied side by side.
+//!
+//! A chunk lasts for a stretch of versions. So one that is in two versions is in all between them,
+//! and once a version is stored, those on its two sides have nothing to learn from each other.
+//! A strand can be divided there for nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -95,8 +99,8 @@ impl Strand {
 }
 
 /// The order in which a strand is copied: what users are pulling, or else the newest file, which
-/// they are likeliest to. A chunk lasts for a stretch of versions, so whatever the order, a chunk that
-/// has been stored already is in the nearest stored version on one side or the other.
+/// they are likeliest to. Whatever the order, a chunk that has been stored already is in the nearest
+/// stored version on one side or the other.
 pub(crate) struct Course<'a> {
     files: &'a [Wanted],
     /// The places of those that have yet to be tried.
@@ -115,10 +119,30 @@ impl<'a> Course<'a> {
         self.left.iter().map(|at| self.files[*at].object.size).sum()
     }
 
-    pub(crate) fn next(&mut self, in_demand: Option<Sha256>) -> Option<Wanted> {
+    /// How much of what is left lies in one part of the strand.
+    pub(crate) fn bytes_in(&self, part: &Strand) -> u64 {
+        let left = self.left.iter().map(|at| self.files[*at].object);
+        left.filter(|it| part.files.iter().any(|file| file.object == *it)).map(|it| it.size).sum()
+    }
+
+    /// The file to copy next so that the rest can be divided, if that would leave two parts.
+    pub(crate) fn middle(&self) -> Option<Sha256> {
+        let middle = self.left.iter().nth(self.left.len() / 2).filter(|_| self.left.len() > 2)?;
+        Some(self.files[*middle].object.sha256)
+    }
+
+    /// Two shorter strands that hold every file between them, if a stored one lies among the rest.
+    pub(crate) fn divided(&self) -> Option<[Strand; 2]> {
+        let among = *self.left.first()?..*self.left.last()?;
+        let middle = among.start.midpoint(among.end);
+        let at = among.filter(|at| !self.left.contains(at)).min_by_key(|at| at.abs_diff(middle))?;
+        Some([&self.files[..=at], &self.files[at..]].map(|files| Strand { files: files.to_vec() }))
+    }
+
+    pub(crate) fn next(&mut self, preferred: Option<Sha256>) -> Option<Wanted> {
         let sha256 = |at: usize| self.files[at].object.sha256;
-        let demanded = self.left.iter().find(|at| Some(sha256(**at)) == in_demand);
-        let at = *demanded.or(self.left.last())?;
+        let preferred = self.left.iter().find(|at| Some(sha256(**at)) == preferred);
+        let at = *preferred.or(self.left.last())?;
         self.left.remove(&at);
         let is_stored = |at: &usize| !self.left.contains(at);
         let sides = [(at + 1..self.files.len()).find(is_stored), (0..at).rfind(is_stored)];
@@ -194,5 +218,23 @@ mod tests {
         assert_eq!(spin(&["a", "b", "c"], 1 << 10).len(), 1);
         let lengths: Vec<_> = spin(&["a"; 600], 1 << 30).iter().map(|it| it.files.len()).collect();
         assert_eq!(lengths, [512, 88]);
+    }
+
+    #[test]
+    fn a_strand_is_divided_only_at_a_stored_file_which_both_parts_are_compared_with() {
+        let strand = spin(&["1/m", "2/m", "3/m", "4/m", "5/m", "6/m"], 1 << 30).remove(0);
+        let mut course = Course::new(&strand, strand.files.clone());
+        assert_eq!(course.next(None).unwrap().path, "6/m");
+        assert!(course.divided().is_none());
+        let stored = course.next(course.middle()).unwrap();
+        assert_eq!(stored.path, "3/m");
+
+        let [older, newer] = course.divided().unwrap();
+        assert_eq!((older.files.len(), newer.files.len()), (3, 4));
+        for (part, lacking) in [(&older, 0..2), (&newer, 1..3)] {
+            let mut course = Course::new(part, part.files[lacking].to_vec());
+            assert!(course.middle().is_none());
+            assert!(course.next(None).unwrap().like.contains(&stored.object.sha256));
+        }
     }
 }

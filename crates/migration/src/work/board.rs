@@ -72,7 +72,12 @@ impl Migration {
         POLL_SPACING * self.workers.load(Ordering::Relaxed)
     }
 
-    pub(super) fn poll_interval(&self) -> Duration {
+    /// Together, the workers follow about two pages of notices in a round.
+    pub(super) fn notices_to_follow(&self) -> usize {
+        (2 * PAGE_NOTICES / self.workers.load(Ordering::Relaxed) as usize).max(2)
+    }
+
+    pub(crate) fn poll_interval(&self) -> Duration {
         self.round().max(SHORTEST_POLL)
     }
 

@@ -95,9 +95,11 @@ impl Migration {
     }
 
     /// Keeps a lease abreast of its job's mark: closely at first, and later only when it is renewed.
+    /// With no rate limit, the mark matters only between files, when the job is read anyway.
     pub(super) async fn watch_demand(&self, lease: &Lease) -> ! {
+        let is_limited = self.recent_control().await.is_ok_and(|it| it.bytes_per_second.is_some());
         let mut pause = LOOKING / 2;
-        while pause < RENEWAL * 3 {
+        while is_limited && pause < RENEWAL * 3 {
             sleep(pause).await;
             pause += pause / 4;
             if let Ok(Some(job)) = self.metadata.glance().get(&lease.key).await {

@@ -16,6 +16,7 @@ mod search;
 mod strands;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tessera_runtime::{ErrorKind, Timestamp, random, simulation};
@@ -42,8 +43,8 @@ const JOBS_PER_SPARE: usize = 4;
 const FIRST_DELAY: Duration = Duration::from_millis(250);
 /// How many failures in a row make a passing fault worth an operator's attention.
 const FAILURES_WORTH_TELLING: u32 = 2;
-/// A repository's last strand wakes it. This is for when that worker dies first.
-const STRAND_POLL: Duration = Duration::from_secs(15);
+/// A repository's last strand wakes it. This is only in case, since a whole estate may be waiting.
+const STRAND_POLL: Duration = Duration::from_secs(300);
 
 /// What is to become of a job after a turn that did not fail.
 enum Next {
@@ -88,8 +89,10 @@ impl Migration {
                     next_strand_at = Instant::now() + self.round();
                 }
                 tasks.insert(job.id(), task);
+                self.wants_work.store(false, Ordering::Relaxed);
                 continue;
             }
+            self.wants_work.store(room.for_any && search.is_work_scarce(), Ordering::Relaxed);
             let pause = match search.is_making_way && room.for_any {
                 true => SHORTEST_PAUSE,
                 false => self.poll_interval().mul_f64(0.75 + random::<f64>() / 2.0),

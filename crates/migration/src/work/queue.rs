@@ -63,6 +63,10 @@ impl Task {
         matches!(self, Self::Strand { .. })
     }
 
+    pub(super) fn bytes_left(&self) -> u64 {
+        if let Self::Strand { bytes_left, .. } = self { *bytes_left } else { 0 }
+    }
+
     /// Among whom work is shared fairly.
     pub(super) fn account(&self) -> &str {
         self.name().map_or("", RepositoryName::owner)

@@ -3,8 +3,12 @@
 //! A survey takes a few notices from the board, in rotation, and reads one page of each one's queue.
 //! It keeps a few jobs of every account that it meets and leaps over the rest, so an account with
 //! one job is found as soon as one with a million. Of what it kept, a job in demand goes first, and
-//! then the account with the fewest jobs running here.
+//! then the account with the fewest jobs running here, and then the longest strand.
+//!
+//! The more workers there are, the fewer notices each follows. If all followed a whole page, they
+//! would race for the same jobs and to move the same notices, and keep the metadata store busy.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -47,6 +51,8 @@ pub(super) struct Search<'a> {
     surveyed_at: Instant,
     /// Whether the last survey cleared notices away, behind which there may be others.
     pub(super) is_making_way: bool,
+    /// Whether the board had less than a page of notices that were due.
+    is_board_short: bool,
 }
 
 impl<'a> Search<'a> {
@@ -60,6 +66,7 @@ impl<'a> Search<'a> {
             candidates: Vec::new(),
             surveyed_at: Instant::now(),
             is_making_way: false,
+            is_board_short: false,
         }
     }
 
@@ -90,9 +97,14 @@ impl<'a> Search<'a> {
         let (index, _) = jobs.filter(|(_, job)| fits(job)).min_by_key(|(_, job)| {
             let account = job.task.account();
             let need = *needs.entry(account).or_insert_with(|| (running(account), random::<u32>()));
-            (job.demand().is_none(), need, random::<u32>())
+            (job.demand().is_none(), need, Reverse(job.task.bytes_left()), random::<u32>())
         })?;
         Some(self.candidates.swap_remove(index))
+    }
+
+    /// Whether there seem to be more workers than jobs.
+    pub(super) fn is_work_scarce(&self) -> bool {
+        self.is_board_short && self.candidates.is_empty()
     }
 
     async fn survey(&mut self, room: Room) -> Result<()> {
@@ -143,13 +155,14 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    /// The first notices of demand, and the next of the others that are due.
+    /// This worker's share of the first notices of demand, and of the next others that are due.
     async fn next_notices(&mut self, room: Room) -> Result<Vec<Versioned<Notice>>> {
         let is_of_demand = |notice: &Versioned<Notice>| notice.value.in_demand.is_some();
         let mut notices = self.due_notices(None).await?;
+        self.is_board_short = notices.len() < PAGE_NOTICES;
         if !room.for_any {
             notices.retain(is_of_demand);
-        } else if notices.len() == PAGE_NOTICES {
+        } else if !self.is_board_short {
             let next = match self.board_cursor.take() {
                 Some(cursor) => self.due_notices(Some(&cursor)).await?,
                 None => Vec::new(),
@@ -160,6 +173,8 @@ impl<'a> Search<'a> {
             }
             self.board_cursor = notices.last().map(|last| last.value.key());
         }
+        notices.sort_by_cached_key(|notice| (!is_of_demand(notice), random::<u32>()));
+        notices.truncate(self.migration.notices_to_follow());
         Ok(notices)
     }
 

@@ -15,6 +15,8 @@ use crate::{Error, Migration, Result};
 
 /// After this long a strand goes back into the queue, between two files, so that others get a turn.
 const QUANTUM: Duration = Duration::from_secs(10);
+/// A worker that is short of work divides a strand that would otherwise last this much longer.
+const WORTH_DIVIDING: Duration = Duration::from_secs(4);
 
 impl Migration {
     pub(super) async fn copy_strand(
@@ -62,8 +64,21 @@ impl Migration {
             copied => copied.map(|()| Vec::new())?,
         };
         let mut course = Course::new(&strand, rest);
-        let mut left = course.bytes();
-        while let Some(file) = course.next(lease.demand()) {
+        let (at_first, mut left) = (course.bytes(), course.bytes());
+        loop {
+            // The newest file goes first in any case, and shows how long the rest will take.
+            let is_long = left < at_first
+                && began.elapsed().mul_f64(left as f64 / (at_first - left) as f64) > WORTH_DIVIDING;
+            let should_divide =
+                is_long && bad.is_empty() && self.wants_work.load(Ordering::Relaxed);
+            if should_divide && let Some(parts) = course.divided() {
+                for part in parts {
+                    self.store_strand(name, repository, &part, course.bytes_in(&part)).await?;
+                }
+                return Ok(Next::Done);
+            }
+            let preferred = lease.demand().or(course.middle().filter(|_| should_divide));
+            let Some(file) = course.next(preferred) else { break };
             // A turn that has met a bad file goes on, or it would meet only that one every time.
             if began.elapsed() > QUANTUM && bad.is_empty() {
                 return Ok(Next::After(Duration::ZERO));
@@ -89,11 +104,13 @@ impl Migration {
         if bad.is_empty() { Ok(Next::Done) } else { Err(Error::BadFiles(bad)) }
     }
 
-    /// Brings forward those of a repository's strands that were put off for having failed.
+    /// Brings forward those of a repository's jobs that were put off, for having failed or to wait
+    /// for one that has.
     pub(crate) async fn retry_strands(&self, name: &RepositoryName) -> Result<()> {
         let mut jobs = self.metadata.scan_all::<Job>(self.jobs_of(name));
         while let Some((key, seen)) = jobs.try_next().await? {
-            if seen.value.failures > 0 && !seen.value.is_running() {
+            if (seen.value.failures > 0 && !seen.value.is_running()) || seen.value.awaits_strands()
+            {
                 let mut transaction = Transaction::new(key.partition());
                 transaction.require(&key, Some(seen.version));
                 self.enqueue(&mut transaction, seen.value.task);
