@@ -13,13 +13,15 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use crate::health::{Health, Usual};
+use crate::health::{Health, Slowest};
 use crate::metrics::Metrics;
 use crate::owner::CLAIMS;
 use crate::{Bucket, Error, MemoryBucket, Owner, Payload, Result};
 
 /// Longer than it takes for a cell to count as stalled, so that a second try goes elsewhere.
 const OUTRUN_AFTER: Duration = Duration::from_secs(4);
+/// A large write gets longer, because sending it twice would cost more.
+const OUTRUN_BYTES_PER_SECOND: u64 = 2 << 20;
 
 /// A bucket's place in the list of buckets. It never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,11 +63,11 @@ impl Objects {
     pub fn new(owner: Owner, buckets: Vec<Arc<dyn Bucket>>) -> Self {
         assert!(!buckets.is_empty(), "a store has at least one cell");
         let count = u16::try_from(buckets.len()).expect("cells are numbered in 16 bits");
-        let usual = Usual::default();
+        let slowest = Slowest::default();
         let cell = |bucket| CellState {
             bucket,
             claimed: OnceCell::new(),
-            health: Health::new(usual.clone()),
+            health: Health::new(slowest.clone()),
         };
         Self {
             owner,
@@ -114,11 +116,12 @@ impl Objects {
     }
 
     /// Returns once a write to `cell` that begins now had better start again elsewhere.
-    pub async fn until_outrun(&self, cell: Cell) {
+    pub async fn until_outrun(&self, cell: Cell, bytes: u64) {
         if *self.writable == [cell] {
             return future::pending().await;
         }
-        tokio::time::sleep(OUTRUN_AFTER).await;
+        tokio::time::sleep(OUTRUN_AFTER + Duration::from_secs(bytes / OUTRUN_BYTES_PER_SECOND))
+            .await;
         while !self.is_outrun(cell) {
             tokio::time::sleep(OUTRUN_AFTER / 4).await;
         }

@@ -9,21 +9,21 @@ use tokio::time::Instant;
 
 /// A write that has waited this long marks its cell as stalled,
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
-/// or this many times as long as is usual. Giving up writes because all cells are busy would only
+/// or this many times as long as the slowest of late. Giving up writes because all cells are busy would only
 /// make them busier.
-const PATIENCE_FACTOR: u32 = 4;
+const PATIENCE_FACTOR: u32 = 2;
 
 /// How long a cell is avoided after a write to it has failed or was given up while stalled.
 const PENALTY: Duration = Duration::from_secs(10);
 
-/// How long writes to any cell have lately taken. Clones share it.
+/// How long the slowest writes to any cell have lately taken. An average would be of small ones. Clones share it.
 #[derive(Clone, Default)]
-pub(crate) struct Usual(Arc<Mutex<Duration>>);
+pub(crate) struct Slowest(Arc<Mutex<Duration>>);
 
-impl Usual {
+impl Slowest {
     fn note(&self, took: Duration) {
-        let mut usual = self.0.lock();
-        *usual = (*usual * 7 + took) / 8;
+        let mut slowest = self.0.lock();
+        *slowest = took.max(*slowest * 15 / 16);
     }
 
     fn patience(&self) -> Duration {
@@ -33,7 +33,7 @@ impl Usual {
 
 pub(crate) struct Health {
     state: Mutex<State>,
-    usual: Usual,
+    slowest: Slowest,
 }
 
 #[derive(Default)]
@@ -45,8 +45,8 @@ struct State {
 }
 
 impl Health {
-    pub(crate) fn new(usual: Usual) -> Self {
-        Self { state: Mutex::default(), usual }
+    pub(crate) fn new(slowest: Slowest) -> Self {
+        Self { state: Mutex::default(), slowest }
     }
 
     pub(crate) fn writes_in_flight(&self) -> usize {
@@ -55,7 +55,7 @@ impl Health {
 
     pub(crate) fn is_stalled(&self) -> bool {
         let state = self.state.lock();
-        state.writes.first().is_some_and(|(began, _)| began.elapsed() >= self.usual.patience())
+        state.writes.first().is_some_and(|(began, _)| began.elapsed() >= self.slowest.patience())
             || state.avoided_until.is_some_and(|until| Instant::now() < until)
     }
 
@@ -85,10 +85,10 @@ impl Drop for WatchedWrite<'_> {
     fn drop(&mut self) {
         let mut state = self.health.state.lock();
         state.writes.remove(&self.id);
-        let (took, usual) = (self.id.0.elapsed(), &self.health.usual);
+        let (took, slowest) = (self.id.0.elapsed(), &self.health.slowest);
         if self.succeeded == Some(true) {
-            usual.note(took);
-        } else if self.succeeded == Some(false) || took >= usual.patience() {
+            slowest.note(took);
+        } else if self.succeeded == Some(false) || took >= slowest.patience() {
             state.avoided_until = Some(Instant::now() + PENALTY);
         }
     }

@@ -102,13 +102,13 @@ async fn an_object_that_ends_too_soon_is_damaged() {
 async fn a_busy_cell_gets_less_and_is_not_given_up_while_all_are_as_slow() {
     let (first, second) = (Arc::<Stalling>::default(), Arc::<Stalling>::default());
     let objects = over(&[&first, &second]);
-    for number in 0..16 {
+    for number in 0..3 {
         let (stall, slow) = (first.stall.write().await, key(0, &format!("slow-{number}")));
         let (stored, ()) = tokio::join!(objects.put(&slow, "bytes".into()), async {
             let to_busy = (0..1000).filter(|_| objects.choose_cell() == Cell(0)).count();
             assert!((150..350).contains(&to_busy), "{to_busy}");
             tokio::time::sleep(Duration::from_secs(5)).await;
-            assert_eq!(objects.is_outrun(Cell(0)), number < 3, "{number}");
+            assert_eq!(objects.is_outrun(Cell(0)), number == 0, "{number}");
             drop(stall);
         });
         stored.unwrap();

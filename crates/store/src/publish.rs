@@ -77,7 +77,7 @@ impl Store {
                 Err(_) if self.objects().is_outrun(cell) => {}
                 staged => return staged,
             },
-            () = self.objects().until_outrun(cell) => {}
+            () = self.objects().until_outrun(cell, pack.table.object_bytes()) => {}
         }
         self.stage_in(self.objects().choose_cell(), pack).await
     }

@@ -75,6 +75,7 @@ impl Migration {
                 for part in parts {
                     self.store_strand(name, repository, &part, course.bytes_in(&part)).await?;
                 }
+                self.metrics.divided_strands.inc();
                 return Ok(Next::Done);
             }
             let preferred = lease.demand().or(course.middle().filter(|_| should_divide));
