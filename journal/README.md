@@ -25,6 +25,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [200 million records](metadata-size.md), [backup](backup.md) | |
 | | [Asking etcd less, and waiting for it less](metadata-calls.md) | That a frozen leader costs only its election. |
 | | [A frozen node at peak](frozen-storage.md) | That a cache hides it. |
+| | [Two releases on one store](upgrades.md) | That a rule in a comment keeps formats compatible. |
 | Checking | [The simulation](simulation.md) | That long random stories find every planted bug. |
 | | [Checking from outside](faults.md) | That a planted bug which goes unseen has no effect. |
 | | [A second legacy hub, and a hostile reading](review.md) | That `verify` read from the disks. |

@@ -10,12 +10,16 @@ use serde::de::DeserializeOwned;
 use crate::engine::Entry;
 use crate::{Error, Key, Result, Version};
 
+const MOST_ADDED_FIELDS: usize = 8;
+
 /// A type that is kept in the metadata store.
 pub trait Record: Serialize + DeserializeOwned {
     /// Leads every key of this type. It is short, unique, and has no slash.
     const TABLE: &'static str;
 
-    /// Postcard does not describe itself, so any change to the fields needs a new number here.
+    /// Postcard does not describe itself, so a change to the fields needs a new number here. The
+    /// exception is a field added at the very end: an older release ignores it and drops it, and
+    /// where it is missing it reads as zero, `false`, `None` or empty.
     const FORMAT: u8 = 1;
 
     /// Reads the postcard `fields` that another release stored under another `format`. For a
@@ -49,7 +53,8 @@ pub(crate) fn decode<R: Record>(key: &Key<R>, entry: &Entry) -> Result<Versioned
     }
     let (&found, fields) = body.split_first().ok_or_else(damaged)?;
     let value = if found == R::FORMAT {
-        postcard::from_bytes(fields).map_err(|_| damaged())?
+        let padded = |_| postcard::from_bytes(&[fields, &[0; MOST_ADDED_FIELDS]].concat());
+        postcard::from_bytes(fields).or_else(padded).map_err(|_| damaged())?
     } else {
         let unknown = || Error::UnknownFormat { key: format!("{key:?}"), found, known: R::FORMAT };
         R::upgrade(found, fields).ok_or_else(unknown)?

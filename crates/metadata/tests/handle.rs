@@ -156,6 +156,23 @@ async fn an_earlier_format_is_upgraded_and_a_later_one_refused() {
 }
 
 #[tokio::test]
+async fn releases_that_differ_by_fields_at_the_end_read_each_others_records() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct LongerNote(u32, bool, Option<String>);
+
+    impl Record for LongerNote {
+        const TABLE: &'static str = "note";
+    }
+
+    let (metadata, key) = (Metadata::in_memory(1), Key::<LongerNote>::new(FIRST).with("a"));
+    assert!(create_note(&metadata, "a").await.unwrap().is_committed());
+    assert_eq!(metadata.get(&key).await.unwrap().unwrap().value, LongerNote(1, false, None));
+    metadata.put(&key, &LongerNote(2, true, Some("new".into()))).await.unwrap();
+    let found = metadata.get(&Key::<Note>::new(FIRST).with("a")).await.unwrap();
+    assert!(matches!(found.unwrap().value, Note(2)));
+}
+
+#[tokio::test]
 async fn a_store_that_has_lost_a_partition_does_not_open() {
     for (lost, keys) in [(2, &["stamp/"][..]), (0, &["stamp/", "origin/"])] {
         let engine = Arc::new(MemoryEngine::default());
