@@ -72,3 +72,24 @@ measurement: a test shows the instalments at a small scale, but no chain of such
   about 64 MiB for one push, which is much of a 200 MB file and nothing beside a 20 GB one.
 - A chunking client is never offered what it may not read. If it sends the chunks of someone else's
   private file, they are stored again, unless it happens to build the very same packs.
+
+## Files that arrive together
+
+A file gets its hints when it is finished, and clients send five to eight files at once. So a folder of
+checkpoints was stored almost as if they had nothing in common. Imports [wait for each other](migration.md),
+but a user cannot wait for a whole file of 200 GB.
+
+They can wait for one pack. Within a node, the first upload to meet a sampled chunk says which of its packs will
+hold it, and the others wait until that is stored (`store/src/write/convoy.rs`). Whoever waits closes their own
+pack first, so no two wait for each other. It costs no metadata, and one wait of ten seconds ends the following.
+
+Five checkpoints of 300 MB, each sharing 75% with the last, in one commit of `huggingface_hub` 0.25:
+
+| | MiB stored | Seconds |
+|---|---|---|
+| One at a time (one run) | 398 | 2.1 |
+| Five at once, at 1a9b501 | 960, 960, 960 | 3.5, 4.5, 3.4 |
+| Five at once, following | 509, 430, 498 | 2.4, 6.0, 3.5 |
+
+The times are of debug builds on a busy machine. It does nothing for uploads through different nodes, for Xet
+clients, which choose what to send, or while upload memory is short.

@@ -56,6 +56,10 @@ The model lets a collector condemn anything, because its mark may be of any age.
 does the same. `ROOTS_BEFORE_PINS` still shows in only about one schedule of 5,000 in either story,
 so the 12,000 schedules of the test command could miss a new bug that deep. Run more before a release.
 
+The two of `reads.pml` lie in the etcd client and in etcd. Taking a majority for enough is planted in the
+first, and a unit test catches it. Answering before catching up cannot be planted in the second, so a scenario
+restarts each real member and looks at its first answer.
+
 Two more bugs lie below the simulation, and real processes catch them: a skipped fsync by cutting an
 ext4 disk's power (`a_skipped_fsync_is_caught`, which needs root and loop devices), and a skipped etcd
 guard by an old disk (`without_the_guard_the_same_faults_lose_the_write`).

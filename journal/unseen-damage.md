@@ -25,3 +25,22 @@ Every way of being acknowledged without storing bytes needed its own case (`stor
 
 Imports are exempt. The legacy hub keeps its copy until `verify` has read ours, and copied it again if need be.
 A fork is exempt too, as it has no bytes to offer. And a client that sees its file's hash on the branch sends nothing.
+
+## What it costs
+
+Measured at 0290ec6 on six cores, with the setting off and on alternately. Other work shared the machine's
+memory and caches, and the packs were probably in the page cache.
+
+| | Off | On |
+|---|---|---|
+| One push of 800 MB, 75% shared: speed over SHA-256's | 0.53, 0.50, 0.48 | 0.65, 0.48, 0.44 |
+| The same, for each busy core | 0.198, 0.193, 0.179 | 0.211, 0.169, 0.156 |
+| The main job at 8 Gb/s, three seeds: the node's busy cores | 2.57, 2.63, 2.69 | 2.83, 2.67, 3.01 |
+| Its pulls on time | all | all |
+
+A push takes about 15% more processor time in the two worse pairs. Pushes are a tenth of the reads, so that
+should be 2 or 3% of the main job. We measured 2, 10 and 12%, and cannot say how much of the rest is noise.
+
+The embedded store pays it, because it has one copy and nothing beneath it that repairs. On S3 it is off by
+default. The object store has replicas and checksums of its own there, and reading back would add about a
+twentieth of the bytes that are pulled to its load. That figure is arithmetic; we did not run it on Ceph.

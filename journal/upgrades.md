@@ -13,3 +13,10 @@ record, and made the old nodes refuse the new one: a release for each step, just
 postcard ignores bytes that follow what it expects. So a record may now grow at its end. An old node ignores the
 field, and drops it if it rewrites the record; a new node reads zero where it is missing. That suits fields
 whose loss only costs work, as both of the new ones do. Anything else still needs a number.
+
+| On etcd and Ceph, 1a9b501 beside the fix | Operations | Switches | Promises broken |
+|---|---|---|---|
+| Two old nodes and a new one for 40 s, with no fault, so that every error counts | 13,444 | 20 | 0 |
+| 36 restarts in 80 s, which replaced the last old node after 27 s | 22,772 | 30 | 0 |
+
+This is not in the test command, which has only one release to build. Run it before each release.
