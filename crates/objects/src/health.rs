@@ -9,14 +9,15 @@ use tokio::time::Instant;
 
 /// A write that has waited this long marks its cell as stalled,
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
-/// or this many times as long as the slowest of late. Giving up writes because all cells are busy would only
-/// make them busier.
+/// or this many times as long as the slowest of late. Giving up writes because all cells are busy
+/// would only make them busier.
 const PATIENCE_FACTOR: u32 = 2;
 
 /// How long a cell is avoided after a write to it has failed or was given up while stalled.
 const PENALTY: Duration = Duration::from_secs(10);
 
-/// How long the slowest writes to any cell have lately taken. An average would be of small ones. Clones share it.
+/// How long the slowest writes to any cell have lately taken. An average would be of small ones.
+/// Clones share it.
 #[derive(Clone, Default)]
 pub(crate) struct Slowest(Arc<Mutex<Duration>>);
 

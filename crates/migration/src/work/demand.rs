@@ -25,7 +25,7 @@ const LIFETIME: Duration = Duration::from_secs(3);
 const RENEWAL: Duration = Duration::from_secs(1);
 /// A gateway looks at a repository's jobs at most this often, however many pull from it.
 const LOOKING: Duration = Duration::from_millis(500);
-const MOST_JOBS_MARKED: usize = 32;
+const MAX_JOBS_MARKED: usize = 32;
 
 /// A pull that had to be relayed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -70,7 +70,7 @@ impl Migration {
         let partition = self.partition_of(&name);
         let (mut transaction, mut marked) = (Transaction::new(partition), Vec::new());
         for (key, seen) in
-            self.metadata.glance().scan(&self.jobs_of(&name), None, MOST_JOBS_MARKED).await?
+            self.metadata.glance().scan(&self.jobs_of(&name), None, MAX_JOBS_MARKED).await?
         {
             let job = seen.value;
             let can_hurry = match job.task {

@@ -180,7 +180,7 @@ impl Migration {
     /// A failed job's count of failures, how long to put it off, and what to tell the operator.
     fn judge(&self, lease: &Lease, error: Error) -> (u32, Duration, Vec<String>) {
         let passing = error.is_overtaken() || error.kind() == ErrorKind::Retry;
-        let most = if passing { queue::MOST_PASSING_FAILURES } else { u32::MAX };
+        let most = if passing { queue::MAX_PASSING_FAILURES } else { u32::MAX };
         let failures = lease.job.failures.saturating_add(1).min(most);
         if !error.is_overtaken() {
             let repository = lease.job.task.name().map(ToString::to_string);

@@ -28,9 +28,9 @@ pub(super) const LONGEST_DELAY: Duration = Duration::from_secs(600);
 
 /// Passing faults count only up to this, which puts a job off for 8 s. So an outage neither outlasts
 /// its cause, nor blocks anything.
-pub(super) const MOST_PASSING_FAILURES: u32 = 6;
+pub(super) const MAX_PASSING_FAILURES: u32 = 6;
 /// It takes half a minute to a minute to fail this often.
-const BLOCKING_FAILURES: u32 = MOST_PASSING_FAILURES + 3;
+const BLOCKING_FAILURES: u32 = MAX_PASSING_FAILURES + 3;
 
 /// Something for a worker to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
