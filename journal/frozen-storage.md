@@ -21,7 +21,7 @@ are those for the worker and the monitor. No pull failed.
 |---|---|---|---|
 | Gateway | 2.0, 2.4 | 0.5, 0.6 | The client's probe, 1.5 s. Peers give up sooner. |
 | Worker | 0.5 | 0.5 | Nothing. |
-| etcd leader | 1.5, 1.3 | 1.4, 1.3 | An election. [Since shortened.](metadata-calls.md) |
+| etcd leader | 1.5, 1.3 | 1.4, 1.3 | [An election.](metadata-calls.md) |
 | etcd follower | 0.7, 0.6 | 0.6, 0.6 | Another member, after at most a quarter of a second. |
 | Ceph monitor | 0.4 | 0.4 | Nothing. |
 | S3 gateway | 1.3, 1.6 | 0.8, 1.1 | The standby, after a second. |

@@ -72,6 +72,9 @@ they are sent again: almost at once if there is a new leader, and otherwise afte
 rests on any of these times. With a follower frozen, the longest waits were 0.35, 1.13 and 0.92 s, and are 0.31, 1.06
 and 0.58.
 
+Pulls gained nothing that we could see. With the leader frozen, `measure outage etcd-leader` gave longest waits of 1.4, 1.6
+and 1.6 s before, and 1.7, 1.4 and 1.6 s after. A pull makes no scan and no commit, and one election's luck outweighs the rest.
+
 **We left the election timeout at a second.** Halving it gains 0.8 s more, but a member answers nothing while it
 syncs, and we could not try it on slow disks. The 4.4 s was for a whole request, on machines where one took 1.9 s with no
 fault. This benchmark does not repeat that; [the fault runs](../docs/faults.md) do.
