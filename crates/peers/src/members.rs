@@ -14,25 +14,31 @@ use tokio::time::Instant;
 
 /// For how long a peer that failed is passed over, before one request tries it again.
 const SHUN: Duration = Duration::from_secs(2);
-/// A peer is slow if it takes this many times as long as is usual, and a little more.
+/// A peer is slow if it takes this many times as long as the median one, and a little more.
 const SLOW_FACTOR: f64 = 1.4;
 const SLOW_MARGIN: Duration = Duration::from_millis(10);
+/// With fewer peers lately heard from, a long wait may be this node's own. A crowd on one file asks
+/// only its keepers, and is just when a second fetch from the store would hurt most.
+const LEAST_COMPARED: usize = 5;
 
 pub(crate) struct Members {
     own_seed: u64,
-    /// How long peers have lately taken to answer. That includes this node's own queues.
-    usual_delay: Mutex<Duration>,
     all: RwLock<Vec<Arc<Member>>>,
 }
 
 pub(crate) struct Member {
     pub(crate) url: String,
     seed: u64,
-    delay: Mutex<Duration>,
+    /// How long it has lately taken to answer, and when it last did.
+    delay: Mutex<Option<(Duration, Instant)>>,
     shunned_until: Mutex<Option<Instant>>,
 }
 
 impl Member {
+    fn recent_delay(&self) -> Option<Duration> {
+        self.delay.lock().filter(|(_, at)| at.elapsed() < 2 * SHUN).map(|(delay, _)| delay)
+    }
+
     fn admits(&self) -> bool {
         let mut until = self.shunned_until.lock();
         let Some(until) = until.as_mut() else { return true };
@@ -46,16 +52,24 @@ impl Member {
 
 impl Members {
     pub(crate) fn new(own_name: &str) -> Self {
-        Self { own_seed: seed(own_name), usual_delay: Mutex::default(), all: RwLock::default() }
+        Self { own_seed: seed(own_name), all: RwLock::default() }
     }
 
     /// Notes how long a peer took to answer, or that it did not.
     pub(crate) fn note(&self, member: &Member, took: Option<Duration>) {
         let is_prompt = took.is_some_and(|took| {
-            blend(&member.delay, took, 2)
-                < blend(&self.usual_delay, took, 32).mul_f64(SLOW_FACTOR) + SLOW_MARGIN
+            let delay = member.recent_delay().map_or(took, |earlier| (earlier + took) / 2);
+            *member.delay.lock() = Some((delay, Instant::now()));
+            self.median_delay().is_none_or(|usual| delay < usual.mul_f64(SLOW_FACTOR) + SLOW_MARGIN)
         });
         *member.shunned_until.lock() = (!is_prompt).then(|| Instant::now() + SHUN);
+    }
+
+    fn median_delay(&self) -> Option<Duration> {
+        let mut delays: Vec<_> =
+            self.all.read().iter().filter_map(|it| it.recent_delay()).collect();
+        delays.sort_unstable();
+        (delays.len() >= LEAST_COMPARED).then(|| delays[delays.len() / 2])
     }
 
     pub(crate) fn update(&self, gateways: impl IntoIterator<Item = (String, String)>) {
@@ -98,13 +112,6 @@ impl Members {
     }
 }
 
-/// Moves an average towards a sample, as if it were of so many.
-fn blend(average: &Mutex<Duration>, sample: Duration, samples: u32) -> Duration {
-    let mut average = average.lock();
-    *average = (*average * (samples - 1) + sample) / samples;
-    *average
-}
-
 fn seed(name: &str) -> u64 {
     Hash::of_chunk(name.as_bytes()).last_word()
 }
@@ -136,7 +143,8 @@ mod tests {
             let share = before.iter().filter(|url| **url == n.to_string()).count();
             assert!((880..1120).contains(&share), "{share}");
         }
-        members.note(&members.all.read()[3], None);
+        let lost = members.all.read()[3].clone();
+        members.note(&lost, None);
         for (before, after) in before.iter().zip(keepers(&members)) {
             assert_eq!(*before == "3", *before != after);
         }
@@ -147,12 +155,16 @@ mod tests {
         let members = Members::new("a worker");
         members.update((0..8).map(|n| (n.to_string(), n.to_string())));
         let keeps_any_after = async |ms_of_the_rest, own_ms| {
-            for member in members.all.read().iter().cycle().take(400) {
+            let all = members.all.read().clone();
+            for member in all.iter().cycle().take(400) {
                 let ms = if member.url == "3" { own_ms } else { ms_of_the_rest };
                 members.note(member, Some(Duration::from_millis(ms)));
             }
             keepers(&members).iter().any(|url| url == "3")
         };
+        let alone = members.all.read()[3].clone();
+        members.note(&alone, Some(Duration::from_millis(300)));
+        assert!(alone.admits());
         assert!(keeps_any_after(1, 8).await);
         assert!(!keeps_any_after(20, 80).await);
         tokio::time::advance(SHUN).await;
