@@ -10,6 +10,7 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const ORDER_PATIENCE: Duration = Duration::from_secs(5);
 /// A collection that takes longer is left to its fate, and another starts beside it.
 const COLLECTION_PATIENCE: Duration = Duration::from_secs(60);
 /// How long the store may take to work again once faults have stopped.
@@ -64,8 +65,26 @@ impl Operators {
         }
     }
 
+    /// Limits migration, pauses it, and lets it run free, again and again. Faults lose some orders.
+    pub(crate) async fn keep_throttling(&self, rate: &str) {
+        let orders: [(&[&str], u64); 4] = [
+            (&["migrate", "rate", rate], 20),
+            (&["migrate", "pause"], 1),
+            (&["migrate", "resume"], 4),
+            (&["migrate", "rate", "unlimited"], 8),
+        ];
+        for (order, seconds) in orders.into_iter().cycle() {
+            if let Ok(operator) = self.any() {
+                _ = timeout(ORDER_PATIENCE, operator.run(order)).await;
+            }
+            sleep(Duration::from_secs(seconds)).await;
+        }
+    }
+
     /// Migrates all that is left, and verifies it.
     pub(crate) async fn finish_migration(&self) -> Result<()> {
+        self.any()?.run(&["migrate", "rate", "unlimited"]).await?;
+        self.any()?.run(&["migrate", "resume"]).await?;
         let finished = timeout(MIGRATION_PATIENCE, self.any()?.migrate()).await;
         finished.context("migration did not finish, although every fault is healed")?
     }

@@ -54,7 +54,7 @@ pub struct Tally {
 pub struct Wait {
     /// How many faults.
     pub faults: usize,
-    /// How many requests. Uploads are left out, because the clients dawdle in them on purpose.
+    /// How many requests. Those in which the clients dawdle on purpose are left out.
     pub requests: usize,
     /// How many of them got no answer. No client here tries another gateway.
     pub failed: usize,
@@ -73,7 +73,7 @@ impl Report {
         for operation in &history.operations {
             let tally = report.operations.entry(kind(operation)).or_default();
             *match operation.answer {
-                Answer::Lost(_) | Answer::Unsent => &mut tally.failed,
+                _ if operation.failed() => &mut tally.failed,
                 Answer::NoRepository | Answer::NoRevision | Answer::NoEntry => &mut tally.declined,
                 Answer::Refused { .. } | Answer::WrongBytes(_) => &mut tally.declined,
                 _ => &mut tally.succeeded,
@@ -124,7 +124,7 @@ impl Wait {
                 if matches!(operation.answer, Answer::Committed(_)) {
                     commits_us.push(operation.end_us.min(fault.end_us));
                 }
-                if !matches!(operation.call, Call::Upload { .. }) {
+                if !matches!(operation.call, Call::Upload { .. } | Call::Stall { .. }) {
                     times_ms.push((operation.end_us - operation.start_us) / 1_000);
                     wait.failed += usize::from(operation.failed());
                 }
@@ -170,6 +170,7 @@ fn kind(operation: &Operation) -> &'static str {
         Call::Locate { .. } => "locate",
         Call::Fetch { protocol: Protocol::Chunks, .. } => "fetch (chunks)",
         Call::Fetch { .. } => "fetch (whole file)",
+        Call::Stall { .. } => "fetch (stalled)",
         Call::Revisit { .. } => "revisit",
         Call::Probe { .. } => "probe",
     }

@@ -25,6 +25,9 @@ pub struct Options {
     /// How many nodes. Embedded ones share a data directory.
     #[arg(long, default_value_t = 3)]
     pub nodes: usize,
+    /// How many independent Ceph clusters.
+    #[arg(long, default_value_t = 1, conflicts_with = "embedded")]
+    pub cells: usize,
     /// Only these kinds of fault. With none named there are no faults, and every error counts.
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub faults: Option<Vec<Kind>>,

@@ -30,7 +30,7 @@ pub(crate) struct Args {
 enum Part {
     /// Prints the variables with which to start every node.
     Settings {
-        /// Decides whether there is a disk cache.
+        /// Decides whether there is a disk cache, and whether reused chunks are read back.
         #[arg(long)]
         seed: u64,
     },
@@ -51,7 +51,7 @@ enum Part {
         #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
         begin_after: Duration,
         #[command(flatten)]
-        shape: Shape,
+        shape: Box<Shape>,
         /// The file to write.
         history: PathBuf,
     },

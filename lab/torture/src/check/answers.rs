@@ -1,7 +1,7 @@
 //! Checks answers that are wrong whatever the order of operations: wrong bytes, leaks, refusals
 //! that nothing justifies, and errors while nothing is broken.
 
-use super::{PURGE_LAG, Promise, Repository, UPLOAD_TIMEOUT, Violation, overlaps};
+use super::{Promise, Repository, UPLOAD_TIMEOUT, Violation, overlaps};
 use crate::faults::Kind;
 use crate::history::{Answer, Call, Fault, Id, Operation, Protocol};
 
@@ -33,7 +33,10 @@ fn judge(
     };
     // A transfer may fail in any way if its file is being deleted under it.
     let deleted = || match call {
-        Call::Fetch { content, .. } | Call::Upload { content, .. } | Call::Revisit { content } => {
+        Call::Fetch { content, .. }
+        | Call::Upload { content, .. }
+        | Call::Revisit { content }
+        | Call::Stall { content } => {
             overlaps(&repository.deletions, &span) || overlaps(repository.purges(*content), &span)
         }
         _ => false,
@@ -48,6 +51,9 @@ fn judge(
             Some((Promise::Exact, "a range differs from the original"))
         }
         (_, Answer::WrongBytes(_)) => Some((Promise::Saved, "a file differs from the original")),
+        (_, &Answer::FellBack { silence }) if !silence || !silenced(faults, operation) => {
+            Some((Promise::Fresh, "a gateway that ran left huggingface_hub to its older file"))
+        }
         (Call::Probe { .. }, Answer::Done) => Some((Promise::Private, "an outsider got through")),
         (Call::Probe { .. }, _) => None,
         (Call::Revisit { .. }, _) if refused => None,
@@ -59,7 +65,7 @@ fn judge(
             Some((Promise::Reachable, "a file cannot be read, although every fault is healed"))
         }
         _ if !operation.audit && deleted() => None,
-        (Call::Fetch { .. }, _) if missing || refused && !expired() => {
+        (Call::Fetch { .. } | Call::Stall { .. }, _) if missing || refused && !expired() => {
             Some((Promise::Saved, "a download was refused, although nobody deleted the file"))
         }
         (Call::Upload { .. }, _) if refused && outstayed => None,
@@ -74,7 +80,7 @@ fn judge(
         (Call::Upload { .. }, _) if refused && *answer != Answer::NoRepository && !expired() => {
             Some((Promise::Reachable, "an honest upload was refused"))
         }
-        (Call::Fetch { .. } | Call::Upload { .. }, _) if refused => None,
+        (Call::Fetch { .. } | Call::Stall { .. } | Call::Upload { .. }, _) if refused => None,
         // The registers judge whether these two refusals were due.
         (Call::Commit(commit), Answer::Refused { status: 400, .. })
             if commit.uploaded.is_some() =>
@@ -92,6 +98,19 @@ fn judge(
         }
         _ => None,
     }
+}
+
+fn during<'a>(faults: &'a [Fault], operation: &'a Operation) -> impl Iterator<Item = &'a Fault> {
+    faults.iter().filter(|fault| {
+        fault.start_us <= operation.end_us + CLOCK_SLACK_US
+            && operation.start_us <= fault.end_us + CLOCK_SLACK_US
+    })
+}
+
+/// Whether some gateway may have been unable to send anything. Partitions spare the clients.
+fn silenced(faults: &[Fault], operation: &Operation) -> bool {
+    during(faults, operation)
+        .any(|fault| ["node", "all"].contains(&&*fault.role) && !fault.kind.ends_with("partition"))
 }
 
 /// Whether an upload may have named chunks whose only copy was damaged, and which it had not sent
@@ -121,11 +140,8 @@ fn outlived_a_purge(
     revisit: &Operation,
     content: Id,
 ) -> bool {
-    let cut_off = faults.iter().any(|fault| {
-        !(fault.role.starts_with("ceph") || fault.role == "legacy-hub")
-            && fault.start_us <= revisit.end_us + CLOCK_SLACK_US
-            && revisit.start_us <= fault.end_us + CLOCK_SLACK_US
-    });
+    let cut_off = during(faults, revisit)
+        .any(|fault| !(fault.role.starts_with("ceph") || fault.role == "legacy-hub"));
     let writes = repository.operations.iter().filter_map(|write| match write.call {
         Call::Upload { content: other, .. } | Call::Copy { content: other } if other == content => {
             write.effect_us()
@@ -134,10 +150,9 @@ fn outlived_a_purge(
     });
     let writes: Vec<_> = writes.collect();
     let binds = |purge: &&Operation| {
-        let lag_us = if purge.server == revisit.server { 0 } else { PURGE_LAG.as_micros() as u64 };
         purge.call == Call::Purge { content }
             && purge.acknowledged()
-            && purge.end_us + lag_us <= revisit.start_us
+            && purge.end_us <= revisit.start_us
             && !overlaps(&writes, &(purge.start_us..revisit.end_us))
     };
     let prompt = revisit.end_us - revisit.start_us < METADATA_PATIENCE_US;

@@ -21,8 +21,6 @@ use crate::history::{Call, History, Id, Operation};
 
 /// The store's `--upload-timeout` in a run. An upload that lasts this long may be ended.
 pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long nodes that were not told of a purge may go on serving the file's URLs.
-pub(crate) const PURGE_LAG: Duration = Duration::from_secs(1);
 
 /// The promises that a history can break, by their names in `docs/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

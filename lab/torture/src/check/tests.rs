@@ -154,6 +154,16 @@ fn wrong_bytes_are_never_excused() {
     let wrong = |step| with(Answer::WrongBytes(String::new()), step);
     assert_eq!(broken(&[upload(1), lost(purge(1)), wrong(fetch(None))]), [Promise::Saved]);
     assert_eq!(broken(&[upload(1), wrong(fetch(Some(1..2)))]), [Promise::Exact]);
+    let stall = (Call::Stall { content: Id(1) }, Answer::Done);
+    assert_eq!(broken(&[upload(1), wrong(stall)]), [Promise::Saved]);
+}
+
+#[test]
+fn only_a_gateway_that_cannot_speak_may_leave_a_client_to_its_cache() {
+    let fell_back = |silence| [with(Answer::FellBack { silence }, read(1))];
+    assert_eq!(broken_under(Some("pause"), &fell_back(true)), []);
+    assert_eq!(broken_under(Some("pause"), &fell_back(false)), [Promise::Fresh]);
+    assert_eq!(broken_under(Some("partition"), &fell_back(true)), [Promise::Fresh]);
 }
 
 #[test]

@@ -74,7 +74,9 @@ impl Disk {
     }
 
     pub(super) fn make_room(&self) -> Result<()> {
-        Ok(fs::remove_file(self.folder.join(FILLER))?)
+        fs::remove_file(self.folder.join(FILLER))?;
+        // A loss of power would otherwise bring the filler back, with no fault to account for it.
+        Ok(File::open(&self.folder)?.sync_all()?)
     }
 }
 

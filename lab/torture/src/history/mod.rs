@@ -93,6 +93,8 @@ pub enum Call {
     Locate { content: Id },
     /// Downloads a file or a range. It starts when the request that gave its URL started.
     Fetch { content: Id, protocol: Protocol, range: Option<Range<u64>> },
+    /// Downloads a file, but stops reading for a while in the middle.
+    Stall { content: Id },
     /// Asks again for a download URL that a gateway gave out earlier.
     Revisit { content: Id },
     /// An outsider tries for private data, in the named way.
@@ -166,6 +168,8 @@ pub enum Answer {
     Unsent,
     /// A 5xx, a broken connection or a timeout. A write may take effect at any later time.
     Lost(String),
+    /// A 5xx or ten seconds of `silence`, after which `huggingface_hub` returns an older file.
+    FellBack { silence: bool },
 }
 
 /// A fault, from just before it struck until its repair ended.
@@ -189,7 +193,7 @@ pub struct Fault {
 impl Operation {
     /// Whether the client was left without an answer.
     pub fn failed(&self) -> bool {
-        matches!(self.answer, Answer::Lost(_) | Answer::Unsent)
+        matches!(self.answer, Answer::Lost(_) | Answer::Unsent | Answer::FellBack { .. })
     }
 
     /// Whether this is a write that the system has vouched for.

@@ -114,7 +114,7 @@ impl Stage {
                 stage.add_embedded_node(&format!("node-{number}"), seed)?;
             }
         } else {
-            stage.add_cluster(nodes, seed)?;
+            stage.add_cluster(Shape { nodes, cells: options.cells, ..Shape::default() }, seed)?;
         }
         Ok(stage)
     }
@@ -144,10 +144,10 @@ impl Stage {
         self.add(Role::Node, launch, "store")
     }
 
-    fn add_cluster(&mut self, nodes: usize, seed: u64) -> Result<()> {
+    fn add_cluster(&mut self, shape: Shape, seed: u64) -> Result<()> {
         let (legacy, environment) = (Some(self.legacy_url.clone()), settings(seed));
         let options = Options { legacy, environment, ..Options::default() };
-        let plan = Plan::on_this_machine(Shape { nodes, ..Shape::default() }, options)?;
+        let plan = Plan::on_this_machine(shape, options)?;
         let cluster = Cluster::lay_out(&self.folder, plan, Lifetime::Ours)?;
         let description = cluster.describe();
         (self.access.gateways, self.admin_urls) = (description.gateways, description.admin_urls);

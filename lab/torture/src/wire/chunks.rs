@@ -10,7 +10,7 @@ use tessera_chunking::{Chunker, Hash, TreeHasher, verification_hash};
 use tessera_xet::xorb::{self, Scheme};
 use tessera_xet::{DedupAnswer, ListedFile, Shard, Term, reconstruction};
 
-use super::{File, Step, Wire, json, malformed, send, shortened, text};
+use super::{File, Step, Wire, json, malformed, receive, send, shortened, text};
 use crate::history::{Answer, MAIN};
 
 /// No chunk is over 128 KiB, so this many stay under a pack's 64 MiB.
@@ -146,8 +146,8 @@ impl Wire {
             let fetch = fetches
                 .find(|fetch| fetch.chunks.start <= wanted.start && wanted.end <= fetch.chunks.end)
                 .ok_or_else(|| malformed("a term lies in no fetch"))?;
-            let body = self.download(&fetch.url, Some(fetch.bytes.clone().into_inner())).await?;
-            let chunks = xorb::decode(body).map_err(malformed)?;
+            let response = self.open(&fetch.url, Some(fetch.bytes.clone().into_inner())).await?;
+            let chunks = xorb::decode(receive(response).await?.body).map_err(malformed)?;
             let skipped = (wanted.start - fetch.chunks.start) as usize;
             for chunk in chunks.iter().skip(skipped).take(wanted.len()) {
                 received.extend_from_slice(chunk);
@@ -157,18 +157,27 @@ impl Wire {
         if let Some(range) = &range {
             received.truncate((range.end - range.start) as usize);
         }
+        // A server that cuts a file in other places than clients do gives it another hash. One
+        // that is only on the legacy hub has not been cut, and goes by its SHA-256.
+        if range.is_none() && xet_hash != file.sha256.to_string() && xet_hash != hash_of(file) {
+            return Ok(Answer::WrongBytes(format!("{xet_hash} in place of {}", hash_of(file))));
+        }
         Ok(file.judge(range, &received))
     }
 
     /// Asks for a file by the hash that its uploader would give it.
     pub(crate) async fn reconstruct_unseen(&self, file: &File) -> Step<Answer> {
-        self.reconstruct(&tree(cut(file).iter()).file_hash().to_string(), file, None).await
+        self.reconstruct(&hash_of(file), file, None).await
     }
 
     /// Whether a dedup answer admits to having the file's first chunk.
     pub(crate) async fn offers_first_chunk(&self, file: &File) -> Step<bool> {
         Ok(self.offered(&self.ticket("write").await?, &cut(file)).await?[0].is_some())
     }
+}
+
+fn hash_of(file: &File) -> String {
+    tree(cut(file).iter()).file_hash().to_string()
 }
 
 fn cut(file: &File) -> Vec<Chunk> {

@@ -1,13 +1,14 @@
 //! The whole-file protocol: Git LFS and `resolve`.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use reqwest::Method;
+use reqwest::{Method, Response};
 use serde_json::{Value, json};
 use sha1::{Digest, Sha1};
 use tessera_chunking::Sha256;
 
-use super::{Step, Wire, id, json, list, malformed, send, text};
+use super::{Reply, Step, Wire, broken, id, json, list, malformed, receive, send, text};
 use crate::content::Recipe;
 use crate::history::{Answer, Id};
 
@@ -39,6 +40,20 @@ pub(crate) struct Action {
     pub url: String,
     /// The size of a part and each part's URL, if the server asks for parts.
     parts: Option<(usize, Vec<String>)>,
+}
+
+impl Location {
+    pub(super) fn parse(reply: &Reply) -> Step<Self> {
+        let required = |name| reply.header(name).ok_or_else(|| malformed(format!("no {name}")));
+        let commit = required("x-repo-commit")?.to_owned();
+        id(&commit)?;
+        Ok(Self {
+            commit,
+            content: id(required("x-linked-etag").or_else(|_| required("etag"))?)?,
+            url: reply.header("location").map(str::to_owned),
+            xet_hash: reply.header("x-xet-hash").map(str::to_owned),
+        })
+    }
 }
 
 impl Action {
@@ -81,16 +96,8 @@ impl File {
 
 impl Wire {
     pub(crate) async fn resolve(&self, revision: &str, path: &str) -> Step<Location> {
-        let reply = send(self.web(Method::HEAD, &format!("/resolve/{revision}/{path}"))).await?;
-        let required = |name| reply.header(name).ok_or_else(|| malformed(format!("no {name}")));
-        let commit = required("x-repo-commit")?.to_owned();
-        id(&commit)?;
-        Ok(Location {
-            commit,
-            content: id(required("x-linked-etag").or_else(|_| required("etag"))?)?,
-            url: reply.header("location").map(str::to_owned),
-            xet_hash: reply.header("x-xet-hash").map(str::to_owned),
-        })
+        let request = self.web(Method::HEAD, &format!("/resolve/{revision}/{path}"));
+        Location::parse(&send(request).await?)
     }
 
     /// Asks how to `upload` or to `download`. There is nothing to do for an upload that exists.
@@ -140,33 +147,53 @@ impl Wire {
         }
     }
 
+    /// Downloads a file or a range, and stops reading for `stall` once the first bytes have come.
     pub(crate) async fn get(
         &self,
         url: &str,
         file: &File,
         range: Option<Range<u64>>,
+        stall: Duration,
     ) -> Step<Answer> {
         let range_header = range.as_ref().map(|range| (range.start, range.end - 1));
-        Ok(file.judge(range, &self.download(url, range_header).await?))
+        let mut response = self.open(url, range_header).await?;
+        let mut received = Vec::new();
+        loop {
+            match response.chunk().await {
+                Ok(None) => return Ok(file.judge(range, &received)),
+                Ok(Some(piece)) => {
+                    if received.is_empty() && !stall.is_zero() {
+                        tokio::time::sleep(stall).await;
+                    }
+                    received.extend_from_slice(&piece);
+                }
+                // Clients resume from where a body broke off, so what came before must be right.
+                Err(error) => {
+                    let Range { start, end } = range.unwrap_or(0..file.recipe.size());
+                    let came = start..end.min(start + received.len() as u64);
+                    return match file.judge(Some(came), &received) {
+                        Answer::Done => Err(broken(error)),
+                        wrong => Ok(wrong),
+                    };
+                }
+            }
+        }
     }
 
-    /// Fetches a URL that needs no token, from its first byte to its last if they are given.
-    pub(super) async fn download(
-        &self,
-        url: &str,
-        range: Option<(u64, u64)>,
-    ) -> Step<bytes::Bytes> {
+    /// Opens a URL that needs no token, from its first byte to its last if they are given.
+    pub(super) async fn open(&self, url: &str, range: Option<(u64, u64)>) -> Step<Response> {
         let mut url = url.to_owned();
         for _ in 0..=MAX_REDIRECTS {
             let mut request = self.http.get(&url);
             if let Some((first, last)) = range {
                 request = request.header("range", format!("bytes={first}-{last}"));
             }
-            let reply = send(request).await?;
-            match reply.header("location") {
-                Some(next) if reply.status.is_redirection() => url = next.to_owned(),
-                _ => return Ok(reply.body),
+            let response = request.send().await.map_err(broken)?;
+            if response.status().is_success() {
+                return Ok(response);
             }
+            let reply = receive(response).await?;
+            url = reply.header("location").ok_or_else(|| malformed(reply.status))?.to_owned();
         }
         Err(malformed("more redirects than git-lfs follows"))
     }

@@ -4,6 +4,7 @@
 //! does none of them: it sends a request once, and turns whatever comes back into an [`Answer`].
 
 mod chunks;
+mod fallback;
 mod files;
 mod repository;
 
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::header::HeaderMap;
-use reqwest::{Method, RequestBuilder, StatusCode};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde_json::Value;
 
 pub(crate) use self::files::File;
@@ -71,12 +72,18 @@ impl Wire {
     }
 }
 
-async fn send(request: RequestBuilder) -> Step<Reply> {
-    let broken = |error: reqwest::Error| match error.is_connect() {
+fn broken(error: reqwest::Error) -> Answer {
+    match error.is_connect() {
         true => Answer::Unsent,
         false => Answer::Lost(format!("{:#}", anyhow::Error::new(error.without_url()))),
-    };
-    let response = request.send().await.map_err(broken)?;
+    }
+}
+
+async fn send(request: RequestBuilder) -> Step<Reply> {
+    receive(request.send().await.map_err(broken)?).await
+}
+
+async fn receive(response: Response) -> Step<Reply> {
     let (status, headers) = (response.status(), response.headers().clone());
     let reply = Reply { status, headers, body: response.bytes().await.map_err(broken)? };
     if status.as_u16() < 400 {

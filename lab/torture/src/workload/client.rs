@@ -74,10 +74,19 @@ impl Client {
         }
     }
 
+    /// Another client of the same repository, which uses only this server.
+    pub(super) fn colleague(&mut self, home: String) -> Self {
+        let client = Self::new(&self.load, &self.repository, &self.notes, self.random.random());
+        Self { home: Some(home), ..client }
+    }
+
+    pub(super) fn any_gateway(&mut self) -> String {
+        self.load.access.gateways.choose(&mut self.random).expect("there are gateways").clone()
+    }
+
     pub(super) fn wire(&mut self) -> Wire {
-        let gateway =
-            self.load.access.gateways.choose(&mut self.random).expect("there are gateways");
-        self.load.wire(self.home.as_ref().unwrap_or(gateway), &self.repository)
+        let server = self.home.clone().unwrap_or_else(|| self.any_gateway());
+        self.load.wire(&server, &self.repository)
     }
 
     pub(super) fn begin(&mut self) -> Begun {
@@ -158,6 +167,14 @@ impl Client {
         self.record(&begun, Call::Upload { content: file.id, protocol, offered }, answer).await
     }
 
+    /// Sends part of a file that nobody will ask for, and hangs up. There is nothing to record.
+    pub(super) async fn abandon(&mut self, file: &File, patience: Duration) {
+        let wire = self.wire();
+        if let Ok(Some(action)) = wire.batch("upload", file).await {
+            _ = tokio::time::timeout(patience, wire.put(&action, file)).await;
+        }
+    }
+
     /// Has the store copy a file from the repository `source`.
     pub(super) async fn copy(&mut self, source: &str, file: &File) -> bool {
         let begun = self.begin();
@@ -220,7 +237,10 @@ impl Client {
         by: Option<Protocol>,
     ) {
         let begun = self.begin();
-        let location = begun.wire.resolve(name, path).await;
+        let location = match !self.audit && self.random.random_bool(0.3) {
+            true => begun.wire.resolve_with_a_cache(name, path).await,
+            false => begun.wire.resolve(name, path).await,
+        };
         let answer = location.as_ref().map_err(Answer::clone).map(|location| Answer::File {
             commit: Id::parse(&location.commit),
             content: location.content,
@@ -234,9 +254,10 @@ impl Client {
             (Protocol::Chunks, Some(hash), _) => {
                 (protocol, begun.wire.reconstruct(hash, &file, range.clone()).await)
             }
-            (_, _, Some(url)) => {
-                (Protocol::WholeFile, begun.wire.get(url, &file, range.clone()).await)
-            }
+            (_, _, Some(url)) => (
+                Protocol::WholeFile,
+                begun.wire.get(url, &file, range.clone(), Duration::ZERO).await,
+            ),
             _ => return,
         };
         self.record(&begun, Call::Fetch { content: file.id, protocol, range }, answer).await;
@@ -244,21 +265,31 @@ impl Client {
 
     /// Downloads a file by its hash. Returns its URL if it was there, and right.
     pub(super) async fn read_by_hash(&mut self, file: &File) -> Option<String> {
+        let call = Call::Fetch { content: file.id, protocol: Protocol::WholeFile, range: None };
+        self.download(file, call, Duration::ZERO).await
+    }
+
+    /// The same, but leaves the gateway holding bytes for it while the cache turns over.
+    pub(super) async fn stall(&mut self, file: &File, length: Duration) {
+        self.download(file, Call::Stall { content: file.id }, length).await;
+    }
+
+    async fn download(&mut self, file: &File, call: Call, stall: Duration) -> Option<String> {
         let begun = self.begin();
         let action = begun.wire.batch("download", file).await;
         let answer = action.clone().map(|_| Answer::Done);
         self.record(&begun, Call::Locate { content: file.id }, answer).await;
         let url = action.ok()??.url;
-        let call = Call::Fetch { content: file.id, protocol: Protocol::WholeFile, range: None };
-        let answer = self.record(&begun, call, begun.wire.get(&url, file, None).await).await;
+        let answer = self.record(&begun, call, begun.wire.get(&url, file, None, stall).await).await;
         (answer == Answer::Done).then_some(url)
     }
 
-    /// Asks any gateway for the first byte behind an old download URL, unless it is the legacy hub's.
+    /// Asks for the first byte behind an old download URL, unless it is the legacy hub's.
     pub(super) async fn revisit(&mut self, url: &str, file: &File) {
         if self.load.access.gateways.iter().any(|gateway| url.starts_with(&format!("{gateway}/"))) {
             let begun = self.begin();
-            let answer = begun.wire.get(&begun.wire.rehost(url), file, Some(0..1)).await;
+            let answer =
+                begun.wire.get(&begun.wire.rehost(url), file, Some(0..1), Duration::ZERO).await;
             self.record(&begun, Call::Revisit { content: file.id }, answer).await;
         }
     }

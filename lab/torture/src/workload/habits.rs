@@ -7,7 +7,6 @@ use rand::seq::IndexedRandom;
 
 use super::client::Client;
 use super::{LARGE_FILES, Traits};
-use crate::check::PURGE_LAG;
 use crate::content::{LARGE_BYTES, Recipe};
 use crate::history::{Answer, Call, Id, MAIN, Protocol, Revision};
 use crate::wire::File;
@@ -33,9 +32,11 @@ enum Habit {
     ReadPinned,
     ReadTag,
     ReadByHash,
+    Stall,
     List,
     Probe,
     Push,
+    PushTogether,
     Edit,
     Copy,
     DeletePath,
@@ -52,12 +53,14 @@ const READS: &[(Habit, f64)] = &[
     (Habit::ReadPinned, 6.0),
     (Habit::ReadTag, 2.0),
     (Habit::ReadByHash, 2.0),
+    (Habit::Stall, 0.5),
     (Habit::List, 10.0),
     (Habit::Probe, 1.0),
 ];
 
 const WRITES: &[(Habit, f64)] = &[
     (Habit::Push, 16.0),
+    (Habit::PushTogether, 1.0),
     (Habit::Edit, 45.0),
     (Habit::Copy, 8.0),
     (Habit::DeletePath, 4.0),
@@ -101,9 +104,14 @@ impl Client {
             }
             (Habit::ReadTag, ..) => self.read(Revision::Tag(tag.into()), tag, path, None).await,
             (Habit::ReadByHash, Some(file), _) => _ = self.read_by_hash(&file).await,
+            (Habit::Stall, Some(_), _) => {
+                let (file, length) = (self.sizeable_file(), self.dawdle(1.0));
+                self.stall(&file, length).await;
+            }
             (Habit::List, ..) => self.list(branch, path).await,
             (Habit::Probe, Some(file), _) if traits.private => self.probe(&file).await,
             (Habit::Push, ..) => self.push(traits, branch).await,
+            (Habit::PushTogether, ..) => self.push_together(traits, branch).await,
             (Habit::Edit, ..) => self.change(branch, None).await,
             (Habit::Copy, Some(file), _) => self.place(branch, file).await,
             (Habit::DeletePath, ..) => {
@@ -113,12 +121,12 @@ impl Client {
             // Only a file that still reads is purged, so that a damaged one stays for the audit.
             (Habit::Purge, Some(file), _) => {
                 let Some(url) = self.read_by_hash(&file).await else { return };
+                // The witness's gateway has served the URL a moment before, and may remember it.
+                let gateway = self.any_gateway();
+                let mut witness = self.colleague(gateway);
+                witness.revisit(&url, &file).await;
                 self.purge(file).await;
-                self.revisit(&url, &file).await;
-                if self.random.random() {
-                    tokio::time::sleep(PURGE_LAG).await;
-                    self.revisit(&url, &file).await;
-                }
+                tokio::join!(self.revisit(&url, &file), witness.revisit(&url, &file));
             }
             (Habit::RaceCollector, ..) => self.race_collector(traits).await,
             (Habit::Fork, ..) => self.fork(branch).await,
@@ -170,6 +178,50 @@ impl Client {
         }
     }
 
+    /// Sends three like files through one gateway at once, and gives up on one of them.
+    async fn push_together(&mut self, traits: &Traits, branch: &str) {
+        let (pool, segments) = (self.random.random(), self.random.random_range(4..16));
+        let [quitted, first, second] = [(); 3].map(|()| Recipe {
+            first_segment: 0,
+            segments,
+            own_position: self.random.random_range(0..=segments),
+            ..self.recipe(pool, traits.private)
+        });
+        let (first, second) = (self.make(first, false), self.make(second, false));
+        let gateway = self.wire().server;
+        let [mut quitter, mut one, mut other] = [(); 3].map(|()| self.colleague(gateway.clone()));
+        let (quitted, patience) = (File::new(quitted, false), self.dawdle(1.0) / 20);
+        let ((), stored, _) = tokio::join!(
+            quitter.abandon(&quitted, patience),
+            one.upload(&first, Protocol::WholeFile, Duration::ZERO),
+            other.upload(&second, Protocol::WholeFile, Duration::ZERO),
+        );
+        if stored {
+            self.place(branch, first).await;
+        }
+    }
+
+    /// Gives one path many versions, each of which shares most of its bytes with the last.
+    pub(super) async fn push_chain(&mut self, traits: &Traits, versions: u64) {
+        let pool = self.random.random();
+        for version in 0..versions {
+            let (first_segment, own_position) = (2 * version, self.random.random_range(0..=20));
+            let recipe = self.recipe(pool, traits.private);
+            let file =
+                self.make(Recipe { first_segment, segments: 20, own_position, ..recipe }, false);
+            if self.upload(&file, Protocol::WholeFile, Duration::ZERO).await {
+                self.change(MAIN, Some((paths(MAIN)[1].into(), Some(file)))).await;
+            }
+        }
+    }
+
+    /// The largest of a few, since a small file fits in a socket's buffers.
+    fn sizeable_file(&mut self) -> File {
+        let notes = self.notes.lock();
+        let few = notes.uploaded.choose_multiple(&mut self.random, 8);
+        *few.max_by_key(|file| file.recipe.size()).expect("a file was uploaded")
+    }
+
     /// The first goes straight to the legacy hub, and the others are spread over the stint.
     fn large_file_is_due(&mut self) -> bool {
         let due = &mut self.notes.lock().large_files_due;
@@ -193,8 +245,6 @@ impl Client {
         if !traits.private {
             self.load.publish(&self.repository, recipe);
         }
-        self.purge(doomed).await;
-        tokio::time::sleep(self.dawdle(0.9)).await;
         let own_seed = recipe.own_seed.wrapping_add(2);
         let heir = match self.random.random_range(0..3) {
             0 => recipe,
@@ -202,8 +252,21 @@ impl Client {
             _ => Recipe { own_seed, segments: 1, own_position: 1, ..recipe },
         };
         let (heir, protocol, dawdle) = (self.make(heir, false), self.protocol(), self.dawdle(0.4));
-        if self.upload(&heir, protocol, dawdle).await {
-            self.place(MAIN, heir).await;
+        let (gateway, pause) = (self.wire().server, self.dawdle(0.9));
+        let mut purger = self.colleague(gateway);
+        let inherit = async {
+            tokio::time::sleep(pause).await;
+            if self.upload(&heir, protocol, dawdle).await {
+                self.place(MAIN, heir).await;
+            }
+        };
+        // A purge's answer comes a second after its effect, too late for the race. Only the same
+        // file waits for it, or the purge would excuse the loss of that file.
+        if heir.id == doomed.id {
+            purger.purge(doomed).await;
+            inherit.await;
+        } else {
+            tokio::join!(purger.purge(doomed), inherit);
         }
     }
 

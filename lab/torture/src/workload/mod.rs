@@ -76,6 +76,12 @@ pub struct Shape {
     /// How many collections run at once.
     #[arg(long, default_value_t = 2)]
     pub collectors: usize,
+    /// How many versions of a 4 MB file each repository of the last team has on the legacy hub.
+    #[arg(long, default_value_t = 0)]
+    pub chain: u64,
+    /// A limit on migration, such as 10MB/s, that the operator sets and lifts between pauses.
+    #[arg(long)]
+    pub throttle: Option<String>,
 }
 
 /// The clients of one machine.
@@ -147,7 +153,8 @@ impl Load {
                     }
                     // The others are born through a gateway.
                     if random.random_bool(0.85) {
-                        self.fill(&assignment, legacy, random.random()).await?;
+                        let chain = if team + 1 == shape.teams { shape.chain } else { 0 };
+                        self.fill(&assignment, legacy, chain, random.random()).await?;
                     }
                     assignments.push(assignment);
                 }
@@ -172,6 +179,7 @@ impl Load {
         self: &Arc<Self>,
         assignment: &Assignment,
         legacy: &str,
+        chain: u64,
         seed: u64,
     ) -> Result<()> {
         let Assignment { name, traits, notes, .. } = assignment;
@@ -182,6 +190,7 @@ impl Load {
         };
         let answer = client.create(traits).await;
         ensure!(answer == Answer::Done, "creating {name} on the legacy hub: {answer:?}");
+        client.push_chain(traits, chain).await;
         for _ in 0..LEGACY_ACTS {
             client.act(traits, 1.0).await;
         }
@@ -230,13 +239,16 @@ impl Load {
                 }
             }
         }
-        let collectors = async {
-            join_all((0..shape.collectors).map(|_| operators.keep_collecting())).await;
+        let chores = async {
+            let collect = join_all((0..shape.collectors).map(|_| operators.keep_collecting()));
+            let throttle =
+                join_all(shape.throttle.iter().map(|rate| operators.keep_throttling(rate)));
+            tokio::join!(collect, throttle);
             std::future::pending::<()>().await;
         };
         tokio::select! {
             ended = try_join_all(tasks) => drop(ended.expect("a client does not panic")),
-            () = collectors => {}
+            () = chores => {}
         }
     }
 
