@@ -2,7 +2,7 @@
 //!
 //! Chunks come in every size, live long, and are freed by another thread than made them. A general
 //! allocator keeps half-empty pages for each size and thread, and gives the rest back to the kernel,
-//! which must then fault and clear it anew. Here all threads share one arena, in huge pages.
+//! which must then fault and clear it anew. Here all threads share one arena.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::OnceLock;
@@ -87,9 +87,6 @@ impl Arena {
         let units = u32::try_from(bytes / UNIT_BYTES as u64).unwrap_or(u32::MAX).max(1);
         let length = units as usize * UNIT_BYTES;
         let memory = MmapRaw::from(MmapOptions::new().len(length).no_reserve_swap().map_anon()?);
-        // A refusal costs only speed.
-        #[cfg(target_os = "linux")]
-        memory.advise(memmap2::Advice::HugePage).ok();
         let most_places = (length / LEAST_BYTES + 2) as u32;
         Ok(Self { memory, units: Mutex::new(Allocator::with_max_allocs(units, most_places)) })
     }

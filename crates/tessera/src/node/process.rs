@@ -36,8 +36,7 @@ pub(crate) fn raise_file_limit() {
     }
 }
 
-/// Makes the arena for bytes that are cached, fetched or packed. Nothing else gets huge pages, so
-/// a kernel that would give them unasked is told to give none, even to the arena.
+/// Makes the arena for bytes that are cached, fetched or packed, and declines huge pages.
 ///
 /// The allocator gives each thread a stretch of memory for each size. With huge pages, one value
 /// makes a whole stretch resident, and a node takes up to three times what it holds. So where the
@@ -50,10 +49,7 @@ pub(super) fn arrange_memory(limits: &Limits) {
         tracing::warn!(%error, "cannot reserve memory for the cache, so reads will cost more");
     }
     #[cfg(target_os = "linux")]
-    if std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled")
-        .is_ok_and(|choices| choices.contains("[always]"))
-        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
-    {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!(%error, "cannot decline huge pages, so memory may exceed its limits");
     }
 }
