@@ -118,11 +118,25 @@ impl Migration {
     ) -> Result<Forwarded> {
         let began = Instant::now();
         let answer = loop {
-            if is_switched(&patiently(|| self.settled(name)).await?) {
+            let seen = patiently(|| self.settled(name)).await?;
+            if is_switched(&seen) {
                 return Ok(Forwarded::Ours);
             }
+            let mut note = None;
+            if let Some(seen) =
+                seen.filter(|seen| !seen.deleted && !matches!(write, Write::Commit(_)))
+            {
+                note = patiently(|| self.note_write(&seen)).await?;
+                if note.is_none() {
+                    continue;
+                }
+            }
             fault::gate("write-before-forward").await;
-            match self.legacy.write(credential, name, write).await {
+            let answer = self.legacy.write(credential, name, write).await;
+            if let Some(note) = note {
+                self.metadata.delete(&note).await.ok();
+            }
+            match answer {
                 // Old clients never retry a write, so it is held while the hub restarts.
                 Err(legacy::Error::NotSent { .. }) if began.elapsed() < self.settings.hold => {
                     sleep(RETRY_PAUSE).await;

@@ -28,6 +28,7 @@ mod progress;
 mod report;
 mod switch;
 mod tokens;
+mod under_way;
 mod work;
 
 use std::ops::Deref;

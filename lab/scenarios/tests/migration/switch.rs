@@ -193,6 +193,27 @@ async fn a_commit_that_is_applied_anew_has_its_parent_checked_again() -> Result<
 }
 
 #[tokio::test]
+async fn a_switch_waits_for_a_new_branch_that_is_on_its_way() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let sealed = world.worker.gates.close("worker-after-seal")?;
+    let (creation, switched) = tokio::join!(model.create_branch("side", "main"), async {
+        on_its_way.reached().await?;
+        world.migrate(&["start"]).await?;
+        sealed.reached().await?;
+        sealed.open();
+        let early = world.migrate(&["wait", "--timeout=1s"]).await;
+        on_its_way.open();
+        ensure!(early.is_err(), "the switch did not wait");
+        world.wait().await
+    });
+    switched?;
+    creation?;
+    ensure_file(&model, "side", NOTE, b"first").await
+}
+
+#[tokio::test]
 async fn a_deletion_that_lands_after_the_switch_is_reported_as_unknown_and_not_replayed()
 -> Result<()> {
     let world = World::start().await?;
