@@ -18,5 +18,6 @@ whose loss only costs work, as both of the new ones do. Anything else still need
 |---|---|---|---|
 | Two old nodes and a new one for 40 s, with no fault, so that every error counts | 13,444 | 20 | 0 |
 | 36 restarts in 80 s, which replaced the last old node after 27 s | 22,772 | 30 | 0 |
+| The same beside 4107d0d: 24 restarts in 60 s | 15,695 | 22 | 0 |
 
 This is not in the test command, which has only one release to build. Run it before each release.
