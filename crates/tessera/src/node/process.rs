@@ -39,8 +39,8 @@ pub(crate) fn raise_file_limit() {
 /// Makes the arena for bytes that are cached, fetched or packed, and declines huge pages.
 ///
 /// The allocator gives each thread a stretch of memory for each size. With huge pages, one value
-/// makes a whole stretch resident, and a node takes up to three times what it holds. So where the
-/// kernel would give them to everything, the whole process goes without, and the arena too.
+/// makes a whole stretch resident, and a node takes up to three times what it holds. In the arena
+/// they make sending cheaper, but a node that starts cold is late while they are first touched.
 pub(super) fn arrange_memory(limits: &Limits) {
     keep_freed_memory();
     if let Err(error) =
