@@ -60,6 +60,10 @@ Reading found four [bugs](bugs.md), each by a question that is worth asking agai
 | Does our own advice work? | "Upload it again" healed nothing with `tessera push`, which skipped unchanged files. |
 | How else can this fail, beyond the ways that the stand-in has? | Our outages were refused connections. Behind a proxy they are 502s, for which the files were blamed. |
 
+A fifth came from the torture run. We had accepted that a write other than a commit gets a 503 if it
+crosses the switch, and had also promised no errors without faults. Replaying it is unsafe: a branch that
+was made, seen and deleted would come back. So the switch now waits for it (`migration/src/under_way.rs`).
+
 ## A test of the checker that depended on luck
 
 A torture run with `BUG_CACHED_AUTHORITY` planted must report a stale read, and sometimes did not.
