@@ -10,7 +10,7 @@ use tessera_runtime::fault;
 use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, WriteOptions};
 
 use super::{REQUESTS_AT_ONCE, Wanted};
-use crate::work::{Haste, Wish};
+use crate::work::Haste;
 use crate::{Error, Migration, Result};
 
 /// How many bad files one attempt names before it gives up on the rest.
@@ -25,7 +25,7 @@ impl Migration {
         files: Vec<Wanted>,
     ) -> Result<()> {
         let copy = |file: Wanted| async move {
-            self.copy_large(name, repository, &file, file.object.size, &|| Haste::Ordinary).await
+            self.copy_large(name, repository, &file, &|| Haste::Ordinary).await
         };
         let (small, rest): (Vec<_>, Vec<_>) = files.into_iter().partition(Wanted::is_small);
         let small = stream::iter(small).map(copy).buffered(REQUESTS_AT_ONCE);
@@ -41,37 +41,26 @@ impl Migration {
         if bad.is_empty() { Ok(()) } else { Err(Error::BadFiles(bad)) }
     }
 
-    /// `strand_bytes` is what its strand has left, this file included.
     pub(crate) async fn copy_large(
         &self,
         name: &RepositoryName,
         repository: RepositoryId,
         file: &Wanted,
-        strand_bytes: u64,
         haste: &(dyn Fn() -> Haste + Sync),
     ) -> Result<()> {
         let legacy::Object { sha256, size } = file.object;
         fault::gate("worker-before-copy").await;
         let download = self.legacy.download(name, file.object, 0..size);
         let body =
-            stream::try_unfold((download, 0, 0), |(mut download, read, mut paid)| async move {
-                let turn = self.courtesy.turn().await;
+            stream::try_unfold((self.clone(), download), |(migration, mut download)| async move {
+                let turn = migration.courtesy.turn().await;
                 let piece = download.try_next().await?;
                 drop(turn);
                 let Some(piece) = piece else { return Ok(None) };
-                self.metrics.copied_bytes.inc_by(piece.len() as u64);
-                let read = read + piece.len() as u64;
-                if read > paid {
-                    let wish = Wish {
-                        least_bytes: read - paid,
-                        file_bytes: size.saturating_sub(paid),
-                        strand_bytes: strand_bytes.saturating_sub(paid),
-                        haste: haste(),
-                    };
-                    paid += self.pace(wish).await;
-                }
+                migration.metrics.copied_bytes.inc_by(piece.len() as u64);
+                migration.pace(piece.len() as u64, haste()).await;
                 fault::gate("worker-mid-copy").await;
-                Ok::<_, Error>(Some((piece, (download, read, paid))))
+                Ok::<_, Error>(Some((piece, (migration, download))))
             });
         let options =
             WriteOptions { like: file.like.clone(), origin: Origin::Import, inline: false };

@@ -13,7 +13,7 @@ use tessera_legacy::{self as legacy, Credential, Object, all_pages};
 use tessera_metadata::Version;
 
 use super::{Import, Occasion, REQUESTS_AT_ONCE, Wanted};
-use crate::work::Wish;
+use crate::work::Haste;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result};
 
 /// How many commits and changes are held in memory before they are stored. Strands are planned a
@@ -199,7 +199,7 @@ impl Import<'_> {
         let copy = |(blob, (commit, path)): (BlobId, (CommitId, String))| async move {
             let file = migration.copy_inline(repository, commit, &path, blob).await?;
             if paced {
-                migration.pace(Wish::whole(file.size)).await;
+                migration.pace(file.size, Haste::Ordinary).await;
             }
             Ok((blob, file))
         };

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use courtesy::Courtesy;
 pub(crate) use enrol::Purpose;
-pub(crate) use pace::{Credit, Haste, Wish};
+pub(crate) use pace::{Credit, Haste};
 pub(crate) use queue::{Job, Lease, Task};
 
 use crate::switch::Left;

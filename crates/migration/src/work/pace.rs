@@ -5,9 +5,6 @@
 //! busy node can use the share of any number of idle ones, no record is written more than ten times
 //! a second, and no booking lets a node copy for so long that its users would notice. A booking also
 //! takes what the lane has lately left unused, so the rate is met however slow bookings are.
-//!
-//! On a node, copies take turns at what it has booked, and the longest strand takes most at a turn.
-//! A strand cannot be split, so one that was left until last could not use the rate by itself.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -30,9 +27,6 @@ const CATCH_UP: Duration = Duration::from_secs(1);
 const HEAD_START: Duration = Duration::from_secs(1);
 /// A booking further ahead than this was made by a node with a wrong clock.
 const HORIZON: Duration = Duration::from_secs(300);
-/// What the longest strand takes at a turn, and the least that any other does.
-const LARGEST_RATION_BYTES: u64 = 4 << 20;
-const LEAST_RATION_BYTES: u64 = 256 << 10;
 
 /// Whether users are waiting for a copy.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,71 +46,35 @@ impl Record for Bookings {
     const TABLE: &'static str = "migration-pace";
 }
 
-/// The bytes that this node has booked and not yet handed out.
+/// The bytes that this node has booked and not yet read.
 #[derive(Default)]
 pub(crate) struct Credit {
     bytes: u64,
     bytes_per_second: u64,
-    /// What the longest strand here has left. It fades, in case that strand has gone elsewhere.
-    longest_bytes: u64,
-}
-
-/// What a copy asks for.
-#[derive(Clone, Copy)]
-pub(crate) struct Wish {
-    /// What it cannot go on without.
-    pub(crate) least_bytes: u64,
-    /// What is left of its file, and of its strand.
-    pub(crate) file_bytes: u64,
-    pub(crate) strand_bytes: u64,
-    pub(crate) haste: Haste,
-}
-
-impl Wish {
-    /// For a file that is read in one piece.
-    pub(crate) fn whole(bytes: u64) -> Self {
-        Self { least_bytes: bytes, file_bytes: bytes, strand_bytes: bytes, haste: Haste::Ordinary }
-    }
-}
-
-impl Credit {
-    fn ration(&mut self, wish: Wish) -> Option<u64> {
-        self.longest_bytes = self.longest_bytes.max(wish.strand_bytes);
-        let share = wish.strand_bytes as f64 / self.longest_bytes.max(1) as f64;
-        let fair = ((LARGEST_RATION_BYTES as f64 * share) as u64).max(LEAST_RATION_BYTES);
-        let ration = fair.min(wish.file_bytes).min(self.bytes).max(wish.least_bytes);
-        self.bytes = self.bytes.checked_sub(ration)?;
-        self.longest_bytes = self.longest_bytes.saturating_sub(ration);
-        Some(ration)
-    }
 }
 
 impl Migration {
-    /// Waits until the migration is not paused, and says how many more bytes fit within its rate.
-    pub(crate) async fn pace(&self, wish: Wish) -> u64 {
-        loop {
-            match self.try_to_pace(wish).await {
-                Ok(ration) => return ration,
-                // A copy may be hours old, and must not be lost to a hiccup of the metadata store.
-                Err(error) => tracing::debug!(%error, "the rate limit cannot be read"),
-            }
+    /// Waits until the migration is not paused, and `bytes` more fit within its rate.
+    pub(crate) async fn pace(&self, bytes: u64, haste: Haste) {
+        // A copy may be hours old, and must not be lost to a hiccup of the metadata store.
+        while let Err(error) = self.try_to_pace(bytes, haste).await {
+            tracing::debug!(%error, "the rate limit cannot be read");
             sleep(SLOT).await;
         }
     }
 
-    async fn try_to_pace(&self, wish: Wish) -> Result<u64> {
-        let mut credit = self.credit[wish.haste as usize].lock().await;
-        let head_start = if wish.haste == Haste::Urgent { HEAD_START } else { Duration::ZERO };
+    async fn try_to_pace(&self, bytes: u64, haste: Haste) -> Result<()> {
+        let mut credit = self.credit[haste as usize].lock().await;
+        let head_start = if haste == Haste::Urgent { HEAD_START } else { Duration::ZERO };
         loop {
-            let Some(rate) = self.allowed_rate().await? else {
-                return Ok(wish.least_bytes.max(LARGEST_RATION_BYTES.min(wish.file_bytes)));
-            };
+            let Some(rate) = self.allowed_rate().await? else { return Ok(()) };
             if rate == 0 {
                 sleep(SLOT).await;
             } else if credit.bytes_per_second != rate {
-                *credit = Credit { bytes_per_second: rate, ..Credit::default() };
-            } else if let Some(ration) = credit.ration(wish) {
-                return Ok(ration);
+                *credit = Credit { bytes: 0, bytes_per_second: rate };
+            } else if credit.bytes >= bytes {
+                credit.bytes -= bytes;
+                return Ok(());
             } else if let Some(Range { start, end }) = self.book(rate).await? {
                 // Counted down, so that a clock which jumps back cannot prolong the wait.
                 let mut left = Duration::from_millis(
@@ -169,24 +127,4 @@ impl Migration {
 
 fn lanes(bytes_per_second: u64) -> u64 {
     bytes_per_second.div_ceil(LANE_BYTES_PER_SECOND).min(MAX_LANES)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn rations_follow_what_strands_have_left_and_never_exceed_the_credit() {
-        let mut credit = Credit { bytes: 6 << 20, ..Credit::default() };
-        let mut ration = |least_bytes, file_bytes, strand_bytes| {
-            credit.ration(Wish { least_bytes, file_bytes, strand_bytes, haste: Haste::Ordinary })
-        };
-        let long = (1 << 40) + LARGEST_RATION_BYTES;
-        assert_eq!(ration(1, 1 << 30, long), Some(LARGEST_RATION_BYTES));
-        assert_eq!(ration(1, 1 << 30, 1 << 38), Some(LARGEST_RATION_BYTES / 4));
-        assert_eq!(ration(1, 1 << 30, 1 << 30), Some(LEAST_RATION_BYTES));
-        assert_eq!(ration(1, 256 << 10, long), Some(256 << 10));
-        assert_eq!(ration(1 << 20, 1 << 30, long), None);
-        assert_eq!(ration(1, 1 << 30, long), Some(512 << 10));
-    }
 }

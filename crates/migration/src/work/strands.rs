@@ -90,7 +90,7 @@ impl Migration {
                 is_urgent.fetch_or(lease.demand().is_some(), Ordering::Relaxed);
                 if is_urgent.load(Ordering::Relaxed) { Haste::Urgent } else { Haste::Ordinary }
             };
-            match self.copy_large(name, repository, &file, left, &haste).await {
+            match self.copy_large(name, repository, &file, &haste).await {
                 Err(Error::BadFiles(named)) => bad.extend(named),
                 copied => left -= copied.map(|()| file.object.size)?,
             }
