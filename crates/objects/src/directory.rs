@@ -33,6 +33,7 @@ struct Directory {
     root: PathBuf,
     staging: PathBuf,
     _staging_lock: File,
+    interest: direct::Interest,
     /// Folders known to be durable. That one exists is not enough: its maker may not have synced.
     durable_folders: Mutex<HashSet<PathBuf>>,
 }
@@ -69,7 +70,9 @@ impl Bucket for DirectoryBucket {
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let read = self.with_file(name, |_, path| unless_missing(read_range(path, range)));
-        read.await?.ok_or_else(|| Error::NotFound { name: name.into() })
+        let bytes = read.await?.ok_or_else(|| Error::NotFound { name: name.into() })?;
+        self.0.interest.note_read(bytes.len());
+        Ok(bytes)
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
@@ -113,7 +116,8 @@ impl Directory {
         let lock = File::open(&staging)?;
         lock.lock()?;
         let durable_folders = Mutex::new(HashSet::from([root.clone()]));
-        Ok(Self { root, staging, _staging_lock: lock, durable_folders })
+        let interest = direct::Interest::default();
+        Ok(Self { root, staging, _staging_lock: lock, interest, durable_folders })
     }
 
     fn put(&self, path: &Path, payload: &Payload) -> io::Result<()> {
@@ -122,7 +126,7 @@ impl Directory {
         let aside = self.staging.join(format!("{:032x}", random::<u128>()));
         let durably = !fault::planted("BUG_SKIP_FSYNC");
         let stored = File::create_new(&aside).and_then(|mut file| {
-            direct::write(&mut file, payload)?;
+            direct::write(&mut file, payload, &self.interest)?;
             if durably {
                 file.sync_data()?;
             }
