@@ -16,9 +16,11 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Serving | [Reading](reading.md) | That slow readers were nearly free, and that more read-ahead is better. |
 | | [The cache](cache.md) | That one hop must beat two. |
 | | [Writing](writing.md) | That an upload may keep its memory while its sender dawdles. |
+| | [What a written byte costs](written-bytes.md) | That hashing two files at once would gain most. |
 | | [Clients' stale caches](stale-caches.md) | That nothing we send can make a client wait past its ten seconds. |
 | | [Access](access.md), [our own client](client.md) | |
 | Migrating | [Taking over](migration.md) | That forks which move together deduplicate by themselves. |
+| | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
 | Collecting | [Collection](collection.md) | |
 | Engines | [The choice of engines](engines.md) | That every read must go through etcd's log. |

@@ -52,10 +52,16 @@ on an overloaded machine. There ours cut at 2,055, 2,333 and 2,688 MB/s, and the
 1,984. With chunk hashes they were level: 1,118, 1,156 and 1,470 against 897, 1,199 and 1,485. In the
 node's own profile, cutting fell from 0.76 of SHA-256's time to 0.33.
 
-## Not built: predicting boundaries
+## Guessing boundaries
 
 Where a file follows its predecessor, the next chunk's length can be read from the predecessor's
-table, and confirmed by the hash that is needed anyway. That would skip three quarters of the scan.
-But the scan is now a tenth of a migrating node's time, so it could save 7% at most. It would tie
-the cutting stage to the finder, which runs a window behind it, and it would copy an old client's
-odd boundaries into every later version.
+table, and confirmed by the hash that is needed anyway. We first declined this, for two reasons that
+turned out to have answers.
+
+- *It would tie cutting to the finder, which runs a window behind.* A guess pins nothing, so cutting
+  lists the predecessor's chunks for itself.
+- *It would copy an old client's odd boundaries into every later version.* A root now says whether we
+  cut it, and only such a file is followed. Where a chunk ends depends on its own bytes alone, so a
+  right guess is exactly the chunk that a search would find.
+
+The search fell from 10% of a migrating node's time to 3%. [That paid only with another change](written-bytes.md).

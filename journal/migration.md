@@ -117,6 +117,8 @@ counts one piece before it pays for it, but we did not confirm that those explai
 
 We did not measure migration on 16 and 128 separate machines here.
 
+[A later entry](migration-rate.md) lets a booking take the time that its lane left unused as well.
+
 ## Also learnt
 
 - `migrate wait` took 63 s over 8 s of work, because each count read 4,096 partitions eight at a time.

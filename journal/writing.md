@@ -52,8 +52,7 @@ of the rest is the kernel: receiving, copying packs into its cache, and waking t
 also means that SHA-256 runs well below its best pass while the other stages run. Prefetching for
 it changed nothing, so we suspect threads that share a core; we have not shown it.
 
-Next we would read bodies in larger pieces, since the 128 KiB that bounds a slow download now bounds
-these too, and write packs with direct I/O.
+[A later entry](written-bytes.md) takes up both misses.
 
 ## Memory: a slow sender must cost others nothing
 
@@ -81,7 +80,8 @@ hf_xet sends up to 64 packs at once. Four of one upload fill in memory; the othe
 for a turn, and then fill on disk.
 
 It costs this: under pressure, new bytes are written twice, windows are shorter and so find a little
-less, and each open upload may take 64 MiB of the node's disk. These are outside the budget: a
+less, and each open upload may take 64 MiB of the node's disk. Together they may take `upload_disk`, and beyond that one is told to
+try again. These are outside the budget: a
 connection's buffers and the batch that it is decoding (about 1 MiB); the places of chunks that an
 upload knows (up to 40 MiB, past 32 GiB of file); and the queues of imports when memory is short
 (some 30 MiB for each job).
