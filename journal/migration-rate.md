@@ -29,7 +29,7 @@ We saw two ways to lose time, and neither was the processor. We fixed them toget
 |---|---|---|
 | Before (1a9b501) | 1,226, 1,380, 1,306 | |
 | **Arrears** | 1,465, 1,485, 1,483 | Kept |
-| Arrears and rations | 1,488, 1,497, 1,463 | No better |
+| Arrears and rations | 1,488, 1,497, 1,463 | No better; removed |
 
 **The tail was the wrong guess.** Both new rows also wrote packs directly. One more run had rations and the kernel's
 cache, and moved 542 MB/s; compilers were writing to the same disk then.

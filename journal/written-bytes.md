@@ -63,6 +63,10 @@ I/O the node above went from 242 to 278 MB a processor second (one pair). Packs 
 main job the disk's reads rose from about 180 to about 255 MB/s, which may be part of why
 [more pulls were late at 56 Gb/s](migration-rate.md).
 
+So a folder now caches as many written bytes as were lately read from it, and writes the rest directly. A node that
+people pull from behaves as it did before, and one that only migrates keeps the gain. Every figure here is from
+before that rule; it was tested, and not timed. Writing every pack directly is in adb6df7.
+
 ## A lone stream
 
 SHA-256 stood still whenever placing a window waited for a commit or a pack. It may now run 64 MiB ahead, while
