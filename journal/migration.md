@@ -36,7 +36,8 @@ slope a hub that takes more than about 40 ms over each request would miss it.
 
 Two versions of a checkpoint that are copied at the same time cannot find each other. So a
 repository's files are sorted by name into *strands*, and one worker copies a strand, a file at a
-time. Shards of a model are different strands, and so a huge repository still spreads out.
+time. Shards of a model are different strands, and so a huge repository still spreads out. Later we
+found that a long strand can be [divided for nothing](scaling.md#dividing-a-strand).
 
 We thought that would do, since hints find the rest. It did not. A hint is written when a file is
 finished, and the forks of a model all start at once. `tessera-lab measure migration-dedup` has three

@@ -1,7 +1,7 @@
 # From 16 machines to 128
 
 **The target:** 0.85 of linear, for reads and for migration. **Both are missed:** reads keep 0.76 and migration 0.58.
-Reads got a fifth faster at both sizes, so their ratio hardly moved. Migration waits for the slowest storage daemon,
+Reads got a fifth faster at 128, but nearly as much at 16. Migration waits for the slowest storage daemon,
 and nothing that we changed in Tessera got round that.
 
 ## The runs
@@ -45,7 +45,7 @@ it has others to compare. The last row does that. It is still paid for by the di
 more when gateways are saturated. With five gateways or fewer it never acts.
 
 What is left is mostly arithmetic. The median gateway is now 94% busy at both sizes. But it is its own keeper for one
-object in 56, not one in 7, and it has a like cache for eight times the estate: each byte served brings 0.93 to
+object in 56, not one in 7, and its own cache of chunks faces eight times the estate: each byte served brings 0.93 to
 it, against 0.81, and it sends 0.60 on to peers, against 0.45. That cost is near its ceiling, and should not grow on to
 1,000. Only [redirection](cache.md) would remove it. We would try that next, and have compared it only at 16.
 
@@ -75,7 +75,7 @@ store's fell from 1,540 a second to 680. **The run was no shorter.**
 was half idle. It was a different one from run to run, but always among the same few machines. Ceph gives each an equal share, and
 a pack touches up to dozens, so soon every writer waits for that one: a PUT took 4 to 8 s. A cell is as fast as its slowest
 daemon times their number, and the slowest of 48 is slower than the slowest of 6. The last row is the proof: **42 daemons
-were a fifth faster than 48.** Then the next slowest were saturated, and so was the etcd group that holds the board.
+took a fifth less time than 48.** Then the next slowest were saturated, and so was the etcd group that holds the board.
 
 **Cells should have helped,** since each has its own slowest, and a node can favour the quick ones. It now writes to the
 less busy of two. That uncovered a fault. A write that hung for 4 s was given up and sent to another cell, and under load
