@@ -1,12 +1,10 @@
-//! Writes a new file, past the kernel's cache unless it is likely to be read soon.
+//! Writes a new file past the kernel's cache.
 //!
-//! Caching a pack costs a fresh page for every 4 KiB. That is wasted on a node that only takes data
-//! in. But people pull what is newest, so on a node that they pull from it spares the disk a read.
+//! Most packs are not read for days. Caching one costs a fresh page for every 4 KiB, pushes out
+//! what is being read, and leaves the whole pack for its sync, behind which other syncs then wait.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::io::{self, ErrorKind, Read, Write};
 
 use tessera_runtime::Buffer;
 
@@ -17,35 +15,18 @@ const SECTOR_BYTES: usize = 4096;
 const STEP_BYTES: usize = 4 << 20;
 /// Manifests are smaller, and are read back at once.
 const LEAST_DIRECT_BYTES: usize = 256 << 10;
-/// How soon it is forgotten that there were readers.
-const MAX_INTEREST_BYTES: usize = 1 << 30;
-
-/// Each byte that is read from a folder earns one written byte a place in the cache.
-#[derive(Default)]
-pub(crate) struct Interest(AtomicUsize);
-
-impl Interest {
-    pub(crate) fn note_read(&self, bytes: usize) {
-        self.0.update(Relaxed, Relaxed, |earned| MAX_INTEREST_BYTES.min(earned + bytes));
-    }
-
-    fn spend(&self, bytes: usize) -> bool {
-        self.0.try_update(Relaxed, Relaxed, |earned| earned.checked_sub(bytes)).is_ok()
-    }
-}
 
 /// Writes `payload` to an empty file. The caller must still sync it.
-pub(crate) fn write(file: &mut File, payload: &Payload, interest: &Interest) -> io::Result<()> {
+pub(crate) fn write(file: &mut File, payload: &Payload) -> io::Result<()> {
     let total = payload.content_length();
-    if total < LEAST_DIRECT_BYTES || interest.spend(total) {
-        return write_parts(file, payload);
-    }
     let step_bytes = total.min(STEP_BYTES).next_multiple_of(SECTOR_BYTES);
     let mut buffer = Buffer::new(step_bytes + SECTOR_BYTES);
     let start = buffer.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
     let (step, mut filled) = (&mut buffer[start..][..step_bytes], 0);
-    // A file system that refuses is written through the cache.
-    set_direct(file, true).ok();
+    if total >= LEAST_DIRECT_BYTES {
+        // A file system that refuses is written through the cache.
+        set_direct(file, true).ok();
+    }
     for mut part in payload.iter().map(|part| &part[..]) {
         while !part.is_empty() {
             filled += part.read(&mut step[filled..])?;
@@ -59,19 +40,6 @@ pub(crate) fn write(file: &mut File, payload: &Payload, interest: &Interest) -> 
     write_sectors(file, sectors.as_flattened())?;
     set_direct(file, false)?;
     file.write_all(rest)
-}
-
-fn write_parts(file: &mut File, payload: &Payload) -> io::Result<()> {
-    let parts = payload.iter().filter(|part| !part.is_empty());
-    let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
-    let mut rest = &mut slices[..];
-    while !rest.is_empty() {
-        match file.write_vectored(rest)? {
-            0 => return Err(ErrorKind::WriteZero.into()),
-            written => IoSlice::advance_slices(&mut rest, written),
-        }
-    }
-    Ok(())
 }
 
 /// If the disk's sectors are larger, or a short write has left one half done, the cache takes over.
@@ -110,18 +78,9 @@ mod tests {
         for length in [0, 1, LEAST_DIRECT_BYTES + 1, STEP_BYTES - 1, STEP_BYTES, all.len()] {
             let parts = all[..length].chunks(44_001).map(|part| all.slice_ref(part));
             let mut file = NamedTempFile::new().unwrap();
-            write(file.as_file_mut(), &parts.collect(), &Interest::default()).unwrap();
+            write(file.as_file_mut(), &parts.collect()).unwrap();
             assert!(std::fs::read(file.path()).unwrap() == all[..length], "{length} bytes");
         }
-    }
-
-    #[test]
-    fn no_more_is_cached_than_was_lately_read() {
-        let interest = Interest::default();
-        assert!(!interest.spend(1));
-        interest.note_read(3 * MAX_INTEREST_BYTES);
-        let cached = [(); 3].map(|()| interest.spend(MAX_INTEREST_BYTES / 2));
-        assert_eq!(cached, [true, true, false]);
     }
 
     #[test]

@@ -33,7 +33,6 @@ struct Directory {
     root: PathBuf,
     staging: PathBuf,
     _staging_lock: File,
-    interest: direct::Interest,
     /// Folders known to be durable. That one exists is not enough: its maker may not have synced.
     durable_folders: Mutex<HashSet<PathBuf>>,
 }
@@ -70,9 +69,7 @@ impl Bucket for DirectoryBucket {
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let read = self.with_file(name, |_, path| unless_missing(read_range(path, range)));
-        let bytes = read.await?.ok_or_else(|| Error::NotFound { name: name.into() })?;
-        self.0.interest.note_read(bytes.len());
-        Ok(bytes)
+        read.await?.ok_or_else(|| Error::NotFound { name: name.into() })
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
@@ -116,8 +113,7 @@ impl Directory {
         let lock = File::open(&staging)?;
         lock.lock()?;
         let durable_folders = Mutex::new(HashSet::from([root.clone()]));
-        let interest = direct::Interest::default();
-        Ok(Self { root, staging, _staging_lock: lock, interest, durable_folders })
+        Ok(Self { root, staging, _staging_lock: lock, durable_folders })
     }
 
     fn put(&self, path: &Path, payload: &Payload) -> io::Result<()> {
@@ -126,7 +122,7 @@ impl Directory {
         let aside = self.staging.join(format!("{:032x}", random::<u128>()));
         let durably = !fault::planted("BUG_SKIP_FSYNC");
         let stored = File::create_new(&aside).and_then(|mut file| {
-            direct::write(&mut file, payload, &self.interest)?;
+            direct::write(&mut file, payload)?;
             if durably {
                 file.sync_data()?;
             }
