@@ -60,12 +60,19 @@ the node's cores. Only imports guess, because only they name their predecessor.
 I/O the node above went from 242 to 278 MB a processor second (one pair). Packs are synced as before.
 
 **It has a cost that we did not foresee.** People pull the newest files, which are the ones just written. In the
-main job the disk's reads rose from about 180 to about 255 MB/s, which may be part of why
+main job the disk's reads rose from about 180 to about 255 MB/s, which we took for part of why
 [more pulls were late at 56 Gb/s](migration-rate.md).
 
-So a folder now caches as many written bytes as were lately read from it, and writes the rest directly. A node that
-people pull from behaves as it did before, and one that only migrates keeps the gain. Every figure here is from
-before that rule; it was tested, and not timed. Writing every pack directly is in adb6df7.
+So we had a folder cache as many written bytes as were lately read from it (97cf18f), which in the main job is all
+of them. Then we timed the two ways against each other, in turn on an idle machine, and **the cure was worse**.
+
+| Pulls on time by the worse protocol; migration's share | Through the cache | Direct |
+|---|---|---|
+| At 48 Gb/s | 97.0, 95.6, 92.7%; 20.5, 17.8, 20.3% | 94.5, **99.1, 99.6%**; 19.1, **24.1, 23.6%** |
+| At 56 Gb/s | 84.1, 89.6, 90.1%; 16.2, 21.8, 17.0% | 98.8, 89.5, 84.1%; 19.0, 19.0, 8.5% |
+
+The runs are noisy, and both sides (881c864) still had the huge pages that [did make pulls late](reading.md). But only
+direct writes passed at all, and they are the simpler code. The rule was taken out again.
 
 ## A lone stream
 
