@@ -14,6 +14,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Unseen damage](unseen-damage.md) | That reading back what an upload reuses is too dear. |
 | | [Fragmentation](fragmentation.md) | That it needs a cap. |
 | Serving | [Reading](reading.md) | That slow readers were nearly free, and that more read-ahead is better. |
+| | [Sending](sending.md) | That the copy was worth removing, and that huge pages are free. |
 | | [The cache](cache.md) | That one hop must beat two. |
 | | [Writing](writing.md) | That an upload may keep its memory while its sender dawdles. |
 | | [What a written byte costs](written-bytes.md) | That hashing two files at once would gain most. |

@@ -39,8 +39,19 @@ flight, and 32 MiB is 160 ms of such a link. Three runs each, in turn, at 4 Gb/s
 The ranges overlap, and most of the difference is one bad run. But the smaller window cost no processor time,
 and made whole files no slower, so it is the default with S3. It does limit a lone cold stream, to 6 MiB for
 each round trip: on the local cluster, from about 390 MB/s to 215, with nearly twice the GETs. That is why
-`--read-ahead` exists. A window that grows only while growing makes the stream
-faster would need no setting. We have not built it.
+`--read-ahead` exists.
+
+So a long stream now tries (`read/ceiling.rs`). After six windows it doubles its ceiling, and keeps that only if
+it is then 1.35 times as fast: a third can be had merely by crowding out one equal stream. Reads under 36 MiB never
+try. One cold file of 768 MB from Ceph, on a busy machine, two runs each in turn:
+
+| | Fixed at 6 MiB | Doubling while that is faster |
+|---|---|---|
+| MB/s | 226, 223 | 242, 322 |
+| GETs for each GB | 508 | 281 |
+
+The second column also had [huge pages](sending.md), which slow a cold node. That the ceiling stays down on a
+full link is shown only by a test with a model of one, and not on separate machines.
 
 ## Ten thousand slow readers
 
@@ -84,6 +95,5 @@ Some of that is the price of the section above. With one core for the node, four
 | 4 MiB / 408 KiB, the defaults | 0.50, 0.62, 0.53, 0.64 |
 | 512 KiB / 408 KiB | 0.65, 0.61, 0.77, 0.64 |
 
-The last row would more than double what a stalled stream holds. The next step is to use it while few connections
-are open. To go beyond that the copy itself must go, by keeping decoded chunks in a memory file and using
-`sendfile`; that helps only without TLS.
+The last row would more than double what a stalled stream holds, so it is used only while few connections are
+open. [Sending](sending.md) has that, and the attempt to do without the copy.
