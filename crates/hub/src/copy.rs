@@ -26,7 +26,7 @@ impl Hub {
         let to = self.open(caller, to, Access::Write).await?;
         let from = self.open_switched(caller, from, Access::Read).await?;
         let missing = self.copy_roots(&from, &to, files).await?;
-        self.mirror(to.id, files).await?;
+        self.mirror_by_name(&to, files).await?;
         Ok(missing)
     }
 

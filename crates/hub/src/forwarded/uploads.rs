@@ -103,6 +103,20 @@ impl Hub {
         Ok(sent)
     }
 
+    /// The same for a caller who named the repository, and holds no ticket that could have ended.
+    pub(crate) async fn mirror_by_name(
+        &self,
+        repository: &Repository,
+        files: &[Sha256],
+    ) -> Result<bool> {
+        self.mirror(repository.id, files).await.map_err(|error| match error {
+            Error::RightsEnded => {
+                tessera_catalog::Error::RepositoryNotFound(repository.name.clone()).into()
+            }
+            error => error,
+        })
+    }
+
     async fn send_whole(
         &self,
         forwarding: &Forwarding,

@@ -86,7 +86,7 @@ impl Hub {
             // A gateway may have died between the two stores, unknown to a client that had seen the root.
             let large: Vec<_> =
                 puts(&draft).filter(|(_, file)| file.lfs).map(|(_, file)| file.sha256).collect();
-            if self.mirror(id, &large).await? {
+            if self.mirror_by_name(&draft.repository, &large).await? {
                 outcome = forwarding.write(&caller, &name, &write).await;
             }
         }

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result, ensure};
 use lab_driver::{Content, Edit, Protocol};
 use lab_scenarios::files::{ensure_same, noise};
+use reqwest::Method;
+use serde_json::json;
 
 use crate::world::{
     NOTE, Setup, WEIGHTS, World, ensure_file, ensure_head, texts, weights, write_note,
@@ -175,5 +177,29 @@ async fn an_account_that_pushes_without_pause_faster_than_the_limit_still_switch
         let (_, seed) = commits.last().context("nothing was pushed")?;
         ensure_file(&model, "main", &path, &weights(*seed)).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_copy_into_a_repository_that_is_deleted_under_it_says_that_it_is_gone() -> Result<()> {
+    let world = World::start().await?;
+    let (target, source) = (world.old_model(ID).await?, world.model("ada/source"));
+    world.migrate(&["start", "--repository=ada/source"]).await?;
+    source.create(false).await?;
+    let file = source.push(Protocol::WholeFile, "main", WEIGHTS, weights(7)).await?.pointer;
+    let body = json!({ "target": { "name": ID }, "files": [{ "sha256": file.sha256 }] });
+    let copy = source.client().request(Method::POST, &source.api("lfs-files/duplicate"));
+
+    let between = world.gateway.gates.close("upload-between-stores")?;
+    let (copied, remade) = tokio::join!(copy.json(&body).send(), async {
+        between.reached().await?;
+        target.delete().await?;
+        world.direct(ID).create(false).await?;
+        between.open();
+        anyhow::Ok(())
+    });
+    remade?;
+    let copied = copied?;
+    ensure!(copied.status() == 404 && copied.headers()["x-error-code"] == "RepoNotFound");
     Ok(())
 }
