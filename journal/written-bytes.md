@@ -71,7 +71,7 @@ of them. Then we timed the two ways against each other, in turn on an idle machi
 | At 48 Gb/s | 97.0, 95.6, 92.7%; 20.5, 17.8, 20.3% | 94.5, **99.1, 99.6%**; 19.1, **24.1, 23.6%** |
 | At 56 Gb/s | 84.1, 89.6, 90.1%; 16.2, 21.8, 17.0% | 98.8, 89.5, 84.1%; 19.0, 19.0, 8.5% |
 
-The runs are noisy, and both sides (881c864) still had the huge pages that [did make pulls late](reading.md). But only
+The runs are noisy, and both sides (881c864) still had the huge pages that [did make pulls late](sending.md). But only
 direct writes passed at all, and they are the simpler code. The rule was taken out again.
 
 ## A lone stream
