@@ -45,3 +45,4 @@ test that would now fail without it. Add new ones at the end.
 | With no fault at all, a new branch that landed on the legacy hub just after the switch had listed got a 503, which `huggingface_hub` does not retry. | The torture run without faults, once, on a busy machine | Gateways note forwarded writes other than commits, and a worker that has sealed waits up to 10 s for those. | `a_switch_waits_for_a_new_branch_that_is_on_its_way` |
 | With several cells under load, slow writes were given up and sent again, which made them slower. | Eight cells on 128 machines | Patience follows a write's size, and the slowest of late ([scaling](scaling.md)). That lessened it, but did not end it. | `a_busy_cell_gets_less_and_is_not_given_up_while_all_are_as_slow` |
 | A copy into a repository that was deleted under it got 403, as for an ended ticket, and not 404. | The torture run: once in 200,000 operations | Those who name a repository are told that it is gone. | `a_copy_into_a_repository_that_is_deleted_under_it_says_that_it_is_gone` |
+| A commit whose repository was deleted and cleared under it was told that its file had not been uploaded. | The torture run on 30 machines: once in 1.7 million operations | It looks at the repository again before it blames a file. | None but `torture` |

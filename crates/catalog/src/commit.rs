@@ -68,8 +68,19 @@ impl Catalog {
                 Standing::Landed(head) => return Ok(head),
                 Standing::At(parent, version) => (parent, version),
             };
-            let (tree, edit) = self.draft_tree(repository.id, parent, &proposal.changes).await?;
-            let witness = self.witness(repository.id, &edit).await?;
+            let drafted = async {
+                let (tree, edit) =
+                    self.draft_tree(repository.id, parent, &proposal.changes).await?;
+                Ok((tree, self.witness(repository.id, &edit).await?))
+            };
+            let (tree, witness) = match drafted.await {
+                Ok(drafted) => drafted,
+                // What is missing may have been cleared away with the whole repository.
+                Err(error) => match self.standing(repository, proposal).await? {
+                    Standing::Landed(head) => return Ok(head),
+                    Standing::At(..) => return Err(error),
+                },
+            };
             let commit = Commit {
                 parent: parent.map(|parent| parent.commit),
                 height: parent.map_or(0, |parent| parent.height + 1),

@@ -192,6 +192,10 @@ impl Hub {
         for batch in uploaded.chunks_mut(ROOTS_AT_ONCE) {
             let hashes: Vec<_> = batch.iter().map(|(_, file, _)| file.sha256).collect();
             let roots = hold(|| self.store.roots(draft.repository.id, &hashes)).await?;
+            let is_any_missing = roots.iter().any(Option::is_none);
+            if is_any_missing && hold(|| self.catalog.find(draft.repository.id)).await?.is_none() {
+                return Err(CatalogError::RepositoryNotFound(draft.repository.name.clone()).into());
+            }
             for ((path, file, is_copy), root) in batch.iter_mut().zip(roots) {
                 let stored = root.ok_or_else(|| CatalogError::NotUploaded(path.clone()))?.size;
                 if !*is_copy && stored != file.size {
