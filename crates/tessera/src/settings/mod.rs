@@ -118,7 +118,7 @@ pub(crate) struct Limits {
     #[arg(value_parser = parse_bytes)]
     pub(crate) cache_disk: u64,
     /// How far ahead any download may fetch; small reads queue behind that. A long one goes further,
-    /// to 3MiB at most, while that makes it faster [default: 6MiB, or 32MiB with a directory]
+    /// to 32MiB at most, while that makes it faster [default: 6MiB, or 3MiB with a directory]
     #[arg(long, env = "TESSERA_READ_AHEAD", value_name = "SIZE", value_parser = parse_bytes)]
     pub(crate) read_ahead: Option<u64>,
     /// Memory for chunks that are being fetched and decoded
