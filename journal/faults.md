@@ -40,6 +40,32 @@ gateways remember a file that they have just resolved. The bound is now stated, 
 
 ## What separate machines added
 
-No broken promise that one machine does not also show. They did give over ten times as many
+At first, no broken promise that one machine does not also show. They did give over ten times as many
 operations a run, and waits that can be believed: on one machine, faults overlap and every daemon
 shares the same cores.
+
+## The product changed, and the check had to follow
+
+Before the release the check was compared with all that had changed, by someone who had written
+none of the product. It had grown weaker in one place, and was blind in several.
+
+| What had changed | What the check missed | Now |
+|---|---|---|
+| A purge is answered a second after it takes effect. | Clients relied on purged chunks only after the answer, which is late for a race with a sweep. Nothing failed, so nobody noticed. | They do not wait for it. |
+| Buffers are used again. | Every reader took its bytes at once, and a body that broke off was never compared. | Readers stall, and whatever came is compared. |
+| Boundaries of chunks are guessed. | A wrong guess gives the right bytes under the wrong hash. | The client computes the hash too. |
+| Long strands are divided. | No strand lasted the 4 s that this takes. | Chains under a rate limit. The nodes counted 46 divisions in one run. |
+
+Two mistakes were the check's own. The new test of hashes refused the SHA-256 that stands for a file
+on the legacy hub (seed 9002). And a loss of power brought back the file that had filled a disk,
+because its removal was not synced; the next fault then copied 16 GB of it (seed 9001). Both seeds
+were run again after the repair, which another reader checked.
+
+## An excuse that was not granted
+
+With no faults, a new branch that crossed its repository's switch got a 503 (seed 3705938288). The
+design prescribes just that, and a narrow excuse was proposed. But the promise is that clients see no
+error, and `huggingface_hub` does not send that request again. So the switch now waits for such writes.
+
+The same went for two requests whose repository was deleted under them, and which got a 403 and a 400
+where a 404 was due. Only separate machines showed those: one in 200,000 operations, and one in 1.7 million.
