@@ -69,3 +69,7 @@ error, and `huggingface_hub` does not send that request again. So the switch now
 
 The same went for two requests whose repository was deleted under them, and which got a 403 and a 400
 where a 404 was due. Only separate machines showed those: one in 200,000 operations, and one in 1.7 million.
+
+The last run found a third of that family, which is [still open](../docs/faults.md#results) and has no
+excuse either. All three need a deletion to land between two steps of another request.
+The workload deletes few repositories, so there may be more.
