@@ -46,3 +46,4 @@ test that would now fail without it. Add new ones at the end.
 | With several cells under load, slow writes were given up and sent again, which made them slower. | Eight cells on 128 machines | Patience follows a write's size, and the slowest of late ([scaling](scaling.md)). That lessened it, but did not end it. | `a_busy_cell_gets_less_and_is_not_given_up_while_all_are_as_slow` |
 | A copy into a repository that was deleted under it got 403, as for an ended ticket, and not 404. | The torture run: once in 200,000 operations | Those who name a repository are told that it is gone. | `a_copy_into_a_repository_that_is_deleted_under_it_says_that_it_is_gone` |
 | A commit whose repository was deleted and cleared under it was told that its file had not been uploaded. | The torture run on 30 machines: once in 1.7 million operations | It looks at the repository again before it blames a file. | None but `torture` |
+| A download batch offered a purged file while its repository was being deleted. The URL served nothing. | The torture run on 30 machines, seed 9410: once in 935,000 operations | **Open.** The file was being uploaded again, and probably had its root before that upload was refused ([faults](../docs/faults.md)). | `torture` |
