@@ -24,7 +24,7 @@ protocol, for two seeds. A third is left out: its machine was kept waiting by it
 
 None mattered. We should have begun by asking *which* pulls were late.
 
-## What it was
+## Which pulls were late
 
 In a recorded run on a quiet machine, 19 of 21 late pulls began in the first second, and most were short ranges.
 `1a9b501` did the same, with 16 of 19. In that second every byte comes from the disk, each whole file asks for 8 MiB at
@@ -44,4 +44,11 @@ A directory now starts at 3 MiB. That is affordable only because a long stream n
 doing so makes it faster. We did not time a lone cold stream after the change, and one of under 20 MB is probably slower.
 We also do not know why the baseline suffers less. It has 512 threads, and huge pages.
 
-[Performance](../docs/performance.md) has the main job with this change.
+## It was not enough
+
+With that change (`617c83c`) the main job gave 40.4, 34.0 and 31.2 Gb/s, against the baseline's 48.1, 31.2 and 44.1.
+Every trial that failed between 34 and 48 Gb/s had 97.7 to 98.9% on time, whatever the load. The short runs above were
+single, and on a larger estate for their length, so they overstated the cure. **The regression stands.**
+
+Next we would bisect from `b74be96`, counting late pulls by the second in which they began. The arena, the larger socket
+buffers and the allocator's settings were never switched off. And we would let short reads pass long ones at the disk.
