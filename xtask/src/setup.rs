@@ -5,7 +5,7 @@ use std::process::Command;
 use anyhow::Result;
 use lab_tools::{provide, python, run};
 
-use crate::step::{cargo, step};
+use crate::step::{cargo, path_ending_in, step};
 
 const NEXTEST_VERSION: &str = "0.9.143";
 
@@ -49,9 +49,7 @@ pub(crate) fn nextest() -> Result<Command> {
             let install = ["install", "cargo-nextest", "--locked", "--version", NEXTEST_VERSION];
             step("install nextest", cargo(&install).arg("--root").arg(folder))
         })?;
-        let inherited = std::env::var_os("PATH").unwrap_or_default();
-        let path = std::env::split_paths(&inherited).chain([folder.join("bin")]);
-        command.env("PATH", std::env::join_paths(path)?);
+        command.env("PATH", path_ending_in(folder.join("bin"))?);
     }
     Ok(command)
 }

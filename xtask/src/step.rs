@@ -1,5 +1,7 @@
 //! Runs one step of a chore in plain view.
 
+use std::ffi::OsString;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Instant;
 
@@ -27,4 +29,10 @@ pub(crate) fn step(name: &str, command: &mut Command) -> Result<()> {
     ensure!(status.success(), "{name} failed with {status}");
     eprintln!("==> {name}: passed in {:.0?}", start.elapsed());
     Ok(())
+}
+
+/// A value for `PATH`: the machine's programs, and then those in `folder`.
+pub(crate) fn path_ending_in(folder: PathBuf) -> Result<OsString> {
+    let inherited = std::env::var_os("PATH").unwrap_or_default();
+    Ok(std::env::join_paths(std::env::split_paths(&inherited).chain([folder]))?)
 }

@@ -5,7 +5,7 @@ use std::process::Command;
 use anyhow::Result;
 
 use crate::setup;
-use crate::step::{cargo, step};
+use crate::step::{cargo, path_ending_in, step};
 
 pub(crate) fn everything() -> Result<()> {
     setup::add_components()?;
@@ -22,9 +22,7 @@ pub(crate) fn everything() -> Result<()> {
 
 pub(crate) fn models() -> Result<()> {
     // Spin calls the machine's C compiler, so it is put after the machine's programs.
-    let inherited = std::env::var_os("PATH").unwrap_or_default();
-    let spin = lab_tools::spin()?.root().join("usr/bin");
-    let path = std::env::join_paths(std::env::split_paths(&inherited).chain([spin]))?;
+    let path = path_ending_in(lab_tools::spin()?.root().join("usr/bin"))?;
     step("models", Command::new("bash").arg("models/check").env("PATH", path))
 }
 

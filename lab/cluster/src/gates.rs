@@ -50,7 +50,7 @@ pub struct Gate {
 
 impl Gate {
     /// Whether anyone has arrived since it was closed.
-    pub fn is_reached(&self) -> bool {
+    fn is_reached(&self) -> bool {
         self.reached.exists()
     }
 

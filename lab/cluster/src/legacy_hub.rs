@@ -48,4 +48,9 @@ impl LegacyHub {
     pub fn data(&self) -> PathBuf {
         self.folder.path().join("data")
     }
+
+    /// Where it keeps the bytes of a large file.
+    pub fn file(&self, sha256: &str) -> PathBuf {
+        self.data().join("objects").join(sha256)
+    }
 }

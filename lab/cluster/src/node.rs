@@ -1,5 +1,6 @@
 //! `tessera serve` on the embedded engines, in a temporary folder.
 
+use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -112,5 +113,22 @@ impl Node {
     /// Its data directory.
     pub fn data(&self) -> PathBuf {
         self.data.path().to_owned()
+    }
+
+    /// The objects of packs, in order, with their sizes.
+    pub fn objects(&self) -> Result<Vec<(PathBuf, u64)>> {
+        let mut objects = Vec::new();
+        for folder in fs::read_dir(self.data().join("objects"))? {
+            let folder = folder?;
+            // They lie in folders named for the first two digits of their hashes.
+            if folder.file_name().len() == 2 {
+                for object in fs::read_dir(folder.path())? {
+                    let object = object?;
+                    objects.push((object.path(), object.metadata()?.len()));
+                }
+            }
+        }
+        objects.sort();
+        Ok(objects)
     }
 }

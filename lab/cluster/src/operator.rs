@@ -56,6 +56,14 @@ impl Operator {
         self.json(&["status"]).await
     }
 
+    /// The value of one of the node's metrics, which must have no labels.
+    pub async fn counter(&self, name: &str) -> Result<u64> {
+        let http = reqwest::Client::builder().no_proxy().build()?;
+        let page = http.get(format!("{}/metrics", self.admin_url)).send().await?.text().await?;
+        let value = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        Ok(value.with_context(|| format!("the node does not count {name}"))?.parse()?)
+    }
+
     /// Migrates every repository, and compares the result with the legacy hub.
     pub async fn migrate(&self) -> Result<()> {
         for step in ["start", "wait", "verify"] {

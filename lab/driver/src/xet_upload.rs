@@ -110,12 +110,7 @@ impl XetUpload {
                 }
             }
             for (hash, plain) in block {
-                let listed = ListedChunk { hash, plain_bytes: plain.len() as u32 };
-                let place = match self.find(&hash) {
-                    Some(place) => place,
-                    None => self.pack(listed, plain).await?,
-                };
-                placed.push((listed, place));
+                placed.push(self.place(hash, plain).await?);
             }
         }
         self.list(placed, pointer).await
@@ -126,16 +121,19 @@ impl XetUpload {
     pub async fn add_chunks(&mut self, chunks: &[Bytes]) -> Result<Pointer> {
         let mut placed = Vec::with_capacity(chunks.len());
         for plain in chunks {
-            let hash = Hash::of_chunk(plain);
-            let listed = ListedChunk { hash, plain_bytes: plain.len() as u32 };
-            let place = match self.find(&hash) {
-                Some(place) => place,
-                None => self.pack(listed, plain.clone()).await?,
-            };
-            placed.push((listed, place));
+            placed.push(self.place(Hash::of_chunk(plain), plain.clone()).await?);
         }
         let pointer = Content::from(chunks.concat()).pointer().await;
         self.list(placed, &pointer).await.map(|()| pointer)
+    }
+
+    /// Finds a chunk where the server has it, or else puts it in the open pack.
+    async fn place(&mut self, hash: Hash, plain: Bytes) -> Result<(ListedChunk, Place)> {
+        let listed = ListedChunk { hash, plain_bytes: plain.len() as u32 };
+        match self.find(&hash) {
+            Some(place) => Ok((listed, place)),
+            None => Ok((listed, self.pack(listed, plain).await?)),
+        }
     }
 
     async fn list(&mut self, placed: Vec<(ListedChunk, Place)>, pointer: &Pointer) -> Result<()> {

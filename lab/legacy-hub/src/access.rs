@@ -119,7 +119,7 @@ impl Caller {
     ) -> Result<&'a Repository, Refusal> {
         estate.find(name).filter(|repository| self.sees(repository)).ok_or_else(|| {
             let status = self.name().map_or(StatusCode::UNAUTHORIZED, |_| StatusCode::NOT_FOUND);
-            Refusal::new(status, "Repository not found").code("RepoNotFound")
+            Refusal::no_repository(status)
         })
     }
 

@@ -30,6 +30,10 @@ impl Refusal {
         Self::new(StatusCode::BAD_REQUEST, message)
     }
 
+    pub(crate) fn no_repository(status: StatusCode) -> Self {
+        Self::new(status, "Repository not found").code("RepoNotFound")
+    }
+
     pub(crate) fn no_revision(revision: &str) -> Self {
         Self::new(StatusCode::NOT_FOUND, format!("Invalid rev id: {revision}"))
             .code("RevisionNotFound")

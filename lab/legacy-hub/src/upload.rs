@@ -178,8 +178,7 @@ async fn hold(hub: &Arc<Hub>, repository: u64, claim: Object, received: Received
     let object = received.keep(hub.objects.path(&claim.sha256)).await?;
     hub.change(move |estate| {
         if !estate.repositories.contains_key(&repository) {
-            let refusal = Refusal::new(StatusCode::NOT_FOUND, "Repository not found");
-            return Err(refusal.code("RepoNotFound"));
+            return Err(Refusal::no_repository(StatusCode::NOT_FOUND));
         }
         Ok(Change::Hold { repository, object, date: now() })
     })

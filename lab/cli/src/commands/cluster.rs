@@ -110,7 +110,7 @@ struct Common {
     #[arg(long, default_value_t = Options::default().partitions)]
     partitions: u16,
     /// Keep pack records and hints several to a key, as a store of full size does
-    #[arg(long, env = "TESSERA_LAB_BUCKETED")]
+    #[arg(long)]
     bucketed: bool,
     /// The size of each storage daemon's sparse file
     #[arg(long, default_value_t = Options::default().osd_gib)]

@@ -8,7 +8,7 @@ use tessera_metadata::guard::Disk;
 
 use super::tracked::Tracked;
 use super::{Cluster, Daemon, Role};
-use crate::{Launch, binary};
+use crate::Launch;
 
 impl Cluster {
     /// What a client of this cluster's etcd groups needs.
@@ -88,16 +88,5 @@ impl Cluster {
         let pid = fs::read_to_string(self.run_file(&format!("{name}.serving"))).ok()?;
         Tracked::of(pid.trim().parse().ok()?)
             .filter(|etcd| etcd.is_alive() && etcd.is_child_of(guard))
-    }
-
-    /// Variables that are set now win over those that the plan has kept.
-    pub(super) fn launch_tessera(&self, daemon: &Daemon) -> Result<Launch> {
-        let kept = self
-            .plan
-            .options
-            .environment
-            .iter()
-            .filter(|(name, _)| std::env::var_os(name).is_none());
-        Ok(Launch::new(&daemon.name, binary("tessera")?, self.log_file(&daemon.name)).envs(kept))
     }
 }

@@ -158,11 +158,6 @@ impl Cluster {
         self.folder.join(name)
     }
 
-    /// All that a daemon has printed.
-    pub fn log(&self, name: &str) -> String {
-        String::from_utf8_lossy(&fs::read(self.log_file(name)).unwrap_or_default()).into_owned()
-    }
-
     /// Freezes a daemon with SIGSTOP.
     pub fn pause(&self, name: &str) -> Result<()> {
         self.signal(name, Signal::STOP)

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::tracked::Tracked;
 use super::{Cluster, Daemon, Role};
-use crate::Launch;
+use crate::{Launch, binary, log};
 
 /// Generous, because it only decides when to give up on a hang.
 const PATIENCE: Duration = Duration::from_secs(240);
@@ -23,7 +23,6 @@ const TIME_TO_DIE: Duration = Duration::from_secs(1);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_LAUNCHES: usize = 5;
-const LOG_LINES_SHOWN: usize = 20;
 
 /// What is known as a daemon is about to be launched.
 #[derive(Clone, Copy)]
@@ -58,10 +57,8 @@ impl Cluster {
     async fn within_patience(&self, daemon: &Daemon, may_leave_waiting: bool) -> Result<()> {
         let outcome = timeout(PATIENCE, self.bring_up(daemon, may_leave_waiting)).await;
         outcome.context("it did not become ready").flatten().with_context(|| {
-            let log = self.log(&daemon.name);
-            let mut tail: Vec<_> = log.lines().rev().take(LOG_LINES_SHOWN).collect();
-            tail.reverse();
-            format!("cannot start {}, whose log ends:\n{}", daemon.name, tail.join("\n"))
+            let tail = log::tail(&self.log_file(&daemon.name));
+            format!("cannot start {}, whose log ends:\n{tail}", daemon.name)
         })
     }
 
@@ -111,6 +108,13 @@ impl Cluster {
                 self.cell(cell).prepare_gateway(daemon, circumstances).await
             }
         }
+    }
+
+    /// Variables that are set now win over those that the plan has kept.
+    pub(super) fn launch_tessera(&self, daemon: &Daemon) -> Result<Launch> {
+        let variables = self.plan.options.environment.iter();
+        let kept = variables.filter(|(name, _)| std::env::var_os(name).is_none());
+        Ok(Launch::new(&daemon.name, binary("tessera")?, self.log_file(&daemon.name)).envs(kept))
     }
 
     async fn serves(&self, daemon: &Daemon) -> bool {

@@ -7,12 +7,11 @@ use std::process::Command;
 use anyhow::Result;
 
 use super::{Kind, RealClient};
-use crate::Repository;
 
 impl RealClient {
     pub(super) async fn put_each(
         &self,
-        repository: &Repository,
+        repository: &str,
         folder: &Path,
         files: &[(&str, &[u8])],
     ) -> Result<()> {
@@ -37,7 +36,7 @@ impl RealClient {
     /// Downloads a range into `output`, or else whatever `output` still lacks.
     pub(super) async fn get(
         &self,
-        repository: &Repository,
+        repository: &str,
         path: &str,
         range: Option<&Range<usize>>,
         output: &Path,

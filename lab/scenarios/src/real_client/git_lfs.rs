@@ -4,12 +4,12 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
+use lab_driver::Resolved;
 
-use super::RealClient;
-use crate::Repository;
+use super::{RealClient, scratch};
 
 impl RealClient {
-    pub(super) async fn push_with_git(&self, repository: &Repository, folder: &Path) -> Result<()> {
+    pub(super) async fn push_with_git(&self, repository: &str, folder: &Path) -> Result<()> {
         let script = "
             git init -q --bare \"$HOME/remote\"
             git remote add origin \"$HOME/remote\"
@@ -22,13 +22,14 @@ impl RealClient {
     /// Does what a checkout does for one file, given the `start` that an earlier try left behind.
     pub(super) async fn smudge(
         &self,
-        repository: &Repository,
+        repository: &str,
         path: &str,
         start: &[u8],
         output: &Path,
     ) -> Result<()> {
-        let (sha256, size) = self.user.pointer(repository, path).await?;
-        let folder = self.scratch()?;
+        let Resolved { etag: sha256, size, .. } =
+            self.user.model(repository).resolve("main", path).await?;
+        let folder = scratch()?;
         let pointer = format!(
             "version https://git-lfs.github.com/spec/v1\noid sha256:{sha256}\nsize {size}\n"
         );
@@ -43,19 +44,13 @@ impl RealClient {
     }
 
     /// The token comes from a credential helper, so git-lfs first asks without it and needs a 401.
-    async fn in_clone(
-        &self,
-        repository: &Repository,
-        folder: &Path,
-        script: &str,
-    ) -> Result<Vec<u8>> {
-        let (git, home) = (lab_tools::git_lfs()?, self.scratch()?);
+    async fn in_clone(&self, repository: &str, folder: &Path, script: &str) -> Result<Vec<u8>> {
+        let (git, home) = (lab_tools::git_lfs()?, scratch()?);
         let settings = format!(
             "[user]\nname = {name}\nemail = {name}@example.org\n\
-             [lfs]\nurl = {}/{}.git/info/lfs\n\
+             [lfs]\nurl = {}/{repository}.git/info/lfs\n\
              [credential]\nhelper = \"!f() {{ echo username={name}; echo password={}; }}; f\"\n",
             self.user.endpoint,
-            repository.id,
             self.user.token,
             name = self.user.name,
         );

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lab_tools::python::{self as releases, Release};
 use tempfile::TempDir;
 
-use crate::{Repository, User};
+use crate::User;
 
 /// Some releases of `hf_xet` sleep for hours after two errors.
 const PATIENCE: Duration = Duration::from_secs(400);
@@ -105,8 +105,8 @@ impl RealClient {
     }
 
     /// Uploads files, and commits them to `main`. A failure carries what the client printed.
-    pub async fn upload(&self, repository: &Repository, files: &[(&str, &[u8])]) -> Result<()> {
-        let folder = self.scratch()?;
+    pub async fn upload(&self, repository: &str, files: &[(&str, &[u8])]) -> Result<()> {
+        let folder = scratch()?;
         for (path, bytes) in files {
             let file = folder.path().join(path);
             fs::create_dir_all(file.parent().expect("it is in a folder"))?;
@@ -121,14 +121,14 @@ impl RealClient {
     }
 
     /// Downloads a file from `main`.
-    pub async fn download(&self, repository: &Repository, path: &str) -> Result<Vec<u8>> {
+    pub async fn download(&self, repository: &str, path: &str) -> Result<Vec<u8>> {
         let folder = self.download_all(repository, &[path]).await?;
         Ok(fs::read(folder.path().join(path))?)
     }
 
     /// Downloads files from `main` into a new folder.
-    pub async fn download_all(&self, repository: &Repository, paths: &[&str]) -> Result<TempDir> {
-        let folder = self.scratch()?;
+    pub async fn download_all(&self, repository: &str, paths: &[&str]) -> Result<TempDir> {
+        let folder = scratch()?;
         for path in paths {
             let file = folder.path().join(path);
             fs::create_dir_all(file.parent().expect("it is in a folder"))?;
@@ -147,10 +147,10 @@ impl RealClient {
     /// Reads a range of each of some files on `main`. git-lfs can only resume: see [`Self::resume`].
     pub async fn read_ranges(
         &self,
-        repository: &Repository,
+        repository: &str,
         ranges: &[(&str, Range<usize>)],
     ) -> Result<Vec<Vec<u8>>> {
-        let folder = self.scratch()?;
+        let folder = scratch()?;
         let output = |index: usize| folder.path().join(index.to_string());
         match self.kind {
             Kind::GitLfs => bail!("git-lfs reads no ranges"),
@@ -165,13 +165,8 @@ impl RealClient {
     }
 
     /// Finishes a download that an earlier run left off after `start`, with git-lfs, curl or wget.
-    pub async fn resume(
-        &self,
-        repository: &Repository,
-        path: &str,
-        start: &[u8],
-    ) -> Result<Vec<u8>> {
-        let folder = self.scratch()?;
+    pub async fn resume(&self, repository: &str, path: &str, start: &[u8]) -> Result<Vec<u8>> {
+        let folder = scratch()?;
         let file = folder.path().join("file");
         match self.kind {
             Kind::GitLfs => self.smudge(repository, path, start, &file).await?,
@@ -182,10 +177,6 @@ impl RealClient {
             _ => bail!("{} keeps its partial files to itself", self.kind),
         }
         Ok(fs::read(file)?)
-    }
-
-    fn scratch(&self) -> Result<TempDir> {
-        Ok(TempDir::with_prefix("tessera-scratch-")?)
     }
 
     /// Runs a command with none of this machine's settings, and returns its standard output.
@@ -207,4 +198,8 @@ impl RealClient {
         );
         Ok(output.stdout)
     }
+}
+
+fn scratch() -> Result<TempDir> {
+    Ok(TempDir::with_prefix("tessera-scratch-")?)
 }

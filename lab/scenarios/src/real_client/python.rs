@@ -6,8 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 
-use super::{Kind, RealClient};
-use crate::Repository;
+use super::{Kind, RealClient, scratch};
 
 const PRELUDE: &str = "\
 import json, sys
@@ -65,33 +64,33 @@ impl RealClient {
 
     pub(super) async fn upload_with_python(
         &self,
-        repository: &Repository,
+        repository: &str,
         folder: &Path,
         files: &[(&str, &[u8])],
     ) -> Result<()> {
         let paths: Vec<&str> = files.iter().map(|file| file.0).collect();
-        let arguments = json!({ "repository": repository.id, "folder": folder, "paths": paths });
+        let arguments = json!({ "repository": repository, "folder": folder, "paths": paths });
         self.python(UPLOAD, arguments).await.map(drop)
     }
 
     pub(super) async fn download_with_python(
         &self,
-        repository: &Repository,
+        repository: &str,
         paths: &[&str],
         folder: &Path,
     ) -> Result<()> {
-        let arguments = json!({ "repository": repository.id, "folder": folder, "paths": paths });
-        self.python_in(self.scratch()?.path(), DOWNLOAD, arguments).await.map(drop)
+        let arguments = json!({ "repository": repository, "folder": folder, "paths": paths });
+        self.python_in(scratch()?.path(), DOWNLOAD, arguments).await.map(drop)
     }
 
     pub(super) async fn read_ranges_with_python(
         &self,
-        repository: &Repository,
+        repository: &str,
         ranges: &[(&str, Range<usize>)],
         folder: &Path,
     ) -> Result<()> {
         let ranges: Vec<_> = ranges.iter().map(|(path, at)| (path, at.start, at.end)).collect();
-        let arguments = json!({ "repository": repository.id, "folder": folder, "ranges": ranges });
-        self.python_in(self.scratch()?.path(), READ_RANGES, arguments).await.map(drop)
+        let arguments = json!({ "repository": repository, "folder": folder, "ranges": ranges });
+        self.python_in(scratch()?.path(), READ_RANGES, arguments).await.map(drop)
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use lab_scenarios::files::{MIB, ensure_same, next_checkpoint, noise};
-use lab_scenarios::{Deployment, Direction, Kind, RealClient, Relay, Repository, User};
+use lab_scenarios::{Deployment, Direction, Kind, RealClient, Relay, User};
 use lab_tools::python::{XET_1_1_10, XET_1_2, XET_1_4, XET_1_5};
 
 const CHECKPOINT_BYTES: usize = 32 * MIB;
@@ -18,7 +18,7 @@ async fn stored_bytes(on: &Deployment) -> Result<u64> {
 async fn upload_next(
     on: &Deployment,
     (user, kind): (&User, Kind),
-    (repository, path): (&Repository, &str),
+    (repository, path): (&str, &str),
     bytes: &[u8],
 ) -> Result<()> {
     let relay = Relay::to(&user.endpoint).await?;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use lab_scenarios::files::{MIB, ensure_same, mixture, noise};
-use lab_scenarios::{Deployment, Direction, Kind, RealClient, Relay, Repository, User};
+use lab_scenarios::{Deployment, Direction, Kind, RealClient, Relay, User};
 use lab_tools::python::{HUB_0_16, HUB_0_25, XET_1_1_10, XET_1_4};
 
 /// Runs `work` for each client, a few at a time. It also gets the client's place in the list.
@@ -24,7 +24,7 @@ pub(crate) async fn for_each(
 /// One repository to which every client has written.
 struct Written {
     user: User,
-    repository: Repository,
+    repository: String,
     files: Vec<File>,
 }
 
@@ -39,14 +39,14 @@ impl Written {
     async fn by_every_client(
         deployment: &Deployment,
         user: &User,
-        repository: Repository,
+        repository: String,
     ) -> Result<Self> {
         let mut files = Vec::new();
         for (index, writer) in Kind::all().into_iter().enumerate() {
             let mut add = |name: &str, bytes: Vec<u8>, is_large: bool| {
                 files.push(File { writer, path: format!("{writer}/{name}"), bytes, is_large });
             };
-            let seed = repository.id.bytes().map(u64::from).sum::<u64>() * 100 + index as u64;
+            let seed = repository.bytes().map(u64::from).sum::<u64>() * 100 + index as u64;
             add("model.safetensors", mixture(seed, 3 * MIB + index), true);
             if writer.release().is_some() {
                 add("notes, día 1.txt", format!("Written by {writer}.\n").into(), false);
@@ -173,7 +173,7 @@ pub(crate) async fn across_a_migration(on: &mut Deployment) -> Result<()> {
         tokio::try_join!(Written::by_every_client(on, &user, repository.clone()), async {
             let has_begun = async || {
                 let path = format!("{}/model.safetensors", Kind::OLD);
-                Ok(user.pointer(&repository, &path).await.is_ok())
+                Ok(user.model(&repository).resolve("main", &path).await.is_ok())
             };
             lab_scenarios::eventually("the writes have begun", has_begun).await?;
             on.operator.run(&["migrate", "start"]).await?;

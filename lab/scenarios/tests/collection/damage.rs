@@ -5,11 +5,11 @@ use std::fs;
 use anyhow::{Result, ensure};
 use lab_cluster::Node;
 use lab_driver::{Content, Protocol};
-use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{ensure_file, eventually};
 use serde_json::Value;
 
-use crate::{PATH, Site, flip_bit, push_scattered, reads_back};
+use crate::{PATH, Site, flip_bit, push_scattered};
 
 const DAMAGED: Option<i32> = Some(6);
 
@@ -50,8 +50,8 @@ async fn a_flipped_bit_is_traced_to_its_files_and_one_upload_heals_them_all() ->
 
         sharer.push(protocol, "main", PATH, &sharing[..]).await?;
         site.check().await?;
-        reads_back(&owner, PATH, &bytes).await?;
-        reads_back(&sharer, PATH, &sharing).await?;
+        ensure_file(&owner, "main", PATH, &bytes).await?;
+        ensure_file(&sharer, "main", PATH, &sharing).await?;
     }
     Ok(())
 }
@@ -71,8 +71,8 @@ async fn a_lost_object_is_found_without_reading_data_and_healed_from_another_rep
         let pushed = site.model("other").await?.push(protocol, "main", PATH, &bytes[..]).await?;
         assert_eq!(pushed.sent_bytes, bytes.len() as u64, "a damaged pack was offered");
         site.check().await?;
-        reads_back(&owner, PATH, &bytes).await?;
-        reads_back(&fork, PATH, &bytes).await?;
+        ensure_file(&owner, "main", PATH, &bytes).await?;
+        ensure_file(&fork, "main", PATH, &bytes).await?;
     }
     Ok(())
 }
@@ -98,22 +98,22 @@ async fn an_unreadable_manifest_stops_the_sweep_until_its_file_is_uploaded_again
     let (_, bytes) = push_scattered(&model, 1).await?;
     // The other object holds the file's 64 distinct chunks, and has a table of 45 bytes for each.
     let is_manifest = |object: &Vec<u8>| object[5] != 64;
-    let objects = site.objects()?;
+    let objects = site.node.objects()?;
     assert_eq!(objects.len(), 2);
     let manifest = &objects[usize::from(!is_manifest(&fs::read(&objects[0].0)?))].0;
     flip_bit(manifest, 95)?;
     site.model_with("deleted", &noise(2, MIB)).await?.0.delete().await?;
 
-    let before = site.objects()?;
+    let before = site.node.objects()?;
     let stopped = site.node.operator.command(&["gc", "run", "--grace", "0s"])?.output().await?;
     assert_eq!(stopped.status.code(), DAMAGED, "{stopped:?}");
-    assert_eq!(site.objects()?, before);
+    assert_eq!(site.node.objects()?, before);
     assert_eq!(damaged_files(&site, &[]).await?, ["models/ada/model weights.bin"]);
 
     model.push(Protocol::WholeFile, "main", PATH, &bytes[..]).await?;
     assert_ne!(site.collect().await?["swept_packs"], 0);
     site.check().await?;
-    reads_back(&model, PATH, &bytes).await
+    ensure_file(&model, "main", PATH, &bytes).await
 }
 
 #[tokio::test]

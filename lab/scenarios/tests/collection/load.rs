@@ -7,12 +7,12 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lab_driver::{Content, Edit, Pointer, Protocol, Repository};
-use lab_scenarios::eventually;
 use lab_scenarios::files::{ensure_same, noise};
+use lab_scenarios::{ensure_file, eventually};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::Barrier;
 
-use crate::{PATH, Site, reads_back};
+use crate::{PATH, Site};
 
 /// Each has a repository of its own, and all of them are purged.
 const SOURCES: usize = 100;
@@ -139,10 +139,11 @@ async fn a_chunk_in_50_000_files_costs_no_more_writes_and_outlives_its_first_own
         model.commit("main", &[Edit::Large(PATH, &pointer)]).await?;
         anyhow::Ok((model, bytes))
     };
+    let commits = || site.node.operator.counter("tessera_store_commits_total");
     let writes_of_one = async |name: &str| {
-        let before = commits(site).await?;
+        let before = commits().await?;
         share(name.to_owned(), 1).await?;
-        anyhow::Ok(commits(site).await? - before)
+        anyhow::Ok(commits().await? - before)
     };
 
     let when_rare = writes_of_one("early").await?;
@@ -157,15 +158,7 @@ async fn a_chunk_in_50_000_files_costs_no_more_writes_and_outlives_its_first_own
     site.collect().await?;
     ensure!(object.exists(), "the shared chunk has moved or gone");
     for (model, bytes) in &sharers {
-        reads_back(model, PATH, bytes).await?;
+        ensure_file(model, "main", PATH, bytes).await?;
     }
     site.check().await
-}
-
-/// How many transactions the store has sent.
-async fn commits(site: &Site) -> Result<u64> {
-    let url = format!("{}/metrics", site.node.operator.admin_url);
-    let metrics = site.client.request(reqwest::Method::GET, &url).send().await?.text().await?;
-    let count = metrics.lines().find_map(|line| line.strip_prefix("tessera_store_commits_total "));
-    Ok(count.context("the node does not count commits")?.parse()?)
 }

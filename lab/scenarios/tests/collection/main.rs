@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use lab_cluster::{Node, NodeOptions};
 use lab_driver::{Client, Edit, Pointer, Protocol, Repository};
-use lab_scenarios::files::{ensure_same, noise};
+use lab_scenarios::files::noise;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -78,38 +78,15 @@ impl Site {
         self.node.operator.run(&["check", "--read-data"]).await.map(drop)
     }
 
-    /// The objects of packs, with their sizes.
-    fn objects(&self) -> Result<Vec<(PathBuf, u64)>> {
-        let mut objects = Vec::new();
-        for folder in fs::read_dir(self.node.data().join("objects"))? {
-            let folder = folder?;
-            if folder.file_name().len() == 2 {
-                for object in fs::read_dir(folder.path())? {
-                    let object = object?;
-                    objects.push((object.path(), object.metadata()?.len()));
-                }
-            }
-        }
-        objects.sort();
-        Ok(objects)
-    }
-
     fn bytes_on_disk(&self) -> Result<u64> {
-        Ok(self.objects()?.iter().map(|(_, bytes)| bytes).sum())
+        Ok(self.node.objects()?.iter().map(|(_, bytes)| bytes).sum())
     }
 
     fn only_object(&self) -> Result<PathBuf> {
-        let mut objects = self.objects()?;
+        let mut objects = self.node.objects()?;
         ensure!(objects.len() == 1, "expected one object, and found {objects:?}");
         Ok(objects.remove(0).0)
     }
-}
-
-async fn reads_back(model: &Repository, path: &str, bytes: &[u8]) -> Result<()> {
-    for protocol in Protocol::BOTH {
-        ensure_same(&model.pull(protocol, "main", path).await?, bytes)?;
-    }
-    Ok(())
 }
 
 /// Pushes a short file whose manifest is a pack of its own, and returns its bytes.

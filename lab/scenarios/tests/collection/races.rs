@@ -3,29 +3,13 @@
 use std::fs;
 
 use anyhow::{Result, ensure};
-use lab_cluster::Gate;
 use lab_driver::{Content, Edit, Protocol};
 use lab_scenarios::files::{MIB, ensure_same, noise};
-use lab_scenarios::{Kind, RealClient, Repository, User};
+use lab_scenarios::{Kind, RealClient, User, ensure_file, overtake};
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::{PATH, Site, reads_back};
-
-/// Runs `held` until it reaches `gate`, then all of `meanwhile`, and then the rest of `held`.
-async fn overtake<T, U>(
-    gate: Gate,
-    held: impl Future<Output = T>,
-    meanwhile: impl Future<Output = Result<U>>,
-) -> Result<(T, U)> {
-    let meanwhile = async {
-        gate.reached().await?;
-        let outcome = meanwhile.await;
-        gate.open();
-        outcome
-    };
-    tokio::try_join!(async { Ok(held.await) }, meanwhile)
-}
+use crate::{PATH, Site};
 
 #[tokio::test]
 async fn an_upload_paused_longer_than_every_timeout_is_refused_and_then_succeeds() -> Result<()> {
@@ -41,7 +25,7 @@ async fn an_upload_paused_longer_than_every_timeout_is_refused_and_then_succeeds
         ensure!(model.large_files().await?.is_empty(), "{protocol} made a root of nothing");
 
         push().await?;
-        reads_back(&model, PATH, &bytes).await?;
+        ensure_file(&model, "main", PATH, &bytes).await?;
     }
     Ok(())
 }
@@ -67,7 +51,7 @@ async fn a_copy_that_has_pinned_survives_the_purge_of_its_source() -> Result<()>
     assert_eq!(copied?.json::<Value>().await?, json!({ "failed": [] }));
     site.collect().await?;
     target.commit("main", &[Edit::Large(PATH, &pointer)]).await?;
-    reads_back(&target, PATH, &bytes).await
+    ensure_file(&target, "main", PATH, &bytes).await
 }
 
 #[tokio::test]
@@ -96,13 +80,13 @@ async fn a_delete_that_arrives_after_the_same_pack_was_stored_again_misses_it() 
 
     let store_again = async {
         model.push(Protocol::WholeFile, "main", PATH, &bytes[..]).await?;
-        site.objects()
+        site.node.objects()
     };
     let gate = site.node.gates.close("gc-before-delete")?;
     let (report, both) = overtake(gate, site.collect(), store_again).await?;
     assert_eq!((report?["swept_packs"].as_u64(), both.len()), (Some(1), 2));
     site.only_object()?;
-    reads_back(&model, PATH, &bytes).await
+    ensure_file(&model, "main", PATH, &bytes).await
 }
 
 #[tokio::test]
@@ -129,7 +113,7 @@ async fn a_put_that_lands_after_its_upload_ended_is_never_published() -> Result<
 
     assert_eq!(site.collect().await?["strays"], 1);
     assert_eq!(site.only_object()?, published?);
-    reads_back(&model, PATH, &bytes).await
+    ensure_file(&model, "main", PATH, &bytes).await
 }
 
 #[tokio::test]
@@ -141,7 +125,7 @@ async fn an_object_taken_for_a_stray_before_it_is_published_is_written_again() -
     let (pushed, report) = overtake(gate, push, site.collect_after_every_timeout()).await?;
     assert_eq!(report["strays"], 1);
     pushed?;
-    reads_back(&model, PATH, &bytes).await
+    ensure_file(&model, "main", PATH, &bytes).await
 }
 
 #[tokio::test]
@@ -160,7 +144,7 @@ async fn a_collector_that_wakes_after_a_week_sweeps_nothing_that_came_back() -> 
     let (report, _) = overtake(gate, sleeper.collect(), a_week).await?;
     assert_eq!(report?["swept_packs"], 0);
     site.collect().await?;
-    reads_back(&model, PATH, &bytes).await
+    ensure_file(&model, "main", PATH, &bytes).await
 }
 
 #[tokio::test]
@@ -207,7 +191,7 @@ async fn compaction_under_an_open_upload_spares_what_it_was_promised() -> Result
     upload.finish().await?;
     model.commit("main", &[Edit::Large(PATH, &pointer)]).await?;
     assert_eq!(site.collect().await?["compacted_packs"], 1);
-    reads_back(&model, PATH, &third).await
+    ensure_file(&model, "main", PATH, &third).await
 }
 
 #[tokio::test]
@@ -225,7 +209,7 @@ async fn an_upload_that_rescues_a_chunk_defeats_its_compaction() -> Result<()> {
     let (report, ()) = overtake(gate, site.collect_after_every_timeout(), rescue).await?;
     assert_eq!(report?["compacted_packs"], 0);
     model.commit("main", &[Edit::Large(PATH, &pointer)]).await?;
-    reads_back(&model, PATH, &bytes).await?;
+    ensure_file(&model, "main", PATH, &bytes).await?;
     site.check().await
 }
 
@@ -236,16 +220,15 @@ async fn a_real_client_whose_cache_names_a_swept_pack_succeeds_at_its_next_attem
     let user =
         User { endpoint: site.node.url.clone(), name: "ada".into(), token: site.token.clone() };
     let client = RealClient::new(Kind::NEW, &user)?;
-    let repository = Repository { id: model.id().to_owned() };
     let files = [(PATH, &bytes[..])];
 
-    client.upload(&repository, &files).await?;
+    client.upload(model.id(), &files).await?;
     model.purge(&Content::from(&bytes[..]).pointer().await.sha256).await?;
     let object = site.only_object()?;
     site.collect().await?;
     ensure!(!fs::exists(object)?, "the pack was not swept");
 
-    ensure!(client.upload(&repository, &files).await.is_err(), "the client did not use its cache");
-    client.upload(&repository, &files).await?;
-    reads_back(&model, PATH, &bytes).await
+    ensure!(client.upload(model.id(), &files).await.is_err(), "the client did not use its cache");
+    client.upload(model.id(), &files).await?;
+    ensure_file(&model, "main", PATH, &bytes).await
 }

@@ -5,11 +5,11 @@ use std::fs;
 use anyhow::{Result, ensure};
 use lab_cluster::Node;
 use lab_driver::{Content, Protocol};
-use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, next_checkpoint, noise};
+use lab_scenarios::{ensure_file, eventually};
 use serde_json::Value;
 
-use crate::{PATH, Site, push_scattered, reads_back};
+use crate::{PATH, Site, push_scattered};
 
 #[tokio::test]
 async fn one_run_reclaims_purged_files_and_deleted_repositories() -> Result<()> {
@@ -32,12 +32,12 @@ async fn one_run_reclaims_purged_files_and_deleted_repositories() -> Result<()> 
     assert_eq!(status["logical_bytes"], bytes.len());
     assert_eq!(status["distinct_bytes"], bytes.len());
     assert_eq!(status["stored_bytes"], after);
-    reads_back(&kept, PATH, &bytes).await?;
+    ensure_file(&kept, "main", PATH, &bytes).await?;
     site.check().await?;
 
     kept.delete().await?;
     assert_ne!(site.collect().await?["dropped_hints"], 0);
-    assert_eq!(site.objects()?, []);
+    assert_eq!(site.node.objects()?, []);
     Ok(())
 }
 
@@ -64,9 +64,9 @@ async fn a_dry_run_foretells_a_real_one_and_changes_nothing() -> Result<()> {
     model.purge(&pointer.sha256).await?;
     site.model_with("deleted", &noise(2, MIB)).await?.0.delete().await?;
 
-    let before = site.objects()?;
+    let before = site.node.objects()?;
     let foretold = site.collect_with(&["--dry-run"]).await?;
-    assert_eq!(site.objects()?, before);
+    assert_eq!(site.node.objects()?, before);
     assert_eq!(site.node.operator.status().await?["condemned_bytes"], 0);
     let done = site.collect().await?;
     for count in ["swept_packs", "compacted_packs", "cleared_repositories"] {
@@ -96,7 +96,7 @@ async fn an_abandoned_upload_is_kept_until_its_timeout() -> Result<()> {
 
     assert_eq!(site.collect().await?["swept_packs"], 0);
     assert_eq!(site.collect_after_every_timeout().await?["ended_uploads"], 1);
-    assert_eq!(site.objects()?, []);
+    assert_eq!(site.node.objects()?, []);
     Ok(())
 }
 
@@ -128,7 +128,7 @@ async fn workers_collect_by_themselves() -> Result<()> {
 
     let packs = async || Ok(site.node.operator.status().await?["packs"] == 1);
     eventually("the deleted repository's pack is swept", packs).await?;
-    reads_back(&kept, PATH, &bytes).await?;
+    ensure_file(&kept, "main", PATH, &bytes).await?;
     site.node.operator.run(&["gc", "pause"]).await?;
     let status = site.node.operator.json(&["gc", "status"]).await?;
     ensure!(status["pace"]["paused"] == true && status["last_run"]["error"].is_null(), "{status}");

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::Result;
 use lab_cluster::{Cluster, Node, Options, Shape};
 use lab_driver::{Client, Protocol, Repository};
-use lab_scenarios::files::{MIB, ensure_same, noise};
+use lab_scenarios::ensure_file;
+use lab_scenarios::files::{MIB, noise};
 
-use crate::nodes::join;
+use crate::{BOTH_ENGINES, join};
 
 const COLLECT: &[&str] = &["gc", "run", "--grace", "0s"];
 
@@ -21,22 +21,8 @@ async fn new_model(node: &Node) -> Result<Repository> {
     Ok(model)
 }
 
-async fn holds(model: &Repository, path: &str, bytes: &[u8]) -> Result<()> {
-    for protocol in Protocol::BOTH {
-        ensure_same(&model.pull(protocol, "main", path).await?, bytes)?;
-    }
-    Ok(())
-}
-
-fn objects_of(data: &Path) -> Result<BTreeSet<PathBuf>> {
-    let mut find = Command::new("find");
-    let found = lab_tools::run(find.arg(data.join("objects")).args([
-        "-type",
-        "f",
-        "-path",
-        "*/objects/??/*",
-    ]))?;
-    Ok(found.lines().map(PathBuf::from).collect())
+fn objects_of(node: &Node) -> Result<BTreeSet<(PathBuf, u64)>> {
+    Ok(node.objects()?.into_iter().collect())
 }
 
 fn lose_metadata(data: &Path) -> Result<()> {
@@ -66,12 +52,12 @@ async fn a_restore_finds_packs_that_moved_and_keeps_what_it_never_knew() -> Resu
     model.purge(&purged.sha256).await?;
     backup(&["create", &file.to_string_lossy()]).await?;
 
-    let at_backup = objects_of(&data)?;
+    let at_backup = objects_of(&node)?;
     operator.run(COLLECT).await?;
-    let compacted = objects_of(&data)?;
+    let compacted = objects_of(&node)?;
     assert!(!compacted.is_subset(&at_backup), "the pack should have moved");
     model.push(Protocol::Xet, "main", "later.bin", noise(3, MIB)).await?;
-    let at_disaster = objects_of(&data)?;
+    let at_disaster = objects_of(&node)?;
 
     // With an empty metadata store, a node would take every object for a stray.
     node.process.kill();
@@ -82,26 +68,25 @@ async fn a_restore_finds_packs_that_moved_and_keeps_what_it_never_knew() -> Resu
 
     backup(&["restore", &file.to_string_lossy()]).await?;
     node.process.restart().await?;
-    holds(&model, "second.bin", &second).await?;
+    ensure_file(&model, "main", "second.bin", &second).await?;
     assert!(model.resolve("main", "later.bin").await.is_err());
     operator.run(&["check", "--read-data"]).await?;
     assert!(operator.run(COLLECT).await.is_err());
-    assert_eq!(objects_of(&data)?, at_disaster);
+    assert_eq!(objects_of(&node)?, at_disaster);
 
     backup(&["release"]).await?;
     operator.run(COLLECT).await?;
-    assert_eq!(objects_of(&data)?, compacted);
-    holds(&model, "second.bin", &second).await
+    assert_eq!(objects_of(&node)?, compacted);
+    ensure_file(&model, "main", "second.bin", &second).await
 }
 
 #[tokio::test]
 async fn a_backup_under_load_is_restored_into_more_groups_with_buckets_on_the_cluster() -> Result<()>
 {
-    let shape = Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 1, monitors: 1, osds: 3 };
     let (old, new) = tokio::try_join!(
-        Cluster::temporary(shape, Options::default()),
+        Cluster::temporary(BOTH_ENGINES, Options::default()),
         Cluster::temporary(
-            Shape { etcd_groups: 2, cells: 0, ..shape },
+            Shape { etcd_groups: 2, cells: 0, ..BOTH_ENGINES },
             Options { bucketed: true, ..Options::default() }
         ),
     )?;
@@ -136,7 +121,7 @@ async fn a_backup_under_load_is_restored_into_more_groups_with_buckets_on_the_cl
     let files = model.tree("main").await?.iter().filter(|entry| entry["size"] == MIB).count();
     assert!(files >= 10);
     for seed in 0..files as u64 {
-        holds(&model, &format!("{seed}.bin"), &noise(seed, MIB)).await?;
+        ensure_file(&model, "main", &format!("{seed}.bin"), &noise(seed, MIB)).await?;
     }
     Ok(())
 }

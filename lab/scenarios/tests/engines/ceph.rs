@@ -10,10 +10,9 @@ use lab_scenarios::files::{ensure_same, noise};
 use tempfile::TempDir;
 use tessera_objects::{Bucket, Error, S3Bucket, S3Settings, conformance};
 
-use crate::copy_disk;
+use crate::{BOTH_ENGINES, copy_disk};
 
-const ONE_CELL: Shape =
-    Shape { nodes: 0, workers: 0, etcd_groups: 0, cells: 1, monitors: 1, osds: 3 };
+const ONE_CELL: Shape = Shape { etcd_groups: 0, ..BOTH_ENGINES };
 
 #[tokio::test]
 async fn ceph_conforms_over_tls_and_wrong_settings_are_not_taken_for_absence() -> Result<()> {

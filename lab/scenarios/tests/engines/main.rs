@@ -11,12 +11,13 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
-use lab_cluster::{Cluster, Shape};
+use lab_cluster::{Cluster, Node, Shape};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Record, Transaction};
 
 const ONE_ETCD_GROUP: Shape =
     Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
+const BOTH_ENGINES: Shape = Shape { cells: 1, monitors: 1, osds: 3, ..ONE_ETCD_GROUP };
 const MEMBERS: [&str; 3] = ["etcd-0", "etcd-1", "etcd-2"];
 
 #[derive(Serialize, Deserialize)]
@@ -54,4 +55,14 @@ fn copy_disk(from: &Path, to: &Path) -> Result<()> {
         Command::new("cp").args(["--archive", "--sparse=always"]).arg(from.join(".")).arg(to),
     )
     .map(drop)
+}
+
+/// Starts one more node, which knows of the first `cells` cells.
+async fn join(cluster: &Cluster, cells: usize, arguments: &[&str]) -> Result<Node> {
+    let file = cluster.data(&format!("{cells}-cells.toml"));
+    std::fs::write(
+        &file,
+        cluster.node_configuration((0..cells).map(|cell| cluster.s3_config(cell)).collect())?,
+    )?;
+    Node::options().args(&["--config", &file.to_string_lossy()]).args(arguments).start().await
 }

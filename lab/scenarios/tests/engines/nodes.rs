@@ -1,23 +1,14 @@
 //! No node is special: any of them, on etcd and Ceph, carries on what another began.
 
-use std::fs;
-
 use anyhow::{Context, Result};
 use futures::{TryStreamExt, future};
-use lab_cluster::{Cluster, Node, Options, Shape};
+use lab_cluster::{Cluster, Options, Shape};
 use lab_driver::{Client, Content, Edit, Protocol, Repository};
-use lab_scenarios::files::{MIB, ensure_same, noise};
+use lab_scenarios::ensure_file;
+use lab_scenarios::files::{MIB, noise};
 use tessera_objects::{Bucket, S3Bucket};
 
-/// Starts one more node, which knows of the first `cells` cells.
-pub(crate) async fn join(cluster: &Cluster, cells: usize, arguments: &[&str]) -> Result<Node> {
-    let file = cluster.data(&format!("{cells}-cells.toml"));
-    fs::write(
-        &file,
-        cluster.node_configuration((0..cells).map(|cell| cluster.s3_config(cell)).collect())?,
-    )?;
-    Node::options().args(&["--config", &file.to_string_lossy()]).args(arguments).start().await
-}
+use crate::{BOTH_ENGINES, join};
 
 async fn push(model: &Repository, seed: u64) -> Result<()> {
     let protocol = Protocol::BOTH[seed as usize % 2];
@@ -25,13 +16,7 @@ async fn push(model: &Repository, seed: u64) -> Result<()> {
 }
 
 async fn pull(model: &Repository, seed: u64) -> Result<()> {
-    for protocol in Protocol::BOTH {
-        ensure_same(
-            &model.pull(protocol, "main", &format!("{seed}.bin")).await?,
-            &noise(seed, MIB),
-        )?;
-    }
-    Ok(())
+    ensure_file(model, "main", &format!("{seed}.bin"), &noise(seed, MIB)).await
 }
 
 #[tokio::test]
@@ -79,7 +64,7 @@ async fn nodes_come_and_go_and_uploads_change_gateway_on_the_cluster() -> Result
 
 #[tokio::test]
 async fn a_cell_is_added_and_then_avoided_while_it_stalls_on_the_cluster() -> Result<()> {
-    let shape = Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 2, monitors: 1, osds: 3 };
+    let shape = Shape { cells: 2, ..BOTH_ENGINES };
     let cluster = Cluster::temporary(shape, Options::default()).await?;
     let new_cell = S3Bucket::new(cluster.s3_config(1))?;
     let packs_in_new_cell = async || {
@@ -112,14 +97,4 @@ async fn a_cell_is_added_and_then_avoided_while_it_stalls_on_the_cluster() -> Re
     future::try_join_all((40..70).map(|seed| push(&other, seed))).await?;
     let other = other.at(&told.url);
     future::try_join_all((40..70).map(|seed| pull(&other, seed))).await.map(drop)
-}
-
-#[test]
-fn the_production_guides_configuration_is_accepted() -> Result<()> {
-    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tessera.toml");
-    lab_tools::run(
-        std::process::Command::new(lab_cluster::binary("tessera")?)
-            .args(["config", "--config", file]),
-    )
-    .map(drop)
 }

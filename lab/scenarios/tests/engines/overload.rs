@@ -2,11 +2,11 @@
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use lab_cluster::{Cluster, Options, Shape};
+use lab_cluster::{Cluster, Options};
 use lab_driver::{Client, Protocol, Repository};
 use lab_scenarios::files::{MIB, ensure_same, noise};
 
-use crate::nodes::join;
+use crate::{BOTH_ENGINES, join};
 
 const CLIENTS: u64 = 96;
 const FILE_BYTES: usize = 6 * MIB;
@@ -21,8 +21,7 @@ async fn push_and_pull(model: Repository, seed: u64) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn overload_and_a_stalled_engine_fail_no_client_on_the_cluster() -> Result<()> {
-    let shape = Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 1, monitors: 1, osds: 3 };
-    let cluster = Cluster::temporary(shape, Options::default()).await?;
+    let cluster = Cluster::temporary(BOTH_ENGINES, Options::default()).await?;
     // Nine times the uploads' memory is offered at once, and seventy times the reads'.
     let limits = ["--upload-memory=64MiB", "--read-memory=8MiB", "--cache-memory=8MiB"];
     let node = join(&cluster, 1, &limits).await?;

@@ -1,5 +1,6 @@
 //! Live migration, on real processes. Gates hold them between the steps of the protocol.
 
+mod damage;
 mod oddities;
 mod operating;
 mod remade;
@@ -7,4 +8,5 @@ mod survival;
 mod switch;
 mod tokens;
 mod uploads;
+mod workers;
 mod world;

@@ -149,7 +149,6 @@ async fn real_clients_see_no_error_and_no_stale_answer_throughout() -> Result<()
     let mut world = World::with(Setup { legacy: &["--delay=10ms"], ..Setup::default() }).await?;
     world.old_model("ada/model").await?;
     let user = User { endpoint: world.gateway.url.clone(), name: "ada".into(), token: ADA.into() };
-    let repository = lab_scenarios::Repository { id: "ada/model".into() };
     let version = |writer: usize, number: u64| {
         [number.to_le_bytes().to_vec(), noise(number * 2 + writer as u64, MIB)].concat()
     };
@@ -160,7 +159,7 @@ async fn real_clients_see_no_error_and_no_stale_answer_throughout() -> Result<()
     let write = async |writer: usize| {
         let client = RealClient::new([Kind::OLD, Kind::NEW][writer], &user)?;
         for number in (1..).take_while(|_| !done.load(SeqCst)) {
-            client.upload(&repository, &[(paths[writer], &version(writer, number))]).await?;
+            client.upload("ada/model", &[(paths[writer], &version(writer, number))]).await?;
             acknowledged[writer].store(number, SeqCst);
         }
         anyhow::Ok(())
@@ -173,7 +172,7 @@ async fn real_clients_see_no_error_and_no_stale_answer_throughout() -> Result<()
         .await?;
         for writer in [0, 1].into_iter().cycle().take_while(|_| !done.load(SeqCst)) {
             let owed = acknowledged[writer].load(SeqCst);
-            let bytes = client.download(&repository, paths[writer]).await?;
+            let bytes = client.download("ada/model", paths[writer]).await?;
             let number = u64::from_le_bytes(*bytes.first_chunk().context("too short")?);
             ensure!(number >= owed, "{kind} read version {number} after {owed} was acknowledged");
             ensure_same(&bytes, &version(writer, number))?;

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use lab_cluster::{LegacyHub, Node};
 use lab_driver::{Client, Protocol};
 
-use crate::world::{ADA, BOB, Setup, WEIGHTS, World, ensure_file, texts, weights};
+use crate::world::{ADA, BOB, Setup, WEIGHTS, World, ensure_file, first_large_file, weights};
 
 const SECRET: &str = "ada/secret";
 
@@ -53,10 +53,21 @@ async fn a_read_only_token_gains_no_right_to_write_though_whoami_hides_its_role(
     let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
     world.old_model("ada/model").await?;
     let model = Client::new(&world.gateway.url).token("hf_reader").model("ada/model");
-    let sha256 = texts(&model.large_files().await?.into(), "fileOid").remove(0);
+    let sha256 = first_large_file(&model).await?;
     ensure!(model.purge(&sha256).await.is_err_and(|error| error.status() == Some(403)));
     world.switch_all().await?;
     world.turn_off().await?;
+    ensure!(model.delete().await.is_err_and(|error| error.status() == Some(403)));
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn a_token_that_the_legacy_hub_calls_read_only_gains_no_right_to_write() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--readers=ada"], ..Setup::default() }).await?;
+    let model = world.old_model("ada/model").await?;
+    let sha256 = first_large_file(&model).await?;
+    ensure!(model.purge(&sha256).await.is_err_and(|error| error.status() == Some(403)));
+    world.switch_all().await?;
     ensure!(model.delete().await.is_err_and(|error| error.status() == Some(403)));
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
 }

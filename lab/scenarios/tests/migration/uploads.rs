@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result, ensure};
 use lab_driver::{Content, Edit, Protocol};
 use lab_scenarios::files::{ensure_same, noise};
+use lab_scenarios::overtake;
 use reqwest::Method;
 use serde_json::json;
 
@@ -37,10 +38,7 @@ async fn the_legacy_hub_gets_every_upload_whole_even_in_parts_and_through_errors
         uploaded.push((seed, pointer));
     }
     for (seed, pointer) in uploaded {
-        ensure_same(
-            &std::fs::read(world.legacy.data().join("objects").join(pointer.sha256))?,
-            &weights(seed),
-        )?;
+        ensure_same(&std::fs::read(world.legacy.file(&pointer.sha256))?, &weights(seed))?;
     }
     Ok(())
 }
@@ -87,16 +85,12 @@ async fn transfers_that_start_before_the_switch_end_after_it() -> Result<()> {
     let mut upload = model.xet_upload("main").await?;
     upload.add(&pointers[1], &chunked).await?;
     let between = world.gateway.gates.close("upload-between-stores")?;
-    let (sent, switched) =
-        tokio::join!(model.upload(Protocol::WholeFile, "main", &pointers[2], &midway), async {
-            between.reached().await?;
-            world.switch_all().await?;
-            world.turn_off().await?;
-            between.open();
-            anyhow::Ok(())
-        });
-    switched?;
-    sent?;
+    let switch = async {
+        world.switch_all().await?;
+        world.turn_off().await
+    };
+    let send = model.upload(Protocol::WholeFile, "main", &pointers[2], &midway);
+    overtake(between, send, switch).await?.0?;
 
     let client = lab_driver::Client::new(&world.gateway.url);
     client.put(&actions, &pointers[0], &offered).await?;
@@ -191,15 +185,11 @@ async fn a_copy_into_a_repository_that_is_deleted_under_it_says_that_it_is_gone(
     let copy = source.client().request(Method::POST, &source.api("lfs-files/duplicate"));
 
     let between = world.gateway.gates.close("upload-between-stores")?;
-    let (copied, remade) = tokio::join!(copy.json(&body).send(), async {
-        between.reached().await?;
+    let remake = async {
         target.delete().await?;
-        world.direct(ID).create(false).await?;
-        between.open();
-        anyhow::Ok(())
-    });
-    remade?;
-    let copied = copied?;
+        Ok(world.direct(ID).create(false).await?)
+    };
+    let copied = overtake(between, copy.json(&body).send(), remake).await?.0?;
     ensure!(copied.status() == 404 && copied.headers()["x-error-code"] == "RepoNotFound");
     Ok(())
 }

@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{LegacyHub, Node};
 use lab_driver::{Client, Edit, Protocol, Repository};
-use lab_scenarios::files::{MIB, ensure_same, noise};
+pub(crate) use lab_scenarios::ensure_file;
+use lab_scenarios::files::{MIB, noise};
 use serde_json::Value;
 use tokio::task::JoinHandle;
 
@@ -129,19 +130,6 @@ pub(crate) async fn ensure_head(model: &Repository, commit: &str, note: &str) ->
     Ok(())
 }
 
-/// Insists that both protocols give these bytes.
-pub(crate) async fn ensure_file(
-    model: &Repository,
-    revision: &str,
-    path: &str,
-    bytes: &[u8],
-) -> Result<()> {
-    for protocol in Protocol::BOTH {
-        ensure_same(&model.pull(protocol, revision, path).await?, bytes).context(protocol)?;
-    }
-    Ok(())
-}
-
 /// One field of each item of a JSON list.
 pub(crate) fn texts(list: &Value, field: &str) -> Vec<String> {
     let items = list.as_array().into_iter().flatten();
@@ -150,8 +138,10 @@ pub(crate) fn texts(list: &Value, field: &str) -> Vec<String> {
 
 /// One of a node's migration counters.
 pub(crate) async fn counted(node: &Node, name: &str) -> Result<u64> {
-    let page = Client::new(&node.operator.admin_url).request(reqwest::Method::GET, "/metrics");
-    let page = page.send().await?.text().await?;
-    let prefix = format!("tessera_migration_{name}_total ");
-    Ok(page.lines().find_map(|line| line.strip_prefix(&prefix)).context(prefix)?.parse()?)
+    node.operator.counter(&format!("tessera_migration_{name}_total")).await
+}
+
+/// The SHA-256 of the first large file that a repository lists.
+pub(crate) async fn first_large_file(model: &Repository) -> Result<String> {
+    Ok(texts(&model.large_files().await?.into(), "fileOid").remove(0))
 }

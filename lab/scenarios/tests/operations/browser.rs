@@ -2,12 +2,13 @@
 
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use lab_cluster::free_address;
 use lab_scenarios::eventually;
+use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -132,8 +133,7 @@ impl Browser {
 impl Drop for Browser {
     /// The browser's processes are all in the driver's group.
     fn drop(&mut self) {
-        let _ =
-            Command::new("sh").args(["-c", &format!("kill -KILL -{}", self.driver.id())]).status();
+        let _ = kill_process_group(Pid::from_child(&self.driver), Signal::KILL);
         let _ = self.driver.wait();
     }
 }

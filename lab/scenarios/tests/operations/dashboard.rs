@@ -18,7 +18,7 @@ async fn new_model(client: &Client, id: &str) -> Result<Repository> {
 
 #[tokio::test]
 async fn it_needs_the_token_and_shows_what_versions_share() -> Result<()> {
-    let (node, browser) = tokio::try_join!(Node::start(), Browser::start())?;
+    let (mut node, browser) = tokio::try_join!(Node::start(), Browser::start())?;
     let ada = Client::new(&node.url).token(&node.operator.create_token("ada").await?);
     let first = files::noise(1, 16_000_000);
     let second = [&first[..12_000_000], &files::noise(2, 4_000_000)].concat();
@@ -51,7 +51,6 @@ async fn it_needs_the_token_and_shows_what_versions_share() -> Result<()> {
     assert_eq!(node.operator.json(&["gc", "status"]).await?["pace"]["paused"], true);
     browser.ensure_no_complaints().await?;
 
-    let mut node = node;
     node.process.kill();
     browser.sees("#problems", "out of date").await
 }
@@ -65,7 +64,7 @@ async fn it_steers_a_migration_and_names_what_is_stuck() -> Result<()> {
         let pushed =
             model.push(Protocol::WholeFile, "main", "a.bin", files::noise(seed, 300_000)).await?;
         if name == "ada/rotten" {
-            let object = legacy.data().join("objects").join(pushed.pointer.sha256);
+            let object = legacy.file(&pushed.pointer.sha256);
             std::fs::write(object, files::noise(3, 300_000))?;
         }
     }

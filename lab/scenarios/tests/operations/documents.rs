@@ -45,6 +45,12 @@ fn the_example_configuration_is_accepted() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn the_production_guides_configuration_is_accepted() -> Result<()> {
+    tessera(&["config", "--config", &in_repository("deploy/tessera.toml").to_string_lossy()])
+        .map(drop)
+}
+
 fn specification() -> Result<Value> {
     Ok(serde_norway::from_str(&read("docs/openapi.yaml")?)?)
 }

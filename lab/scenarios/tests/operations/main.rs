@@ -3,7 +3,6 @@
 mod browser;
 mod commands;
 mod dashboard;
-
 mod documents;
 mod monitoring;
 mod serving;

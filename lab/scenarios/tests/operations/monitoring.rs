@@ -42,9 +42,9 @@ async fn requests_are_counted_by_pattern_and_carry_an_id() -> Result<()> {
     let metrics = scrape(&node.operator.admin_url).await?;
     assert!(!metrics.contains("unmentionable"));
     assert!(metrics.contains(r#"resolve/{revision}/{*path}",status="404"} 1"#), "{metrics}");
-    for name in ["tessera_http_sent_bytes_total ", "tessera_http_received_bytes_total "] {
-        let bytes = metrics.lines().find_map(|line| line.strip_prefix(name)).context(name)?;
-        assert!((3_000_000..3_010_000).contains(&bytes.parse::<u64>()?), "{name}{bytes}");
+    for name in ["tessera_http_sent_bytes_total", "tessera_http_received_bytes_total"] {
+        let bytes = node.operator.counter(name).await?;
+        assert!((3_000_000..3_010_000).contains(&bytes), "{name} {bytes}");
     }
     let is_idle =
         async || Ok(scrape(&node.operator.admin_url).await?.contains("open_requests 0\n"));

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use lab_cluster::{ADMIN_TOKEN, Node, binary};
 use lab_driver::{Client, Protocol};
 use lab_scenarios::{eventually, files};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -33,9 +34,8 @@ async fn serve(folder: &TempDir, arguments: &[&str]) -> Result<(Child, Value)> {
     Ok((child, serde_json::from_str(&line)?))
 }
 
-async fn signal(name: &str, pid: u32) -> Result<()> {
-    Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]).status().await?;
-    Ok(())
+fn signal(signal: Signal, pid: u32) -> Result<()> {
+    Ok(kill_process(Pid::from_raw(pid as i32).context("no such process")?, signal)?)
 }
 
 #[tokio::test]
@@ -63,7 +63,7 @@ async fn sigterm_refuses_new_connections_and_finishes_a_download() -> Result<()>
     model.push(Protocol::WholeFile, "main", "a.bin", file.clone()).await?;
     let download = reqwest::get(format!("{}/ada/model/resolve/main/a.bin", node.url)).await?;
 
-    signal("TERM", node.process.pid()).await?;
+    signal(Signal::TERM, node.process.pid())?;
     eventually("it stops listening", async || {
         Ok(std::net::TcpStream::connect(node.address).is_err())
     })
@@ -129,6 +129,6 @@ async fn tls_reaches_into_signed_urls_and_is_renewed_by_sighup() -> Result<()> {
 
     let (renewed, probe) = (renew()?, format!("{url}/health/ready"));
     assert!(renewed.get(&probe).send().await.is_err());
-    signal("HUP", node.id().context("it has ended")?).await?;
+    signal(Signal::HUP, node.id().context("it has ended")?)?;
     eventually("it is renewed", async || Ok(renewed.get(&probe).send().await.is_ok())).await
 }

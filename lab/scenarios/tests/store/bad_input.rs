@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use lab_driver::{Content, Edit, Pointer, Protocol};
-use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{ensure_file, eventually};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
@@ -12,7 +12,7 @@ use tessera_xet::{ListedFile, Shard};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::{Scene, assert_refused, ensure_both_read, file};
+use crate::{Scene, assert_refused, file};
 
 /// Sends a request that announces `declared` bytes but has only `body`, then stops sending.
 async fn send_raw(scene: &Scene, head: &str, declared: usize, body: &[u8]) -> Result<TcpStream> {
@@ -39,7 +39,7 @@ async fn bytes_that_miss_their_sha256_or_size_are_refused() -> Result<()> {
     // Small files are kept in their root, and large ones in packs.
     for length in [100, 20 * MIB] {
         let (bytes, _, pointer) = file(1, length).await;
-        let actions = scene.engine.batch_upload(&pointer).await?.unwrap();
+        let actions = scene.model.batch_upload(&pointer).await?.unwrap();
         for (wrong, complaint) in [
             (noise(2, length), "SHA-256"),
             (bytes[1..].to_vec(), "arrived"),
@@ -58,7 +58,7 @@ async fn bytes_that_miss_their_sha256_or_size_are_refused() -> Result<()> {
             );
         }
         assert_refused(scene.ada.verify(&actions, &pointer).await, 404, "not in this repository");
-        let commit = scene.engine.commit("main", &[Edit::Large("weights", &pointer)]).await;
+        let commit = scene.model.commit("main", &[Edit::Large("weights", &pointer)]).await;
         assert_refused(commit, 400, "has not been uploaded");
     }
     assert_eq!(scene.state().await?, before);
@@ -69,10 +69,10 @@ async fn bytes_that_miss_their_sha256_or_size_are_refused() -> Result<()> {
 async fn a_stored_object_is_not_acknowledged_under_another_size() -> Result<()> {
     let scene = Scene::start().await?;
     let true_pointer =
-        scene.engine.push(Protocol::WholeFile, "main", "a", noise(1, MIB)).await?.pointer;
+        scene.model.push(Protocol::WholeFile, "main", "a", noise(1, MIB)).await?.pointer;
     let (before, pointer) = (scene.state().await?, Pointer { size: 7, ..true_pointer });
-    assert_refused(scene.engine.batch_upload(&pointer).await, 422, "not 7");
-    assert_refused(scene.engine.commit("main", &[Edit::Large("b", &pointer)]).await, 400, "says 7");
+    assert_refused(scene.model.batch_upload(&pointer).await, 422, "not 7");
+    assert_refused(scene.model.commit("main", &[Edit::Large("b", &pointer)]).await, 400, "says 7");
     assert_eq!(scene.state().await?, before);
     Ok(())
 }
@@ -82,7 +82,7 @@ async fn a_truncated_upload_or_commit_leaves_nothing() -> Result<()> {
     let scene = Scene::start().await?;
     let before = scene.state().await?;
     let (bytes, _, pointer) = file(1, 3 * MIB).await;
-    let actions = scene.engine.batch_upload(&pointer).await?.unwrap();
+    let actions = scene.model.batch_upload(&pointer).await?.unwrap();
     let put = format!("PUT {} HTTP/1.1", actions.upload_url());
     let reply =
         hang_up(send_raw(&scene, &put, bytes.len(), &bytes[..bytes.len() - 1]).await?).await?;
@@ -96,7 +96,7 @@ async fn a_truncated_upload_or_commit_leaves_nothing() -> Result<()> {
     let token = scene.node.operator.create_token("ada").await?;
     let post = format!(
         "POST {} HTTP/1.1\r\nAuthorization: Bearer {token}",
-        scene.engine.api("commit/main")
+        scene.model.api("commit/main")
     );
     let reply = hang_up(send_raw(&scene, &post, lines.len() + 50, lines.as_bytes()).await?).await?;
     assert!(!reply.starts_with("HTTP/1.1 2"), "{reply}");
@@ -108,17 +108,17 @@ async fn a_truncated_upload_or_commit_leaves_nothing() -> Result<()> {
 async fn an_upload_that_arrived_whole_is_finished_although_its_sender_has_gone() -> Result<()> {
     let scene = Scene::start().await?;
     let (bytes, _, pointer) = file(1, 3 * MIB).await;
-    let actions = scene.engine.batch_upload(&pointer).await?.unwrap();
+    let actions = scene.model.batch_upload(&pointer).await?.unwrap();
     let gate = scene.node.gates.close("before-put")?;
     let connection =
         send_raw(&scene, &format!("PUT {} HTTP/1.1", actions.upload_url()), bytes.len(), &bytes)
             .await?;
     gate.reached().await?;
     drop(connection);
-    scene.engine.refs().await?;
+    scene.model.refs().await?;
     gate.open();
     eventually("the object exists", async || {
-        Ok(scene.engine.batch_upload(&pointer).await?.is_none())
+        Ok(scene.model.batch_upload(&pointer).await?.is_none())
     })
     .await
 }
@@ -126,8 +126,8 @@ async fn an_upload_that_arrived_whole_is_finished_although_its_sender_has_gone()
 #[tokio::test]
 async fn a_refused_commit_stores_not_even_its_inline_files() -> Result<()> {
     let scene = Scene::start().await?;
-    let first = scene.engine.info("main").await?["sha"].as_str().unwrap().to_owned();
-    scene.engine.commit("main", &[Edit::Inline("docs/a", b"a")]).await?;
+    let first = scene.model.info("main").await?["sha"].as_str().unwrap().to_owned();
+    scene.model.commit("main", &[Edit::Inline("docs/a", b"a")]).await?;
     let (before, (fine, _, absent)) = (scene.state().await?, file(1, 100_000).await);
     let too_large = vec![0; 10 * MIB + 1];
     for (edit, status, complaint) in [
@@ -144,25 +144,25 @@ async fn a_refused_commit_stores_not_even_its_inline_files() -> Result<()> {
         (Edit::DeleteFolder("absent/"), 404, "EntryNotFound"),
     ] {
         assert_refused(
-            scene.engine.commit("main", &[Edit::Inline("fine", &fine), edit]).await,
+            scene.model.commit("main", &[Edit::Inline("fine", &fine), edit]).await,
             status,
             complaint,
         );
     }
     let edits = [Edit::Inline("fine", &fine)];
-    assert_refused(scene.engine.commit("absent", &edits).await, 404, "RevisionNotFound");
+    assert_refused(scene.model.commit("absent", &edits).await, 404, "RevisionNotFound");
     assert_refused(
-        scene.engine.commit_after("main", Some(&first), "x", &edits).await,
+        scene.model.commit_after("main", Some(&first), "x", &edits).await,
         412,
         "moved on",
     );
     assert_refused(
-        scene.engine.commit_after("main", Some(""), "x", &edits).await,
+        scene.model.commit_after("main", Some(""), "x", &edits).await,
         400,
         "parentCommit",
     );
     assert_refused(
-        scene.engine.preupload("main", "a/../b", &Content::from(fine)).await,
+        scene.model.preupload("main", "a/../b", &Content::from(fine)).await,
         400,
         "not a valid path",
     );
@@ -173,7 +173,7 @@ async fn a_refused_commit_stores_not_even_its_inline_files() -> Result<()> {
 #[tokio::test]
 async fn a_pack_that_is_misnamed_truncated_or_a_bomb_is_refused() -> Result<()> {
     let scene = Scene::start().await?;
-    let (before, session) = (scene.state().await?, scene.engine.xet_upload("main").await?.session);
+    let (before, session) = (scene.state().await?, scene.model.xet_upload("main").await?.session);
     let chunk = noise(1, 50_000);
     let (name, body) = (Hash::of_chunk(&chunk), xorb::encode([&chunk], Scheme::Raw));
 
@@ -216,7 +216,7 @@ async fn a_shard_that_lies_is_refused_and_poisons_nothing() -> Result<()> {
         (&|file| file.terms[0].verification = None, "does not match"),
     ];
     for (lie, complaint) in lies {
-        let mut upload = scene.engine.xet_upload("main").await?;
+        let mut upload = scene.model.xet_upload("main").await?;
         upload.add(&pointer, &content).await?;
         // The true file beside it must not be saved either.
         let mut files = vec![upload.shard.files[0].clone(); 2];
@@ -230,16 +230,16 @@ async fn a_shard_that_lies_is_refused_and_poisons_nothing() -> Result<()> {
     assert_eq!(scene.state().await?, before);
 
     let pushed =
-        scene.engine.push(Protocol::WholeFile, "main", "other", others_bytes.clone()).await?;
+        scene.model.push(Protocol::WholeFile, "main", "other", others_bytes.clone()).await?;
     assert_eq!(pushed.sent_bytes, MIB as u64);
-    ensure_both_read(&scene.engine, "other", &others_bytes).await
+    ensure_file(&scene.model, "main", "other", &others_bytes).await
 }
 
 #[tokio::test]
 async fn an_impossible_range_gets_416_and_the_true_size() -> Result<()> {
     let scene = Scene::start().await?;
-    scene.engine.push(Protocol::WholeFile, "main", "a", noise(1, 100_000)).await?;
-    let url = scene.engine.resolve("main", "a").await?.url;
+    scene.model.push(Protocol::WholeFile, "main", "a", noise(1, 100_000)).await?;
+    let url = scene.model.resolve("main", "a").await?.url;
     for range in
         ["bytes=100000-", "bytes=9-8", "bytes=-0", "bytes=99999999999999999999999-", "bytes=x"]
     {
@@ -253,8 +253,8 @@ async fn an_impossible_range_gets_416_and_the_true_size() -> Result<()> {
 #[tokio::test]
 async fn every_route_refuses_nonsense_in_the_form_that_clients_show() -> Result<()> {
     let scene = Scene::start().await?;
-    let (before, api) = (scene.state().await?, |route| scene.engine.api(route));
-    let batch = format!("{}.git/info/lfs/objects/batch", scene.engine.web());
+    let (before, api) = (scene.state().await?, |route| scene.model.api(route));
+    let batch = format!("{}.git/info/lfs/objects/batch", scene.model.web());
     let mut requests = Vec::new();
     let posts = [
         "preupload/main",

@@ -5,24 +5,24 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::future::join_all;
 use lab_driver::{Edit, Error, Protocol, Repository};
-use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, ensure_same, next_checkpoint, noise};
+use lab_scenarios::{ensure_file, eventually};
 use parking_lot::Mutex;
 
-use crate::{Scene, assert_refused, ensure_both_read, file};
+use crate::{Scene, assert_refused, file};
 
 #[tokio::test]
 async fn a_crash_between_any_two_steps_of_a_push_leaves_the_old_version() -> Result<()> {
     let mut scene = Scene::start().await?;
     let mut current = noise(0, 4 * MIB);
-    scene.engine.push(Protocol::WholeFile, "main", "weights", current.clone()).await?;
+    scene.model.push(Protocol::WholeFile, "main", "weights", current.clone()).await?;
     let steps = ["before-put", "after-put", "after-pin", "after-check", "commit-before-ref"];
     let cases = Protocol::BOTH.into_iter().flat_map(|protocol| steps.map(|step| (protocol, step)));
     for (seed, (protocol, step)) in (1..).zip(cases) {
         let next = next_checkpoint(&current, seed);
         let gate = scene.node.gates.close(step)?;
         tokio::select! {
-            outcome = scene.engine.push(protocol, "main", "weights", next.clone()) => {
+            outcome = scene.model.push(protocol, "main", "weights", next.clone()) => {
                 bail!("{protocol:?} never came to {step}: {outcome:?}")
             }
             reached = gate.reached() => reached?,
@@ -30,11 +30,11 @@ async fn a_crash_between_any_two_steps_of_a_push_leaves_the_old_version() -> Res
         scene.node.process.kill();
         gate.open();
         scene.node.process.restart().await?;
-        ensure_both_read(&scene.engine, "weights", &current).await?;
+        ensure_file(&scene.model, "main", "weights", &current).await?;
 
-        scene.engine.push(protocol, "main", "weights", next.clone()).await?;
+        scene.model.push(protocol, "main", "weights", next.clone()).await?;
         scene.node.process.restart().await?;
-        ensure_both_read(&scene.engine, "weights", &next).await?;
+        ensure_file(&scene.model, "main", "weights", &next).await?;
         current = next;
     }
     Ok(())
@@ -53,16 +53,16 @@ fn length_of(seed: u64) -> usize {
 
 /// Pushes new files until the node dies.
 async fn keep_pushing(
-    engine: &Repository,
+    model: &Repository,
     first_seed: u64,
     log: &Mutex<Vec<(u64, Acknowledged)>>,
 ) -> Error {
     for seed in first_seed.. {
         let (_, content, pointer) = file(seed, length_of(seed)).await;
         let push = async {
-            engine.upload(Protocol::BOTH[seed as usize % 2], "main", &pointer, &content).await?;
+            model.upload(Protocol::BOTH[seed as usize % 2], "main", &pointer, &content).await?;
             log.lock().push((seed, Acknowledged::Upload));
-            engine.commit("main", &[Edit::Large(&seed.to_string(), &pointer)]).await?;
+            model.commit("main", &[Edit::Large(&seed.to_string(), &pointer)]).await?;
             log.lock().push((seed, Acknowledged::Commit));
             Ok(())
         };
@@ -79,7 +79,7 @@ async fn crashes_under_load_lose_nothing_that_was_acknowledged() -> Result<()> {
     let log = Mutex::new(Vec::new());
     for round in 0..12 {
         let writers =
-            (0..8).map(|writer| keep_pushing(&scene.engine, (round * 8 + writer) << 20, &log));
+            (0..8).map(|writer| keep_pushing(&scene.model, (round * 8 + writer) << 20, &log));
         let enough = log.lock().len() + 16;
         let crash = async {
             let busy =
@@ -97,12 +97,12 @@ async fn crashes_under_load_lose_nothing_that_was_acknowledged() -> Result<()> {
         let (bytes, _, pointer) = file(seed, length_of(seed)).await;
         match acknowledged {
             Acknowledged::Commit => {
-                ensure_both_read(&scene.engine, &seed.to_string(), &bytes).await?
+                ensure_file(&scene.model, "main", &seed.to_string(), &bytes).await?
             }
             Acknowledged::Upload => {
-                let found = scene.engine.batch_download(&pointer).await?;
+                let found = scene.model.batch_download(&pointer).await?;
                 ensure_same(
-                    &scene.engine.read(Protocol::WholeFile, &found, 0..u64::MAX).await?,
+                    &scene.model.read(Protocol::WholeFile, &found, 0..u64::MAX).await?,
                     &bytes,
                 )?;
             }
@@ -114,15 +114,15 @@ async fn crashes_under_load_lose_nothing_that_was_acknowledged() -> Result<()> {
 #[tokio::test]
 async fn signed_urls_and_deletions_survive_a_crash() -> Result<()> {
     let mut scene = Scene::start().await?;
-    let purged = scene.engine.push(Protocol::Xet, "main", "purged", noise(1, MIB)).await?.pointer;
-    scene.engine.purge(&purged.sha256).await?;
+    let purged = scene.model.push(Protocol::Xet, "main", "purged", noise(1, MIB)).await?.pointer;
+    scene.model.purge(&purged.sha256).await?;
     let (bytes, content, pointer) = file(2, MIB).await;
-    let actions = scene.engine.batch_upload(&pointer).await?.unwrap();
+    let actions = scene.model.batch_upload(&pointer).await?.unwrap();
     scene.node.process.restart().await?;
 
-    assert_refused(scene.engine.resolve("main", "purged").await, 404, "EntryNotFound");
+    assert_refused(scene.model.resolve("main", "purged").await, 404, "EntryNotFound");
     scene.ada.put(&actions, &pointer, &content).await?;
-    let found = scene.engine.batch_download(&pointer).await?;
+    let found = scene.model.batch_download(&pointer).await?;
     scene.node.process.restart().await?;
-    ensure_same(&scene.engine.read(Protocol::WholeFile, &found, 0..u64::MAX).await?, &bytes)
+    ensure_same(&scene.model.read(Protocol::WholeFile, &found, 0..u64::MAX).await?, &bytes)
 }

@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use lab_cluster::ADMIN_TOKEN;
 use lab_driver::{Edit, Protocol};
+use lab_scenarios::ensure_file;
 use lab_scenarios::files::{MIB, ensure_same, mixture, noise};
 
-use crate::{Scene, ensure_both_read};
+use crate::Scene;
 
 fn files_under(folder: &Path) -> Result<Vec<PathBuf>> {
     let mut files = Vec::new();
@@ -21,18 +22,14 @@ fn files_under(folder: &Path) -> Result<Vec<PathBuf>> {
 
 /// The largest object, which is the pack of the only large file.
 fn pack(scene: &Scene) -> Result<(PathBuf, Vec<u8>)> {
-    let objects = files_under(&scene.node.data().join("objects"))?;
-    let path = objects
-        .into_iter()
-        .max_by_key(|path| path.metadata().map_or(0, |file| file.len()))
-        .unwrap();
+    let (path, _) = scene.node.objects()?.into_iter().max_by_key(|(_, bytes)| *bytes).unwrap();
     Ok((path.clone(), fs::read(path)?))
 }
 
 #[tokio::test]
 async fn a_pull_of_a_damaged_file_exits_with_the_code_for_damage() -> Result<()> {
     let mut scene = Scene::start().await?;
-    scene.engine.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?;
+    scene.model.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?;
     let (path, mut object) = pack(&scene)?;
     object[MIB / 2] ^= 1;
     scene.node.process.kill();
@@ -41,7 +38,7 @@ async fn a_pull_of_a_damaged_file_exits_with_the_code_for_damage() -> Result<()>
 
     let folder = tempfile::tempdir()?;
     let mut pull = tokio::process::Command::new(lab_cluster::binary("tessera")?);
-    pull.args(["pull", scene.engine.id(), "--url", &scene.node.url, "--token", ADMIN_TOKEN]);
+    pull.args(["pull", scene.model.id(), "--url", &scene.node.url, "--token", ADMIN_TOKEN]);
     let output = pull.current_dir(&folder).output().await?;
     assert_eq!(output.status.code(), Some(6), "{output:?}");
     Ok(())
@@ -52,8 +49,8 @@ async fn pushing_a_damaged_file_again_heals_it_though_there_is_nothing_to_commit
     let mut scene = Scene::start().await?;
     // The file has half of the pack, so sending it again does not make the same pack.
     let longer = noise(1, 2 * MIB);
-    scene.engine.push(Protocol::WholeFile, "main", "longer", longer.clone()).await?;
-    scene.engine.push(Protocol::WholeFile, "main", "weights", longer[..MIB].to_vec()).await?;
+    scene.model.push(Protocol::WholeFile, "main", "longer", longer.clone()).await?;
+    scene.model.push(Protocol::WholeFile, "main", "weights", longer[..MIB].to_vec()).await?;
     scene.node.process.kill();
     fs::remove_file(pack(&scene)?.0)?;
     scene.node.process.restart().await?;
@@ -62,17 +59,17 @@ async fn pushing_a_damaged_file_again_heals_it_though_there_is_nothing_to_commit
     let folder = tempfile::tempdir()?;
     fs::write(folder.path().join("weights"), &longer[..MIB])?;
     let mut push = tokio::process::Command::new(lab_cluster::binary("tessera")?);
-    push.args(["push", scene.engine.id(), "weights", "--url", &scene.node.url]);
+    push.args(["push", scene.model.id(), "weights", "--url", &scene.node.url]);
     push.args(["--token", ADMIN_TOKEN]).env("XDG_CACHE_HOME", folder.path());
     assert!(push.current_dir(&folder).status().await?.success());
-    ensure_same(&scene.engine.pull(Protocol::WholeFile, "main", "weights").await?, &longer[..MIB])
+    ensure_same(&scene.model.pull(Protocol::WholeFile, "main", "weights").await?, &longer[..MIB])
 }
 
 #[tokio::test]
 async fn no_flipped_bit_in_a_pack_reaches_a_reader() -> Result<()> {
     let mut scene = Scene::start().await?;
     let bytes = mixture(1, 3 * MIB);
-    scene.engine.push(Protocol::WholeFile, "main", "weights", bytes.clone()).await?;
+    scene.model.push(Protocol::WholeFile, "main", "weights", bytes.clone()).await?;
     let (path, sound) = pack(&scene)?;
     // The table is at one end, and every codec lies between.
     let (ends, last) = ([0, 9, 60, 500], sound.len() - 1);
@@ -87,10 +84,10 @@ async fn no_flipped_bit_in_a_pack_reaches_a_reader() -> Result<()> {
         fs::write(&path, flipped)?;
         scene.node.process.restart().await?;
         for protocol in Protocol::BOTH {
-            let outcome = scene.engine.pull(protocol, "main", "weights").await;
+            let outcome = scene.model.pull(protocol, "main", "weights").await;
             assert!(outcome.is_err(), "{protocol:?} did not notice byte {place} of {last}");
             let middle = 700_000..1_400_000;
-            if let Ok(part) = scene.engine.pull_range(protocol, "main", "weights", middle).await {
+            if let Ok(part) = scene.model.pull_range(protocol, "main", "weights", middle).await {
                 ensure_same(&part, &bytes[700_000..1_400_000])?;
             }
         }
@@ -103,18 +100,16 @@ async fn a_file_found_damaged_is_asked_for_again_and_healed() -> Result<()> {
     for protocol in Protocol::BOTH {
         let mut scene = Scene::start().await?;
         let bytes = noise(1, 3 * MIB);
-        scene.engine.push(protocol, "main", "weights", bytes.clone()).await?;
+        scene.model.push(protocol, "main", "weights", bytes.clone()).await?;
         let (path, mut stored) = pack(&scene)?;
         stored[MIB] ^= 1;
         fs::write(path, stored)?;
         scene.node.process.restart().await?;
-        assert!(scene.engine.pull(protocol, "main", "weights").await.is_err());
+        assert!(scene.model.pull(protocol, "main", "weights").await.is_err());
 
-        assert!(
-            scene.engine.push(protocol, "main", "weights", bytes.clone()).await?.sent_bytes > 0
-        );
+        assert!(scene.model.push(protocol, "main", "weights", bytes.clone()).await?.sent_bytes > 0);
         scene.node.process.restart().await?;
-        ensure_both_read(&scene.engine, "weights", &bytes).await?;
+        ensure_file(&scene.model, "main", "weights", &bytes).await?;
     }
     Ok(())
 }
@@ -125,19 +120,19 @@ async fn no_upload_is_acknowledged_on_the_strength_of_damage_that_a_cache_hides(
     for protocol in Protocol::BOTH {
         for second in [first.clone(), [&first[..], &noise(2, MIB)].concat()] {
             let mut scene = Scene::start().await?;
-            scene.engine.push(Protocol::WholeFile, "main", "weights", first.clone()).await?;
-            ensure_both_read(&scene.engine, "weights", &first).await?;
+            scene.model.push(Protocol::WholeFile, "main", "weights", first.clone()).await?;
+            ensure_file(&scene.model, "main", "weights", &first).await?;
             let (path, mut stored) = pack(&scene)?;
             stored[MIB] ^= 1;
             fs::write(path, stored)?;
 
-            let push = || scene.engine.push(protocol, "main", "second", second.clone());
+            let push = || scene.model.push(protocol, "main", "second", second.clone());
             if let Err(refusal) = push().await {
                 assert!(protocol != Protocol::WholeFile, "the bytes were there: {refusal}");
                 push().await?;
             }
             scene.node.process.restart().await?;
-            ensure_both_read(&scene.engine, "second", &second).await?;
+            ensure_file(&scene.model, "main", "second", &second).await?;
         }
     }
     Ok(())
@@ -149,7 +144,7 @@ async fn a_flipped_bit_in_the_metadata_is_not_believed() -> Result<()> {
     // A bit of a file's content, and then a bit of its path in the tree.
     for victim in [TEXT, b"notes.txt"] {
         let mut scene = Scene::start().await?;
-        scene.engine.commit("main", &[Edit::Inline("notes.txt", TEXT)]).await?;
+        scene.model.commit("main", &[Edit::Inline("notes.txt", TEXT)]).await?;
         scene.node.process.terminate().await?;
         let mut flips = 0;
         for path in files_under(&scene.node.data())? {
@@ -163,7 +158,7 @@ async fn a_flipped_bit_in_the_metadata_is_not_believed() -> Result<()> {
         }
         assert!(flips > 0);
         scene.node.process.restart().await?;
-        let error = scene.engine.pull(Protocol::WholeFile, "main", "notes.txt").await.unwrap_err();
+        let error = scene.model.pull(Protocol::WholeFile, "main", "notes.txt").await.unwrap_err();
         assert_eq!(error.status(), Some(500), "{error}");
     }
     Ok(())

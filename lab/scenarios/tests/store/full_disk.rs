@@ -8,9 +8,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 use lab_cluster::Node;
 use lab_driver::{Edit, Protocol};
+use lab_scenarios::ensure_file;
 use lab_scenarios::files::{MIB, noise};
 
-use crate::{Scene, assert_refused, ensure_both_read};
+use crate::{Scene, assert_refused};
 
 const DISK_BYTES: usize = 64 * MIB;
 
@@ -36,21 +37,21 @@ async fn an_upload_that_does_not_fit_is_refused_and_gives_its_space_back() -> Re
     fs::write(&ballast, vec![1; DISK_BYTES - 16 * MIB])?;
     for protocol in Protocol::BOTH {
         assert_refused(
-            scene.engine.push(protocol, "main", "large", noise(1, 30 * MIB)).await,
+            scene.model.push(protocol, "main", "large", noise(1, 30 * MIB)).await,
             507,
             "full",
         );
     }
     assert_eq!(scene.state().await?, before);
-    scene.engine.push(Protocol::WholeFile, "main", "small", noise(2, 4 * MIB)).await?;
-    ensure_both_read(&scene.engine, "small", &noise(2, 4 * MIB)).await
+    scene.model.push(Protocol::WholeFile, "main", "small", noise(2, 4 * MIB)).await?;
+    ensure_file(&scene.model, "main", "small", &noise(2, 4 * MIB)).await
 }
 
 #[tokio::test]
 async fn with_no_byte_left_reads_go_on_and_writes_resume_when_there_is_room() -> Result<()> {
     let (scene, ballast) = on_small_disk().await?;
     let (old, new) = (noise(1, 2 * MIB), noise(2, 2 * MIB));
-    scene.engine.push(Protocol::WholeFile, "main", "weights", old.clone()).await?;
+    scene.model.push(Protocol::WholeFile, "main", "weights", old.clone()).await?;
     let before = scene.state().await?;
     assert_eq!(
         fs::write(&ballast, vec![1; DISK_BYTES]).unwrap_err().kind(),
@@ -59,20 +60,16 @@ async fn with_no_byte_left_reads_go_on_and_writes_resume_when_there_is_room() ->
 
     for protocol in Protocol::BOTH {
         assert_refused(
-            scene.engine.push(protocol, "main", "weights", new.clone()).await,
+            scene.model.push(protocol, "main", "weights", new.clone()).await,
             507,
             "full",
         );
     }
-    assert_refused(
-        scene.engine.commit("main", &[Edit::Inline("weights", &new)]).await,
-        507,
-        "full",
-    );
+    assert_refused(scene.model.commit("main", &[Edit::Inline("weights", &new)]).await, 507, "full");
     assert_eq!(scene.state().await?, before);
-    ensure_both_read(&scene.engine, "weights", &old).await?;
+    ensure_file(&scene.model, "main", "weights", &old).await?;
 
     fs::remove_file(ballast)?;
-    scene.engine.push(Protocol::Xet, "main", "weights", new.clone()).await?;
-    ensure_both_read(&scene.engine, "weights", &new).await
+    scene.model.push(Protocol::Xet, "main", "weights", new.clone()).await?;
+    ensure_file(&scene.model, "main", "weights", &new).await
 }

@@ -11,8 +11,8 @@ use std::fmt::Debug;
 
 use anyhow::Result;
 use lab_cluster::Node;
-use lab_driver::{Client, Content, Pointer, Protocol, Repository};
-use lab_scenarios::files::{ensure_same, noise};
+use lab_driver::{Client, Content, Pointer, Repository};
+use lab_scenarios::files::noise;
 use reqwest::RequestBuilder;
 use serde_json::Value;
 
@@ -20,7 +20,7 @@ use serde_json::Value;
 struct Scene {
     node: Node,
     ada: Client,
-    engine: Repository,
+    model: Repository,
 }
 
 impl Scene {
@@ -30,9 +30,9 @@ impl Scene {
 
     async fn on(node: Node) -> Result<Self> {
         let ada = Client::new(&node.url).token(&node.operator.create_token("ada").await?);
-        let engine = ada.model("ada/engine");
-        engine.create(true).await?;
-        Ok(Self { node, ada, engine })
+        let model = ada.model("ada/engine");
+        model.create(true).await?;
+        Ok(Self { node, ada, model })
     }
 
     /// Whoever holds a token made by `tessera token create ARGUMENTS`.
@@ -43,9 +43,9 @@ impl Scene {
 
     /// All that a client can see of `ada/engine`, and how much the operator is told is stored.
     async fn state(&self) -> Result<[Value; 4]> {
-        let (tree, objects) = (self.engine.tree("main").await?, self.engine.large_files().await?);
+        let (tree, objects) = (self.model.tree("main").await?, self.model.large_files().await?);
         let stored = self.node.operator.status().await?["logical_bytes"].take();
-        Ok([self.engine.refs().await?, tree.into(), objects.into(), stored])
+        Ok([self.model.refs().await?, tree.into(), objects.into(), stored])
     }
 
     /// Sends a request as it is, and gives the reply's status.
@@ -60,13 +60,6 @@ async fn file(seed: u64, length: usize) -> (Vec<u8>, Content, Pointer) {
     let content = Content::from(bytes.clone());
     let pointer = content.pointer().await;
     (bytes, content, pointer)
-}
-
-async fn ensure_both_read(repository: &Repository, path: &str, expected: &[u8]) -> Result<()> {
-    for protocol in Protocol::BOTH {
-        ensure_same(&repository.pull(protocol, "main", path).await?, expected)?;
-    }
-    Ok(())
 }
 
 #[track_caller]

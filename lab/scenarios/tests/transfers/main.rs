@@ -9,7 +9,7 @@ use std::process::{Output, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use lab_scenarios::files::ensure_same;
-use lab_scenarios::{Deployment, Direction, Relay, Repository, User};
+use lab_scenarios::{Deployment, Direction, Relay, User};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -17,7 +17,7 @@ use tokio::process::Command;
 /// A user at a machine of their own, whose traffic all passes through a relay.
 struct Desk {
     user: User,
-    repository: Repository,
+    repository: String,
     relay: Relay,
     folder: TempDir,
     deployment: Deployment,
@@ -38,7 +38,7 @@ impl Desk {
 
     async fn at(deployment: Deployment) -> Result<Self> {
         let user = deployment.user().await?;
-        let repository = Repository { id: format!("{}/model", user.name) };
+        let repository = format!("{}/model", user.name);
         let relay = Relay::to(&user.endpoint).await?;
         Ok(Self { user, repository, relay, folder: TempDir::new()?, deployment })
     }
@@ -61,7 +61,7 @@ impl Desk {
     fn command(&self, line: &str) -> Result<Command> {
         let mut words = line.split(' ');
         let mut command = Command::new(lab_cluster::binary("tessera")?);
-        command.args(words.next()).arg(&self.repository.id).args(words).arg("--json");
+        command.args(words.next()).arg(&self.repository).args(words).arg("--json");
         command.env("TESSERA_URL", &self.relay.url).env("TESSERA_TOKEN", &self.user.token);
         command.env("XDG_CACHE_HOME", self.path(".cache")).current_dir(self.folder.path());
         command.stdin(Stdio::null()).kill_on_drop(true);

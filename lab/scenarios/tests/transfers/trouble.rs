@@ -3,8 +3,6 @@
 use anyhow::{Context, Result};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{Deployment, Direction, Fault, Kind, RealClient, eventually};
-use reqwest::Method;
-use serde_json::json;
 
 use crate::Desk;
 
@@ -82,13 +80,7 @@ async fn a_push_that_names_a_collected_pack_recovers_by_itself() -> Result<()> {
     desk.write("model.bin", &bytes)?;
     desk.interrupt_push_after_one_pack().await?;
     // Its pins go with the repository, and then nothing keeps the pack that the journal names.
-    let name = json!({ "organization": desk.user.name, "name": "model" });
-    desk.user
-        .request(Method::DELETE, "/api/repos/delete")
-        .json(&name)
-        .send()
-        .await?
-        .error_for_status()?;
+    desk.user.model(&desk.repository).delete().await?;
     desk.deployment.operator.run(&["gc", "run", "--grace", "0s"]).await?;
 
     let recovered = desk.run("push model.bin").await?;

@@ -35,7 +35,7 @@ impl Plot {
     /// Makes the kind of request that `roll` stands for, and judges its refusal.
     pub(super) async fn request(&self, node: &Node, ledger: &Ledger, roll: usize) {
         let (world, era) = (node.world(), ledger.era());
-        let must_exist = ledger.now().0.exists == Some(true);
+        let must_exist = ledger.now().0.exists;
         let (what, outcome) = match roll {
             0..9 => ("commits", self.commit(node, ledger).await),
             9..COMMITS_AND_READS => ("reads", self.read(node, ledger).await),
@@ -69,7 +69,7 @@ impl Plot {
         hub.add_to_commit(&mut draft, operation).await?;
         let commit = hub.finish_commit(draft).await?;
         ledger.enter(era, |owed| {
-            owed.exists = Some(true);
+            owed.exists = true;
             owed.commits.insert(commit);
             owed.paths.insert(path, content);
         });
@@ -87,7 +87,7 @@ impl Plot {
         }
         let file = |path: &String| (path.clone(), self.written.lock()[path].clone());
         ledger.enter(era, |owed| {
-            owed.exists = Some(true);
+            owed.exists = true;
             owed.commits.extend(info.summary.commit);
             owed.paths.extend(paths.iter().map(file));
         });
@@ -103,7 +103,7 @@ impl Plot {
         let (era, (_, content)) = (ledger.era(), self.new_file());
         upload(node, ledger, &content).await?;
         ledger.enter(era, |owed| {
-            owed.exists = Some(true);
+            owed.exists = true;
             owed.objects.insert(content.sha256, Some(content));
         });
         Ok(())
@@ -157,7 +157,7 @@ async fn create(node: &Node, ledger: &Ledger) -> Result<()> {
     let era = ledger.era();
     node.note(format_args!("creates {}", ledger.name));
     node.hub.create_repository(&node.caller, &ledger.name, false).await?;
-    ledger.enter(era, |owed| owed.exists = Some(true));
+    ledger.enter(era, |owed| owed.exists = true);
     Ok(())
 }
 

@@ -126,7 +126,7 @@ impl Plot {
     fn seed(&self, world: &World, ledger: &Ledger) -> tessera_legacy::Result<()> {
         let (mut estate, name, era) = (world.legacy.lock(), &ledger.name, ledger.era());
         estate.write(name, Write::Create { private: false })?;
-        ledger.enter(era, |owed| owed.exists = Some(true));
+        ledger.enter(era, |owed| owed.exists = true);
         for _ in 0..one_of(&[0, 1, 2, 6]) {
             let (path, content) = self.new_file();
             let sha256 = content.sha256;

@@ -18,8 +18,8 @@ use crate::node::Node;
 /// What clients are owed under one repository's name.
 #[derive(Clone, Default)]
 pub(crate) struct Owed {
-    /// Whether the repository must exist, or must not.
-    pub(crate) exists: Option<bool>,
+    /// Whether the repository must exist.
+    pub(crate) exists: bool,
     /// Files on `main`.
     pub(crate) paths: BTreeMap<String, Content>,
     /// Commits in the history of `main`.
@@ -95,7 +95,7 @@ impl Ledger {
     async fn first_unpaid(&self, node: &Node) -> Result<Option<String>> {
         let (Node { hub, caller, .. }, name, (owed, _)) = (node, &self.name, self.now());
         let info = match hub.info(caller, name, "main", true).await {
-            Err(error) if error.kind() == ErrorKind::NotFound && owed.exists != Some(true) => {
+            Err(error) if error.kind() == ErrorKind::NotFound && !owed.exists => {
                 return Ok(None);
             }
             info => info?,

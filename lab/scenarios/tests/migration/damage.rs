@@ -1,0 +1,197 @@
+//! Files that are missing or corrupt, on the legacy hub or in their new place.
+
+use anyhow::{Result, ensure};
+use lab_cluster::{LegacyHub, Node};
+use lab_driver::{Client, Protocol};
+use lab_scenarios::eventually;
+use lab_scenarios::files::{MIB, noise};
+use tessera_metadata::engine::Engine;
+use tessera_metadata::{Partition, SqliteEngine};
+
+use crate::world::{
+    ADA, WEIGHTS, World, counted, ensure_file, first_large_file, weights, write_note,
+};
+
+const ID: &str = "ada/model";
+
+#[tokio::test]
+async fn a_missing_or_corrupt_file_blocks_only_its_own_repository_and_is_named() -> Result<()> {
+    let mut world = World::start().await?;
+    let healthy = world.old_model("ada/healthy").await?;
+    let mut damaged = Vec::new();
+    for (seed, id) in [(1, "ada/corrupt"), (2, "ada/missing")] {
+        world.old_model(id).await?;
+        let pushed =
+            world.direct(id).push(Protocol::WholeFile, "main", "bad.bin", weights(seed)).await?;
+        damaged.push((world.legacy.file(&pushed.pointer.sha256), pushed.pointer.sha256));
+    }
+    std::fs::write(&damaged[0].0, weights(9))?;
+    std::fs::remove_file(&damaged[1].0)?;
+    ensure!(world.model("ada/corrupt").pull(Protocol::WholeFile, "main", "bad.bin").await.is_err());
+
+    world.migrate(&["start"]).await?;
+    eventually("both are blocked, and the third has switched", async || {
+        let status = world.migrate(&["status"]).await?;
+        Ok(status["repositories"]["blocked"] == 2 && status["repositories"]["switched"] == 1)
+    })
+    .await?;
+    for (id, (_, sha256)) in ["ada/corrupt", "ada/missing"].into_iter().zip(&damaged) {
+        let status = world.migrate(&["status", id]).await?;
+        let reason = status["waiting_for"][0].to_string();
+        ensure!(
+            status["authority"] == "legacy"
+                && reason.contains("bad.bin")
+                && reason.contains(sha256),
+            "{status}"
+        );
+        write_note(&world.model(id), "still working").await?;
+    }
+    ensure!(
+        world.migrate(&["wait", "--timeout=1s"]).await.is_err()
+            && world.migrate(&["verify"]).await.is_err()
+    );
+
+    // One is uploaded again by its owner, and the other is given up.
+    world.model("ada/corrupt").push(Protocol::WholeFile, "main", "bad.bin", weights(1)).await?;
+    world.model("ada/missing").purge(&damaged[1].1).await?;
+    world.switch_all().await?;
+    world.turn_off().await?;
+    ensure_file(&world.model("ada/corrupt"), "main", "bad.bin", &weights(1)).await?;
+    ensure_file(&healthy, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn wait_gives_up_on_blocked_repositories_and_mending_them_leaves_no_mark() -> Result<()> {
+    let world = World::start().await?;
+    let (mended, deleted) = (world.old_model(ID).await?, world.old_model("ada/other").await?);
+    let sha256 = first_large_file(&mended).await?;
+    std::fs::write(world.legacy.file(&sha256), weights(9))?;
+    world.migrate(&["start"]).await?;
+    let shown = world.migrate(&["wait", "--timeout=4m"]).await.unwrap_err().to_string();
+    ensure!(shown.contains("all that is left is blocked") && shown.contains(&sha256), "{shown}");
+
+    let metadata = SqliteEngine::open(world.gateway.data().join("metadata.sqlite"))?;
+    let marks = async || {
+        let table = || "migration-failed-hash/".into().."migration-failed-hash0".into();
+        let scans = (0..16).map(|partition| metadata.scan(Partition(partition), table(), 10));
+        anyhow::Ok(futures::future::try_join_all(scans).await?.concat().len())
+    };
+    ensure!(marks().await? == 2);
+    deleted.delete().await?;
+    mended.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+    world.migrate(&["start"]).await?;
+    world.migrate(&["wait", "--timeout=2m"]).await?;
+    ensure!(marks().await? == 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_file_is_blamed_while_a_proxy_answers_for_the_legacy_hub() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.direct(ID);
+    model.create(false).await?;
+    // So large a file is copied by a job of its own.
+    model.push(Protocol::WholeFile, "main", WEIGHTS, noise(0, 17 * MIB)).await?;
+    let copying = world.worker.gates.close("worker-before-copy")?;
+    world.migrate(&["start"]).await?;
+    copying.reached().await?;
+
+    world.legacy.process.kill();
+    let listener = tokio::net::TcpListener::bind(world.legacy.address).await?;
+    let proxy = axum::Router::new().fallback(async || axum::http::StatusCode::BAD_GATEWAY);
+    tokio::spawn(axum::serve(listener, proxy).into_future());
+    copying.open();
+    eventually("jobs fail", async || Ok(counted(&world.worker, "failed_jobs").await? >= 1)).await?;
+    let log = world.worker.process.log();
+    ensure!(!log.contains(WEIGHTS), "{log}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_range_is_relayed_of_a_file_that_is_known_to_fail_its_hash() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let sha256 = first_large_file(&model).await?;
+    std::fs::write(world.legacy.file(&sha256), weights(9))?;
+    world.migrate(&["start"]).await?;
+    eventually("it is blocked", async || {
+        Ok(world.migrate(&["status"]).await?["repositories"]["blocked"] == 1)
+    })
+    .await?;
+    for protocol in Protocol::BOTH {
+        ensure!(model.pull_range(protocol, "main", WEIGHTS, 100..200).await.is_err(), "{protocol}");
+    }
+    model.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+    ensure!(
+        model.pull_range(Protocol::WholeFile, "main", WEIGHTS, 100..200).await?
+            == weights(0)[100..200]
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_range_is_relayed_of_a_small_file_whose_damage_nobody_has_seen() -> Result<()> {
+    for protocol in Protocol::BOTH {
+        let world = World::start().await?;
+        let model = world.old_model(ID).await?;
+        let sha256 = first_large_file(&model).await?;
+        std::fs::write(world.legacy.file(&sha256), weights(9))?;
+        ensure!(model.pull_range(protocol, "main", WEIGHTS, 100..200).await.is_err(), "{protocol}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_download_that_failed_its_hash_cannot_be_resumed_until_the_file_is_mended() -> Result<()>
+{
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let sha256 = first_large_file(&model).await?;
+    let stored = world.legacy.file(&sha256);
+    let resume = || model.pull_range(Protocol::WholeFile, "main", WEIGHTS, 100..200);
+
+    std::fs::write(&stored, weights(9))?;
+    ensure!(model.pull(Protocol::WholeFile, "main", WEIGHTS).await.is_err());
+    ensure!(resume().await.is_err());
+    std::fs::write(&stored, weights(0))?;
+    model.pull(Protocol::WholeFile, "main", WEIGHTS).await?;
+    ensure!(resume().await? == weights(0)[100..200]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_reads_the_bytes_back() -> Result<()> {
+    let mut world = World::start().await?;
+    world.old_model("ada/model").await?;
+    world.switch_all().await?;
+    for folder in std::fs::read_dir(world.gateway.data().join("objects"))? {
+        let folder = folder?.path();
+        if folder.is_dir() && folder.file_name().is_some_and(|name| name.len() == 2) {
+            std::fs::remove_dir_all(folder)?;
+        }
+    }
+    world.worker.process.restart().await?;
+    let refusal = world.migrate(&["verify"]).await.expect_err("the packs are gone");
+    ensure!(format!("{refusal:#}").contains(WEIGHTS), "{refusal:#}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_is_not_fooled_by_a_cache_and_copies_a_lost_file_again() -> Result<()> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
+    let mut node = Node::options().legacy(&legacy.url).start().await?;
+    let (direct, model) =
+        [&legacy.url, &node.url].map(|url| Client::new(url).token(ADA).model(ID)).into();
+    direct.create(false).await?;
+    direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+    node.operator.json(&["migrate", "start"]).await?;
+    node.operator.json(&["migrate", "wait"]).await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await?;
+    node.objects()?.into_iter().try_for_each(|(object, _)| std::fs::remove_file(object))?;
+
+    ensure!(node.operator.json(&["migrate", "verify"]).await.is_err(), "the only copy is gone");
+    node.operator.json(&["migrate", "verify"]).await?;
+    drop(legacy);
+    node.process.restart().await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}

@@ -1,0 +1,143 @@
+//! How workers share the copying: in what order, at what rate, and after a crash.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use lab_driver::{Content, Protocol};
+use lab_scenarios::eventually;
+use lab_scenarios::files::{MIB, next_checkpoint, noise};
+
+use crate::world::{Setup, WEIGHTS, World, counted, ensure_file, texts};
+
+/// Pushes versions of a checkpoint straight to the legacy hub, and returns the last.
+async fn push_chain(
+    world: &World,
+    id: &str,
+    path: &str,
+    seed: u64,
+    versions: u64,
+) -> Result<Vec<u8>> {
+    let mut bytes = noise(seed, 8 * MIB);
+    for version in 0..versions {
+        bytes = next_checkpoint(&bytes, seed * 100 + version);
+        world.direct(id).push(Protocol::WholeFile, "main", path, Content::from(&bytes[..])).await?;
+    }
+    Ok(bytes)
+}
+
+#[tokio::test]
+async fn a_worker_resumes_after_a_crash_without_redoing_finished_files() -> Result<()> {
+    let mut world =
+        World::with(Setup { nodes: &["--migration-lease=2s"], ..Setup::default() }).await?;
+    world.direct("ada/model").create(false).await?;
+    let last = push_chain(&world, "ada/model", WEIGHTS, 1, 6).await?;
+    world.migrate(&["start", "--rate=8MB/s"]).await?;
+    let left = async || {
+        anyhow::Ok(
+            world.migrate(&["status", "ada/model"]).await?["left_bytes"].as_u64().unwrap_or(0),
+        )
+    };
+    eventually("some files are done", async || Ok((1..36 * MIB as u64).contains(&left().await?)))
+        .await?;
+    world.migrate(&["pause"]).await?;
+    let left = left().await?;
+
+    world.worker.process.restart().await?;
+    world.migrate(&["rate", "unlimited"]).await?;
+    world.migrate(&["resume"]).await?;
+    world.wait().await?;
+    ensure!(counted(&world.worker, "copied_bytes").await? <= left);
+    world.turn_off().await?;
+    ensure_file(&world.model("ada/model"), "main", WEIGHTS, &last).await
+}
+
+#[tokio::test]
+async fn one_repository_is_shared_between_workers_and_all_keep_to_one_limit() -> Result<()> {
+    let world = World::with(Setup { nodes: &["--migration-jobs=1"], ..Setup::default() }).await?;
+    world.direct("ada/model").create(false).await?;
+    for shard in 1..=2 {
+        push_chain(&world, "ada/model", &format!("model-{shard}-of-2.bin"), shard, 5).await?;
+    }
+    let other = world.another_worker().await?;
+    let copied = async || {
+        anyhow::Ok([
+            counted(&world.worker, "copied_bytes").await?,
+            counted(&other, "copied_bytes").await?,
+        ])
+    };
+    let began = std::time::Instant::now();
+    world.migrate(&["start", "--rate=1MB/s"]).await?;
+    eventually("both have copied", async || {
+        Ok(copied().await?.iter().all(|bytes| *bytes > 4_000_000))
+    })
+    .await?;
+    // A piece is counted before it is paid for, and each worker holds at most one.
+    let (bytes, allowed) =
+        (copied().await?.iter().sum::<u64>(), began.elapsed().as_secs_f64() * 1e6 + 2e6);
+    ensure!(bytes as f64 <= allowed, "{bytes} bytes were copied, and {allowed} allowed");
+
+    world.migrate(&["pause"]).await?;
+    world.migrate(&["rate", "unlimited"]).await?;
+    eventually("copying stops", async || {
+        let before = copied().await?;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        Ok(copied().await? == before)
+    })
+    .await?;
+    ensure!(world.stage("ada/model").await? == "converting");
+    world.migrate(&["resume"]).await?;
+    world.wait().await
+}
+
+#[tokio::test]
+async fn a_small_account_does_not_wait_for_a_large_one() -> Result<()> {
+    let world = World::with(Setup { nodes: &["--migration-jobs=2"], ..Setup::default() }).await?;
+    for number in 0..100 {
+        let direct = world.direct(&format!("ada/model-{number}"));
+        direct.create(false).await?;
+        direct.push(Protocol::WholeFile, "main", WEIGHTS, noise(number, 100_000)).await?;
+    }
+    // It is the newest, and the last in the alphabet.
+    world.direct("lab/small").create(false).await?;
+    world.migrate(&["start", "--rate=100kB/s"]).await?;
+    world.migrate(&["wait", "--account=lab"]).await?;
+    let status = world.migrate(&["status", "--account=ada"]).await?;
+    ensure!(texts(&status["accounts"], "account") == ["ada"]);
+    ensure!(status["accounts"][0]["switched"].as_u64() < Some(20), "{status}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_that_is_being_pulled_moves_first_even_when_every_worker_is_busy() -> Result<()> {
+    let world = World::with(Setup { nodes: &["--migration-jobs=1"], ..Setup::default() }).await?;
+    for id in ["ada/busy", "ada/hot"] {
+        world.direct(id).create(false).await?;
+    }
+    world
+        .direct("ada/busy")
+        .push(Protocol::WholeFile, "main", WEIGHTS, noise(9, 100 * MIB))
+        .await?;
+    let (hot, oldest) = (world.model("ada/hot"), noise(1, 4 * MIB));
+    world.direct("ada/hot").push(Protocol::WholeFile, "main", "step-0.bin", &oldest[..]).await?;
+    push_chain(&world, "ada/hot", "step-1.bin", 2, 3).await?;
+    world.migrate(&["start", "--rate=1MB/s", "--repository=ada/busy"]).await?;
+    eventually(
+        "the worker is busy",
+        async || Ok(counted(&world.worker, "copied_bytes").await? > 0),
+    )
+    .await?;
+
+    // The first version is the last that its strand would come to.
+    world.migrate(&["start", "--repository=ada/hot"]).await?;
+    eventually("a pull spares the legacy hub", async || {
+        let before = counted(&world.gateway, "relayed_bytes").await?;
+        ensure_file(&hot, "main", "step-0.bin", &oldest).await?;
+        Ok(counted(&world.gateway, "relayed_bytes").await? == before)
+    })
+    .await?;
+    for id in ["ada/busy", "ada/hot"] {
+        let status = world.migrate(&["status", id]).await?;
+        ensure!(status["left_bytes"].as_u64() >= Some(16 * MIB as u64), "{status}");
+    }
+    Ok(())
+}
