@@ -43,7 +43,7 @@ cell, reads waited 6.1 to 7.0 s with a grace of 5 s, and 4.2 to 4.9 s with 3. Un
 | The same, objects dealt over two cells | 2.4 | 2 | 0 | Nothing more, in a store that needs them anyway. |
 | The same, every object in both of two cells | 3.1, 1.3 | 1, 0 | 0 | Twice the disks, and twice the writes. |
 
-- **A cache does not hide it**, as the design supposed it would. It spares some pulls, but a cold file still waits,
+- **A cache does not hide it**, as we had supposed it would. It spares some pulls, but a cold file still waits,
   and so does a whole file of which one block is missing. The longest wait is the same with any cache. We do not
   know why those two runs were two seconds longer than the others with that grace.
 - **Hedging within a cell** is in every row: a request unanswered for a second is also sent through another S3
