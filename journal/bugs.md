@@ -8,7 +8,7 @@ test that would now fail without it. Add new ones at the end.
 | Nodes announced their presence in a table named `node`, which was already the name of the table of the trees' nodes. | The torture run | Presence has a table of its own (ffbc4bd). | `torture` |
 | A commit to a repository that was deleted under it got a 404 without the code `RepoNotFound`, by which clients tell it from other 404s. | The torture run, as an unexplained refusal | It has the code (13a4bf8). | `a_commit_overtaken_by_deletion_says_that_the_repository_is_gone` |
 | A revision of `..` and a tab climbed the path of a request to the legacy hub, because URL parsers drop tabs. | Review | Tabs no longer reach the URL (13a4bf8). | `no_path_or_revision_steers_the_operators_token_to_another_repository` |
-| A forwarded commit that the switch had imported was applied anew if, before its gateway looked, the repository had been deleted and made again. So a file of a deleted repository appeared in the new one. | The simulation | A commit is applied anew only to the incarnation that it was sent to. Otherwise its outcome is reported as unknown. | `a_commit_that_the_switch_saw_is_not_applied_anew_to_a_later_incarnation` |
+| A forwarded commit that the switch had imported was applied anew if, before its gateway looked, the repository had been deleted and made again. So a file of a deleted repository appeared in the new one. | The simulation | A commit is applied anew only to the incarnation that it was sent to. | `a_commit_that_the_switch_saw_is_not_applied_anew_to_a_later_incarnation` |
 | A legacy repository with no commit answered 404 through a gateway, and could never take a first commit after its switch. | A second legacy hub, written from the protocol's text alone ([review](review.md)) | `main` may begin with a commit that has no parent. | `a_repository_with_no_commit_takes_its_first_before_or_after_the_switch` |
 | With every repository switched and the legacy hub off, but `verify` not run, listings and requests with an unknown token hung. | The same hub | They give it three seconds, and then do without. | `a_hub_that_is_turned_off_unverified_holds_up_no_listing_and_no_stale_token` |
 | A repository that a gateway had seen as public, and that was then made private on the legacy hub, became public again at its switch. | Review | The record follows the legacy hub's visibility, as well as its incarnation. | `a_repository_made_private_behind_our_back_before_the_start_stays_private` |
@@ -44,6 +44,9 @@ test that would now fail without it. Add new ones at the end.
 | Like files that a user sent at once were each stored almost whole: 2.4 times the space. | Review | Within a node they share packs as those are stored ([deduplication](deduplication.md)). | `like_files_that_arrive_together_are_stored_once` |
 | With no fault at all, a new branch that landed on the legacy hub just after the switch had listed got a 503, which `huggingface_hub` does not retry. | The torture run without faults, once, on a busy machine | Gateways note forwarded writes other than commits, and a worker that has sealed waits up to 10 s for those. | `a_switch_waits_for_a_new_branch_that_is_on_its_way` |
 | With several cells under load, slow writes were given up and sent again, which made them slower. | Eight cells on 128 machines | Patience follows a write's size, and the slowest of late ([scaling](scaling.md)). That lessened it, but did not end it. | `a_busy_cell_gets_less_and_is_not_given_up_while_all_are_as_slow` |
-| A copy into a repository that was deleted under it got 403, as for an ended ticket, and not 404. | The torture run: once in 200,000 operations | Those who name a repository are told that it is gone. | `a_copy_into_a_repository_that_is_deleted_under_it_says_that_it_is_gone` |
-| A commit whose repository was deleted and cleared under it was told that its file had not been uploaded. | The torture run on 30 machines: once in 1.7 million operations | It looks at the repository again before it blames a file. | None but `torture` |
-| A download batch offered a purged file while its repository was being deleted. The URL served nothing. | The torture run on 30 machines, seed 9410: once in 935,000 operations | **Open.** The file was being uploaded again, and probably had its root before that upload was refused ([faults](../docs/faults.md)). | `torture` |
+| A copy into a repository that was deleted under it got 403, as for an ended ticket, and not 404. | The torture run: once in 200,000 operations | It got a 404, which was wrong too, since the copy had been made. Now it is acknowledged (below). | `a_copy_that_was_seen_before_its_repository_was_deleted_is_acknowledged` |
+| A commit whose repository was deleted and cleared under it was told that its file had not been uploaded. | The torture run on 30 machines: once in 1.7 million operations | It looks at the repository again before it blames a file. | `a_deletion_may_overtake_any_request` |
+| A download batch offered a purged file while its repository was being deleted. The URL served nothing. | The torture run on 30 machines, seed 9410: once in 935,000 operations | The file was being uploaded again. It had its root, and was then refused by the check that follows its copy to the legacy hub. A write that has taken effect is now acknowledged ([overtaken requests](overtaken.md)). | `a_deletion_may_overtake_any_request` |
+| With no fault, a new tag got a 503 that blamed a switch. There was none: the tag had landed, and its repository had been deleted and made again, born switched. | The torture run without faults, on a slow disk | A forwarded write is acknowledged if the incarnation that it was sent to has been deleted since. | `a_new_incarnation_may_overtake_any_request` |
+| While a deleted repository was being cleared, reads could give empty lists, a missing file or a 500. A list of repositories could show one name twice. | Racing every request against a deletion, at every call | What a request misses is believed only if its repository is alive afterwards. | The same, and the rest of `overtaking.rs` |
+| Two creations of one name, on either side of `migrate start`, could both happen: one got a 503, and left an orphan on the legacy hub. | Reading the code for the tag's 503 | A repository is born switched only after the creations that are on their way. | `a_switch_may_overtake_any_request` |

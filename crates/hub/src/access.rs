@@ -50,6 +50,21 @@ impl Hub {
         self.readmit(token, found, access).await
     }
 
+    /// Like [`Self::reopen`] for making a root, which is acknowledged whatever deletion follows. So
+    /// one that has already happened on the legacy hub, behind our back, must be noticed now.
+    pub(crate) async fn reopen_to_store(
+        &self,
+        token: TokenId,
+        id: RepositoryId,
+    ) -> Result<Repository> {
+        let repository = self.reopen(token, id, Access::Write).await?;
+        let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
+            return Ok(repository);
+        };
+        let confirm = || forwarding.migration.confirm(&repository.name, Some(repository.clone()));
+        hold(confirm).await?.filter(|now| now.id == id && !now.deleted).ok_or(Error::RightsEnded)
+    }
+
     /// Like [`Self::reopen`] for reading, but content with a record that was seen a moment ago.
     pub(crate) async fn reopen_to_download(
         &self,
@@ -80,19 +95,30 @@ impl Hub {
         }
     }
 
-    /// Opens a repository at a revision, with one read, or has the legacy hub answer `question`.
-    pub(crate) async fn open_at<'a, T, F: Future<Output = Result<T>>>(
+    /// Answers a question about a revision: `there` if the legacy hub has authority, or else `here`.
+    pub(crate) async fn read_at<'a, T, F, G>(
         &'a self,
         caller: &Caller,
-        (name, revision): (&RepositoryName, &str),
+        place: (&RepositoryName, &str),
         access: Access,
-        question: impl Fn(There<'a>) -> F,
-    ) -> Result<Side<T, (Repository, Snapshot)>> {
-        self.open_at_and(caller, (name, revision), access, question, ready).await
+        there: impl Fn(There<'a>) -> F,
+        here: impl FnOnce(Repository, Snapshot) -> G,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+        G: Future<Output = Result<T>>,
+    {
+        match self.open_at(caller, place, access, there, ready).await? {
+            Side::There(answer) => Ok(answer),
+            Side::Here((repository, snapshot)) => {
+                self.believe(&repository, here(repository.clone(), snapshot).await).await
+            }
+        }
     }
 
-    /// The same, for an answer that `complete` must add to. That costs it no time.
-    pub(crate) async fn open_at_and<'a, A, T, F, G>(
+    /// Opens a repository at a revision, with one read, or has the legacy hub answer `question`.
+    /// `complete` adds to that answer, at no cost in time.
+    pub(crate) async fn open_at<'a, A, T, F, G>(
         &'a self,
         caller: &Caller,
         (name, revision): (&RepositoryName, &str),
@@ -124,27 +150,35 @@ impl Hub {
             located.map(|located| (located.repository, located.snapshot)).unzip();
         let repository = admit(caller, name, found, access)?;
         let missing = || CatalogError::RevisionNotFound(revision.chars().take(255).collect());
-        Ok(Side::Here((repository, snapshot.flatten().ok_or_else(missing)?)))
+        let snapshot = snapshot.flatten().ok_or_else(|| missing().into());
+        let snapshot = self.believe_refusal(&repository, snapshot).await?;
+        Ok(Side::Here((repository, snapshot)))
     }
 
-    /// Opens a repository for reading, or has the legacy hub answer `question`.
-    pub(crate) async fn open_or_ask<'a, T, F: Future<Output = Result<T>>>(
+    /// Like [`Self::read_at`], for a question about the repository as a whole.
+    pub(crate) async fn read_repository<'a, T, F, G>(
         &'a self,
         caller: &Caller,
         name: &RepositoryName,
-        question: impl Fn(There<'a>) -> F,
-    ) -> Result<Side<T, Repository>> {
+        there: impl Fn(There<'a>) -> F,
+        here: impl FnOnce(RepositoryId) -> G,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+        G: Future<Output = Result<T>>,
+    {
         let mut found = Some(self.open(caller, name, Access::Read).await?);
         if let Some(forwarding) = self.forwarding_for(found.as_ref())? {
             if let Some(answer) =
-                self.ask(forwarding, caller, (name, found), Access::Read, (question, ready)).await?
+                self.ask(forwarding, caller, (name, found), Access::Read, (there, ready)).await?
             {
-                return Ok(Side::There(answer));
+                return Ok(answer);
             }
             found = hold(|| self.catalog.lookup(name)).await?;
         }
         let found = found.filter(|found| found.authority.is_switched());
-        admit(caller, name, found, Access::Read).map(Side::Here)
+        let repository = admit(caller, name, found, Access::Read)?;
+        self.believe(&repository, here(repository.id).await).await
     }
 
     /// Opens a repository for something that the legacy hub has no way to do.

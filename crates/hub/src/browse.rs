@@ -2,10 +2,10 @@
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
-    BlobId, CommitId, Entry, Error as CatalogError, File, RepositoryName, Snapshot,
+    BlobId, CommitId, Entry, Error as CatalogError, File, Repository, RepositoryName, Snapshot,
 };
 
-use crate::forwarded::{Side, There};
+use crate::forwarded::There;
 use crate::repositories::summarise;
 use crate::{Error, FileInfo, Hub, Info, Item, Page, Result, TreeEntry};
 
@@ -18,17 +18,23 @@ impl Hub {
         revision: &str,
         with_files: bool,
     ) -> Result<Info> {
-        let question = |there| There::info(there, revision, with_files);
-        let (repository, snapshot) =
-            match self.open_at(caller, (name, revision), Access::Read, question).await {
-                Ok(Side::There(answer)) => return Ok(answer),
-                Ok(Side::Here(opened)) => opened,
-                Err(error) if error.is_unborn(revision) => {
-                    let summary = summarise(&self.open(caller, name, Access::Read).await?, None);
-                    return Ok(Info { summary, files: Vec::new() });
-                }
-                Err(error) => return Err(error),
-            };
+        let there = |there| There::info(there, revision, with_files);
+        let here = |repository, snapshot| self.info_here(repository, snapshot, with_files);
+        match self.read_at(caller, (name, revision), Access::Read, there, here).await {
+            Err(error) if error.is_unborn(revision) => {
+                let summary = summarise(&self.open(caller, name, Access::Read).await?, None);
+                Ok(Info { summary, files: Vec::new() })
+            }
+            info => info,
+        }
+    }
+
+    async fn info_here(
+        &self,
+        repository: Repository,
+        snapshot: Snapshot,
+        with_files: bool,
+    ) -> Result<Info> {
         let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
         let mut files = if with_files { tree.files("", "", usize::MAX).await? } else { Vec::new() };
         if snapshot.may_hide_files() {
@@ -58,24 +64,22 @@ impl Hub {
             Some(Some((commit, after))) if commit.parse::<CommitId>().is_ok() => (commit, after),
             Some(_) => return Err(CatalogError::InvalidCursor.into()),
         };
-        let question = |there| There::tree(there, (revision, folder), recursive, after, limit);
-        let (_, snapshot) =
-            match self.open_at(caller, (name, revision), Access::Read, question).await? {
-                Side::There(answer) => return Ok(answer),
-                Side::Here(opened) => opened,
-            };
-        let commit = snapshot.head.commit;
-        let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
-        let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
-        let mut entries = tree.list(&prefix, recursive, after, limit + 1).await?;
-        if entries.is_empty() && cursor.is_none() && !folder.is_empty() {
-            return Err(Error::EntryNotFound { path: folder.to_owned(), commit });
-        }
-        let more = entries.len() > limit;
-        entries.truncate(limit);
-        let next =
-            entries.last().filter(|_| more).map(|last| format!("{commit}:{}", last.sort_key()));
-        Ok(Page { items: self.describe(&snapshot, entries).await?, next })
+        let there = |there| There::tree(there, (revision, folder), recursive, after, limit);
+        let here = |_, snapshot: Snapshot| async move {
+            let commit = snapshot.head.commit;
+            let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
+            let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
+            let mut entries = tree.list(&prefix, recursive, after, limit + 1).await?;
+            if entries.is_empty() && cursor.is_none() && !folder.is_empty() {
+                return Err(Error::EntryNotFound { path: folder.to_owned(), commit });
+            }
+            let more = entries.len() > limit;
+            entries.truncate(limit);
+            let next =
+                entries.last().filter(|_| more).map(|last| format!("{commit}:{}", last.sort_key()));
+            Ok(Page { items: self.describe(&snapshot, entries).await?, next })
+        };
+        self.read_at(caller, (name, revision), Access::Read, there, here).await
     }
 
     /// What each of these paths names. Those that name nothing are left out.
@@ -86,21 +90,19 @@ impl Hub {
         revision: &str,
         paths: &[String],
     ) -> Result<Vec<TreeEntry>> {
-        let question = |there| There::paths_info(there, revision, paths);
-        let (_, snapshot) =
-            match self.open_at(caller, (name, revision), Access::Read, question).await? {
-                Side::There(answer) => return Ok(answer),
-                Side::Here(opened) => opened,
-            };
-        let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
-        let mut entries = Vec::new();
-        for path in paths.iter().map(|path| path.trim_end_matches('/')) {
-            let file = tree.get(path).await?;
-            if file.is_some() || tree.is_folder(path).await? {
-                entries.push(Entry { path: path.to_owned(), file });
+        let there = |there| There::paths_info(there, revision, paths);
+        let here = |_, snapshot: Snapshot| async move {
+            let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
+            let mut entries = Vec::new();
+            for path in paths.iter().map(|path| path.trim_end_matches('/')) {
+                let file = tree.get(path).await?;
+                if file.is_some() || tree.is_folder(path).await? {
+                    entries.push(Entry { path: path.to_owned(), file });
+                }
             }
-        }
-        self.describe(&snapshot, entries).await
+            self.describe(&snapshot, entries).await
+        };
+        self.read_at(caller, (name, revision), Access::Read, there, here).await
     }
 
     /// The file at each path, unless there is none or it was purged.

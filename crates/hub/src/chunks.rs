@@ -173,24 +173,25 @@ impl Hub {
         if files.is_empty() {
             return Ok(());
         }
+        let repository = self.reopen_to_store(pass.token, pass.repository).await?;
         let mut accepted = Err(StoreError::UploadEnded);
         for _ in 0..ATTEMPTS {
             if matches!(accepted, Err(StoreError::UploadEnded)) {
                 accepted = self.store.accept(&upload, files).await;
             }
         }
-        match accepted {
-            Err(
+        match self.believe_refusal(&repository, accepted.map_err(Error::from)).await {
+            Err(Error::Store(
                 error @ (StoreError::NotGranted { .. }
                 | StoreError::Gone { .. }
                 | StoreError::Damaged { .. }),
-            ) => {
+            )) => {
                 hold(|| self.begin_epoch(pass.token)).await?;
                 // Under its new epoch the client will start again from nothing.
                 self.store.end_upload(&upload, files).await.ok();
                 Err(Error::StaleChunks(error))
             }
-            Err(error) => Err(error.into()),
+            Err(error) => Err(error),
             Ok(rooted) => {
                 let rooted: Vec<_> = rooted.into_iter().map(|(sha256, _)| sha256).collect();
                 self.mirror(pass.repository, &rooted).await?;

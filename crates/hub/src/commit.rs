@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,6 +14,7 @@ use tessera_catalog::{
     Change, CommitId, Error as CatalogError, File, Proposal, Repository, RepositoryName, check_path,
 };
 use tessera_chunking::Sha256;
+use tessera_metadata::Error::Unsettled;
 use tessera_runtime::background;
 use tessera_store::{Claim, Origin, WriteOptions};
 
@@ -136,10 +138,12 @@ impl Hub {
 
     /// Makes the commit. Success is the acknowledgement.
     pub async fn finish_commit(&self, draft: Draft) -> Result<CommitId> {
-        match self.forwarding_for(Some(&draft.repository))? {
+        let repository = draft.repository.clone();
+        let made = match self.forwarding_for(Some(&repository))? {
             Some(forwarding) => self.commit_there(forwarding, draft).await,
             None => self.commit_here(draft).await,
-        }
+        };
+        self.believe_refusal(&repository, made).await
     }
 
     pub(crate) async fn commit_here(&self, mut draft: Draft) -> Result<CommitId> {
@@ -150,7 +154,21 @@ impl Hub {
             hold(|| self.catalog.rehearse(&draft.repository, &draft.proposal)).await?;
             self.store_inline(&mut draft).await?;
         }
-        Ok(hold(|| self.catalog.commit(&draft.repository, &draft.proposal)).await?.commit)
+        let is_in_doubt = AtomicBool::new(false);
+        let attempt = || async {
+            match self.catalog.commit(&draft.repository, &draft.proposal).await {
+                Err(CatalogError::Metadata(Unsettled)) => {
+                    is_in_doubt.store(true, Ordering::Relaxed);
+                    Err(Unsettled.into())
+                }
+                // The sign that an earlier attempt landed would have been cleared with the rest.
+                Err(CatalogError::RepositoryNotFound(_)) if is_in_doubt.load(Ordering::Relaxed) => {
+                    Err(CatalogError::OutcomeUnknown(Unsettled))
+                }
+                outcome => outcome,
+            }
+        };
+        Ok(hold(attempt).await?.commit)
     }
 
     async fn keep_inline(&self, draft: &mut Draft, content: Bytes) -> Result<File> {
@@ -192,10 +210,6 @@ impl Hub {
         for batch in uploaded.chunks_mut(ROOTS_AT_ONCE) {
             let hashes: Vec<_> = batch.iter().map(|(_, file, _)| file.sha256).collect();
             let roots = hold(|| self.store.roots(draft.repository.id, &hashes)).await?;
-            let is_any_missing = roots.iter().any(Option::is_none);
-            if is_any_missing && hold(|| self.catalog.find(draft.repository.id)).await?.is_none() {
-                return Err(CatalogError::RepositoryNotFound(draft.repository.name.clone()).into());
-            }
             for ((path, file, is_copy), root) in batch.iter_mut().zip(roots) {
                 let stored = root.ok_or_else(|| CatalogError::NotUploaded(path.clone()))?.size;
                 if !*is_copy && stored != file.size {

@@ -26,8 +26,11 @@ impl Hub {
         let to = self.open(caller, to, Access::Write).await?;
         let from = self.open_switched(caller, from, Access::Read).await?;
         let missing = self.copy_roots(&from, &to, files).await?;
-        self.mirror_by_name(&to, files).await?;
-        Ok(missing)
+        self.mirror(to.id, files).await?;
+        match missing.len() == files.len() {
+            true => self.believe(&from, Ok(missing)).await,
+            false => Ok(missing),
+        }
     }
 
     /// Makes `to` a copy of `from`, with its refs, history and objects. Unless `private` says
@@ -45,6 +48,9 @@ impl Hub {
         let to = self.create_repository(caller, to, private.unwrap_or(from.private)).await?;
         let filled = hold(|| self.fill(&from, &to, &refs)).await;
         if filled.is_err() {
+            if hold(|| self.catalog.find(to.id)).await?.is_none() {
+                return Ok(());
+            }
             // Deleting would be tidier, but someone may have had an upload acknowledged there.
             tracing::warn!(repository = %to.name, "a duplicate was left incomplete");
         }
@@ -89,6 +95,8 @@ impl Hub {
         let copies = files.iter().map(|sha256| async move {
             match hold(|| self.store.copy(from.id, to.id, sha256)).await {
                 Err(Error::Store(tessera_store::Error::NoRoot { .. })) => Ok(Some(*sha256)),
+                // Another file may have arrived before the deletion, so they all count as such.
+                Err(Error::Store(tessera_store::Error::Retired)) => Ok(None),
                 outcome => outcome.map(|_| None),
             }
         });

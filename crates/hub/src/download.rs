@@ -73,21 +73,20 @@ impl Hub {
         };
         let question = |there| There::resolve(there, revision, path);
         let complete = |named| self.complete(named, path, sighting);
-        let (repository, snapshot) = match self
-            .open_at_and(caller, (name, revision), Access::Read, question, complete)
-            .await?
-        {
-            Side::There((repository, answer)) => {
-                expect_pass(&repository, answer.commit);
-                return Ok(answer);
-            }
-            Side::Here(opened) => opened,
-        };
+        let (repository, snapshot) =
+            match self.open_at(caller, (name, revision), Access::Read, question, complete).await? {
+                Side::There((repository, answer)) => {
+                    expect_pass(&repository, answer.commit);
+                    return Ok(answer);
+                }
+                Side::Here(opened) => opened,
+            };
         let commit = snapshot.head.commit;
         expect_pass(&repository, commit);
-        let Some((file, info)) = self.files_at(&snapshot, &[path]).await?.pop().flatten() else {
-            return Err(Error::EntryNotFound { path: path.chars().take(1024).collect(), commit });
-        };
+        let missing = || Error::EntryNotFound { path: path.chars().take(1024).collect(), commit };
+        let found = self.files_at(&snapshot, &[path]).await;
+        let found = found.and_then(|mut found| found.pop().flatten().ok_or_else(missing));
+        let (file, info) = self.believe_refusal(&repository, found).await?;
         let id = FileId { repository: snapshot.repository, sha256: file.sha256 };
         self.expect_download(id, info.xet_hash, sighting);
         let ticket = self.sign_content(&ContentTicket {
@@ -117,8 +116,12 @@ impl Hub {
             self.rootless_sizes(&repository, &rootless),
             self.store.purged(repository.id, &rootless)
         );
+        let sizes = match rootless.is_empty() {
+            true => sizes?,
+            false => self.believe(&repository, sizes).await?,
+        };
         let mut sizes =
-            sizes?.into_iter().zip(purged?).map(|(size, purged)| size.filter(|_| !purged));
+            sizes.into_iter().zip(purged?).map(|(size, purged)| size.filter(|_| !purged));
         let offers = files.iter().zip(roots).map(|(&sha256, root)| {
             let size = root.map(|root| root.size).or_else(|| sizes.next()?)?;
             Some((size, self.sign_content(&ContentTicket::by_hash(repository.id, sha256, size))))

@@ -2,6 +2,7 @@
 //!
 //! Each takes a [`Caller`] and a repository's name, and gives plain values that a gateway has only
 //! to spell out. Each begins in `access.rs`, the one place that decides who may do what.
+//! `overtaken.rs` has the one rule for what it answers if its repository is deleted meanwhile.
 //!
 //! Old clients retry almost nothing, so a failing engine is waited for. A read may be repeated
 //! whole, and its caller does so with [`hold`]. A write knows which of its steps may be repeated,
@@ -20,6 +21,7 @@ mod forwarded;
 mod gateways;
 mod hold;
 mod objects;
+mod overtaken;
 mod refs;
 mod repositories;
 mod served;

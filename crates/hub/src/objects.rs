@@ -3,8 +3,9 @@
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_store::RepositoryId;
 
-use crate::forwarded::{Side, There};
+use crate::forwarded::There;
 use crate::{Hub, LfsFile, Page, Result};
 
 impl Hub {
@@ -20,17 +21,23 @@ impl Hub {
             .map(str::parse::<Sha256>)
             .transpose()
             .map_err(|_| CatalogError::InvalidCursor)?;
-        let question = |there| There::lfs_files(there, after, limit);
-        let repository = match self.open_or_ask(caller, name, question).await? {
-            Side::There(answer) => return Ok(answer),
-            Side::Here(repository) => repository,
-        };
-        let mut roots = self.store.list_roots(repository.id, after.as_ref(), limit).await?;
+        let there = |there| There::lfs_files(there, after, limit);
+        let here = |repository| self.lfs_files_here(repository, after, limit);
+        self.read_repository(caller, name, there, here).await
+    }
+
+    async fn lfs_files_here(
+        &self,
+        repository: RepositoryId,
+        after: Option<Sha256>,
+        limit: usize,
+    ) -> Result<Page<LfsFile>> {
+        let mut roots = self.store.list_roots(repository, after.as_ref(), limit).await?;
         let next = roots.last().filter(|_| roots.len() == limit).map(|(last, _)| last.to_string());
         roots.retain(|(_, root)| !root.inline);
 
         let hashes: Vec<_> = roots.iter().map(|(sha256, _)| *sha256).collect();
-        let mut paths = self.catalog.paths_of(repository.id, &hashes).await?;
+        let mut paths = self.catalog.paths_of(repository, &hashes).await?;
         let items = roots.into_iter().map(|(sha256, root)| {
             let (reached_by, path) = paths.remove(&sha256).unzip();
             LfsFile {

@@ -1,7 +1,9 @@
 //! Branches, tags and history.
 
+use std::future::ready;
+
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Commit, CommitId, Error as CatalogError, RefName, RepositoryName};
+use tessera_catalog::{Commit, CommitId, Error as CatalogError, RefName, RepositoryName, Snapshot};
 use tessera_legacy::Write;
 
 use crate::forwarded::{Side, There};
@@ -14,12 +16,11 @@ impl Hub {
         caller: &Caller,
         name: &RepositoryName,
     ) -> Result<Vec<(RefName, CommitId)>> {
-        let repository = match self.open_or_ask(caller, name, There::refs).await? {
-            Side::There(answer) => return Ok(answer),
-            Side::Here(repository) => repository,
+        let here = |repository| async move {
+            let refs = self.catalog.refs(repository).await?;
+            Ok(refs.into_iter().map(|(name, head)| (name, head.commit)).collect())
         };
-        let refs = self.catalog.refs(repository.id).await?;
-        Ok(refs.into_iter().map(|(name, head)| (name, head.commit)).collect())
+        self.read_repository(caller, name, There::refs, here).await
     }
 
     /// Makes a branch or tag at `revision`.
@@ -33,16 +34,16 @@ impl Hub {
         // At most twice: a write is sent back only because its repository has switched.
         loop {
             let question = |there| There::commit_of(there, revision);
-            let commit =
-                match hold(|| self.open_at(caller, (name, revision), Access::Write, question))
-                    .await?
-                {
-                    Side::There(commit) => commit,
-                    Side::Here((repository, snapshot)) => {
-                        return hold(|| self.catalog.create_ref(&repository, new, snapshot.head))
-                            .await;
-                    }
-                };
+            let commit = match hold(|| {
+                self.open_at(caller, (name, revision), Access::Write, question, ready)
+            })
+            .await?
+            {
+                Side::There(commit) => commit,
+                Side::Here((repository, snapshot)) => {
+                    return hold(|| self.catalog.create_ref(&repository, new, snapshot.head)).await;
+                }
+            };
             new.check()?;
             let write = Write::CreateRef { name: new.clone(), revision: commit.to_string() };
             if self.write_there(caller, name, write).await?.is_none() {
@@ -77,12 +78,12 @@ impl Hub {
             return Err(CatalogError::InvalidCursor.into());
         }
         let revision = cursor.unwrap_or(revision);
-        let question = |there| There::history(there, revision, limit);
-        let (_, snapshot) =
-            match self.open_at(caller, (name, revision), Access::Read, question).await? {
-                Side::There(answer) => return Ok(answer),
-                Side::Here(opened) => opened,
-            };
+        let there = |there| There::history(there, revision, limit);
+        let here = |_, snapshot| self.history_here(snapshot, limit);
+        self.read_at(caller, (name, revision), Access::Read, there, here).await
+    }
+
+    async fn history_here(&self, snapshot: Snapshot, limit: usize) -> Result<Page<LogEntry>> {
         let commits =
             self.catalog.history(snapshot.repository, snapshot.head.commit, limit).await?;
         let next = commits.last().and_then(|(_, oldest)| oldest.parent).map(|id| id.to_string());

@@ -122,8 +122,13 @@ impl Hub {
 
         let ids: Vec<_> = shown.iter().map(|repository| repository.id).collect();
         let heads = self.catalog.main_heads(&ids).await?;
-        let items = shown.iter().zip(heads).map(|(repository, head)| summarise(repository, head));
-        Ok(Page { items: items.collect(), next })
+        let mut items = Vec::new();
+        for (repository, head) in shown.iter().zip(heads) {
+            if head.is_some() || self.catalog.find(repository.id).await?.is_some() {
+                items.push(summarise(repository, head));
+            }
+        }
+        Ok(Page { items, next })
     }
 }
 

@@ -10,13 +10,13 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, TokenId};
-use tessera_catalog::{RepositoryName, check_path};
+use tessera_catalog::{RepositoryName, Snapshot, check_path};
 use tessera_legacy::Object;
 use tessera_runtime::Timestamp;
 use tessera_store::{Claim, Origin, RepositoryId, Root, WriteOptions};
 use tokio::time::{Instant, timeout_at};
 
-use crate::forwarded::{Side, There};
+use crate::forwarded::There;
 use crate::{Error, FileInfo, Hub, Result};
 
 const PURPOSE: &str = "upload";
@@ -89,18 +89,18 @@ impl Hub {
     ) -> Result<Vec<Placement>> {
         let paths: Vec<&str> = files.iter().map(|file| file.path.as_str()).collect();
         paths.iter().try_for_each(|path| check_path(path))?;
-        let question = |there| There::files_at(there, revision, &paths);
+        let paths = &paths;
+        let there = |there| There::files_at(there, revision, paths);
+        let here = |_, snapshot: Snapshot| async move {
+            let found = self.files_at(&snapshot, paths).await?.into_iter();
+            Ok((snapshot.repository, found.map(|found| Some(found?.1)).collect()))
+        };
         let (repository, current) =
-            match self.open_at(caller, (name, revision), Access::Write, question).await {
-                Ok(Side::There(answer)) => answer,
-                Ok(Side::Here((repository, snapshot))) => {
-                    let found = self.files_at(&snapshot, &paths).await?.into_iter();
-                    (repository.id, found.map(|found| Some(found?.1)).collect())
-                }
+            match self.read_at(caller, (name, revision), Access::Write, there, here).await {
                 Err(error) if error.is_unborn(revision) => {
                     (self.open(caller, name, Access::Write).await?.id, vec![None; files.len()])
                 }
-                Err(error) => return Err(error),
+                found => found?,
             };
         let (mut placements, mut expected) = (Vec::new(), Vec::new());
         for (file, current) in files.iter().zip(current) {
@@ -174,21 +174,27 @@ impl Hub {
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
-        let repository = self.reopen(ticket.token, ticket.repository, Access::Write).await?;
-        if let Some(forwarding) = self.forwarding_for(Some(&repository))? {
-            return self.receive_in_both(forwarding, &repository, ticket.object, body).await;
-        }
-        let claim = Claim { size: ticket.object.size, sha256: Some(ticket.object.sha256) };
-        let options = WriteOptions { like: Vec::new(), origin: Origin::User, inline: false };
-        self.store.write(repository.id, claim, options, body).await?;
-        Ok(())
+        let repository = self.reopen_to_store(ticket.token, ticket.repository).await?;
+        let stored = match self.forwarding_for(Some(&repository))? {
+            Some(forwarding) => {
+                self.receive_in_both(forwarding, &repository, ticket.object, body).await
+            }
+            None => {
+                let claim = Claim { size: ticket.object.size, sha256: Some(ticket.object.sha256) };
+                let options =
+                    WriteOptions { like: Vec::new(), origin: Origin::User, inline: false };
+                let written = self.store.write(repository.id, claim, options, body).await;
+                written.map(drop).map_err(Error::from)
+            }
+        };
+        self.believe_refusal(&repository, stored).await
     }
 
     /// Confirms that the ticket's file has been received.
     pub async fn verify(&self, ticket: &UploadTicket) -> Result<()> {
         let repository = self.reopen(ticket.token, ticket.repository, Access::Write).await?;
         let root = self.store.root(repository.id, &ticket.object.sha256).await?;
-        check_against(ticket.object, root.as_ref())?;
+        self.believe_refusal(&repository, check_against(ticket.object, root.as_ref())).await?;
         self.mirror(repository.id, &[ticket.object.sha256]).await.map(drop)
     }
 }

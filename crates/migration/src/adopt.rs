@@ -56,16 +56,20 @@ impl Migration {
     /// Whether a repository of this name should be made on the legacy hub. If not, it is to be born
     /// switched, and any that the legacy hub has is now in the catalog, to be collided with.
     pub async fn prepare_to_create(&self, name: &RepositoryName) -> Result<bool> {
-        let seen = self.catalog.lookup(name).await?;
+        let started = self.current_control().await?.started.is_some();
+        let mut seen = self.catalog.lookup(name).await?;
         if is_switched(&seen) {
             return Ok(false);
         }
-        if self.current_control().await?.started.is_some() {
-            match seen.as_ref().is_some_and(is_legacy) {
+        if started {
+            if seen.as_ref().is_some_and(is_legacy) {
                 // A gateway may have died between deleting it there and noting that here.
-                true => self.reconcile_from(name, seen).await?,
-                false => self.confirm(name, seen).await?,
-            };
+                seen = self.reconcile_from(name, seen).await?;
+            }
+            if seen.as_ref().is_some_and(|seen| seen.deleted) {
+                self.await_noted_writes(name).await?;
+            }
+            self.confirm(name, seen).await?;
             return Ok(false);
         }
         if seen.is_none() {
@@ -77,6 +81,12 @@ impl Migration {
             self.replace(name, None, record).await?;
         }
         Ok(true)
+    }
+
+    /// Whether an incarnation has switched or been deleted, if only on the legacy hub until now.
+    pub async fn has_left(&self, repository: &Repository) -> Result<bool> {
+        let now = self.reconcile(&repository.name).await?;
+        Ok(now.is_none_or(|now| !is_legacy(&now) || now.id != repository.id))
     }
 
     /// Asks the legacy hub about a name that is not switched, and makes the record agree.

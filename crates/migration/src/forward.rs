@@ -2,14 +2,15 @@
 //!
 //! Invariant (kept): a forwarded write is acknowledged only if the repository was unsealed at some
 //! moment after the write landed, so that any switch has yet to list it, or if the refs as they
-//! stood at the switch show its effect.
+//! stood at the switch show its effect, or if the incarnation that it was sent to has been deleted
+//! since, and so owes nothing.
 //!
 //! Invariant (fresh): the legacy hub's answer to a read is used only on the first of those
 //! conditions. Authority is never cached, and a write whose outcome is unknown is never sent again.
 
 use std::time::Duration;
 
-use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
+use tessera_catalog::{CommitId, Error as CatalogError, RefName, Repository, RepositoryName};
 use tessera_legacy::{self as legacy, Credential, Write};
 use tessera_runtime::{ErrorKind, fault};
 use tokio::time::{Instant, sleep};
@@ -116,58 +117,74 @@ impl Migration {
         name: &RepositoryName,
         write: &Write,
     ) -> Result<Forwarded> {
-        let began = Instant::now();
-        let answer = loop {
+        let (began, creates) = (Instant::now(), matches!(write, Write::Create { .. }));
+        let (sent_to, note, answer) = loop {
             let seen = patiently(|| self.settled(name)).await?;
             if is_switched(&seen) {
                 return Ok(Forwarded::Ours);
             }
+            let seen = seen.filter(|seen| creates || !seen.deleted);
+            let seen = seen.ok_or_else(|| CatalogError::RepositoryNotFound(name.clone()))?;
             let mut note = None;
-            if let Some(seen) =
-                seen.filter(|seen| !seen.deleted && !matches!(write, Write::Commit(_)))
-            {
+            if !matches!(write, Write::Commit(_)) {
                 note = patiently(|| self.note_write(&seen)).await?;
                 if note.is_none() {
                     continue;
                 }
             }
-            fault::gate("write-before-forward").await;
-            let answer = self.legacy.write(credential, name, write).await;
-            if let Some(note) = note {
-                self.metadata.delete(&note).await.ok();
+            if creates && patiently(|| self.current_control()).await?.started.is_some() {
+                self.drop_note(note).await;
+                return Ok(Forwarded::Ours);
             }
-            match answer {
-                // Old clients never retry a write, so it is held while the hub restarts.
-                Err(legacy::Error::NotSent { .. }) if began.elapsed() < self.settings.hold => {
+            fault::gate("write-before-forward").await;
+            match self.legacy.write(credential, name, write).await {
+                answer @ (Ok(_) | Err(legacy::Error::Refused(_))) => break (seen.id, note, answer),
+                Err(error) => {
+                    self.drop_note(note).await;
+                    // Old clients never retry a write, so it is held while the hub restarts.
+                    let is_unsent = matches!(error, legacy::Error::NotSent { .. });
+                    if !is_unsent || began.elapsed() >= self.settings.hold {
+                        return Err(error.into());
+                    }
                     sleep(RETRY_PAUSE).await;
                 }
-                Err(refusal @ legacy::Error::Refused(_)) => break Err(refusal),
-                answer => break Ok(answer?),
             }
         };
         self.metrics.forwarded_writes.inc();
         fault::gate("write-after-forward").await;
-        if matches!(write, Write::Create { .. } | Write::Delete) {
-            patiently(|| self.reconcile(name)).await?;
-        }
-
-        let after = if fault::planted("BUG_ACK_UNCHECKED") {
-            None
-        } else if fault::planted("BUG_ACK_WHILE_SEALED") {
-            self.catalog.lookup(name).await?
+        let after = if creates || matches!(write, Write::Delete) {
+            // These need not await a seal: a switch confirms the incarnation that this has recorded.
+            let reconciled = patiently(|| self.reconcile(name)).await;
+            self.drop_note(note).await;
+            reconciled?
         } else {
-            patiently(|| self.settled(name)).await?
+            self.drop_note(note).await;
+            patiently(|| self.authority_after_a_write(name)).await?
         };
+
         let Some(switched) = after.filter(|after| after.authority.is_switched()) else {
             return Ok(Forwarded::Done(answer?));
         };
         // A refusal changed nothing, but may rest on a state that no longer counts.
         let Ok(commit) = answer else { return Ok(Forwarded::Ours) };
-        if patiently(|| self.switch_saw(&switched, write, commit)).await? {
+        let saw = patiently(|| self.switch_saw(&switched, write, commit)).await;
+        // This comes second, because a deletion clears away what the switch saw.
+        let is_deleted = patiently(|| async { Ok(self.catalog.find(sent_to).await?.is_none()) });
+        if !creates && is_deleted.await? || saw? {
             return Ok(Forwarded::Done(commit));
         }
         self.metrics.missed_writes.inc();
         commit.map(Forwarded::Missed).ok_or(Error::CrossedTheSwitch)
+    }
+
+    async fn authority_after_a_write(&self, name: &RepositoryName) -> Result<Option<Repository>> {
+        if fault::planted("BUG_ACK_UNCHECKED") {
+            Ok(None)
+        } else if fault::planted("BUG_ACK_WHILE_SEALED") {
+            Ok(self.catalog.lookup(name).await?)
+        } else {
+            self.settled(name).await
+        }
     }
 
     /// Whether the refs as they stood at the switch show the effect of a write that has landed.
@@ -181,7 +198,7 @@ impl Migration {
         let imported = switched.authority.legacy_id().is_some();
         Ok(match write {
             Write::Create { .. } => imported,
-            Write::Delete => !imported && !self.was_imported(&switched.name).await?,
+            Write::Delete => false,
             Write::DeleteRef(name) => {
                 imported && self.imported_ref(switched.id, name).await?.is_none()
             }

@@ -34,11 +34,6 @@ impl Migration {
         Ok(self.metadata.get(&self.progress_key(name)).await?.map(|found| found.value))
     }
 
-    /// For a switched name: whether it came from the legacy hub, whatever it stands for now.
-    pub(crate) async fn was_imported(&self, name: &RepositoryName) -> Result<bool> {
-        Ok(self.progress(name).await?.is_some())
-    }
-
     pub(crate) async fn note_progress(&self, seen: &Repository, progress: &Progress) -> Result<()> {
         let mut transaction = Transaction::new(seen.id.partition());
         transaction.require(&self.catalog.name_key(&seen.name), Some(seen.version));

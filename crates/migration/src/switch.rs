@@ -136,7 +136,7 @@ impl Migration {
     ) -> Result<Left> {
         let sealed = seal.repository();
         fault::gate("worker-after-seal").await;
-        self.await_noted_writes(sealed).await?;
+        self.await_noted_writes(&sealed.name).await?;
         let refs = match early {
             Some(refs) => refs,
             None => self.legacy_refs(&sealed.name).await?,

@@ -10,7 +10,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::Timestamp;
 
-use crate::{FileHashAlias, RepositoryId, Result, Root, Store};
+use crate::{FileHashAlias, RepositoryId, Result, Retired, Root, Store};
 
 /// Rewritten whenever the set of a repository's purged files changes. Only its version matters.
 ///
@@ -81,12 +81,16 @@ impl Store {
     }
 
     async fn purge_batch(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
-        let fence = repository.key::<Purges>();
+        let (fence, retired) = (repository.key::<Purges>(), repository.key::<Retired>());
         loop {
             // Conditional, so that a lost attempt cannot land later and take a new upload with it.
-            let seen = self.metadata().get(&fence).await?.map(|purges| purges.version);
+            let (seen, None) = self.metadata().get_together((&fence, &retired)).await? else {
+                // A deletion has done it, and tombstones written now would never be cleared.
+                return Ok(());
+            };
             let mut transaction = Transaction::new(repository.partition());
-            transaction.require(&fence, seen);
+            self.require_alive(&mut transaction, repository);
+            transaction.require(&fence, seen.map(|purges| purges.version));
             transaction.put(&fence, &Purges);
             let aliases: BTreeSet<_> = self
                 .roots(repository, files)

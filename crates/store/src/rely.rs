@@ -177,7 +177,18 @@ impl Store {
         sha256: &Sha256,
         origin: Origin,
     ) -> Result<Root> {
-        let made = self.patiently(|| self.try_make_root(&secured, sha256, origin)).await;
+        let mut attempts = 0;
+        let made = self.patiently(|| {
+            attempts += 1;
+            self.try_make_root(&secured, sha256, origin)
+        });
+        let made = match made.await {
+            // An earlier attempt may have landed before the deletion, and have been seen.
+            Err(Error::Retired) if attempts > 1 && origin == Origin::User => {
+                Ok(secured.root.clone())
+            }
+            made => made,
+        };
         if made.is_err() {
             self.abandon(secured).await;
         }
@@ -242,7 +253,8 @@ impl Store {
                 return Ok(root);
             }
             if let Some((pin, version)) = &secured.pin
-                && self.metadata().get(pin).await?.is_none_or(|pin| pin.version != *version)
+                && let (now, None) = self.metadata().get_together((pin, &retired)).await?
+                && now.is_none_or(|now| now.version != *version)
             {
                 return Err(Error::UploadEnded);
             }

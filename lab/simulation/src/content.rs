@@ -35,6 +35,11 @@ impl Content {
         Self::of((0..1 + below(4)).map(|_| ALL_BLOCKS[below(variety)].clone()).collect())
     }
 
+    /// One block, which is too large to lie in its root.
+    pub(crate) fn of_block(number: usize) -> Self {
+        Self::of(vec![ALL_BLOCKS[number].clone()])
+    }
+
     /// A file of two or three blocks, and then one or two that are each a part of it.
     pub(crate) fn nested() -> Vec<Self> {
         let whole = &ALL_BLOCKS[..2 + below(2)];

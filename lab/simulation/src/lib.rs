@@ -3,7 +3,8 @@
 //! A *schedule* is one story told from one seed, on one thread and in virtual time. The nodes are
 //! the product's own crates. Only what they call is simulated, and every call may stall, be
 //! refused, lose its request or its answer, take effect late, or kill its caller (`link.rs`).
-//! Each promise has a checker of its own (`promises/`).
+//! Each promise has a checker of its own (`promises/`). `overtaking/` uses the same nodes with no
+//! dice: it halts each request at each of its calls, and lets a deletion, purge or switch pass.
 //!
 //! ```
 //! use lab_simulation::{Schedule, Story};
@@ -19,6 +20,7 @@ mod legacy;
 mod link;
 mod migration;
 mod node;
+mod overtaking;
 mod promises;
 mod schedule;
 mod search;
@@ -27,6 +29,7 @@ mod trace;
 mod weather;
 mod world;
 
+pub use overtaking::{Rival, overtake_every_request};
 pub use promises::{Promise, Violation};
 pub use schedule::{BUGS, Outcome, Schedule, Story};
 pub use search::{Findings, search};

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::dice::chance;
+use crate::overtaking::Halt;
 use crate::weather::{Fate, Weather};
 use crate::world::World;
 
@@ -41,17 +42,19 @@ pub(crate) struct Link {
     /// Once cancelled, nothing more leaves the node or reaches it.
     pub(crate) life: CancellationToken,
     pub(crate) weather: Arc<Mutex<Weather>>,
+    pub(crate) halt: Arc<Halt>,
     frozen_until: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Link {
-    pub(crate) fn new(world: &Arc<World>, name: &str) -> Self {
+    pub(crate) fn new(world: &Arc<World>, name: &str, halt: Arc<Halt>) -> Self {
         let (life, weather) = (CancellationToken::new(), Arc::default());
         Self {
             world: world.clone(),
             name: name.into(),
             life,
             weather,
+            halt,
             frozen_until: Arc::default(),
         }
     }
@@ -76,7 +79,10 @@ impl Link {
         }
         let (there, back) = (climate.hop(), climate.hop());
         let outcome = match fate {
-            Fate::Answered => Ok(self.exchange(there, back, writes, call, effect).await),
+            Fate::Answered => {
+                let exchange = self.exchange(there, back, writes, call, effect);
+                self.halt.around(exchange).await.ok_or(Failure::Unknown)
+            }
             Fate::Stalled => {
                 let (is_before, stall) = (chance(0.5), self.weather.lock().stall(climate));
                 let (there, back) = if is_before { (stall, back) } else { (there, stall) };

@@ -16,6 +16,7 @@ use tessera_store::Store;
 use crate::content::BLOCK_BYTES;
 use crate::dice::{chance, one_of};
 use crate::link::Link;
+use crate::overtaking::Halt;
 use crate::weather::{Weather, racing_stall};
 use crate::world::{World, at_once};
 
@@ -33,7 +34,11 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn start(world: &Arc<World>, name: &str) -> Self {
-        let link = Link::new(world, name);
+        Self::start_with(world, name, Arc::default())
+    }
+
+    pub(crate) fn start_with(world: &Arc<World>, name: &str, halt: Arc<Halt>) -> Self {
+        let link = Link::new(world, name, halt);
         let metadata = Metadata::new(Arc::new(link.clone()), world.truth.partitions().len() as u16);
         let objects = Objects::new(Owner::default(), vec![Arc::new(link.clone())]);
         // A cache that had to choose what to evict would choose by a hash that no seed controls.

@@ -6,7 +6,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_runtime::simulation;
+use tessera_runtime::simulation::{self, Simulation};
+use tokio::runtime::Runtime;
 
 use crate::world::World;
 use crate::{Promise, Violation, collection, migration};
@@ -108,10 +109,8 @@ impl Schedule {
     }
 
     fn simulate(self, keep_lines: bool) -> Outcome {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let runtime = runtime.enable_time().start_paused(true).build().expect("it needs no I/O");
+        let (runtime, _simulation) = enter(self.seed, self.planted);
         let _context = runtime.enter();
-        let _simulation = simulation::enter(self.seed, self.planted);
         let world = World::new(keep_lines);
         let story = async {
             tokio::select! {
@@ -129,6 +128,14 @@ impl Schedule {
         let (counts, lines) = (world.trace.counts(), world.trace.lines());
         Outcome { violation: world.violation(), counts, lines }
     }
+}
+
+/// Makes this thread deterministic, and gives it a runtime whose time is virtual.
+pub(crate) fn enter(seed: u64, planted: Option<&'static str>) -> (Runtime, Simulation) {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build().expect("it needs no I/O");
+    let simulation = runtime.block_on(async { simulation::enter(seed, planted) });
+    (runtime, simulation)
 }
 
 impl fmt::Display for Schedule {

@@ -3,6 +3,8 @@
 //!
 //! A cursor holds one of the legacy hub's, which is followed in the operator's name. So it is signed.
 
+use std::collections::HashSet;
+
 use serde::{Deserialize, Serialize};
 use tessera_accounts::Caller;
 use tessera_catalog::{Error as CatalogError, RepositoryName};
@@ -63,6 +65,9 @@ impl Hub {
                             limit - items.len(),
                         )
                         .await?;
+                    // One may have been deleted there, and born here, since it was listed.
+                    let born: HashSet<_> = page.items.iter().map(|it| &it.name).collect();
+                    items.retain(|it: &Summary| !born.contains(&it.name));
                     items.extend(page.items);
                     let Some(next) = page.next else { return Ok(Some(Page { items, next: None })) };
                     Place::Here(Some(next))
@@ -119,6 +124,9 @@ impl Hub {
                     continue;
                 }
                 let head = self.catalog.main_heads(&[ours.id]).await?.pop().flatten();
+                if head.is_none() && self.catalog.find(ours.id).await?.is_none() {
+                    continue;
+                }
                 summary.private = ours.private;
                 summary.commit = head.map(|head| head.commit);
                 summary.modified_at = head.map_or(summary.modified_at, |head| head.date);

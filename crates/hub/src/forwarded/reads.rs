@@ -40,7 +40,8 @@ impl Hub {
             Content::Large(legacy::Object { sha256, size }) => {
                 let file = FileId { repository: repository.id, sha256 };
                 let xet_hash = self.expect_legacy_download(file, sighting).await?;
-                let xet_hash = xet_hash.ok_or_else(missing)?;
+                let xet_hash = xet_hash.ok_or_else(missing);
+                let xet_hash = self.believe_refusal(&repository, xet_hash).await?;
                 FileInfo::new(tessera_catalog::File::lfs(sha256, size), Some(xet_hash))
             }
         };

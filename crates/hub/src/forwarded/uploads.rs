@@ -3,8 +3,9 @@
 //! Invariant (kept): an upload is acknowledged only once it has a root, so it adds nothing to the
 //! migration's backlog and no switch can miss it.
 //!
-//! Invariant (saved): unless the repository has switched, it is also acknowledged only once the
-//! legacy hub has it whole. So the legacy hub stays complete, and the operator can back out.
+//! Invariant (saved): unless the repository has switched or been deleted, it is also acknowledged
+//! only once the legacy hub has it whole. So the legacy hub stays complete, and the operator
+//! can back out.
 
 use std::pin::pin;
 
@@ -62,7 +63,7 @@ impl Hub {
         };
         let ((), there) = futures::try_join!(here, async { Ok(there.await) })?;
         match there {
-            Ok(()) => self.still_there(repository.id).await.map(drop),
+            Ok(()) => Ok(()),
             Err(error) => {
                 tracing::debug!(%error, "an upload is sent to the legacy hub again, from the store");
                 self.mirror(repository.id, &[sha256]).await.map(drop)
@@ -71,50 +72,46 @@ impl Hub {
     }
 
     /// Sees to it that the legacy hub has those of these files that have roots, unless the
-    /// repository has switched. Returns whether any had to be sent.
+    /// repository has switched or been deleted. Returns whether any had to be sent.
     pub(crate) async fn mirror(&self, repository: RepositoryId, files: &[Sha256]) -> Result<bool> {
         if self.forwarding.is_none() {
             return Ok(false);
         }
-        let sent = hold(|| async {
-            let repository = self.still_there(repository).await?;
+        hold(|| async {
+            let Some(repository) = self.catalog.find(repository).await? else { return Ok(false) };
             let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
                 return Ok(false);
             };
-            let roots = files.iter().copied().zip(self.store.roots(repository.id, files).await?);
-            let rooted = roots.filter_map(|(sha256, root)| Some((sha256, root?)));
-            let rooted: Vec<_> =
-                rooted.map(|(sha256, root)| (Object { sha256, size: root.size }, root)).collect();
-            let objects: Vec<_> = rooted.iter().map(|(object, _)| *object).collect();
-            let held = forwarding.migration.legacy().has(&repository.name, &objects).await?;
-            let lacking: Vec<_> = rooted
-                .into_iter()
-                .zip(held)
-                .filter_map(|(file, held)| (!held).then_some(file))
-                .collect();
-            let any = !lacking.is_empty();
-            let copies = stream::iter(lacking)
-                .map(|(object, root)| self.send_whole(forwarding, &repository, object, root));
-            copies.buffered(COPIES_AT_ONCE).boxed().try_collect::<()>().await?;
-            Ok::<_, Error>(any)
+            match self.send_lacking(forwarding, &repository, files).await {
+                Err(_) if forwarding.migration.has_left(&repository).await? => Ok(false),
+                sent => sent,
+            }
         })
-        .await?;
-        self.still_there(repository).await?;
-        Ok(sent)
+        .await
     }
 
-    /// The same for a caller who named the repository, and holds no ticket that could have ended.
-    pub(crate) async fn mirror_by_name(
+    async fn send_lacking(
         &self,
+        forwarding: &Forwarding,
         repository: &Repository,
         files: &[Sha256],
     ) -> Result<bool> {
-        self.mirror(repository.id, files).await.map_err(|error| match error {
-            Error::RightsEnded => {
-                tessera_catalog::Error::RepositoryNotFound(repository.name.clone()).into()
-            }
-            error => error,
-        })
+        let roots = files.iter().copied().zip(self.store.roots(repository.id, files).await?);
+        let rooted = roots.filter_map(|(sha256, root)| Some((sha256, root?)));
+        let rooted: Vec<_> =
+            rooted.map(|(sha256, root)| (Object { sha256, size: root.size }, root)).collect();
+        let objects: Vec<_> = rooted.iter().map(|(object, _)| *object).collect();
+        let held = forwarding.migration.legacy().has(&repository.name, &objects).await?;
+        let lacking: Vec<_> = rooted
+            .into_iter()
+            .zip(held)
+            .filter_map(|(file, held)| (!held).then_some(file))
+            .collect();
+        let any = !lacking.is_empty();
+        let copies = stream::iter(lacking)
+            .map(|(object, root)| self.send_whole(forwarding, repository, object, root));
+        copies.buffered(COPIES_AT_ONCE).boxed().try_collect::<()>().await?;
+        Ok(any)
     }
 
     async fn send_whole(
@@ -142,12 +139,6 @@ impl Hub {
             return Ok(vec![true; objects.len()]);
         };
         Ok(forwarding.migration.legacy().has(&repository.name, objects).await?)
-    }
-
-    /// The legacy hub files an upload by name. If the name has passed to another incarnation, that
-    /// one's objects may have been listed before this one arrived.
-    async fn still_there(&self, repository: RepositoryId) -> Result<Repository> {
-        hold(|| self.catalog.find(repository)).await?.ok_or(Error::RightsEnded)
     }
 }
 

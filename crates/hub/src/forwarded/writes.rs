@@ -41,17 +41,18 @@ impl Hub {
         private: bool,
     ) -> Result<Option<Repository>> {
         let Some(forwarding) = &self.forwarding else { return Ok(None) };
-        if !hold(|| forwarding.migration.prepare_to_create(name)).await? {
-            return Ok(None);
-        }
-        match forwarding.write(caller, name, &Write::Create { private }).await {
-            Ok(Forwarded::Done(_)) => hold(|| self.catalog.lookup(name)).await,
-            Ok(_) => Ok(None),
-            Err(error) if error.kind() == ErrorKind::Conflict => {
-                Err(CatalogError::RepositoryExists(name.clone()).into())
+        // At most twice: a creation is sent back only once the name is ours to give.
+        while hold(|| forwarding.migration.prepare_to_create(name)).await? {
+            match forwarding.write(caller, name, &Write::Create { private }).await {
+                Ok(Forwarded::Done(_)) => return hold(|| self.catalog.lookup(name)).await,
+                Ok(_) => {}
+                Err(error) if error.kind() == ErrorKind::Conflict => {
+                    return Err(CatalogError::RepositoryExists(name.clone()).into());
+                }
+                Err(error) => return Err(error),
             }
-            Err(error) => Err(error),
         }
+        Ok(None)
     }
 
     /// Makes a write other than a commit on the legacy hub, or else returns the repository to make it in.
@@ -86,7 +87,7 @@ impl Hub {
             // A gateway may have died between the two stores, unknown to a client that had seen the root.
             let large: Vec<_> =
                 puts(&draft).filter(|(_, file)| file.lfs).map(|(_, file)| file.sha256).collect();
-            if self.mirror_by_name(&draft.repository, &large).await? {
+            if self.mirror(id, &large).await? {
                 outcome = forwarding.write(&caller, &name, &write).await;
             }
         }
@@ -96,9 +97,8 @@ impl Hub {
             Forwarded::Ours => None,
         };
         draft.repository = self.open(&caller, &name, Access::Write).await?;
-        if missed.is_some() && draft.repository.id != id {
-            // The switch may well have seen it, in an incarnation that has been deleted since.
-            return Err(tessera_migration::Error::CrossedTheSwitch.into());
+        if draft.repository.id != id {
+            return Err(CatalogError::RepositoryNotFound(name).into());
         }
         let commit = self.commit_here(draft).await?;
         if let Some(missed) = missed

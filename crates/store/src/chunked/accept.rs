@@ -54,6 +54,9 @@ struct Verified {
 
 impl Store {
     /// Verifies files and makes roots of them. If any is wrong, none becomes a root.
+    ///
+    /// Once they are verified, a deletion of the repository refuses none, since some may have been
+    /// seen already. Those that it overtook are left out.
     pub async fn accept(
         &self,
         upload: &Upload,
@@ -83,9 +86,13 @@ impl Store {
                     self.advertise(file, size, samples)
                 );
                 self.0.metrics.written_bytes.inc_by(size);
-                Ok((sha256, root?))
+                match root {
+                    Err(Error::Retired) => Ok(None),
+                    root => root.map(|root| Some((sha256, root))),
+                }
             });
-        stream::iter(committing.collect::<Vec<_>>()).buffered(FILES_AT_ONCE).try_collect().await
+        let rooted = stream::iter(committing.collect::<Vec<_>>()).buffered(FILES_AT_ONCE);
+        Ok(rooted.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
     async fn verify(&self, upload: &Upload, file: &StatedFile) -> Result<Verified> {

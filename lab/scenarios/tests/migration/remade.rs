@@ -68,14 +68,15 @@ async fn a_commit_that_the_switch_saw_is_not_applied_anew_to_a_later_incarnation
     let write = write_note_meanwhile(&model, "buried");
     landed.reached().await?;
     world.switch_all().await?;
-    ensure_file(&model, "main", NOTE, b"buried").await?;
+    let seen = model.resolve("main", NOTE).await?.commit;
+    ensure_head(&model, &seen, "buried").await?;
     model.delete().await?;
     model.create(false).await?;
     landed.open();
 
     let answer = write.await?;
     ensure!(model.tree("main").await?.iter().all(|entry| entry["path"] != NOTE), "it came back");
-    ensure!(answer.as_ref().is_err_and(|error| error.status() == Some(503)), "{answer:?}");
+    ensure!(answer.as_ref().is_ok_and(|commit| *commit == seen), "{answer:?}");
     Ok(())
 }
 

@@ -175,7 +175,7 @@ async fn an_account_that_pushes_without_pause_faster_than_the_limit_still_switch
 }
 
 #[tokio::test]
-async fn a_copy_into_a_repository_that_is_deleted_under_it_says_that_it_is_gone() -> Result<()> {
+async fn a_copy_that_was_seen_before_its_repository_was_deleted_is_acknowledged() -> Result<()> {
     let world = World::start().await?;
     let (target, source) = (world.old_model(ID).await?, world.model("ada/source"));
     world.migrate(&["start", "--repository=ada/source"]).await?;
@@ -186,10 +186,11 @@ async fn a_copy_into_a_repository_that_is_deleted_under_it_says_that_it_is_gone(
 
     let between = world.gateway.gates.close("upload-between-stores")?;
     let remake = async {
+        target.batch_download(&file).await?;
         target.delete().await?;
         Ok(world.direct(ID).create(false).await?)
     };
     let copied = overtake(between, copy.json(&body).send(), remake).await?.0?;
-    ensure!(copied.status() == 404 && copied.headers()["x-error-code"] == "RepoNotFound");
+    ensure!(copied.status() == 200, "{copied:?}");
     Ok(())
 }

@@ -41,7 +41,7 @@ pub(super) async fn upload(node: &Node, repository: RepositoryId, file: &Content
     Ok(())
 }
 
-fn state(file: &Content, places: &BTreeMap<Hash, (Hash, u32)>) -> StatedFile {
+pub(crate) fn state(file: &Content, places: &BTreeMap<Hash, (Hash, u32)>) -> StatedFile {
     let terms = file.chunks.iter().map(|(chunk, plain)| {
         let (pack, number) = places[chunk];
         let (plain_bytes, verification) = (plain.len() as u32, Some(verification_hash([chunk])));

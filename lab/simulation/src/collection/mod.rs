@@ -4,7 +4,7 @@
 //! grace run beside them. Then the faults stop, and all that is owed is read back. Last, everything
 //! is purged, and one collection must leave nothing.
 
-mod chunked;
+pub(crate) mod chunked;
 mod client;
 pub(crate) mod race;
 

@@ -1,18 +1,16 @@
 //! What the clients of the migration story do. They never retry, as old clients do not.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
-use futures::stream;
 use tessera_catalog::RefName;
-use tessera_hub::{CommitHeader, Object, Operation, Result};
+use tessera_hub::{Operation, Result};
 use tessera_runtime::{ErrorKind, random};
 
 use super::Plot;
 use crate::Promise;
-use crate::content::Content;
 use crate::dice::{below, chance, one_of};
 use crate::node::Node;
+use crate::overtaking::requests::{commit, upload};
 use crate::promises::kept::Ledger;
 use crate::promises::{exact, fresh};
 use crate::world::World;
@@ -55,19 +53,15 @@ impl Plot {
     }
 
     async fn commit(&self, node: &Node, ledger: &Ledger) -> Result<()> {
-        let (Node { hub, caller, .. }, era) = (node, ledger.era());
-        let (path, content) = self.new_file();
+        let (era, (path, content)) = (ledger.era(), self.new_file());
         node.note(format_args!("commits {path}"));
         let operation = if chance(0.6) {
             Operation::Inline(path.clone(), content.bytes.clone())
         } else {
-            upload(node, ledger, &content).await?;
+            upload(node, &ledger.name, &content).await?;
             Operation::Lfs(path.clone(), content.sha256, Some(content.size()))
         };
-        let header = CommitHeader { title: path.clone(), ..CommitHeader::default() };
-        let mut draft = hub.begin_commit(caller, &ledger.name, "main", header).await?;
-        hub.add_to_commit(&mut draft, operation).await?;
-        let commit = hub.finish_commit(draft).await?;
+        let commit = commit(node, &ledger.name, operation).await?;
         ledger.enter(era, |owed| {
             owed.exists = true;
             owed.commits.insert(commit);
@@ -101,23 +95,13 @@ impl Plot {
 
     async fn upload_only(&self, node: &Node, ledger: &Ledger) -> Result<()> {
         let (era, (_, content)) = (ledger.era(), self.new_file());
-        upload(node, ledger, &content).await?;
+        upload(node, &ledger.name, &content).await?;
         ledger.enter(era, |owed| {
             owed.exists = true;
             owed.objects.insert(content.sha256, Some(content));
         });
         Ok(())
     }
-}
-
-async fn upload(node: &Node, ledger: &Ledger, content: &Content) -> Result<()> {
-    let Node { hub, caller, .. } = node;
-    node.note(format_args!("uploads {content}"));
-    let object = Object { sha256: content.sha256, size: content.size() };
-    let offer = hub.offer_uploads(caller, &ledger.name, &[object]).await?.remove(0)?;
-    let Some(ticket) = offer else { return Ok(()) };
-    let body = stream::iter([Ok::<_, Infallible>(content.bytes.clone())]);
-    hub.receive(&hub.upload_ticket(&ticket)?, body).await
 }
 
 /// Deletes a tag that is owed, or else makes a new one.

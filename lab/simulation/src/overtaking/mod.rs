@@ -1,0 +1,177 @@
+//! Every request of the hub, overtaken by a rival before each of its calls in turn.
+//!
+//! Nothing is left to chance here. The request must get the answer, and leave the repository, as it
+//! would wholly before its rival or wholly after. If it is refused, nobody may have seen it take effect.
+
+pub(crate) mod requests;
+mod scene;
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::future::join;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use self::requests::{Answer, Request};
+pub use self::scene::Rival;
+use self::scene::{Beginning, Scene};
+use crate::node::Node;
+use crate::schedule::enter;
+use crate::world::World;
+
+/// Long enough for the calls that are on their way to land.
+const LANDING: Duration = Duration::from_millis(10);
+/// A switch waits for some requests, so these go on in the end, and well before it gives up.
+const LONGEST_HALT: Duration = Duration::from_secs(5);
+
+/// Halts all calls of one node, from a given one on.
+#[derive(Default)]
+pub(crate) struct Halt {
+    /// The number of that call, and whether it takes effect first and then loses its answer.
+    plan: Option<(usize, bool)>,
+    calls: AtomicUsize,
+    begun: CancellationToken,
+    ended: CancellationToken,
+}
+
+impl Halt {
+    /// Lets a call pass, in time. `None` if its answer is lost.
+    pub(crate) async fn around<T>(&self, call: impl Future<Output = T>) -> Option<T> {
+        let number = self.calls.fetch_add(1, Ordering::Relaxed);
+        match self.plan {
+            Some((first, true)) if number == first => {
+                call.await;
+                self.wait().await;
+                return None;
+            }
+            Some((first, _)) if number >= first => self.wait().await,
+            _ => {}
+        }
+        Some(call.await)
+    }
+
+    async fn wait(&self) {
+        self.begun.cancel();
+        self.ended.cancelled().await;
+    }
+}
+
+/// A request's answer, and what a client sees once its rival has finished too.
+type Ending = (Answer, String);
+
+#[derive(Clone, Copy, Debug)]
+struct Race {
+    beginning: Beginning,
+    request: Request,
+    rival: Rival,
+}
+
+/// Runs every race against `rival`. Returns how many there were, and each wrong answer.
+pub fn overtake_every_request(rival: Rival) -> (usize, Vec<String>) {
+    let (mut races, mut wrong) = (0, Vec::new());
+    for beginning in Beginning::ALL {
+        for &request in Request::ALL {
+            let race = Race { beginning, request, rival };
+            let (before, calls) = simulated(race.run_before());
+            let orders = [before, simulated(race.run_after())];
+            for plan in (0..calls).flat_map(|call| [(call, false), (call, true)]) {
+                races += 1;
+                let verdict = simulated(race.run(plan, &orders));
+                wrong.extend(verdict.err().map(|what| format!("{race} at {plan:?}: {what}")));
+            }
+        }
+    }
+    (races, wrong)
+}
+
+/// Always from one seed, so that every race has the same ids and dates until its rival comes.
+fn simulated<T>(race: impl Future<Output = T>) -> T {
+    let (runtime, _simulation) = enter(0, None);
+    runtime.block_on(race)
+}
+
+impl Race {
+    async fn set(self, plan: Option<(usize, bool)>) -> (Scene, Node) {
+        let scene = Scene::set(World::new(false), self.beginning).await;
+        let halt = Arc::new(Halt { plan, ..Halt::default() });
+        let node = Node::start_with(&scene.world, "overtaken", halt);
+        (scene, node)
+    }
+
+    /// Also gives the number of calls that the request makes.
+    async fn run_before(self) -> (Ending, usize) {
+        let (scene, node) = self.set(None).await;
+        let answer = self.request.send(&scene, &node).await;
+        let calls = node.link.halt.calls.load(Ordering::Relaxed);
+        self.rival.overtake(&scene).await;
+        ((answer, scene.look().await), calls)
+    }
+
+    async fn run_after(self) -> Ending {
+        let (scene, node) = self.set(None).await;
+        self.rival.overtake(&scene).await;
+        (self.request.send(&scene, &node).await, scene.look().await)
+    }
+
+    async fn run(
+        self,
+        plan @ (_, is_lost): (usize, bool),
+        orders: &[Ending],
+    ) -> Result<(), String> {
+        let (scene, node) = self.set(Some(plan)).await;
+        let (halt, at_first) = (&node.link.halt, scene.look().await);
+        let request = async {
+            let answer = self.request.send(&scene, &node).await;
+            halt.begun.cancel();
+            answer
+        };
+        let rival = async {
+            halt.begun.cancelled().await;
+            sleep(LANDING).await;
+            let meanwhile = scene.look().await;
+            let overtake = async {
+                self.rival.overtake(&scene).await;
+                halt.ended.cancel();
+            };
+            let release = async {
+                halt.ended.run_until_cancelled(sleep(LONGEST_HALT)).await;
+                halt.ended.cancel();
+            };
+            join(overtake, release).await;
+            meanwhile
+        };
+        let (answer, meanwhile) = join(request, rival).await;
+
+        if let Some(violation) = scene.world.violation() {
+            return Err(violation.to_string());
+        }
+        let ending = (answer, scene.look().await);
+        match &ending.0 {
+            Answer::Unknown(_) if is_lost => Ok(()),
+            Answer::Unknown(error) => Err(format!("it failed with no fault: {error}")),
+            Answer::Gone | Answer::Refused(_) if meanwhile != at_first => {
+                Err(format!("{ending:?}, though {at_first} had become {meanwhile}"))
+            }
+            // It may have come between the deletion and the next incarnation.
+            Answer::Gone if self.rival.deletes() => Ok(()),
+            // The legacy hub takes a shard's files one by one, and by name: some may come after.
+            Answer::Given(_)
+                if (self.request, self.beginning, self.rival)
+                    == (Request::UploadChunks, Beginning::NotStarted, Rival::Rebirth) =>
+            {
+                Ok(())
+            }
+            _ if orders.contains(&ending) => Ok(()),
+            _ => Err(format!("{ending:?} is not among {orders:?}")),
+        }
+    }
+}
+
+impl fmt::Display for Race {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{:?} when {:?}, overtaken by {:?}", self.request, self.beginning, self.rival)
+    }
+}

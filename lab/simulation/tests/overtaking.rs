@@ -1,0 +1,40 @@
+//! Whatever overtakes a request, and wherever, it is answered as if it had come before or after.
+
+use lab_simulation::{Rival, overtake_every_request};
+
+fn assert_answers_rightly(rival: Rival) {
+    let (races, wrong) = overtake_every_request(rival);
+    println!("{races} races");
+    assert!(races > 1_000, "requests make more calls than that");
+    assert!(wrong.is_empty(), "{} wrong answers:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+#[test]
+fn a_deletion_may_overtake_any_request() {
+    assert_answers_rightly(Rival::Deletion);
+}
+
+#[test]
+fn a_deletion_that_only_the_legacy_hub_knows_of_may_overtake_any_request() {
+    assert_answers_rightly(Rival::HalfADeletion);
+}
+
+#[test]
+fn a_new_incarnation_may_overtake_any_request() {
+    assert_answers_rightly(Rival::Rebirth);
+}
+
+#[test]
+fn a_switch_may_overtake_any_request() {
+    assert_answers_rightly(Rival::Switch);
+}
+
+#[test]
+fn a_switch_and_then_a_new_incarnation_may_overtake_any_request() {
+    assert_answers_rightly(Rival::SwitchAndRebirth);
+}
+
+#[test]
+fn a_purge_may_overtake_any_request() {
+    assert_answers_rightly(Rival::Purge);
+}
