@@ -116,7 +116,6 @@ impl Tree<'_> {
             && let Node::Branch(children) = &*self.node(id).await?
             && let [(_, only_child)] = children[..]
         {
-            self.drafts.remove(&id);
             root = Some(only_child);
         }
         self.id = TreeId(root);

@@ -87,6 +87,11 @@ impl Tree<'_> {
         self.id
     }
 
+    /// Becomes another tree of the repository, and keeps its drafts, which that may consist of.
+    pub fn turn_to(&mut self, id: TreeId) {
+        self.id = id;
+    }
+
     /// The file at `path`.
     pub async fn get(&self, path: &str) -> Result<Option<File>> {
         let found = self.files("", path, 1).await?.pop();

@@ -6,13 +6,13 @@
 //! they share a sync. Readers have connections of their own and never wait for it.
 
 mod tally;
+mod turns;
 
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -22,15 +22,13 @@ use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavio
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use self::tally::Tally;
+use self::turns::Turns;
 use crate::engine::{Change, Engine, Entry, Verdict};
 use crate::{Error, Partition, Result, Version};
 
 const MAX_READERS: usize = 16;
 const MAX_WAITING_CHANGES: usize = 1024;
 const MAX_CHANGES_PER_SYNC: usize = 256;
-
-/// How long to wait for another process to finish writing.
-const LOCK_PATIENCE: Duration = Duration::from_secs(20);
 
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
@@ -166,8 +164,8 @@ impl Engine for SqliteEngine {
 }
 
 fn connect(path: &Path) -> rusqlite::Result<Connection> {
-    let connection = Connection::open(path)?;
-    connection.busy_timeout(LOCK_PATIENCE)?;
+    let mut connection = Connection::open(path)?;
+    connection.busy_handler(Some(turns::wait))?;
     connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 67108864;")?;
     Ok(connection)
 }
@@ -194,20 +192,22 @@ fn write_until_closed(
     tally: &Tally,
     mut waiting: mpsc::Receiver<WaitingChange>,
 ) {
-    let mut batch = Vec::new();
+    let (mut batch, mut turns) = (Vec::new(), Turns::default());
     while waiting.blocking_recv_many(&mut batch, MAX_CHANGES_PER_SYNC) > 0 {
-        let verdicts = write_batch(&mut connection, tally, &batch);
+        let verdicts = write_batch(&mut connection, tally, &mut turns, &batch);
         for (place, waiter) in batch.drain(..).enumerate() {
             let verdict = verdicts.as_ref().map(|verdicts| verdicts[place]).map_err(Error::clone);
             // The caller may have given up.
             let _ = waiter.reply.send(verdict);
         }
+        turns.give_way();
     }
 }
 
 fn write_batch(
     connection: &mut Connection,
     tally: &Tally,
+    turns: &mut Turns,
     batch: &[WaitingChange],
 ) -> Result<Vec<Verdict>> {
     let transaction = connection
@@ -222,6 +222,7 @@ fn write_batch(
     match transaction.commit().map_err(sqlite_error) {
         Ok(()) => {
             tally.set(commits);
+            turns.note_commit(commits);
             Ok(verdicts)
         }
         Err(Error::Full) => Err(Error::Full),

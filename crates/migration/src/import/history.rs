@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::{BlobId, Commit, CommitId, Edit, File, Head, RefName, Repository};
+use tessera_catalog::{BlobId, Commit, CommitId, Edit, File, Head, RefName, Repository, TreeId};
 use tessera_legacy::{self as legacy, Credential, Object, all_pages};
 use tessera_metadata::Version;
 
@@ -21,6 +21,9 @@ use crate::{Error, MAX_ATTEMPTS, Migration, Result};
 const BATCH_ITEMS: usize = 100_000;
 /// Under a seal, a small one soon shows whether the seal still stands.
 const SEALED_BATCH_ITEMS: usize = 256;
+/// Commits share a transaction, or writers would outrun the import wherever a sync is slow.
+const COMMITS_TOGETHER: usize = 64;
+const MESSAGE_BYTES_TOGETHER: usize = 128 << 10;
 
 type Files = Vec<(String, legacy::File)>;
 
@@ -36,6 +39,13 @@ struct Pending {
     parent: Option<CommitId>,
     /// `None` deletes a path.
     changes: Vec<(String, Option<legacy::File>)>,
+}
+
+impl Pending {
+    fn message_bytes(&self) -> usize {
+        let legacy::Commit { title, message, authors, .. } = &self.commit;
+        [title, message].into_iter().chain(authors).map(String::len).sum()
+    }
 }
 
 /// What storing has learnt so far.
@@ -164,19 +174,16 @@ impl Import<'_> {
     async fn store_batch(&mut self, batch: Vec<Pending>, stored: &mut Stored) -> Result<()> {
         self.secure_wanted().await?;
         let inline = self.copy_inline_files(&batch).await?;
-        for Pending { commit, parent, changes } in batch {
-            let mut edit = Edit::default();
-            for (path, file) in changes {
-                match file {
-                    None => edit.delete(path),
-                    Some(legacy::File { blob, size, sha256: Some(sha256) }) => {
-                        edit.put(path, File { sha256, size, blob, lfs: true });
-                    }
-                    Some(file) => edit.put(path, inline[&file.blob]),
-                }
+        let mut batch = batch.into_iter().peekable();
+        while let Some(first) = batch.next() {
+            let (mut bytes, mut together) = (first.message_bytes(), vec![first]);
+            while let Some(next) = batch.next_if(|next| {
+                bytes += next.message_bytes();
+                together.len() < COMMITS_TOGETHER && bytes <= MESSAGE_BYTES_TOGETHER
+            }) {
+                together.push(next);
             }
-            self.store_commit(commit, parent.map(|parent| stored.heads[&parent]), &edit, stored)
-                .await?;
+            self.store_commits(together, &inline, stored).await?;
         }
         // What was stored survives the break, but there is no point in going on.
         if self.occasion == Occasion::Sealed && stored.version != self.repository.version {
@@ -206,36 +213,42 @@ impl Import<'_> {
         stream::iter(places).map(copy).buffered(REQUESTS_AT_ONCE).boxed().try_collect().await
     }
 
-    async fn store_commit(
+    async fn store_commits(
         &self,
-        theirs: legacy::Commit,
-        parent: Option<Head>,
-        edit: &Edit,
+        together: Vec<Pending>,
+        inline: &BTreeMap<BlobId, File>,
         stored: &mut Stored,
     ) -> Result<()> {
         let (migration, repository) = (self.migration, self.repository);
-        let mut tree =
-            migration.catalog.tree(repository.id, parent.map(|it| it.tree).unwrap_or_default());
-        tree.apply(edit).await?;
-        let legacy::Commit { id, title, message, date, authors } = theirs;
-        let commit = Commit {
-            parent: parent.map(|parent| parent.commit),
-            height: parent.map_or(0, |parent| parent.height + 1),
-            tree: tree.id(),
-            title,
-            message,
-            authors,
-            date,
-        };
+        let mut tree = migration.catalog.tree(repository.id, TreeId::default());
+        let mut commits = Vec::new();
+        for Pending { commit, parent, changes } in together {
+            let parent = parent.map(|parent| stored.heads[&parent]);
+            tree.turn_to(parent.map(|parent| parent.tree).unwrap_or_default());
+            tree.apply(&edit_of(changes, inline)).await?;
+            let legacy::Commit { id, title, message, date, authors } = commit;
+            let commit = Commit {
+                parent: parent.map(|parent| parent.commit),
+                height: parent.map_or(0, |parent| parent.height + 1),
+                tree: tree.id(),
+                title,
+                message,
+                authors,
+                date,
+            };
+            stored.heads.insert(id, commit.head(id));
+            commits.push((id, commit));
+        }
         let mut writes = tree.save().await?;
-        let head = commit.put(&mut writes, repository.id, id);
+        for (id, commit) in &commits {
+            commit.put(&mut writes, repository.id, *id);
+        }
         for _ in 0..MAX_ATTEMPTS {
             let mut transaction = writes.clone();
             transaction
                 .require(&migration.catalog.name_key(&repository.name), Some(stored.version));
             if migration.metadata.commit(transaction).await?.is_committed() {
-                migration.metrics.imported_commits.inc();
-                stored.heads.insert(id, head);
+                migration.metrics.imported_commits.inc_by(commits.len() as u64);
                 return Ok(());
             }
             // A seal that was made or broken meanwhile does not matter. A switch does.
@@ -248,6 +261,20 @@ impl Import<'_> {
         }
         Err(Error::Contended)
     }
+}
+
+fn edit_of(changes: Vec<(String, Option<legacy::File>)>, inline: &BTreeMap<BlobId, File>) -> Edit {
+    let mut edit = Edit::default();
+    for (path, file) in changes {
+        match file {
+            None => edit.delete(path),
+            Some(legacy::File { blob, size, sha256: Some(sha256) }) => {
+                edit.put(path, File { sha256, size, blob, lfs: true });
+            }
+            Some(file) => edit.put(path, inline[&file.blob]),
+        }
+    }
+    edit
 }
 
 impl Migration {
