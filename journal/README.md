@@ -21,6 +21,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [What a written byte costs](written-bytes.md) | That hashing two files at once would gain most. |
 | | [Clients' stale caches](stale-caches.md) | That nothing we send can make a client wait past its ten seconds. |
 | | [Requests that a deletion overtakes](overtaken.md) | That a 503 which blamed the switch had anything to do with a switch. |
+| | [Slow disks](slow-disks.md) | That a test which failed once was merely unlucky. |
 | | [Access](access.md), [our own client](client.md) | |
 | Migrating | [Taking over](migration.md) | That forks which move together deduplicate by themselves. |
 | | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |

@@ -31,8 +31,8 @@ impl Hub {
         new: &RefName,
         revision: &str,
     ) -> Result<()> {
-        // At most twice: a write is sent back only because its repository has switched.
-        loop {
+        // Twice is enough: a write is sent back only because its repository has switched.
+        for _ in 0..2 {
             let question = |there| There::commit_of(there, revision);
             let commit = match hold(|| {
                 self.open_at(caller, (name, revision), Access::Write, question, ready)
@@ -50,6 +50,7 @@ impl Hub {
                 return Ok(());
             }
         }
+        Err(CatalogError::Contended.into())
     }
 
     /// Deletes a branch or tag.

@@ -65,6 +65,19 @@ impl Operators {
         }
     }
 
+    /// The same, and then waits for its switch. If that never comes, the end of the run says so.
+    pub(crate) async fn switch(&self, repository: &str) {
+        let switched = async {
+            self.migrate(repository).await;
+            while let Ok(operator) = self.any()
+                && operator.run(&["migrate", "wait", "--repository", repository]).await.is_err()
+            {
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        _ = timeout(MIGRATION_PATIENCE, switched).await;
+    }
+
     /// Limits migration, pauses it, and lets it run free, again and again. Faults lose some orders.
     pub(crate) async fn keep_throttling(&self, rate: &str) {
         let orders: [(&[&str], u64); 4] = [

@@ -31,6 +31,9 @@ pub struct Options {
     /// Only these kinds of fault. With none named there are no faults, and every error counts.
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub faults: Option<Vec<Kind>>,
+    /// If there are blackouts, have one more as the load ends, when there is most to lose.
+    #[arg(long)]
+    pub last_blackout: bool,
     /// How long the legacy hub sits on each commit, so that a switch can overtake it.
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     pub commit_delay: Duration,
@@ -100,6 +103,9 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
     let mut switches = 0;
     let wound_up = async {
         repaired?;
+        if options.last_blackout {
+            nemesis.black_out(shape.seed).await?;
+        }
         for member in &stage.members {
             nemesis.expect_running(member).await?;
         }

@@ -43,28 +43,34 @@ async fn is_caught(bug: &str, promise: &str, arguments: &str) -> Result<()> {
     let report: Value = serde_json::from_slice(&output.stdout)
         .with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())?;
     let violations = report["violations"].as_array().context("no violations are listed")?;
-    ensure!(violations.iter().any(|violation| violation["promise"] == promise), "{report}");
+    let is_named = violations.iter().any(|violation| violation["promise"] == promise);
+    ensure!(is_named, "{bug} went unnoticed: {} {}", report["counts"], report["failures"]);
     ensure!(!output.status.success());
     Ok(())
 }
 
-/// A read is stale only after a switch, which takes seconds on a busy machine. So clients stay long.
+/// A read is stale only after a switch, and a slow disk can put that off beyond any fixed time.
 #[tokio::test]
 async fn a_gateway_that_caches_authority_is_caught() -> Result<()> {
-    is_caught("BUG_CACHED_AUTHORITY", "fresh", "--duration 30s --stint 30s --teams 12").await
+    is_caught("BUG_CACHED_AUTHORITY", "fresh", "--duration 10s --stint 10s --outlast-switches")
+        .await
 }
 
 /// The bug shows only in a commit that a switch overtakes, so commits are many and slow.
 #[tokio::test]
 async fn a_forwarded_write_that_is_acknowledged_unchecked_is_caught() -> Result<()> {
-    let load = "--duration 20s --stint 10s --teams 12 --write-share 0.6 --commit-delay 300ms";
-    is_caught("BUG_ACK_UNCHECKED", "kept", load).await
+    let load = "--duration 10s --stint 10s --outlast-switches --teams 8 --write-share 0.6";
+    is_caught("BUG_ACK_UNCHECKED", "kept", &format!("{load} --commit-delay 1s")).await
 }
 
+/// Clients make hundreds of writes after their switches, so the one blackout, which comes after
+/// them, has packs to lose.
 #[tokio::test]
 async fn a_skipped_fsync_is_caught() -> Result<()> {
     let folder = tempfile::tempdir()?;
-    let mut command = torture("--embedded --duration 15s --stint 5s --json --faults blackout")?;
+    let load = "--duration 1s --stint 1s --outlast-switches";
+    let mut command =
+        torture(&format!("--embedded {load} --last-blackout --json --faults blackout"))?;
     command.arg("--dir").arg(folder.path().join("run"));
     let output = command.env("TESSERA_PLANT", "BUG_SKIP_FSYNC").output().await?;
     let complaints = String::from_utf8_lossy(&output.stderr);

@@ -128,31 +128,45 @@ impl<'a> Nemesis<'a> {
                 Some(osd) if role == Role::Osd && kind.damages_a_disk() => osd,
                 _ => *self.stage.with_role(role).choose(&mut random).expect("the role is present"),
             };
-            let _turn = match kind {
-                Kind::Blackout => (Some(self.turn.write().await), None),
-                _ => (None, Some(self.turn.read().await)),
-            };
-            self.expect_running(member).await?;
-            let (role, target) = match kind {
-                Kind::Blackout => ("all".to_owned(), "everything".to_owned()),
-                _ => (role.name().to_owned(), member.name.clone()),
-            };
-            eprintln!("  {} of {target}", kind.name());
-            let start_us = self.recorder.now_us();
-            let struck = self.strike(kind, member, &mut random).await;
-            let end_us = self.recorder.now_us();
-            let damaged_us = self.damaged_us.lock().remove(&member.name);
-            self.recorder.fault(Fault {
-                kind: kind.name(),
-                role,
-                target,
-                start_us,
-                end_us,
-                damaged_us,
-            });
-            struck.with_context(|| format!("{} of {}", kind.name(), member.name))?;
+            self.inflict(kind, member, &mut random).await?;
         }
         Ok(())
+    }
+
+    /// Cuts all power once more, if this machine can and the run has blackouts.
+    pub(crate) async fn black_out(&self, seed: u64) -> Result<()> {
+        if !self.kinds.contains(&Kind::Blackout) {
+            return Ok(());
+        }
+        let node = self.stage.with_role(Role::Node)[0];
+        self.inflict(Kind::Blackout, node, &mut StdRng::seed_from_u64(seed)).await
+    }
+
+    /// Strikes, repairs, and records the fault.
+    async fn inflict(&self, kind: Kind, member: &Member, random: &mut StdRng) -> Result<()> {
+        let _turn = match kind {
+            Kind::Blackout => (Some(self.turn.write().await), None),
+            _ => (None, Some(self.turn.read().await)),
+        };
+        self.expect_running(member).await?;
+        let (role, target) = match kind {
+            Kind::Blackout => ("all".to_owned(), "everything".to_owned()),
+            _ => (member.role.name().to_owned(), member.name.clone()),
+        };
+        eprintln!("  {} of {target}", kind.name());
+        let start_us = self.recorder.now_us();
+        let struck = self.strike(kind, member, random).await;
+        let end_us = self.recorder.now_us();
+        let damaged_us = self.damaged_us.lock().remove(&member.name);
+        self.recorder.fault(Fault {
+            kind: kind.name(),
+            role,
+            target,
+            start_us,
+            end_us,
+            damaged_us,
+        });
+        struck.with_context(|| format!("{} of {}", kind.name(), member.name))
     }
 
     /// An engine may give up under another's fault, for its supervisor to restart. A node may not.

@@ -10,6 +10,7 @@ mod probe;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
@@ -27,6 +28,8 @@ use crate::wire::{Wire, http_client};
 
 /// How many things are done to a repository on the legacy hub before the gateways see it.
 const LEGACY_ACTS: usize = 20;
+/// How many things each client does after a switch that it is to outlast.
+const ACTS_AFTER_SWITCH: usize = 30;
 /// Forks are of the newest public files, which are the likeliest to be purged meanwhile.
 const FORKABLE_FILES: usize = 8;
 /// How many files that need several packs a repository gets, if it gets any.
@@ -64,6 +67,9 @@ pub struct Shape {
     /// How long a team stays with a repository.
     #[arg(long, default_value = "12s", value_parser = humantime::parse_duration)]
     pub stint: Duration,
+    /// Stay with each repository until it has switched, however slow the machine, and a while after.
+    #[arg(long)]
+    pub outlast_switches: bool,
     /// The longest that a client rests between two acts.
     #[arg(long, default_value = "40ms", value_parser = humantime::parse_duration)]
     pub rest: Duration,
@@ -215,6 +221,8 @@ impl Load {
                 };
                 let (from, until) = (start + at(stint), start + at(stint + 1));
                 let mut random = StdRng::seed_from_u64(seed);
+                let is_outlasted = shape.outlast_switches && from < until;
+                let switched = is_outlasted.then(Arc::<AtomicBool>::default);
                 let gateways = self.access.gateways.iter().cycle().skip(team + stint as usize);
                 for (number, gateway) in gateways.take(shape.clients).enumerate() {
                     // Those who roam soon all wait for whichever gateway is frozen. The others keep up the load.
@@ -226,15 +234,21 @@ impl Load {
                         traits.clone(),
                         shape.clone(),
                         from..until,
+                        switched.clone(),
                     )));
                 }
                 // The others wait, unmoved, for the end of the run.
-                if random.random_bool(0.9) {
+                if random.random_bool(0.9) || is_outlasted {
                     let moment = from + (until - from).mul_f64(random.random_range(0.1..0.6));
                     let operators = operators.clone();
                     tasks.push(tokio::spawn(async move {
                         tokio::time::sleep_until(moment).await;
-                        _ = tokio::time::timeout_at(until, operators.migrate(&name)).await;
+                        if let Some(switched) = switched {
+                            operators.switch(&name).await;
+                            switched.store(true, Ordering::Relaxed);
+                        } else {
+                            _ = tokio::time::timeout_at(until, operators.migrate(&name)).await;
+                        }
                     }));
                 }
             }
@@ -272,10 +286,20 @@ impl Load {
     }
 }
 
-async fn work(mut client: Client, traits: Traits, shape: Shape, stint: std::ops::Range<Instant>) {
+async fn work(
+    mut client: Client,
+    traits: Traits,
+    shape: Shape,
+    stint: std::ops::Range<Instant>,
+    switched: Option<Arc<AtomicBool>>,
+) {
     tokio::time::sleep_until(stint.start).await;
     let mut exists = false;
-    while Instant::now() < stint.end {
+    let mut acts_owed = if switched.is_some() { ACTS_AFTER_SWITCH } else { 0 };
+    while Instant::now() < stint.end || acts_owed > 0 {
+        if switched.as_ref().is_some_and(|switched| switched.load(Ordering::Relaxed)) {
+            acts_owed = acts_owed.saturating_sub(1);
+        }
         // Whoever deleted the repository may have failed to make it again.
         if !exists || traits.volatile && client.random.random_bool(0.02) {
             exists = matches!(client.create(&traits).await, Answer::Done | Answer::Exists);
