@@ -50,3 +50,5 @@ test that would now fail without it. Add new ones at the end.
 | With no fault, a new tag got a 503 that blamed a switch. There was none: the tag had landed, and its repository had been deleted and made again, born switched. | The torture run without faults, on a slow disk | A forwarded write is acknowledged if the incarnation that it was sent to has been deleted since. | `a_new_incarnation_may_overtake_any_request` |
 | While a deleted repository was being cleared, reads could give empty lists, a missing file or a 500. A list of repositories could show one name twice. | Racing every request against a deletion, at every call | What a request misses is believed only if its repository is alive afterwards. | The same, and the rest of `overtaking.rs` |
 | Two creations of one name, on either side of `migrate start`, could both happen: one got a 503, and left an orphan on the legacy hub. | Reading the code for the tag's 503 | A repository is born switched only after the creations that are on their way. | `a_switch_may_overtake_any_request` |
+| A new branch or tag that was deleted again before the switch listed it, or the reverse, got a 503 with no fault. So could one that was noted just after a broken seal was made again. | Review | A note is written only while unsealed. If it still stands once the write has landed, that is acknowledged at once. | `a_switch_may_overtake_a_write_that_has_been_undone_since` for the first; none for the second |
+| Where a sync took 40 ms, busy repositories did not switch in five minutes. | A planted bug went unnoticed, because no switch came in time | Imported commits share transactions, and processes take turns at SQLite ([slow disks](slow-disks.md)). | The torture runs with `--outlast-switches`, on a slow disk only |

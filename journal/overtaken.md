@@ -32,7 +32,8 @@ A request is answered as if it had come wholly before the deletion, or wholly af
   the repository is alive afterwards. That costs listings and refusals one more read. A resolve
   that finds its file pays nothing.
 - A write that took effect may have been seen, so it came before, and is acknowledged. A deleted
-  repository owes nothing, so this breaks no promise.
+  repository owes nothing, so this breaks no promise. `switch.pml` has no deletions, so this rule
+  rests on that argument and on the simulation.
 
 ## The test
 
@@ -41,7 +42,7 @@ A rival then runs to its end, and so does a collection with no grace. Each race 
 that call taking effect and losing its answer. The answer, and what is left, must be those of one of
 the two plain orders, and a refused request must not have been seen.
 
-There are 31 requests, five stages of migration and six rivals: about 2,400 races for each rival, in
+There are 31 requests, five stages of migration and seven rivals: about 2,400 races for each rival, in
 about 15 s.
 
 ## What is left
@@ -51,4 +52,6 @@ about 15 s.
   switch saw.
 - Before `migrate start`, the files of an overtaken upload may land in the next repository of that
   name. The legacy hub takes them by name.
+- By reading, and never seen: a forwarded commit that was read, and whose branch is then deleted and
+  whose repository switches before its gateway looks, is taken for one that the switch missed.
 - A duplicate whose source is deleted is refused, and leaves an empty repository.

@@ -1,12 +1,12 @@
 //! The forwarding rule: ask the legacy hub, and *then* see who has authority.
 //!
-//! Invariant (kept): a forwarded write is acknowledged only if the repository was unsealed at some
-//! moment after the write landed, so that any switch has yet to list it, or if the refs as they
-//! stood at the switch show its effect, or if the incarnation that it was sent to has been deleted
-//! since, and so owes nothing.
+//! Invariant (kept): a forwarded write is acknowledged only if one of these holds.
+//! - Any switch has yet to list it: after it landed, the repository was unsealed or its note stood.
+//! - The refs as they stood at the switch show its effect.
+//! - The incarnation that it was sent to has been deleted since, and so owes nothing.
 //!
-//! Invariant (fresh): the legacy hub's answer to a read is used only on the first of those
-//! conditions. Authority is never cached, and a write whose outcome is unknown is never sent again.
+//! Invariant (fresh): the legacy hub's answer to a read is used only if the repository was unsealed
+//! after it. Authority is never cached, and a write whose outcome is unknown is never sent again.
 
 use std::time::Duration;
 
@@ -157,8 +157,9 @@ impl Migration {
             let reconciled = patiently(|| self.reconcile(name)).await;
             self.drop_note(note).await;
             reconciled?
+        } else if self.drop_note(note).await {
+            return Ok(Forwarded::Done(answer?));
         } else {
-            self.drop_note(note).await;
             patiently(|| self.authority_after_a_write(name)).await?
         };
 

@@ -1,10 +1,11 @@
 //! Has a change of authority wait for forwarded writes that could not be applied anew: all but commits.
 //!
-//! A gateway notes such a write and then looks for a seal; a worker seals and then looks for notes.
-//! Likewise, whoever forwards a creation then looks for the migration's start, and whoever has seen
-//! the start looks for notes before a repository is born switched.
+//! Invariant (kept): a note is written only while its repository is unsealed, and a worker lists
+//! only once every note from before its seal is gone. So a note that still stands after its write
+//! has landed shows that any switch has yet to list. A timer may delete a note, and nothing more.
 //!
-//! No promise rests on this. A write that crosses the switch all the same is reported as unknown.
+//! Likewise, whoever forwards a creation notes it and then looks for the migration's start, and
+//! whoever has seen the start waits for notes before a repository is born switched.
 
 use std::time::Duration;
 
@@ -12,10 +13,11 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Record};
+use tessera_metadata::{Key, Record, Transaction, Version};
 use tessera_runtime::{Timestamp, random};
 use tokio::time::{Instant, sleep};
 
+use crate::authority::is_sealed;
 use crate::{Migration, Result};
 
 /// After this, a note is taken to be of a gateway that has died.
@@ -32,23 +34,29 @@ impl Record for UnderWay {
     const TABLE: &'static str = "migration-under-way";
 }
 
+/// A note as its gateway wrote it. An attempt that lands late could bring back the key alone.
+pub(crate) struct Note(Key<UnderWay>, Version);
+
 impl Migration {
-    /// `None` if the record is no longer as `seen`, so that a worker may have missed the note.
-    pub(crate) async fn note_write(&self, seen: &Repository) -> Result<Option<Key<UnderWay>>> {
-        let key = self.notes_of(&seen.name).with(random::<u64>().to_be_bytes());
-        self.metadata.put(&key, &UnderWay { until: Timestamp::now() + LIFETIME }).await?;
-        if self.catalog.lookup(&seen.name).await?.is_some_and(|now| now.version == seen.version) {
-            return Ok(Some(key));
+    /// `None` if the record is sealed or no longer as `seen`, so that a worker might miss the note.
+    pub(crate) async fn note_write(&self, seen: &Repository) -> Result<Option<Note>> {
+        if is_sealed(seen) {
+            return Ok(None);
         }
-        self.metadata.delete(&key).await?;
-        Ok(None)
+        let key = self.notes_of(&seen.name).with(random::<u64>().to_be_bytes());
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&self.catalog.name_key(&seen.name), Some(seen.version));
+        transaction.put(&key, &UnderWay { until: Timestamp::now() + LIFETIME });
+        Ok(self.metadata.commit(transaction).await?.version().map(|version| Note(key, version)))
     }
 
-    /// A note that cannot be deleted is left to expire.
-    pub(crate) async fn drop_note(&self, note: Option<Key<UnderWay>>) {
-        if let Some(note) = note {
-            self.metadata.delete(&note).await.ok();
-        }
+    /// Whether the note is known to have stood until now. One that is left behind expires.
+    pub(crate) async fn drop_note(&self, note: Option<Note>) -> bool {
+        let Some(Note(key, version)) = note else { return false };
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, Some(version));
+        transaction.delete(&key);
+        self.metadata.commit(transaction).await.is_ok_and(|outcome| outcome.is_committed())
     }
 
     /// Waits for the writes that have been noted until now.

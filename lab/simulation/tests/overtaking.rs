@@ -30,6 +30,11 @@ fn a_switch_may_overtake_any_request() {
 }
 
 #[test]
+fn a_switch_may_overtake_a_write_that_has_been_undone_since() {
+    assert_answers_rightly(Rival::UndoingAndSwitch);
+}
+
+#[test]
 fn a_switch_and_then_a_new_incarnation_may_overtake_any_request() {
     assert_answers_rightly(Rival::SwitchAndRebirth);
 }

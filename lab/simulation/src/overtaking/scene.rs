@@ -42,7 +42,10 @@ pub enum Rival {
     Rebirth,
     /// Starts the migration, and switches it, or makes it if there is none.
     Switch,
-    /// The last two, the switch first.
+    /// Makes the tag again and deletes the branch `side`, in case of a request to the contrary. Then
+    /// switches.
+    UndoingAndSwitch,
+    /// Switches, and then deletes it and makes another.
     SwitchAndRebirth,
     /// Purges a file that it has.
     Purge,
@@ -124,20 +127,27 @@ impl Scene {
             let offered: Vec<_> = offers.iter().map(Option::is_some).collect();
             Result::Ok(format!("{:?}", (info.summary.private, paths, refs, offered)))
         };
-        seen.await.unwrap_or_else(|error: tessera_hub::Error| format!("{:?}", error.kind()))
+        let seen =
+            seen.await.unwrap_or_else(|error: tessera_hub::Error| format!("{:?}", error.kind()));
+        let copy = hub.offer_downloads(caller, &self.other, &[self.kept.sha256]).await;
+        format!("{seen} {}", copy.is_ok_and(|offers| offers[0].is_some()))
     }
 }
 
 impl Rival {
     pub(super) fn deletes(self) -> bool {
-        !matches!(self, Self::Switch | Self::Purge)
+        !matches!(self, Self::Switch | Self::UndoingAndSwitch | Self::Purge)
     }
 
     /// A step may be refused, if the request has already done the same.
     pub(super) async fn overtake(self, scene: &Scene) {
         let node = &Node::start(&scene.world, "rival");
         let (Node { hub, caller, .. }, name) = (node, &scene.name);
-        if matches!(self, Self::Switch | Self::SwitchAndRebirth) {
+        if self == Self::UndoingAndSwitch {
+            hub.create_ref(caller, name, &scene.tag, &scene.head.to_string()).await.ok();
+            hub.delete_ref(caller, name, &RefName::Branch("side".into())).await.ok();
+        }
+        if matches!(self, Self::Switch | Self::UndoingAndSwitch | Self::SwitchAndRebirth) {
             migrate(node, name, Goal::Switch).await.ok();
             if scene.beginning == Beginning::Unborn {
                 hub.create_repository(caller, name, false).await.ok();
@@ -151,7 +161,7 @@ impl Rival {
                 hub.create_repository(caller, name, false).await.ok();
             }
             Self::Purge => drop(hub.purge(caller, name, &[scene.kept.sha256]).await),
-            Self::Switch => {}
+            Self::Switch | Self::UndoingAndSwitch => {}
         }
         collect(node, Duration::ZERO, Duration::MAX).await;
     }
