@@ -717,4 +717,5 @@ components:
       properties:
         sha256: { type: string }
         user: { type: string }
+        read_only: { type: boolean }
         organisations: { type: array, items: { type: string } }

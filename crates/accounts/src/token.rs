@@ -133,13 +133,14 @@ impl Accounts {
     }
 
     /// Records the legacy hub's word that the token with this hash is `user`'s. A token that was
-    /// made or revoked here stays as it is.
+    /// made or revoked here stays as it is. If its `access` is not known, it keeps what it had, and
+    /// a new one may write.
     pub async fn adopt(
         &self,
         hash: Sha256,
         user: &str,
         organisations: BTreeSet<String>,
-        access: Access,
+        access: Option<Access>,
     ) -> Result<()> {
         let now = Timestamp::now();
         let adoption = Adoption { organisations, checked_at: now, disowned: false };
@@ -148,7 +149,12 @@ impl Accounts {
             old => Some(Token {
                 hash,
                 user: user.to_owned(),
-                scope: Scope { access, ..Scope::everything() },
+                scope: Scope {
+                    access: access
+                        .or(old.as_ref().map(|old| old.scope.access))
+                        .unwrap_or(Access::Write),
+                    ..Scope::everything()
+                },
                 created_at: old.map_or(now, |old| old.created_at),
                 revoked: false,
                 adoption: Some(adoption.clone()),

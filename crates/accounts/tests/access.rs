@@ -75,7 +75,8 @@ async fn tokens_and_signatures_expire() {
 async fn adoption_undoes_disowning_but_not_revocation() {
     let accounts = Accounts::new(Metadata::in_memory(4), []);
     let hash = Sha256::of(b"hf_old");
-    let adopt = || accounts.adopt(hash, "ada", BTreeSet::from(["lab".to_owned()]), Access::Write);
+    let adopt =
+        || accounts.adopt(hash, "ada", BTreeSet::from(["lab".to_owned()]), Some(Access::Write));
     let may_write = async || {
         let caller = accounts.authenticate("hf_old").await.unwrap();
         caller.map(|caller| caller.may_write("models/lab/a"))

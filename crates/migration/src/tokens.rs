@@ -57,9 +57,10 @@ impl Migration {
         let hash = Sha256::of(secret.as_bytes());
         match self.legacy.whoami(secret).await? {
             Some(identity) => {
-                let reads_only = self.probe(secret, &identity).await? || identity.reads_only;
+                let probed = self.probe(secret, &identity).await?;
+                let reads_only = identity.reads_only.then_some(true).or(probed);
                 let organisations = identity.organisations.into_iter().collect();
-                let access = if reads_only { Access::Read } else { Access::Write };
+                let access = reads_only.map(|it| if it { Access::Read } else { Access::Write });
                 self.accounts.adopt(hash, &identity.user, organisations, access).await?;
             }
             None => self.accounts.disown(TokenId::of(hash)).await?,
@@ -69,10 +70,10 @@ impl Migration {
 
     /// Whether the legacy hub forbids this token to write. Each node tries a token until it has
     /// an answer, and takes the chance to see whether the operator's token sees as much.
-    async fn probe(&self, secret: &str, holder: &Identity) -> Result<bool> {
+    async fn probe(&self, secret: &str, holder: &Identity) -> Result<Option<bool>> {
         let id = TokenId::of(Sha256::of(secret.as_bytes()));
         if let Some(reads_only) = self.tokens_probed.get(&id) {
-            return Ok(reads_only);
+            return Ok(Some(reads_only));
         }
         let probe = self.legacy.probe(secret, holder).await?;
         if let Some(hidden) = probe.hidden_from_operator {
@@ -81,7 +82,7 @@ impl Migration {
         if let Some(reads_only) = probe.reads_only {
             self.tokens_probed.insert(id, reads_only);
         }
-        Ok(probe.reads_only == Some(true))
+        Ok(probe.reads_only)
     }
 
     /// Those of these accounts for which nobody could write once the legacy hub is off.

@@ -90,6 +90,9 @@ pub struct ImportedToken {
     /// The organisations that they belong to.
     #[serde(default)]
     pub organisations: BTreeSet<String>,
+    /// Whether it may only read. One that is already known to be so stays so.
+    #[serde(default)]
+    pub read_only: bool,
 }
 
 impl Selected {
@@ -193,8 +196,11 @@ async fn import_tokens(
     State(admin): State<Admin>,
     Json(imported): Json<ImportedTokens>,
 ) -> Result<Json<()>> {
-    for ImportedToken { sha256, user, organisations } in imported.tokens {
-        admin.accounts.adopt(sha256, &user, organisations, Access::Write).await?;
+    for ImportedToken { sha256, user, organisations, read_only } in imported.tokens {
+        admin
+            .accounts
+            .adopt(sha256, &user, organisations, read_only.then_some(Access::Read))
+            .await?;
     }
     Ok(Json(()))
 }

@@ -71,3 +71,24 @@ async fn a_token_that_the_legacy_hub_calls_read_only_gains_no_right_to_write() -
     ensure!(model.delete().await.is_err_and(|error| error.status() == Some(403)));
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
 }
+
+#[tokio::test]
+async fn importing_a_token_that_only_reads_gives_it_no_right_to_write() -> Result<()> {
+    let legacy = &["--user=ada:hf_seen", "--read-only-tokens=hf_seen"];
+    let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    world.old_model("ada/model").await?;
+    let gateway = Client::new(&world.gateway.url);
+    gateway.token("hf_seen").get("/api/whoami-v2").await?;
+    world.switch_all().await?;
+    world.turn_off().await?;
+
+    for (token, flags) in [("hf_seen", &[][..]), ("hf_unseen", &["--read-only"])] {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, format!("{token} ada"))?;
+        let path = file.path().to_string_lossy();
+        world.migrate(&[&["import-tokens", &path], flags].concat()).await?;
+        let deletion = gateway.token(token).model("ada/model").delete().await;
+        ensure!(deletion.is_err_and(|error| error.status() == Some(403)), "{token} may write");
+    }
+    Ok(())
+}

@@ -73,10 +73,17 @@ struct Race {
 pub fn overtake_every_request(rival: Rival) -> (usize, Vec<String>) {
     let (mut races, mut wrong) = (0, Vec::new());
     for beginning in Beginning::ALL {
+        let untouched = simulated(async {
+            let scene = Scene::set(World::new(false), beginning).await;
+            rival.overtake(&scene).await;
+            scene.look().await
+        });
         for &request in Request::ALL {
             let race = Race { beginning, request, rival };
             let (before, calls) = simulated(race.run_before());
-            let orders = [before, simulated(race.run_after())];
+            let mut orders = vec![before, simulated(race.run_after())];
+            // It may also come between the deletion and the next incarnation.
+            orders.extend(rival.deletes().then(|| (Answer::Gone, untouched.clone())));
             for plan in (0..calls).flat_map(|call| [(call, false), (call, true)]) {
                 races += 1;
                 let verdict = simulated(race.run(plan, &orders));
@@ -155,8 +162,6 @@ impl Race {
             Answer::Gone | Answer::Refused(_) if meanwhile != at_first => {
                 Err(format!("{ending:?}, though {at_first} had become {meanwhile}"))
             }
-            // It may have come between the deletion and the next incarnation.
-            Answer::Gone if self.rival.deletes() => Ok(()),
             // The legacy hub takes a shard's files one by one, and by name: some may come after.
             Answer::Given(_)
                 if (self.request, self.beginning, self.rival)

@@ -120,6 +120,9 @@ enum Verb {
     /// token's hash. Only hashes are sent and stored.
     #[command(after_help = "Examples:\n  tessera migrate import-tokens tokens.txt")]
     ImportTokens {
+        /// These tokens may only read
+        #[arg(long)]
+        read_only: bool,
         /// The file, or `-` for standard input
         file: PathBuf,
     },
@@ -198,7 +201,9 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             follow::wait(&operator, which.into(), timeout, output).await?
         }
         Verb::Verify { which } => follow::verify(&operator, which.into(), output).await?,
-        Verb::ImportTokens { file } => tokens::import(&operator, &file, output).await?,
+        Verb::ImportTokens { file, read_only } => {
+            tokens::import(&operator, &file, read_only, output).await?
+        }
     }
     Ok(())
 }

@@ -14,7 +14,12 @@ use crate::output::Output;
 
 const TOKENS_PER_REQUEST: usize = 1000;
 
-pub(super) async fn import(operator: &Operator, file: &Path, output: Output) -> Result<()> {
+pub(super) async fn import(
+    operator: &Operator,
+    file: &Path,
+    read_only: bool,
+    output: Output,
+) -> Result<()> {
     let wrong =
         |problem: String| failure(ErrorKind::Invalid, format!("{}: {problem}", file.display()));
     let text = match file.to_str() {
@@ -26,7 +31,7 @@ pub(super) async fn import(operator: &Operator, file: &Path, output: Output) -> 
         if !line.trim().is_empty() && !line.starts_with('#') {
             // The line itself is a secret, and is not quoted.
             tokens
-                .push(parse(line).ok_or_else(|| {
+                .push(parse(line, read_only).ok_or_else(|| {
                     wrong(format!("line {number} is not `TOKEN USER [ORG,ORG]`"))
                 })?);
         }
@@ -41,7 +46,7 @@ pub(super) async fn import(operator: &Operator, file: &Path, output: Output) -> 
     Ok(())
 }
 
-fn parse(line: &str) -> Option<ImportedToken> {
+fn parse(line: &str, read_only: bool) -> Option<ImportedToken> {
     let (token, user, organisations) = match line.split_whitespace().collect::<Vec<_>>()[..] {
         [token, user] => (token, user, ""),
         [token, user, organisations] => (token, user, organisations),
@@ -52,5 +57,5 @@ fn parse(line: &str) -> Option<ImportedToken> {
         None => Sha256::of(token.as_bytes()),
     };
     let organisations = organisations.split_terminator(',').map(str::to_owned).collect();
-    Some(ImportedToken { sha256, user: user.to_owned(), organisations })
+    Some(ImportedToken { sha256, user: user.to_owned(), organisations, read_only })
 }
