@@ -9,15 +9,16 @@ use std::io::{self, ErrorKind, Read, Write};
 use tessera_runtime::Buffer;
 
 use crate::Payload;
+use crate::disk::Disk;
 
 /// What direct writes must be multiples of, in memory and in the file, on any usual disk.
 const SECTOR_BYTES: usize = 4096;
-const STEP_BYTES: usize = 4 << 20;
+pub(crate) const STEP_BYTES: usize = 4 << 20;
 /// Manifests are smaller, and are read back at once.
-const LEAST_DIRECT_BYTES: usize = 256 << 10;
+pub(crate) const LEAST_DIRECT_BYTES: usize = 256 << 10;
 
 /// Writes `payload` to an empty file. The caller must still sync it.
-pub(crate) fn write(file: &mut File, payload: &Payload) -> io::Result<()> {
+pub(crate) fn write(disk: &Disk, file: &mut File, payload: &Payload) -> io::Result<()> {
     let total = payload.content_length();
     let step_bytes = total.min(STEP_BYTES).next_multiple_of(SECTOR_BYTES);
     let mut buffer = Buffer::new(step_bytes + SECTOR_BYTES);
@@ -26,12 +27,14 @@ pub(crate) fn write(file: &mut File, payload: &Payload) -> io::Result<()> {
     if total >= LEAST_DIRECT_BYTES {
         // A file system that refuses is written through the cache.
         set_direct(file, true).ok();
+        disk.defer_to_reads();
     }
     for mut part in payload.iter().map(|part| &part[..]) {
         while !part.is_empty() {
             filled += part.read(&mut step[filled..])?;
             if filled == step_bytes {
                 write_sectors(file, step)?;
+                disk.defer_to_reads();
                 filled = 0;
             }
         }
@@ -78,7 +81,7 @@ mod tests {
         for length in [0, 1, LEAST_DIRECT_BYTES + 1, STEP_BYTES - 1, STEP_BYTES, all.len()] {
             let parts = all[..length].chunks(44_001).map(|part| all.slice_ref(part));
             let mut file = NamedTempFile::new().unwrap();
-            write(file.as_file_mut(), &parts.collect()).unwrap();
+            write(&Disk::new(), file.as_file_mut(), &parts.collect()).unwrap();
             assert!(std::fs::read(file.path()).unwrap() == all[..length], "{length} bytes");
         }
     }

@@ -19,9 +19,10 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tessera_runtime::{Buffer, compute, fault, random};
+use tessera_runtime::{Buffer, Turn, compute, fault, random};
 
 use crate::bucket::check_name;
+use crate::disk::Disk;
 use crate::{Bucket, Error, Payload, Result, direct};
 
 const STAGING: &str = ".staging";
@@ -35,6 +36,7 @@ struct Directory {
     _staging_lock: File,
     /// Folders known to be durable. That one exists is not enough: its maker may not have synced.
     durable_folders: Mutex<HashSet<PathBuf>>,
+    disk: Disk,
 }
 
 impl DirectoryBucket {
@@ -64,11 +66,13 @@ impl DirectoryBucket {
 #[async_trait]
 impl Bucket for DirectoryBucket {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
-        self.with_file(name, move |directory, path| directory.put(path, &payload)).await
+        let turn = self.0.disk.turn_to_write(payload.content_length()).await;
+        self.with_file(name, move |directory, path| directory.put(path, &payload, turn)).await
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        let read = self.with_file(name, |_, path| unless_missing(read_range(path, range)));
+        let read =
+            self.with_file(name, |it, path| unless_missing(read_range(&it.disk, path, range)));
         read.await?.ok_or_else(|| Error::NotFound { name: name.into() })
     }
 
@@ -113,16 +117,17 @@ impl Directory {
         let lock = File::open(&staging)?;
         lock.lock()?;
         let durable_folders = Mutex::new(HashSet::from([root.clone()]));
-        Ok(Self { root, staging, _staging_lock: lock, durable_folders })
+        Ok(Self { root, staging, _staging_lock: lock, durable_folders, disk: Disk::new() })
     }
 
-    fn put(&self, path: &Path, payload: &Payload) -> io::Result<()> {
+    fn put(&self, path: &Path, payload: &Payload, turn: Option<Turn>) -> io::Result<()> {
         let folder = path.parent().expect("objects lie within the root");
         self.make_folder(folder)?;
         let aside = self.staging.join(format!("{:032x}", random::<u128>()));
         let durably = !fault::planted("BUG_SKIP_FSYNC");
         let stored = File::create_new(&aside).and_then(|mut file| {
-            direct::write(&mut file, payload)?;
+            direct::write(&self.disk, &mut file, payload)?;
+            drop(turn);
             if durably {
                 file.sync_data()?;
             }
@@ -149,12 +154,12 @@ fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-fn read_range(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+fn read_range(disk: &Disk, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
     let file = File::open(path)?;
     let size = file.metadata()?.len();
     let (start, end) = (range.start.min(size), range.end.min(size));
     let mut buffer = Buffer::new((end - start) as usize);
-    file.read_exact_at(&mut buffer, start)?;
+    disk.read(end - start, || file.read_exact_at(&mut buffer, start))?;
     Ok(buffer.freeze())
 }
 

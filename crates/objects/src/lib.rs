@@ -6,6 +6,7 @@
 mod bucket;
 mod direct;
 mod directory;
+mod disk;
 mod error;
 mod failover;
 mod handle;

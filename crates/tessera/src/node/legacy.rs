@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tessera_legacy::{Deadlines, HttpHub, LegacyHub};
-use tessera_runtime::ErrorKind;
+use tessera_runtime::{ErrorKind, background_threads};
 
 use crate::exit::failure;
 use crate::settings::{Migration, secret};
+
+/// A copy of a short file spends most of its time waiting for commits, so even one core needs many.
+const LEAST_JOBS: usize = 16;
 
 pub(super) struct Legacy {
     pub(super) hub: Arc<dyn LegacyHub>,
@@ -26,7 +29,7 @@ impl Legacy {
         let hub = HttpHub::new(url.as_str(), &token, deadlines);
         let hub = Arc::new(hub.map_err(|error| failure(ErrorKind::Invalid, error))?);
         let settings = tessera_migration::Settings {
-            jobs: settings.migration_jobs.into(),
+            jobs: settings.migration_jobs.map_or(background_threads().max(LEAST_JOBS), usize::from),
             lease: settings.migration_lease,
             seal_patience: settings.seal_patience,
             token_lifetime: settings.legacy_token_lifetime,
