@@ -31,7 +31,6 @@ struct Users {
     best_round_trip: Option<Duration>,
     /// Forwarded requests since the last tick that were slow, less those that were not.
     complaints: i64,
-    last_suffered: Option<Instant>,
 }
 
 impl Courtesy {
@@ -76,15 +75,8 @@ impl Courtesy {
     fn users_suffer(&self, timer_was_late: bool) -> bool {
         let mut users = self.users.lock();
         let link_is_slow = std::mem::take(&mut users.complaints) > 0;
-        let are_about = users.last_seen.is_some_and(|seen| seen.elapsed() < PRESENCE);
-        let suffer = are_about && (timer_was_late || link_is_slow);
-        users.last_suffered = suffer.then(Instant::now).or(users.last_suffered);
-        suffer
-    }
-
-    /// How long it is since users last suffered. Time lost before then is not made up for.
-    pub(crate) fn calm(&self) -> Duration {
-        self.users.lock().last_suffered.map_or(Duration::MAX, |at| at.elapsed())
+        users.last_seen.is_some_and(|seen| seen.elapsed() < PRESENCE)
+            && (timer_was_late || link_is_slow)
     }
 }
 

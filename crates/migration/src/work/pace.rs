@@ -108,9 +108,8 @@ impl Migration {
         let seen = self.metadata.glance().get_many(&keys).await?;
         let changed = self.recent_control().await?.changed;
         let now = Timestamp::now();
-        let arrears = CATCH_UP.min(self.courtesy.calm());
         let earliest =
-            Timestamp(now.0.saturating_sub(arrears.as_millis() as u64)).max(changed.min(now));
+            Timestamp(now.0.saturating_sub(CATCH_UP.as_millis() as u64)).max(changed.min(now));
         let offers = keys.iter().zip(seen).map(|(key, seen)| {
             let start = (seen.as_ref().map(|seen| &seen.value))
                 .filter(|it| it.bytes_per_second == bytes_per_second && it.until < now + HORIZON)
