@@ -136,7 +136,9 @@ impl Migration {
     ) -> Result<Left> {
         let sealed = seal.repository();
         fault::gate("worker-after-seal").await;
-        self.await_noted_writes(&sealed.name).await?;
+        if !fault::planted("BUG_NOTES_IGNORED") {
+            self.await_noted_writes(&sealed.name).await?;
+        }
         let refs = match early {
             Some(refs) => refs,
             None => self.legacy_refs(&sealed.name).await?,

@@ -31,6 +31,7 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_ACK_WHILE_SEALED", Story::Migration),
     ("BUG_CACHED_AUTHORITY", Story::Migration),
     ("BUG_LIST_BEFORE_SEAL", Story::Migration),
+    ("BUG_NOTES_IGNORED", Story::Migration),
     ("BUG_READ_UNCHECKED", Story::SwitchRace),
     ("BUG_REFS_UNFENCED", Story::SwitchRace),
     ("BUG_STORED_MEANS_IMPORTED", Story::SwitchRace),
