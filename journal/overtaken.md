@@ -43,7 +43,8 @@ that call taking effect and losing its answer. The answer, and what is left, mus
 the two plain orders, and a refused request must not have been seen.
 
 There are 31 requests, five stages of migration and seven rivals: about 2,400 races for each rival, in
-about 15 s.
+about 15 s. On the code from before the rule, 988 of 16,996 races ended wrongly, in 25 of the 31
+requests. Both of the answers above were among them. Now none does, with the second exception below.
 
 ## What is left
 
