@@ -31,7 +31,7 @@ fn judge(
         let jumps = faults.iter().filter(|fault| fault.kind == Kind::ClockJump.name());
         jumps.into_iter().any(|jump| began(jump) && span.start <= jump.end_us + CLOCK_SLACK_US)
     };
-    // A transfer may fail in any way if its file is being deleted under it.
+    // A transfer may be refused, and a download cut short, if its file is being deleted under it.
     let deleted = || match call {
         Call::Fetch { content, .. }
         | Call::Upload { content, .. }
@@ -63,6 +63,9 @@ fn judge(
         }
         (Call::Fetch { .. }, _) if operation.audit && *answer != Answer::Done => {
             Some((Promise::Reachable, "a file cannot be read, although every fault is healed"))
+        }
+        (Call::Upload { .. }, _) if calm && operation.failed() => {
+            Some((Promise::Served, "an upload failed while nothing was broken"))
         }
         _ if !operation.audit && deleted() => None,
         (Call::Fetch { .. } | Call::Stall { .. }, _) if missing || refused && !expired() => {

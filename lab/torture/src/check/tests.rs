@@ -13,6 +13,14 @@ fn broken(steps: &[Step]) -> Vec<Promise> {
 }
 
 fn broken_under(fault: Option<&str>, steps: &[Step]) -> Vec<Promise> {
+    let history = history_under(fault, steps);
+    let mut promises: Vec<_> = check(&history).iter().map(|violation| violation.promise).collect();
+    promises.sort();
+    promises.dedup();
+    promises
+}
+
+fn history_under(fault: Option<&str>, steps: &[Step]) -> History {
     let mut history = History::default();
     history.faults.extend(fault.map(|kind| Fault {
         kind: kind.into(),
@@ -36,10 +44,7 @@ fn broken_under(fault: Option<&str>, steps: &[Step]) -> Vec<Promise> {
             answer,
         });
     }
-    let mut promises: Vec<_> = check(&history).iter().map(|violation| violation.promise).collect();
-    promises.sort();
-    promises.dedup();
-    promises
+    history
 }
 
 fn with(answer: Answer, (call, _): Step) -> Step {
@@ -255,4 +260,15 @@ fn errors_need_a_fault_and_refusals_need_a_reason() {
     assert_eq!(broken_under(None, &[lost(commit(1))]), [Promise::Served]);
     assert_eq!(broken(&[refused(401, read(1))]), [Promise::Served]);
     assert_eq!(broken(&[refused(412, commit(1))]), [Promise::Served]);
+}
+
+#[test]
+fn a_deletion_excuses_the_refusal_of_an_upload_but_not_its_failure() {
+    let deletion = lost((Call::DeleteRepository, Answer::Done));
+    let blames_the_upload = |upload: Step| {
+        let violations = check(&history_under(None, &[deletion.clone(), upload.clone()]));
+        violations.iter().any(|violation| violation.evidence[0].call == upload.0)
+    };
+    assert!(!blames_the_upload(refused(403, upload(1))));
+    assert!(blames_the_upload(lost(upload(1))));
 }

@@ -80,10 +80,12 @@ impl Client {
     pub(super) async fn act(&mut self, traits: &Traits, write_share: f64) {
         let writes = if self.direct { LEGACY_WRITES } else { WRITES };
         let habits = if self.random.random_bool(write_share) { writes } else { READS };
-        let habit = habits
-            .choose_weighted(&mut self.random, |habit| habit.1)
-            .expect("weights are positive")
-            .0;
+        let weight = |&(habit, weight): &(Habit, f64)| match habit {
+            Habit::DeleteRepository => weight * traits.deletions,
+            _ => weight,
+        };
+        let habit =
+            habits.choose_weighted(&mut self.random, weight).expect("weights are positive").0;
         let branch = if self.random.random_bool(0.8) { MAIN } else { SIDE };
         let path = *paths(branch).choose(&mut self.random).expect("there are paths");
         let protocol = self.protocol();

@@ -76,6 +76,12 @@ pub struct Shape {
     /// The share of acts that write.
     #[arg(long, default_value_t = 0.2)]
     pub write_share: f64,
+    /// The share of repositories that are deleted and made again.
+    #[arg(long, default_value_t = 0.25)]
+    pub volatile_share: f64,
+    /// How many times as often as usual that happens to each of them.
+    #[arg(long, default_value_t = 1.0)]
+    pub deletions: f64,
     /// One of this many repositories of the first team gets files that need several packs.
     #[arg(long, default_value_t = 4)]
     pub large_every: usize,
@@ -106,6 +112,8 @@ struct Traits {
     private: bool,
     /// Whether it is deleted and made again. A lost deletion excuses much, so most are not.
     volatile: bool,
+    /// How many times as often as usual, if it is.
+    deletions: f64,
     /// Where its files' shared segments come from. Repositories have pools in common.
     pool: u64,
 }
@@ -174,7 +182,8 @@ impl Load {
         let kind = if random.random() { "models" } else { "datasets" };
         let traits = Traits {
             private: random.random_bool(0.3),
-            volatile: random.random_bool(0.25),
+            volatile: random.random_bool(shape.volatile_share),
+            deletions: shape.deletions,
             pool: shape.seed << 8 | random.random_range(0..8),
         };
         let name = format!("{kind}/{}/r{}-{label}", self.owner, shape.seed);
