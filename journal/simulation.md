@@ -22,7 +22,7 @@ upload before any client notices. A failure prints the command that replays it, 
 
 ## Can it fail?
 
-Each of the 18 `BUG_` switches in the four models of collection and migration can be planted in the
+Each of the 19 `BUG_` switches in the four models of collection and migration can be planted in the
 real code, and a test searches until it is caught. That test was the most useful thing here. The two
 long stories passed every seed, and yet were nearly blind to the deepest races:
 
@@ -35,7 +35,7 @@ long stories passed every seed, and yet were nearly blind to the deepest races:
 | `ROOTS_BEFORE_PINS` | 3,635 | 1,646 |
 | `REFS_UNFENCED` | 3,261 | 4 |
 | `SWEEP_ON_FLAG` | 2 catches in 5,000 | 18 in 5,000 |
-| The other eleven | under 1,000 | |
+| The other twelve | under 1,000 | |
 
 These need three operations on the same thing, each held at one particular step. So we added two
 short races, and left the long stories as they were. In a race each node does one thing, all begin at
