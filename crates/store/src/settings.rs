@@ -20,6 +20,8 @@ pub struct Settings {
     pub read_ahead_bytes: u64,
     /// Memory for chunks that are being fetched and decoded.
     pub read_memory_bytes: u64,
+    /// How much readers may ask of the object store at once. The rest waits, the most pressing first.
+    pub read_depth_bytes: u64,
     /// Memory for all uploads together.
     pub upload_memory_bytes: u64,
     /// Where packs fill when that is short.
@@ -46,6 +48,7 @@ impl Default for Settings {
             disk_cache: None,
             read_ahead_bytes: 32 * MIB,
             read_memory_bytes: 256 * MIB,
+            read_depth_bytes: u64::MAX,
             upload_memory_bytes: 4096 * MIB,
             spool_directory: std::env::temp_dir(),
             upload_disk_bytes: 16384 * MIB,

@@ -14,6 +14,9 @@ use tokio::time::Instant;
 const NANOSECONDS_PER_BYTE: u64 = 8;
 /// How far a long read looks ahead, and how much of its own lateness it may hold against others.
 const HORIZON: Duration = Duration::from_secs(1);
+/// However late a read is, it gives way for this part of its time. Otherwise, when there is too much
+/// to do, each late read would make the next one late too.
+const LEAST_WAIT_DIVISOR: u32 = 8;
 /// A read that had the store to itself must not stand still for long when others come.
 const LONGEST_LEAD: Duration = Duration::from_millis(500);
 
@@ -38,7 +41,8 @@ impl Timetable {
 
     /// When the bytes at `offset` should have been fetched.
     pub(super) fn due_at(&self, offset: u64) -> Instant {
-        self.due + self.time_to(self.remaining.end).min(self.time_to(offset) + HORIZON)
+        let span = self.time_to(self.remaining.end).min(self.time_to(offset) + HORIZON);
+        (self.due + span).max(Instant::now() + span / LEAST_WAIT_DIVISOR)
     }
 
     fn time_to(&self, offset: u64) -> Duration {
@@ -94,7 +98,7 @@ mod tests {
         assert_eq!(wait_ms(&long, 1000 * MB), 1500);
         tokio::time::advance(Duration::from_secs(60)).await;
         long.follow(1001 * MB);
-        assert_eq!(wait_ms(&long, 1002 * MB), 8);
+        assert_eq!(wait_ms(&long, 1002 * MB), 126);
     }
 
     #[tokio::test(start_paused = true)]

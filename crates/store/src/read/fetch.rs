@@ -16,7 +16,7 @@ use super::due::Due;
 use super::open::Route;
 use super::plan::Piece;
 use super::{OpenPack, Reading};
-use crate::{Error, Result, Store};
+use crate::{Error, Result, Settings, Store};
 
 /// A request costs an object store about as much as this many unwanted bytes in another.
 const LARGEST_GAP_BYTES: u64 = 512 << 10;
@@ -27,13 +27,16 @@ const CHUNKS_PER_TURN: usize = 8;
 pub(super) struct Fetching {
     /// By pack and number, so that one pack's damage fails no reader of another.
     flights: Flights<(Hash, u32), Error, Due>,
-    /// Counts the memory that they take, and so limits how much the object store is asked at once.
-    pub(super) gate: Gate,
+    memory: Gate,
+    /// What the object store has been asked for. A turn ends before decoding, which may wait for a core.
+    pub(super) depth: Gate,
 }
 
 impl Fetching {
-    pub(super) fn new(memory_bytes: u64) -> Self {
-        Self { flights: Flights::default(), gate: Gate::new(memory_bytes.max(1)) }
+    pub(super) fn new(settings: &Settings) -> Self {
+        let [memory, depth] =
+            [settings.read_memory_bytes, settings.read_depth_bytes].map(|it| Gate::new(it.max(1)));
+        Self { flights: Flights::default(), memory, depth }
     }
 }
 
@@ -102,10 +105,10 @@ impl Store {
             numbers.iter().map(|&n| u64::from(entries[n as usize].plain_bytes)).sum();
         self.0.metrics.missed_bytes.inc_by(plain_bytes);
         // The stored bytes and the decoded ones are in memory together.
-        let _turn = due.queue(|at| fetching.gate.enter(2 * plain_bytes, at)).await;
+        let _memory = due.queue(|at| fetching.memory.enter(2 * plain_bytes, at)).await;
 
         let fetched = self
-            .with_pack(pack.clone(), |pack, route| self.fetch(pack, numbers.clone(), route))
+            .with_pack(pack.clone(), |pack, route| self.fetch(pack, numbers.clone(), route, &due))
             .await;
         for (position, &number) in numbers.iter().enumerate() {
             let chunk =
@@ -126,14 +129,18 @@ impl Store {
         pack: Arc<OpenPack>,
         numbers: Arc<[u32]>,
         route: Route,
+        due: &Due,
     ) -> Result<Vec<Bytes>> {
         let places: Option<Vec<_>> = numbers.iter().map(|&number| stored(&pack, number)).collect();
         let places = places.ok_or(Error::Gone { pack: pack.hash })?;
         let range = places[0].start..places[places.len() - 1].end;
         let mut position = range.start;
+        let depth = &self.0.reading.fetching.depth;
+        let turn = due.queue(|at| depth.enter(range.end - range.start, at)).await;
         let span =
             Span { object: pack.object.clone(), object_bytes: pack.table.object_bytes(), range };
         let mut pieces = Pieces(self.fetch_span(&span, route).await?.into());
+        drop(turn);
         let mut chunks = Vec::with_capacity(numbers.len());
         for (&number, place) in numbers.iter().zip(places) {
             let entry = &pack.table.entries()[number as usize];

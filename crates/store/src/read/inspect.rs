@@ -81,8 +81,8 @@ impl Store {
     async fn read_run(&self, pack: Arc<OpenPack>, run: Range<usize>) -> Result<()> {
         let entries = pack.table.entries();
         let span = entries[run.start].stored.start..entries[run.end - 1].stored.end;
-        let (gate, due) = (&self.0.reading.fetching.gate, Instant::now() + DEFERENCE);
-        let turn = gate.enter(2 * (span.end - span.start), due).await;
+        let (depth, due) = (&self.0.reading.fetching.depth, Instant::now() + DEFERENCE);
+        let turn = depth.enter(span.end - span.start, due).await;
         let mut stored = self.objects().get(&pack.object, span).await?;
         drop(turn);
         background(move || {

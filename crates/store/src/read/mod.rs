@@ -61,7 +61,7 @@ impl Reading {
         Self {
             chunks: MemoryCache::new(settings.cache_bytes),
             packs: OpenPacks::new(settings.cache_bytes / 8),
-            fetching: Fetching::new(settings.read_memory_bytes),
+            fetching: Fetching::new(settings),
             streams: Arc::default(),
             waiting_room_bytes: settings.cache_bytes / 2,
             read_ahead_bytes: settings.read_ahead_bytes,

@@ -51,7 +51,7 @@ pub(super) fn make_room_for_files(count: u32) {
 /// they make sending cheaper, but a node that starts cold is late while they are first touched.
 pub(super) fn arrange_memory(limits: &Limits) {
     keep_freed_memory();
-    let arena_bytes = limits.cache_memory + limits.read_memory(true) + limits.upload_memory;
+    let arena_bytes = limits.cache_memory + limits.read_memory + limits.upload_memory;
     if let Err(error) = Buffer::reserve(arena_bytes) {
         tracing::warn!(%error, "cannot reserve memory for the cache, so reads will cost more");
     }

@@ -110,7 +110,13 @@ fn store_settings(settings: &Settings, engines: &Engines) -> Result<tessera_stor
         block_cache_bytes: limits.cache_memory / 100 * (100 - decoded_percent),
         disk_cache: disk.transpose().context("cannot make the disk cache; try --cache-disk 0")?,
         read_ahead_bytes: limits.read_ahead,
-        read_memory_bytes: limits.read_memory(engines.has_cells()),
+        read_memory_bytes: limits.read_memory,
+        // That keeps one disk busy. A cell has many, and a frozen one must not hold up the others.
+        read_depth_bytes: limits.read_depth.unwrap_or(if engines.has_cells() {
+            u64::MAX
+        } else {
+            16 << 20
+        }),
         upload_memory_bytes: limits.upload_memory,
         rewrite_percent: limits.rewrite_percent,
         inspect_reused: limits.inspect_reused.unwrap_or(!engines.has_cells()),

@@ -122,10 +122,14 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_READ_AHEAD", value_name = "SIZE", default_value = "6MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) read_ahead: u64,
-    /// Memory for chunks that are being fetched and decoded. Beyond it fetches wait, and short reads
-    /// go first [default: 256MiB, or 48MiB with a directory]
-    #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE", value_parser = parse_bytes)]
-    pub(crate) read_memory: Option<u64>,
+    /// Memory for chunks that are being fetched and decoded
+    #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE", default_value = "256MiB")]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) read_memory: u64,
+    /// How much readers may ask of the object store at once. The rest waits, and short reads go
+    /// first [default: 16MiB with a directory, and otherwise whatever there is memory for]
+    #[arg(long, env = "TESSERA_READ_DEPTH", value_name = "SIZE", value_parser = parse_bytes)]
+    pub(crate) read_depth: Option<u64>,
     /// The most connections that are served at once. A stalled download holds about 400 KiB
     #[arg(long, env = "TESSERA_MAX_CONNECTIONS", value_name = "COUNT", default_value = "50000")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -154,13 +158,6 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_PATIENCE", value_name = "TIME", default_value = "2m")]
     #[arg(value_parser = parse_duration)]
     pub(crate) patience: Duration,
-}
-
-impl Limits {
-    /// One disk is kept busy by far less than a cell is, and any more would only queue there.
-    pub(crate) fn read_memory(&self, has_cells: bool) -> u64 {
-        self.read_memory.unwrap_or(if has_cells { 256 << 20 } else { 48 << 20 })
-    }
 }
 
 #[derive(Clone, Debug, clap::Args)]
