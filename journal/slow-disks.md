@@ -34,3 +34,10 @@ That showed the rest. At 40 ms, some busy repositories had not switched after fi
 With both, the last of seven switched 55 s after the nodes started (one run). They were not measured
 apart. A queue of file locks would be fairer, but a process that froze while it waited would stop all
 the others, so it was not built.
+
+## One more test that assumed a speed
+
+A torture run fails if no collection finished under load. On the cluster one takes 5 to 7 s, and a node
+is struck every few seconds. In one of eight runs on a busy machine (seed 2472041493) none finished,
+though no promise was broken; the others had 3 to 28. Such a run now keeps its load on, with the faults
+healed, until one has. It still fails if none does in six more stints.

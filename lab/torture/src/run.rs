@@ -16,6 +16,9 @@ use crate::report::Report;
 use crate::stage::{Role, Stage, sandbox};
 use crate::workload::{Load, Shape};
 
+/// On the cluster a collection takes longer than the gap between two faults, so by chance none may end.
+const MAX_EXTRA_ROUNDS: u64 = 3;
+
 /// What to torture, and how.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -97,7 +100,17 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
 
     eprintln!("load and faults for {}", humantime::format_duration(shape.duration));
     let faults = nemesis.run(shape.seed, Instant::now() + shape.duration);
-    let ((), repaired) = tokio::join!(load.run(shape, teams, &operators), faults);
+    let round =
+        |round| teams.iter().map(|team| team.iter().map(|it| it.again(round)).collect()).collect();
+    let ((), repaired) = tokio::join!(load.run(shape, round(0), &operators), faults);
+    for number in 1..=MAX_EXTRA_ROUNDS {
+        if operators.collected().1 > 0 || repaired.is_err() {
+            break;
+        }
+        eprintln!("faults let no collection finish a sweep, so the load goes on without them");
+        let shape = Shape { duration: 2 * shape.stint, ..shape.clone() };
+        load.run(&shape, round(number), &operators).await;
+    }
     recorder.flush()?;
     let (collections, sweeps) = operators.collected();
     let mut switches = 0;

@@ -126,6 +126,14 @@ pub struct Assignment {
     seed: u64,
 }
 
+impl Assignment {
+    /// The same repository, for clients who will do other things to it.
+    pub(crate) fn again(&self, round: u64) -> Self {
+        let (name, traits, notes) = (self.name.clone(), self.traits.clone(), self.notes.clone());
+        Self { name, traits, notes, seed: self.seed.wrapping_add(round) }
+    }
+}
+
 impl Load {
     /// Asks every gateway who the two users are.
     pub async fn connect(access: Access, recorder: Arc<Recorder>) -> Result<Arc<Self>> {
