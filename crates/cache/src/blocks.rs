@@ -113,7 +113,8 @@ impl BlockCache {
                 Promised::Here(block)
             }
             None => {
-                flights.join((object, number), memory, &(object, number), || missing.push(number))
+                let id = (object, number);
+                flights.join(id, memory, &id, || missing.push(number), |()| {})
             }
         };
         let promised: Vec<_> = span.blocks().map(promise).collect();

@@ -31,16 +31,16 @@ impl<E: Clone> Promised<E> {
     }
 }
 
-/// The fetches that feed one cache.
-pub struct Flights<F, E>(Mutex<HashMap<F, Arrival<E>>>);
+/// The fetches that feed one cache. Each has a note, `N`, from its maker to those who join it.
+pub struct Flights<F, E, N = ()>(Mutex<HashMap<F, (Arrival<E>, N)>>);
 
-impl<F, E> Default for Flights<F, E> {
+impl<F, E, N> Default for Flights<F, E, N> {
     fn default() -> Self {
         Self(Mutex::default())
     }
 }
 
-impl<F: Eq + Hash, E> Flights<F, E> {
+impl<F: Eq + Hash, E, N> Flights<F, E, N> {
     /// Joins the flight that brings `key`, which the cache has just been seen to lack.
     ///
     /// If there is none it calls `begin`, and the caller must then [land](Self::land) one.
@@ -49,14 +49,18 @@ impl<F: Eq + Hash, E> Flights<F, E> {
         flight: F,
         cache: &MemoryCache<K>,
         key: &K,
-        begin: impl FnOnce(),
+        begin: impl FnOnce() -> N,
+        joined: impl FnOnce(&N),
     ) -> Promised<E> {
         match self.0.lock().entry(flight) {
-            Entry::Occupied(flight) => Promised::Coming(flight.get().clone()),
+            Entry::Occupied(flight) => {
+                let (arrival, note) = flight.get();
+                joined(note);
+                Promised::Coming(arrival.clone())
+            }
             // It may have landed just now.
             Entry::Vacant(flight) => cache.peek(key).map(Promised::Here).unwrap_or_else(|| {
-                begin();
-                Promised::Coming(flight.insert(Arrival::default()).clone())
+                Promised::Coming(flight.insert((Arrival::default(), begin())).0.clone())
             }),
         }
     }
@@ -72,7 +76,7 @@ impl<F: Eq + Hash, E> Flights<F, E> {
         if let Ok(bytes) = &fetched {
             cache.insert(key, bytes.clone());
         }
-        let arrival = self.0.lock().remove(flight).expect("only its landing ends a flight");
+        let (arrival, _) = self.0.lock().remove(flight).expect("only its landing ends a flight");
         arrival.set(fetched).ok();
     }
 }

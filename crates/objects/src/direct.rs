@@ -5,8 +5,10 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
+use std::time::Duration;
 
-use tessera_runtime::Buffer;
+use tessera_runtime::{Buffer, Gate, Turn};
+use tokio::time::Instant;
 
 use crate::Payload;
 
@@ -15,6 +17,26 @@ const SECTOR_BYTES: usize = 4096;
 const STEP_BYTES: usize = 4 << 20;
 /// Manifests are smaller, and are read back at once.
 const LEAST_DIRECT_BYTES: usize = 256 << 10;
+/// So many keep a disk busy. More would only make reads and commits wait behind them.
+const STEPS_AT_ONCE: usize = 2;
+
+/// The direct writes that wait for one disk.
+pub(crate) struct Queue(Gate);
+
+impl Queue {
+    pub(crate) fn new() -> Self {
+        Self(Gate::new((STEPS_AT_ONCE * STEP_BYTES) as u64))
+    }
+
+    /// A short write passes long ones that came a little before it. A cached one needs no turn.
+    pub(crate) async fn enter(&self, bytes: usize) -> Option<Turn> {
+        if bytes < LEAST_DIRECT_BYTES {
+            return None;
+        }
+        let due = Instant::now() + Duration::from_nanos(bytes as u64);
+        Some(self.0.enter(bytes.min(STEP_BYTES) as u64, due).await)
+    }
+}
 
 /// Writes `payload` to an empty file. The caller must still sync it.
 pub(crate) fn write(file: &mut File, payload: &Payload) -> io::Result<()> {

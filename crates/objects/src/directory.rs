@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tessera_runtime::{Buffer, compute, fault, random};
+use tessera_runtime::{Buffer, Turn, compute, fault, random};
 
 use crate::bucket::check_name;
 use crate::{Bucket, Error, Payload, Result, direct};
@@ -35,6 +35,7 @@ struct Directory {
     _staging_lock: File,
     /// Folders known to be durable. That one exists is not enough: its maker may not have synced.
     durable_folders: Mutex<HashSet<PathBuf>>,
+    writes: direct::Queue,
 }
 
 impl DirectoryBucket {
@@ -64,7 +65,8 @@ impl DirectoryBucket {
 #[async_trait]
 impl Bucket for DirectoryBucket {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
-        self.with_file(name, move |directory, path| directory.put(path, &payload)).await
+        let turn = self.0.writes.enter(payload.content_length()).await;
+        self.with_file(name, move |directory, path| directory.put(path, &payload, turn)).await
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
@@ -113,16 +115,17 @@ impl Directory {
         let lock = File::open(&staging)?;
         lock.lock()?;
         let durable_folders = Mutex::new(HashSet::from([root.clone()]));
-        Ok(Self { root, staging, _staging_lock: lock, durable_folders })
+        Ok(Self { root, staging, _staging_lock: lock, durable_folders, writes: direct::Queue::new() })
     }
 
-    fn put(&self, path: &Path, payload: &Payload) -> io::Result<()> {
+    fn put(&self, path: &Path, payload: &Payload, turn: Option<Turn>) -> io::Result<()> {
         let folder = path.parent().expect("objects lie within the root");
         self.make_folder(folder)?;
         let aside = self.staging.join(format!("{:032x}", random::<u128>()));
         let durably = !fault::planted("BUG_SKIP_FSYNC");
         let stored = File::create_new(&aside).and_then(|mut file| {
             direct::write(&mut file, payload)?;
+            drop(turn);
             if durably {
                 file.sync_data()?;
             }
@@ -151,6 +154,9 @@ fn sync_folder(folder: &Path) -> io::Result<()> {
 
 fn read_range(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
     let file = File::open(path)?;
+    // Our readers read ahead for themselves. The kernel would add megabytes that nobody queued for.
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random).ok();
     let size = file.metadata()?.len();
     let (start, end) = (range.start.min(size), range.end.min(size));
     let mut buffer = Buffer::new((end - start) as usize);

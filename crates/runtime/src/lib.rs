@@ -6,6 +6,7 @@
 mod buffer;
 mod clock;
 mod error;
+mod gate;
 mod patience;
 mod pool;
 mod threads;
@@ -17,6 +18,7 @@ pub mod simulation;
 pub use buffer::Buffer;
 pub use clock::Timestamp;
 pub use error::ErrorKind;
+pub use gate::{Gate, Turn};
 pub use patience::patiently;
 pub use pool::{Pool, Share};
 pub use threads::{background, background_threads, compute, set_background_niceness};

@@ -3,8 +3,9 @@
 //! Any number of nodes may run one, and any may vanish at any moment. Nothing that a job has
 //! stored is done again by whoever takes it next.
 //!
-//! `queue` holds the jobs, `board` says where, and `search` picks one. `demand` puts first what users
-//! are pulling. `pace` keeps to the operator's limit, and `courtesy` gives way to users below it.
+//! `queue` holds the jobs, `board` says where, and `search` picks one for which there is `room`.
+//! `demand` puts first what users are pulling. `pace` keeps to the operator's limit, and `courtesy`
+//! gives way to users below it.
 
 mod board;
 mod courtesy;
@@ -12,6 +13,7 @@ mod demand;
 mod enrol;
 mod pace;
 mod queue;
+mod room;
 mod search;
 mod strands;
 
@@ -32,13 +34,12 @@ use crate::switch::Left;
 use crate::{Error, Migration, Result};
 use board::Notice;
 use queue::LONGEST_DELAY;
-use search::{Room, Search};
+use room::Room;
+use search::Search;
 
 /// How many repositories are queued side by side.
 pub(crate) const QUEUED_AT_ONCE: usize = 64;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
-/// For so many ordinary jobs, a worker has room for one more that is in demand.
-const JOBS_PER_SPARE: usize = 4;
 /// A failed job is put off for this long, doubled with each failure in a row.
 const FIRST_DELAY: Duration = Duration::from_millis(250);
 /// How many failures in a row make a passing fault worth an operator's attention.
@@ -70,15 +71,10 @@ impl Migration {
         // Strands are long and use a core, so a worker adds one only when the others have had time to.
         let mut next_strand_at = Instant::now();
         loop {
-            let room = Room {
-                for_any: jobs.len() < self.settings.jobs,
-                for_strands: next_strand_at <= Instant::now(),
-            };
+            let room = Room::beside(tasks.values(), self.settings.jobs, next_strand_at);
             let running =
                 |account: &str| tasks.values().filter(|it| it.account() == account).count();
-            if jobs.len() < self.settings.jobs + self.settings.jobs.div_ceil(JOBS_PER_SPARE)
-                && let Some((key, seen)) = search.next(room, running).await
-            {
+            if let Some((key, seen)) = search.next(room, running).await {
                 let (migration, task) = (self.clone(), seen.value.task.clone());
                 let job = jobs.spawn(async move {
                     if let Ok(Some(lease)) = migration.take(key, seen).await {
@@ -92,8 +88,8 @@ impl Migration {
                 self.wants_work.store(false, Ordering::Relaxed);
                 continue;
             }
-            self.wants_work.store(room.for_any && search.is_work_scarce(), Ordering::Relaxed);
-            let pause = match search.is_making_way && room.for_any {
+            self.wants_work.store(room.is_ample() && search.is_work_scarce(), Ordering::Relaxed);
+            let pause = match search.is_making_way && room.is_ample() {
                 true => SHORTEST_PAUSE,
                 false => self.poll_interval().mul_f64(0.75 + random::<f64>() / 2.0),
             };
@@ -106,7 +102,7 @@ impl Migration {
                     }
                 }
                 () = self.news.notified() => {}
-                () = sleep_until(next_strand_at), if !room.for_strands => {}
+                () = sleep_until(next_strand_at), if room.is_too_soon => {}
                 () = sleep(pause) => {}
             }
         }

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use super::Job;
 use super::board::{Notice, PAGE_NOTICES};
+use super::room::Room;
 use crate::control::HOME;
 use crate::{Migration, Result};
 
@@ -32,14 +33,6 @@ const SURVEY_LIFETIME: Duration = Duration::from_secs(1);
 type Found = (Key<Job>, Versioned<Job>);
 /// A partition's jobs, or those of one repository in it.
 type Queue = (Partition, Option<RepositoryName>);
-
-/// What a worker could take on now.
-#[derive(Clone, Copy)]
-pub(super) struct Room {
-    /// If not, it takes only jobs in demand.
-    pub(super) for_any: bool,
-    pub(super) for_strands: bool,
-}
 
 pub(super) struct Search<'a> {
     migration: &'a Migration,
@@ -76,12 +69,10 @@ impl<'a> Search<'a> {
         room: Room,
         running: impl Fn(&str) -> usize,
     ) -> Option<Found> {
-        let fits = |job: &Job| {
-            (room.for_any || job.demand().is_some()) && (room.for_strands || !job.task.is_strand())
-        };
+        let fits = |job: &Job| room.fits(job);
         let age = self.surveyed_at.elapsed();
-        // A full worker looks only for demand, and no more often than an idle one.
-        let is_spent = match room.for_any {
+        // A worker that would turn some jobs down looks no more often than an idle one.
+        let is_spent = match room.is_ample() {
             true => !self.candidates.iter().any(|(_, job)| fits(&job.value)),
             false => age >= self.migration.poll_interval(),
         };
@@ -160,7 +151,7 @@ impl<'a> Search<'a> {
         let is_of_demand = |notice: &Versioned<Notice>| notice.value.in_demand.is_some();
         let mut notices = self.due_notices(None).await?;
         self.is_board_short = notices.len() < PAGE_NOTICES;
-        if !room.for_any {
+        if room.is_only_for_demand() {
             notices.retain(is_of_demand);
         } else if !self.is_board_short {
             let next = match self.board_cursor.take() {

@@ -1,6 +1,7 @@
 //! Gets chunks that the cache lacks: neighbours in one request, and each chunk once however many
 //! readers want it.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,9 +9,10 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use tessera_cache::{Flights, Promised, Span};
 use tessera_chunking::Hash;
-use tessera_runtime::Buffer;
-use tokio::sync::Semaphore;
+use tessera_runtime::{Buffer, Gate};
+use tokio::time::Instant;
 
+use super::due::Due;
 use super::open::Route;
 use super::plan::Piece;
 use super::{OpenPack, Reading};
@@ -24,19 +26,14 @@ const CHUNKS_PER_TURN: usize = 8;
 /// The fetches under way.
 pub(super) struct Fetching {
     /// By pack and number, so that one pack's damage fails no reader of another.
-    flights: Flights<(Hash, u32), Error>,
-    memory_kib: Semaphore,
-    capacity_kib: u64,
+    flights: Flights<(Hash, u32), Error, Due>,
+    /// Counts the memory that they take, and so limits how much the object store is asked at once.
+    pub(super) gate: Gate,
 }
 
 impl Fetching {
     pub(super) fn new(memory_bytes: u64) -> Self {
-        let capacity_kib = (memory_bytes >> 10).max(1);
-        Self {
-            flights: Flights::default(),
-            memory_kib: Semaphore::new(capacity_kib as usize),
-            capacity_kib,
-        }
+        Self { flights: Flights::default(), gate: Gate::new(memory_bytes.max(1)) }
     }
 }
 
@@ -63,14 +60,14 @@ impl Store {
         let length =
             entry.ok_or_else(|| Error::damaged(&pack.hash, "a chunk is missing"))?.plain_bytes;
         let piece = Piece { pack, number, within: 0..length as usize };
-        self.request(&[piece], Interest::New).chunks.remove(0).wait().await
+        self.request(&[piece], Interest::New, Instant::now()).chunks.remove(0).wait().await
     }
 
     /// Finds each piece's chunk in the cache or on its way, and starts fetching the rest.
-    pub(super) fn request(&self, pieces: &[Piece], interest: Interest) -> Requested {
+    pub(super) fn request(&self, pieces: &[Piece], interest: Interest, at: Instant) -> Requested {
         let reading = &self.0.reading;
         let mut missing: BTreeMap<Hash, (&Arc<OpenPack>, Vec<u32>)> = BTreeMap::new();
-        let mut chunks = Vec::with_capacity(pieces.len());
+        let (mut chunks, due) = (Vec::with_capacity(pieces.len()), LazyCell::new(|| Due::new(at)));
         for piece in pieces {
             let hash = &piece.entry().hash;
             let cached = match interest {
@@ -79,31 +76,33 @@ impl Store {
             };
             chunks.push(cached.map(Promised::Here).unwrap_or_else(|| {
                 let Piece { pack, number, .. } = piece;
-                let begin =
-                    || missing.entry(pack.hash).or_insert((pack, Vec::new())).1.push(*number);
-                reading.fetching.flights.join((pack.hash, *number), &reading.chunks, hash, begin)
+                let begin = || {
+                    missing.entry(pack.hash).or_insert((pack, Vec::new())).1.push(*number);
+                    due.clone()
+                };
+                let (flight, joined) = ((pack.hash, *number), |due: &Due| due.bring_forward(at));
+                reading.fetching.flights.join(flight, &reading.chunks, hash, begin, joined)
             }));
         }
         let began_fetch = !missing.is_empty();
         for (pack, mut numbers) in missing.into_values() {
             numbers.sort_unstable();
             for neighbours in neighbours(pack, &numbers) {
-                tokio::spawn(self.clone().deliver(pack.clone(), neighbours));
+                tokio::spawn(self.clone().deliver(pack.clone(), neighbours, due.clone()));
             }
         }
         Requested { chunks, began_fetch }
     }
 
     /// Fetches chunks, and hands them to the cache and to whoever waits for them.
-    async fn deliver(self, pack: Arc<OpenPack>, numbers: Arc<[u32]>) {
+    async fn deliver(self, pack: Arc<OpenPack>, numbers: Arc<[u32]>, due: Due) {
         let Reading { chunks: cache, fetching, .. } = &self.0.reading;
         let entries = pack.table.entries();
         let plain_bytes: u64 =
             numbers.iter().map(|&n| u64::from(entries[n as usize].plain_bytes)).sum();
         self.0.metrics.missed_bytes.inc_by(plain_bytes);
         // The stored bytes and the decoded ones are in memory together.
-        let needed_kib = ((2 * plain_bytes) >> 10).min(fetching.capacity_kib);
-        let _memory = fetching.memory_kib.acquire_many(needed_kib as u32).await;
+        let _turn = due.queue(|at| fetching.gate.enter(2 * plain_bytes, at)).await;
 
         let fetched = self
             .with_pack(pack.clone(), |pack, route| self.fetch(pack, numbers.clone(), route))

@@ -7,11 +7,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
 use tessera_formats::{ChunkSet, Table};
 use tessera_runtime::{ErrorKind, background};
+use tokio::time::Instant;
 
 use super::OpenPack;
 use crate::{Error, Result, Root, Store};
@@ -19,6 +21,8 @@ use crate::{Error, Result, Root, Store};
 /// About a megabyte, which is decoded while it is still in the processor's cache.
 const CHUNKS_PER_READ: usize = 16;
 const READS_AT_ONCE: usize = 4;
+/// How far these reads give way to those of a download that has just begun.
+const DEFERENCE: Duration = Duration::from_millis(50);
 
 impl Store {
     /// Inspects chunks, and records any damage that it finds. Returns whether there was none.
@@ -77,7 +81,10 @@ impl Store {
     async fn read_run(&self, pack: Arc<OpenPack>, run: Range<usize>) -> Result<()> {
         let entries = pack.table.entries();
         let span = entries[run.start].stored.start..entries[run.end - 1].stored.end;
+        let (gate, due) = (&self.0.reading.fetching.gate, Instant::now() + DEFERENCE);
+        let turn = gate.enter(2 * (span.end - span.start), due).await;
         let mut stored = self.objects().get(&pack.object, span).await?;
+        drop(turn);
         background(move || {
             let mut plain = vec![0; MAX_CHUNK_BYTES];
             pack.table.entries()[run].iter().try_for_each(|entry| {

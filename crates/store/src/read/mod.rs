@@ -4,12 +4,13 @@
 //! was decoded, at the place that the manifest and the pack's table give it.
 //!
 //! A manifest names packs and chunk numbers, so there is no chunk index to ask. `plan` turns a
-//! range into pieces of chunks, `fetch` gets the chunks that the cache lacks, and `ahead` decides
-//! how early. A stream holds one small batch and reads ahead only into the cache, so a slow reader
-//! costs little memory.
+//! range into pieces of chunks, `fetch` gets the chunks that the cache lacks, `ahead` decides how
+//! early, and `due` in what order. A stream holds one small batch and reads ahead only into the cache,
+//! so a slow reader costs little memory.
 
 mod ahead;
 mod ceiling;
+mod due;
 mod fetch;
 mod inspect;
 mod open;
@@ -30,6 +31,7 @@ use tessera_formats::{Index, Page};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::ahead::ReadAhead;
+use self::due::Timetable;
 use self::fetch::{Fetching, Interest};
 pub(crate) use self::open::OpenPack;
 use self::open::OpenPacks;
@@ -86,6 +88,7 @@ impl Store {
             _counted: streams.clone(),
             manifest: root.manifest.clone(),
             ahead: ReadAhead::new(range.clone(), share_bytes, *read_ahead_bytes),
+            timetable: Timetable::new(range.start),
             planning: VecDeque::new(),
             remaining: range,
         };
@@ -132,6 +135,7 @@ struct Reader {
     manifest: Manifest,
     remaining: Range<u64>,
     ahead: ReadAhead,
+    timetable: Timetable,
     /// Prefetches that are still loading tables, by the offset at which they start.
     planning: VecDeque<(u64, AbortOnDropHandle<()>)>,
 }
@@ -142,6 +146,7 @@ impl Reader {
         if start == end {
             return Ok(None);
         }
+        self.timetable.follow(start);
         // A read that is one batch looks for its chunks only once.
         let is_short = self.ahead.is_needless(start..end);
         while !is_short && let Some(step) = self.ahead.next(start) {
@@ -162,8 +167,8 @@ impl Reader {
             (end - batch.end).min((last.entry().plain_bytes as usize - last.within.end) as u64);
         last.within.end += rest as usize;
         let batch = start..batch.end + rest;
-        let requested =
-            self.store.request(&pieces, if is_short { Interest::New } else { Interest::Counted });
+        let interest = if is_short { Interest::New } else { Interest::Counted };
+        let requested = self.store.request(&pieces, interest, self.timetable.due_at(start));
         if requested.began_fetch {
             self.ahead.was_too_early(batch.end);
         }
@@ -190,9 +195,10 @@ impl Reader {
     /// Starts to bring a range into the cache. Any error is met again by the batch that needs it.
     fn prefetch(&self, range: Range<u64>) -> Option<AbortOnDropHandle<()>> {
         let (store, manifest) = (self.store.clone(), self.manifest.clone());
+        let due = self.timetable.due_at(range.start);
         let mut prefetch = Box::pin(async move {
             if let Ok(pieces) = store.plan(&manifest, range).await {
-                store.request(&pieces, Interest::New);
+                store.request(&pieces, Interest::New, due);
             }
         });
         // With the tables at hand there is nothing to wait for, and a task would be wasted.

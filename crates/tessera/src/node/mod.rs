@@ -28,6 +28,7 @@ use crate::settings::{ADMIN_TOKEN_FILE, Settings, secret};
 pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     start_logging(&settings.logging)?;
     raise_file_limit();
+    process::make_room_for_files(settings.limits.max_connections);
     process::arrange_memory(&settings.limits);
     tessera_runtime::set_background_niceness(settings.limits.upload_niceness);
     let (network, data) = (&settings.network, &settings.data);

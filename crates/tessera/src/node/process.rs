@@ -36,6 +36,14 @@ pub(crate) fn raise_file_limit() {
     }
 }
 
+/// Grows the kernel's table of open files now. Each time that it doubles under load, every thread
+/// that opens a file or accepts a connection stands still for tens of milliseconds.
+pub(super) fn make_room_for_files(count: u32) {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let highest = limit.min(count.into()).saturating_sub(1).try_into().unwrap_or(i32::MAX);
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest).ok();
+}
+
 /// Makes the arena for bytes that are cached, fetched or packed, and declines huge pages.
 ///
 /// The allocator gives each thread a stretch of memory for each size. With huge pages, one value
@@ -43,9 +51,8 @@ pub(crate) fn raise_file_limit() {
 /// they make sending cheaper, but a node that starts cold is late while they are first touched.
 pub(super) fn arrange_memory(limits: &Limits) {
     keep_freed_memory();
-    if let Err(error) =
-        Buffer::reserve(limits.cache_memory + limits.read_memory + limits.upload_memory)
-    {
+    let arena_bytes = limits.cache_memory + limits.read_memory(true) + limits.upload_memory;
+    if let Err(error) = Buffer::reserve(arena_bytes) {
         tracing::warn!(%error, "cannot reserve memory for the cache, so reads will cost more");
     }
     #[cfg(target_os = "linux")]

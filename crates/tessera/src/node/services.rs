@@ -109,13 +109,8 @@ fn store_settings(settings: &Settings, engines: &Engines) -> Result<tessera_stor
         cache_bytes,
         block_cache_bytes: limits.cache_memory / 100 * (100 - decoded_percent),
         disk_cache: disk.transpose().context("cannot make the disk cache; try --cache-disk 0")?,
-        // What is read ahead waits in the same queue as other people's small reads.
-        read_ahead_bytes: limits.read_ahead.unwrap_or(if engines.has_cells() {
-            6 << 20
-        } else {
-            3 << 20
-        }),
-        read_memory_bytes: limits.read_memory,
+        read_ahead_bytes: limits.read_ahead,
+        read_memory_bytes: limits.read_memory(engines.has_cells()),
         upload_memory_bytes: limits.upload_memory,
         rewrite_percent: limits.rewrite_percent,
         inspect_reused: limits.inspect_reused.unwrap_or(!engines.has_cells()),

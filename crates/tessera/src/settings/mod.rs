@@ -117,14 +117,15 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_CACHE_DISK", value_name = "SIZE", default_value = "0")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) cache_disk: u64,
-    /// How far ahead any download may fetch; small reads queue behind that. A long one goes further,
-    /// to 32MiB at most, while that makes it faster [default: 6MiB, or 3MiB with a directory]
-    #[arg(long, env = "TESSERA_READ_AHEAD", value_name = "SIZE", value_parser = parse_bytes)]
-    pub(crate) read_ahead: Option<u64>,
-    /// Memory for chunks that are being fetched and decoded
-    #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE", default_value = "256MiB")]
+    /// How far ahead any download may fetch. A long one goes further, to 32MiB at most, while that
+    /// makes it faster
+    #[arg(long, env = "TESSERA_READ_AHEAD", value_name = "SIZE", default_value = "6MiB")]
     #[arg(value_parser = parse_bytes)]
-    pub(crate) read_memory: u64,
+    pub(crate) read_ahead: u64,
+    /// Memory for chunks that are being fetched and decoded. Beyond it fetches wait, and short reads
+    /// go first [default: 256MiB, or 48MiB with a directory]
+    #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE", value_parser = parse_bytes)]
+    pub(crate) read_memory: Option<u64>,
     /// The most connections that are served at once. A stalled download holds about 400 KiB
     #[arg(long, env = "TESSERA_MAX_CONNECTIONS", value_name = "COUNT", default_value = "50000")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -155,6 +156,13 @@ pub(crate) struct Limits {
     pub(crate) patience: Duration,
 }
 
+impl Limits {
+    /// One disk is kept busy by far less than a cell is, and any more would only queue there.
+    pub(crate) fn read_memory(&self, has_cells: bool) -> u64 {
+        self.read_memory.unwrap_or(if has_cells { 256 << 20 } else { 48 << 20 })
+    }
+}
+
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Migration")]
 pub(crate) struct Migration {
@@ -172,7 +180,7 @@ pub(crate) struct Migration {
     #[arg(long, env = "TESSERA_LEGACY_TOKEN_LIFETIME", value_name = "TIME", default_value = "30s")]
     #[arg(value_parser = parse_duration)]
     pub(crate) legacy_token_lifetime: Duration,
-    /// How many repositories or files a worker migrates at once
+    /// How many large files a worker copies at once, and how many repositories it imports besides
     #[arg(long, env = "TESSERA_MIGRATION_JOBS", value_name = "COUNT", default_value = "16")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     pub(crate) migration_jobs: u16,
