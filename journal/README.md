@@ -16,7 +16,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Serving | [Reading](reading.md) | That slow readers were nearly free, and that more read-ahead is better. |
 | | [Sending](sending.md) | That the copy was worth removing, and that huge pages are free. |
 | | [The cache](cache.md) | That one hop must beat two. |
-| | [A cold node's first second](cold-start.md) | That changes which are each cheaper add up to a faster node. |
+| | [A cold node's first second](cold-start.md) | That cheaper changes add up to a faster node, and that a full disk should be shared fairly. |
 | | [Writing](writing.md) | That an upload may keep its memory while its sender dawdles. |
 | | [What a written byte costs](written-bytes.md) | That hashing two files at once would gain most. |
 | | [Clients' stale caches](stale-caches.md) | That nothing we send can make a client wait past its ten seconds. |

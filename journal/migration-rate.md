@@ -61,5 +61,21 @@ all on three cores of a busy machine. The p99 of all pulls with migration, over 
 
 **It is missed when there are no spare cores, and probably by more than before.** Each p99 rests on about four pulls.
 A migration that makes up for lost time presses hardest just after the node was busiest. Fewer turns at the legacy
-hub (`courtesy.rs`) hardly slow it, since a turn lasts only while a piece is awaited. Next we would forgo the arrears
-while users suffer.
+hub (`courtesy.rs`) hardly slow it, since a turn lasts only while a piece is awaited.
+
+## Two ways to give way more
+
+The same measurement with `--pairs 2`, so on twice as many pulls, after [the work on a cold node](cold-start.md). Nine
+ran at once, each on three cores of its own and with its data in memory, so this is about processors alone.
+
+| With migration, over without | All pulls | Ranges of what had switched |
+|---|---|---|
+| **As it is** (`190219e`) | 1.32, 1.00, 1.26 | 1.55, 1.37, 1.87 |
+| No arrears from before users last suffered (`67ef281`) | 1.35, 1.04, 1.55 | 2.07, 1.15, 1.16 |
+| The work of writing at niceness 19, not 5 | 1.31, 1.11, 1.27 | 1.47, 0.95, 0.73 |
+
+**Neither helps the p99 of all pulls, which is at the target or just over it.** The arrears were another wrong guess,
+and are back. Niceness 19 does seem to spare short reads, but on a full node it would leave pushes almost nothing, so
+it is a setting (`upload_niceness`) and not the default. That p99 belongs to the longest files, which use whatever the
+cores have left. The legacy stand-in makes up every migrated byte on those same cores, and no priority of ours governs
+it. Next we would move it to others, to see how much of the rest is ours.
