@@ -39,5 +39,6 @@ the others, so it was not built.
 
 A torture run fails if no collection finished under load. On the cluster one takes 5 to 7 s, and a node
 is struck every few seconds. In one of eight runs on a busy machine (seed 2472041493) none finished,
-though no promise was broken; the others had 3 to 28. Such a run now keeps its load on, with the faults
-healed, until one has. It still fails if none does in six more stints.
+though no promise was broken; the others had 3 to 28. Such a run now goes on, with load and faults,
+for as long again. It fails if no sweep has finished after three such rounds. Going on without faults was tried
+first, and rejected in review: a collector that never got through under faults would have passed.

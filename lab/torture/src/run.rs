@@ -17,7 +17,8 @@ use crate::stage::{Role, Stage, sandbox};
 use crate::workload::{Load, Shape};
 
 /// On the cluster a collection takes longer than the gap between two faults, so by chance none may end.
-const MAX_EXTRA_ROUNDS: u64 = 3;
+/// Load and faults then go on for as long again.
+const MAX_ROUNDS: u64 = 3;
 
 /// What to torture, and how.
 #[derive(Clone, Debug, clap::Args)]
@@ -99,17 +100,16 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
     let teams = load.prepare(shape, &stage.legacy_url).await?;
 
     eprintln!("load and faults for {}", humantime::format_duration(shape.duration));
-    let faults = nemesis.run(shape.seed, Instant::now() + shape.duration);
-    let round =
-        |round| teams.iter().map(|team| team.iter().map(|it| it.again(round)).collect()).collect();
-    let ((), repaired) = tokio::join!(load.run(shape, round(0), &operators), faults);
-    for number in 1..=MAX_EXTRA_ROUNDS {
-        if operators.collected().1 > 0 || repaired.is_err() {
+    let mut repaired = Ok(());
+    for round in 0..MAX_ROUNDS {
+        let teams = teams.iter().map(|team| team.iter().map(|it| it.again(round)).collect());
+        let faults = nemesis.run(shape.seed.wrapping_add(round), Instant::now() + shape.duration);
+        ((), repaired) = tokio::join!(load.run(shape, teams.collect(), &operators), faults);
+        let (_, sweeps) = operators.collected();
+        if sweeps > 0 || repaired.is_err() {
             break;
         }
-        eprintln!("faults let no collection finish a sweep, so the load goes on without them");
-        let shape = Shape { duration: 2 * shape.stint, ..shape.clone() };
-        load.run(&shape, round(number), &operators).await;
+        eprintln!("no collection has finished a sweep yet");
     }
     recorder.flush()?;
     let (collections, sweeps) = operators.collected();

@@ -7,6 +7,7 @@ mod plan;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -41,6 +42,8 @@ pub(crate) struct Nemesis<'a> {
     damaged_us: Mutex<BTreeMap<String, u64>>,
     /// A blackout holds this alone.
     turn: RwLock<()>,
+    /// The storage daemon whose disk was damaged first, in any round.
+    bad_osd: OnceLock<String>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -78,6 +81,7 @@ impl<'a> Nemesis<'a> {
             network: None,
             disks: BTreeMap::new(),
             damaged_us: Mutex::default(),
+            bad_osd: OnceLock::new(),
             turn: RwLock::new(()),
         };
         if nemesis.kinds.iter().any(|kind| kind.needs_own_disks()) {
@@ -125,7 +129,10 @@ impl<'a> Nemesis<'a> {
             }
             tokio::time::sleep_until(rested).await;
             let member = match bad_osd {
-                Some(osd) if role == Role::Osd && kind.damages_a_disk() => osd,
+                Some(osd) if role == Role::Osd && kind.damages_a_disk() => {
+                    let bad = self.bad_osd.get_or_init(|| osd.name.clone());
+                    self.stage.members.iter().find(|it| it.name == *bad).expect("it is a member")
+                }
                 _ => *self.stage.with_role(role).choose(&mut random).expect("the role is present"),
             };
             self.inflict(kind, member, &mut random).await?;
