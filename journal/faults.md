@@ -70,6 +70,19 @@ error, and `huggingface_hub` does not send that request again. So the switch now
 The same went for two requests whose repository was deleted under them, and which got a 403 and a 400
 where a 404 was due. Only separate machines showed those: one in 200,000 operations, and one in 1.7 million.
 
-The last run found a third of that family, which is [still open](../docs/faults.md#results) and has no
-excuse either. All three need a deletion to land between two steps of another request.
-The workload deletes few repositories, so there may be more.
+A later run found a third of that family, which had no excuse either. All three need a deletion to land
+between two steps of another request, and [one rule](overtaken.md) now covers them.
+
+## The second check
+
+The workload had deleted few repositories: 119 in a run on 30 machines. Two flags now make that commoner, and
+an upload that fails without a fault is no longer excused by a deletion. Neither found anything.
+
+What was there already found two things. The first run with faults would not start: a change made for speed crashed both
+programs under the library that makes clocks jump. And one frozen gateway met a race that had been written down
+as "never seen" an hour before ([seed 9611](../docs/faults.md#results)). That took 36,000 operations on one machine,
+and 955,000 on 30 did not show it: it needs a long pause in the right place, not many requests.
+
+The count of switches had flattered us. It included repositories that were born switched, which is what a deleted
+one is when it is made again: one run printed 103, and its logs showed 4. So more deletions mean fewer switches
+under load, and the runs that delete most were added to the others, not put in their place.

@@ -53,6 +53,7 @@ requests. Both of the answers above were among them. Now none does, with the sec
   switch saw.
 - Before `migrate start`, the files of an overtaken upload may land in the next repository of that
   name. The legacy hub takes them by name.
-- By reading, and never seen: a forwarded commit that was read, and whose branch is then deleted and
-  whose repository switches before its gateway looks, is taken for one that the switch missed.
+- A forwarded commit that was read, and whose branch is then deleted and whose repository switches
+  before its gateway looks, is taken for one that the switch missed. This was found by reading, and
+  then [seen once](../docs/faults.md#results), with a gateway frozen for 10 s.
 - A duplicate whose source is deleted is refused, and leaves an empty repository.
