@@ -3,15 +3,17 @@
 //! Invariant (kept): a forwarded write is acknowledged only if one of these holds.
 //! - Any switch has yet to list it: after it landed, the repository was unsealed or its note stood.
 //! - The refs as they stood at the switch show its effect.
-//! - The incarnation that it was sent to has been deleted since, and so owes nothing.
+//! - The incarnation that it was sent to has been deleted since, and so owes nothing. So has its
+//!   branch, if the legacy hub and the refs at the switch agree on what is left.
 //!
 //! Invariant (fresh): the legacy hub's answer to a read is used only if the repository was unsealed
 //! after it. Authority is never cached, and a write whose outcome is unknown is never sent again.
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use tessera_catalog::{CommitId, Error as CatalogError, RefName, Repository, RepositoryName};
-use tessera_legacy::{self as legacy, Credential, Write};
+use tessera_legacy::{self as legacy, Credential, Write, all_pages};
 use tessera_runtime::{ErrorKind, fault};
 use tokio::time::{Instant, sleep};
 
@@ -174,6 +176,13 @@ impl Migration {
         if !creates && is_deleted.await? || saw? {
             return Ok(Forwarded::Done(commit));
         }
+        if let (Write::Commit(new), Some(commit)) = (write, commit) {
+            let branch = RefName::Branch(new.branch.clone());
+            // If that cannot be told, applying it anew at least loses nothing.
+            if self.went_with_its_branch(&switched, &branch, commit).await.unwrap_or(false) {
+                return Ok(Forwarded::Done(Some(commit)));
+            }
+        }
         self.metrics.missed_writes.inc();
         commit.map(Forwarded::Missed).ok_or(Error::CrossedTheSwitch)
     }
@@ -217,6 +226,32 @@ impl Migration {
                 }
             }
         })
+    }
+
+    /// Whether a commit that the switch did not see had landed, and was then deleted with its
+    /// branch. It may have been read meanwhile, so it must be neither refused nor made again.
+    ///
+    /// Only a deletion takes a commit off a legacy branch. But one that came after the listing has
+    /// had no effect here, so a branch that the switch saw must still be there.
+    async fn went_with_its_branch(
+        &self,
+        switched: &Repository,
+        branch: &RefName,
+        commit: CommitId,
+    ) -> Result<bool> {
+        let imported = self.imported_ref(switched.id, branch).await?.map(|head| head.commit);
+        let refs = self.legacy_refs(&switched.name).await?;
+        if let Some((_, head)) = refs.into_iter().find(|(name, _)| name == branch) {
+            let (name, head) = (&switched.name, head.to_string());
+            let mut log =
+                all_pages(|at| self.legacy.commits(&Credential::Operator, name, &head, at));
+            while let Some(found) = log.try_next().await? {
+                if found.id == commit || Some(found.id) == imported {
+                    return Ok(found.id != commit);
+                }
+            }
+        }
+        Ok(imported.is_none())
     }
 }
 

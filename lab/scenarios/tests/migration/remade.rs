@@ -81,6 +81,34 @@ async fn a_commit_that_the_switch_saw_is_not_applied_anew_to_a_later_incarnation
 }
 
 #[tokio::test]
+async fn a_commit_that_went_with_its_branch_is_neither_refused_nor_made_again() -> Result<()> {
+    for is_made_again in [false, true] {
+        let world = World::start().await?;
+        let model = world.old_model(ID).await?;
+        let others = world.direct(ID);
+        model.create_branch("side", "main").await?;
+        let landed = world.gateway.gates.close("write-after-forward")?;
+        let edits = [Edit::Inline(NOTE, b"buried")];
+        let (answer, seen) = tokio::join!(model.commit("side", &edits), async {
+            landed.reached().await?;
+            let seen = model.resolve("side", NOTE).await?.commit;
+            others.delete_branch("side").await?;
+            if is_made_again {
+                others.create_branch("side", "main").await?;
+            }
+            world.switch_all().await?;
+            let refs = model.refs().await?;
+            landed.open();
+            anyhow::Ok((seen, refs))
+        });
+        let (seen, refs) = seen?;
+        ensure!(answer.as_ref().is_ok_and(|commit| *commit == seen), "{answer:?}");
+        ensure!(model.refs().await? == refs, "it came back");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_branch_deleted_and_made_again_mid_conversion_is_the_new_one() -> Result<()> {
     let mut world = World::start().await?;
     let model = world.old_model(ID).await?;
