@@ -178,9 +178,11 @@ impl Migration {
         }
         if let (Write::Commit(new), Some(commit)) = (write, commit) {
             let branch = RefName::Branch(new.branch.clone());
-            // If that cannot be told, applying it anew at least loses nothing.
-            if self.went_with_its_branch(&switched, &branch, commit).await.unwrap_or(false) {
-                return Ok(Forwarded::Done(Some(commit)));
+            match patiently(|| self.went_with_its_branch(&switched, &branch, commit)).await {
+                Ok(true) => return Ok(Forwarded::Done(Some(commit))),
+                Err(error) if error.kind() == ErrorKind::Retry => return Err(error),
+                // The legacy hub no longer has the repository, so only applying it anew can keep it.
+                Ok(false) | Err(_) => {}
             }
         }
         self.metrics.missed_writes.inc();
