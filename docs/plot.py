@@ -5,9 +5,9 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 PANELS = {
-    "Late pulls, %, the worse protocol\n16 machines at 4 Gb/s": {
-        "baseline": [13.6, 15.1, 20.6],
-        "0.1.0": [1.3, 1.7, 5.1],
+    "On-time Gb/s\none embedded node": {
+        "baseline": [48.1, 48.1, 44.1],
+        "0.1.0": [52.4, 48.1, 52.4],
     },
     "GB for each processor second\nwarm 10 MiB ranges": {
         "nginx": [3.52, 3.57, 3.94],

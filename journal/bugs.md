@@ -54,4 +54,4 @@ test that would now fail without it. Add new ones at the end.
 | Where a sync took 40 ms, busy repositories did not switch in five minutes. | A planted bug went unnoticed, because no switch came in time | Imported commits share transactions, and processes take turns at SQLite ([slow disks](slow-disks.md)). | The torture runs with `--outlast-switches`, on a slow disk only |
 | `import-tokens` let every token write, even one that a gateway knew to be read-only. | Review | It takes `--read-only`, and a token whose rights are not known keeps those that it had. | `importing_a_token_that_only_reads_gives_it_no_right_to_write` |
 | Both programs crashed before `main` under a preloaded library. | The torture run, seed 9504: it makes clocks jump with libfaketime | They had replaced `malloc`, and the library freed memory before the allocator was ready. They no longer do. | Every torture run with faults |
-| A commit that had been read got a 404: its gateway was frozen while its branch was deleted and its repository switched. | The torture run, seed 9611: once in 1.5 million operations | **Not mended.** The gateway takes it for a commit that the switch missed ([overtaken requests](overtaken.md#what-is-left)). | None |
+| A commit that had been read got a 404: its gateway was frozen while its branch was deleted and its repository switched. | The torture run, seed 9611: once in 1.5 million operations | It was taken for a commit that the switch missed. The gateway now asks whether the legacy branch still has it ([overtaken requests](overtaken.md#a-branch-that-is-deleted)). | `a_commit_that_went_with_its_branch_is_neither_refused_nor_made_again` |

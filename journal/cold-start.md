@@ -120,6 +120,11 @@ late too. Now a turn at the disk ends with the read, and a late read still gives
 
 None of these runs would have passed: that machine was slower, and migration had 10 to 15% in all of them.
 
+The whole search then gave **52.4, 48.1 and 52.4 Gb/s**, against the baseline's 48.1, 48.1 and 44.1.
+
+What it costs: a lone stream, written or read cold, is as fast as before within the noise. Far past saturation, at
+68 Gb/s, pushes now wait for pulls, and one to five in a run were given up after 10 s.
+
 ## Smaller things
 
 The table of open files is now grown before the node listens. SQLite syncs with `fdatasync`. Neither was timed alone.

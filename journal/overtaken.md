@@ -46,6 +46,18 @@ There are 31 requests, five stages of migration and seven rivals: about 2,400 ra
 about 15 s. On the code from before the rule, 988 of 16,996 races ended wrongly, in 25 of the 31
 requests. Both of the answers above were among them. Now none does, with the second exception below.
 
+## A branch that is deleted
+
+The design applies a commit anew whenever the refs at the switch do not show it. But they also fail to show one
+that was made, read, and deleted with its branch, all while its gateway was frozen. That one got a 404, and on a
+branch that had been made again it was applied twice. We had found this by reading and written it down as
+too unlikely to mend. [The next torture run](../docs/faults.md#results) met it.
+
+Only a deletion takes a commit off a legacy branch, so the gateway now asks the legacy hub. If the branch there
+lacks the commit too, and agrees with what the switch saw, the commit came before the deletion and is acknowledged.
+The second condition matters: a deletion that itself crossed the switch has had no effect here, and must not excuse
+the loss of a commit. `switch.pml` has no branches to delete, so this too rests on argument and a scenario.
+
 ## What is left
 
 - A commit that the switch missed, in a repository that is deleted before its gateway looks, is
@@ -53,7 +65,4 @@ requests. Both of the answers above were among them. Now none does, with the sec
   switch saw.
 - Before `migrate start`, the files of an overtaken upload may land in the next repository of that
   name. The legacy hub takes them by name.
-- A forwarded commit that was read, and whose branch is then deleted and whose repository switches
-  before its gateway looks, is taken for one that the switch missed. This was found by reading, and
-  then [seen once](../docs/faults.md#results), with a gateway frozen for 10 s.
 - A duplicate whose source is deleted is refused, and leaves an empty repository.
