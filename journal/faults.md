@@ -80,8 +80,9 @@ an upload that fails without a fault is no longer excused by a deletion. Neither
 
 What was there already found two things. The first run with faults would not start: a change made for speed crashed both
 programs under the library that makes clocks jump. And one frozen gateway met a race that had been written down
-as "never seen" an hour before ([seed 9611](../docs/faults.md#results)). That took 36,000 operations on one machine,
+as "never seen" an hour before ([seed 9611](../docs/faults.md#earlier-commits)). That took 36,000 operations on one machine,
 and 955,000 on 30 did not show it: it needs a long pause in the right place, not many requests.
+It was mended, and the whole check was repeated.
 
 The count of switches had flattered us. It included repositories that were born switched, which is what a deleted
 one is when it is made again: one run printed 103, and its logs showed 4. So more deletions mean fewer switches
