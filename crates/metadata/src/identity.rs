@@ -22,7 +22,7 @@ pub struct Identity {
     /// Drawn at random when the store was created, and kept by a restore.
     pub store: u128,
     /// Zero at creation, and greater after each restore.
-    pub generation: u64,
+    pub epoch: u64,
     /// Fixed at creation.
     pub partitions: u16,
 }
@@ -121,7 +121,7 @@ impl Metadata {
             return self.get(&Origin::key()).await?.map(drop).ok_or(error);
         }
         let (store, partitions) = (tessera_runtime::random(), self.partition_count());
-        let identity = Identity { store, generation: 0, partitions };
+        let identity = Identity { store, epoch: 0, partitions };
         self.put_if_absent(Origin::key(), Origin { identity, phase: Phase::Creating }).await
     }
 

@@ -93,7 +93,7 @@ async fn a_backup_under_writes_has_the_target_of_every_reference() {
     assert!(references > 0 && count::<Target>(&restored, 0).await >= references);
 
     let label = backup::verify(&file[..]).await.unwrap().label;
-    assert!(identity.store == label.identity.store && identity.generation > 0);
+    assert!(identity.store == label.identity.store && identity.epoch > 0);
     assert_eq!(restored.hold().await.unwrap(), Some(label.date));
     restored.release_hold().await.unwrap();
     assert_eq!(restored.hold().await.unwrap(), None);

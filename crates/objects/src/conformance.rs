@@ -30,7 +30,7 @@ async fn listed(bucket: &dyn Bucket, prefix: &str) -> Vec<(String, u64)> {
 }
 
 async fn only_the_owner_may_list_or_change_the_bucket(bucket: &Arc<dyn Bucket>) {
-    let store = |store, generation| Objects::new(Owner { store, generation }, vec![bucket.clone()]);
+    let store = |store, epoch| Objects::new(Owner { store, epoch }, vec![bucket.clone()]);
     let list = async |objects: &Objects| objects.list(Cell(0), "").try_collect::<Vec<_>>().await;
     let (owner, stranger, restored) = (store(1, 0), store(2, 0), store(1, 1));
     let key = ObjectKey { cell: Cell(0), name: "owned".into() };

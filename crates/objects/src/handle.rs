@@ -14,6 +14,7 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::health::{Health, Slowest};
+use crate::markers::MARKERS;
 use crate::metrics::Metrics;
 use crate::owner::CLAIMS;
 use crate::{Bucket, Error, MemoryBucket, Owner, Payload, Result};
@@ -143,7 +144,7 @@ impl Objects {
 
     /// Stores an object, durably by the time that it returns.
     pub async fn put(&self, key: &ObjectKey, payload: Payload) -> Result<()> {
-        assert!(!key.name.starts_with(CLAIMS), "{key} is reserved");
+        assert!(!is_reserved(&key.name), "{key} is reserved");
         let (state, began, size) =
             (self.state(key.cell)?, Instant::now(), payload.content_length());
         let watched = state.health.watch_write();
@@ -199,7 +200,7 @@ impl Objects {
         };
         listing
             .try_flatten_stream()
-            .try_filter(|(name, _)| future::ready(!name.starts_with(CLAIMS)))
+            .try_filter(|(name, _)| future::ready(!is_reserved(name)))
             .map_ok(move |(name, size)| (ObjectKey { cell, name }, size))
             .boxed()
     }
@@ -221,6 +222,16 @@ impl Objects {
         result
     }
 
+    pub(crate) fn owner(&self) -> Owner {
+        self.owner
+    }
+
+    /// A cell's bucket, once it has been found to be ours.
+    pub(crate) async fn owned_bucket(&self, cell: Cell) -> Result<&dyn Bucket> {
+        self.claim_once(cell).await?;
+        Ok(&*self.state(cell)?.bucket)
+    }
+
     async fn claim(&self, cell: Cell) -> Result<()> {
         self.owner.claim(cell, &*self.state(cell)?.bucket).await
     }
@@ -232,6 +243,10 @@ impl Objects {
     fn state(&self, cell: Cell) -> Result<&CellState> {
         self.cells.get(usize::from(cell.0)).ok_or(Error::UnknownCell { cell: cell.0 })
     }
+}
+
+fn is_reserved(name: &str) -> bool {
+    [CLAIMS, MARKERS].iter().any(|folder| name.starts_with(folder))
 }
 
 impl fmt::Debug for Objects {

@@ -20,7 +20,7 @@ pub struct Owner {
     /// The store's random id.
     pub store: u128,
     /// Greater after each restore.
-    pub generation: u64,
+    pub epoch: u64,
 }
 
 impl Owner {
@@ -29,7 +29,7 @@ impl Owner {
         let refuse = |problem| Err(Error::NotOurs { cell: cell.0, problem });
         let store = format!("{CLAIMS}{:032x}-", self.store);
         let place = format!("{store}cell-{}-", cell.0);
-        let ours = format!("{place}generation-{:020}", self.generation);
+        let ours = format!("{place}generation-{:020}", self.epoch);
         for _ in 0..2 {
             // An owner claims before it writes, so a claim is listed after any of its objects.
             let mut claims = claims_in(bucket).await?;

@@ -114,3 +114,18 @@ async fn a_busy_cell_gets_less_and_is_not_given_up_while_all_are_as_slow() {
         stored.unwrap();
     }
 }
+
+#[tokio::test]
+async fn markers_are_not_listed_as_objects_and_belong_to_one_epoch() {
+    let bucket: Arc<dyn Bucket> = Arc::new(MemoryBucket::default());
+    let at = |epoch| Objects::new(Owner { store: 1, epoch }, vec![bucket.clone()]);
+    let markers = at(0).markers(Cell(0), "topic");
+    markers.put("b", "two".into()).await.unwrap();
+    markers.put("a", "one".into()).await.unwrap();
+    assert_eq!(markers.list().await.unwrap(), ["a", "b"]);
+    assert_eq!(markers.get("b").await.unwrap().unwrap(), "two");
+    markers.remove("b").await.unwrap();
+    assert_eq!(markers.get("b").await.unwrap(), None);
+    assert_eq!(futures::StreamExt::count(at(0).list(Cell(0), "")).await, 0);
+    assert!(at(1).markers(Cell(0), "topic").list().await.unwrap().is_empty());
+}

@@ -3,7 +3,7 @@
 //! Invariant (saved): a backup holds every record that stood from its start to its end. Each
 //! partition is copied as of one instant, so no transaction is ever half in it.
 //!
-//! Invariant (reachable): a restored store is [held](Metadata::hold), and has a later generation
+//! Invariant (reachable): a restored store is [held](Metadata::hold), and has a later epoch
 //! than the store that it came from, so that neither can collect what only the other knows of.
 
 mod frames;
@@ -130,8 +130,8 @@ async fn begin(metadata: &Metadata, label: Label) -> Result<Identity> {
     if metadata.get(&Origin::key()).await?.is_none() {
         metadata.check_stamps(None).await?;
         // The clock orders two restores of one backup. If it is wrong, the buckets refuse us.
-        let generation = Timestamp::now().0.max(label.identity.generation + 1);
-        let identity = Identity { generation, ..label.identity };
+        let epoch = Timestamp::now().0.max(label.identity.epoch + 1);
+        let identity = Identity { epoch, ..label.identity };
         metadata
             .put_if_absent(Origin::key(), Origin { identity, phase: Phase::Restoring(label.date) })
             .await?;

@@ -68,7 +68,7 @@ impl Engines {
         if buckets.is_empty() {
             buckets.push(Arc::new(DirectoryBucket::open(self.data.join("objects"))?));
         }
-        let owner = Owner { store: identity.store, generation: identity.generation };
+        let owner = Owner { store: identity.store, epoch: identity.epoch };
         let mut objects = Objects::new(owner, buckets);
         if !self.write_cells.is_empty() {
             objects = objects.writing_to(self.write_cells.clone())?;

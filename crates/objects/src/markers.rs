@@ -1,0 +1,64 @@
+//! Small objects in which a store keeps facts about itself outside its metadata.
+//!
+//! Markers are kept under `markers/TOPIC/EPOCH/`. A store therefore sees only the markers of its
+//! own epoch, and begins with none after a restore. They are left out of [`Objects::list`], so the
+//! collector never takes one for a stray.
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+
+use crate::{Cell, Error, Objects, Result};
+
+/// No caller's object has a name that starts like this.
+pub(crate) const MARKERS: &str = "markers/";
+
+/// The markers of one topic in one cell.
+///
+/// As with any object, a `put` or `remove` that failed may still take effect at any later time. So
+/// a marker whose content changes should get a new name each time.
+#[derive(Clone, Debug)]
+pub struct Markers {
+    objects: Objects,
+    cell: Cell,
+    folder: String,
+}
+
+impl Objects {
+    /// The markers about `topic` that this store has written to `cell` in its present epoch.
+    pub fn markers(&self, cell: Cell, topic: &str) -> Markers {
+        let folder = format!("{MARKERS}{topic}/{:020}/", self.owner().epoch);
+        Markers { objects: self.clone(), cell, folder }
+    }
+}
+
+impl Markers {
+    /// Stores a marker, durably by the time that it returns.
+    pub async fn put(&self, name: &str, content: Bytes) -> Result<()> {
+        let bucket = self.objects.owned_bucket(self.cell).await?;
+        bucket.put(&format!("{}{name}", self.folder), content.into()).await
+    }
+
+    /// A marker's content, if there is such a marker.
+    pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        let bucket = self.objects.owned_bucket(self.cell).await?;
+        match bucket.get(&format!("{}{name}", self.folder), 0..u64::MAX).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            read => read.map(Some),
+        }
+    }
+
+    /// The names of all the markers, in order.
+    pub async fn list(&self) -> Result<Vec<String>> {
+        let listing = self.objects.owned_bucket(self.cell).await?.list(&self.folder);
+        let names = listing.map_ok(|(name, _)| name[self.folder.len()..].to_owned());
+        let mut names: Vec<_> = names.try_collect().await?;
+        names.sort();
+        Ok(names)
+    }
+
+    /// Removes a marker, if there is one.
+    pub async fn remove(&self, name: &str) -> Result<()> {
+        let bucket = self.objects.owned_bucket(self.cell).await?;
+        bucket.delete(&format!("{}{name}", self.folder)).await
+    }
+}
