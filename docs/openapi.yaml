@@ -255,6 +255,15 @@ paths:
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
+  /api/migration/waivers:
+    post:
+      summary: Waive a reason that blocks a switch or fails a verification, or take a waiver back
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Waiver" } } }
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
   /api/migration/verifications:
     post:
       summary: Begin a round of verification, and give its number
@@ -704,6 +713,14 @@ components:
       properties:
         repository: { type: string }
         message: { type: string }
+    Waiver:
+      description: A reason as status and verification name it, and a repository or "*" for all.
+      type: object
+      required: [repository, reason]
+      properties:
+        repository: { type: string }
+        reason: { type: string }
+        withdraw: { type: boolean }
     ImportedTokens:
       description: Tokens of the legacy hub that should go on working.
       type: object

@@ -114,6 +114,14 @@ impl Catalog {
     }
 }
 
+impl RefName {
+    /// Whether a revision that spells this name would find it. A legacy hub may allow other names.
+    pub fn is_servable(&self) -> bool {
+        let (commit, refs) = meanings(self.short());
+        self.fits_a_key() && commit.is_none() && refs.contains(self)
+    }
+}
+
 /// What a revision may mean, in order of precedence.
 fn meanings(revision: &str) -> (Option<CommitId>, [RefName; 2]) {
     let branch = |name: &str| RefName::Branch(name.to_owned());

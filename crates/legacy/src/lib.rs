@@ -20,7 +20,7 @@ pub use error::{Absent, Error, Refusal, Result};
 pub use http::{Deadlines, HttpHub, SetupError};
 pub use model::{
     Change, Commit, Content, Credential, Cursor, Entry, File, Identity, Listed, NewCommit, Object,
-    Page, Probe, Repository, Resolved, Snapshot, StoredObject, Write,
+    OtherRefs, Page, Probe, Repository, Resolved, Snapshot, StoredObject, Write,
 };
 
 /// The bytes of a file, on their way in or out.
@@ -35,6 +35,9 @@ pub type Body = BoxStream<'static, Result<Bytes>>;
 pub trait LegacyHub: Send + Sync + 'static {
     /// Whose token this is, or `None` if the hub rejects it.
     async fn whoami(&self, token: &str) -> Result<Option<Identity>>;
+
+    /// Whose the operator's token is, or `None` if the hub does not say.
+    async fn operator(&self) -> Result<Option<Identity>>;
 
     /// Tries a user's token on one repository of each account that its holder acts for.
     async fn probe(&self, token: &str, holder: &Identity) -> Result<Probe>;
@@ -53,6 +56,9 @@ pub trait LegacyHub: Send + Sync + 'static {
         cursor: Option<Cursor>,
     ) -> Result<Page<Listed>>;
 
+    /// One page of the names of all spaces, or `None` if the hub has no route that lists them.
+    async fn spaces(&self, cursor: Option<Cursor>) -> Result<Option<Page<String>>>;
+
     /// Which incarnation has this name now.
     async fn repository(&self, repository: &RepositoryName) -> Result<Repository>;
 
@@ -70,6 +76,9 @@ pub trait LegacyHub: Send + Sync + 'static {
         credential: &Credential,
         repository: &RepositoryName,
     ) -> Result<Vec<(RefName, CommitId)>>;
+
+    /// Every ref that is neither a branch nor a tag.
+    async fn other_refs(&self, repository: &RepositoryName) -> Result<OtherRefs>;
 
     /// One page of history, newest first. Pages agree with each other only for a commit id.
     async fn commits(

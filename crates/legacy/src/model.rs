@@ -59,6 +59,8 @@ pub struct Repository {
     pub id: String,
     /// Whether only its owners may read it.
     pub private: bool,
+    /// Whether a user must be approved, or accept terms, before reading its files.
+    pub gated: bool,
     /// The commit of `main`, or of the revision that was asked for.
     pub commit: Option<CommitId>,
     /// When it was made.
@@ -74,6 +76,15 @@ pub enum Listed {
     Repository(Repository),
     /// Its name, given here, is not one that Tessera can serve.
     Misnamed(String),
+}
+
+/// A repository's refs that are neither branches nor tags, by their full names.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OtherRefs {
+    /// `refs/pr/*`.
+    pub pull_requests: Vec<String>,
+    /// `refs/convert/*`, which hold copies of a dataset in other formats.
+    pub converts: Vec<String>,
 }
 
 /// A repository, with all the files of one revision.

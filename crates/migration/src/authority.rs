@@ -44,12 +44,13 @@ impl Migration {
         self.fall_back(&seal.0, 0).await.map(drop)
     }
 
-    /// Takes authority for good, if the seal still stands.
-    pub(crate) async fn take_authority(&self, seal: &Seal) -> Result<()> {
+    /// Takes authority for good, if the seal still stands. `hide` also makes the repository private.
+    pub(crate) async fn take_authority(&self, seal: &Seal, hide: bool) -> Result<()> {
         let mut sealed = seal.0.clone();
         if fault::planted("BUG_SWITCH_ON_STATE") {
             sealed = self.catalog.lookup(&sealed.name).await?.filter(is_sealed).unwrap_or(sealed);
         }
+        sealed.record.private |= hide;
         let legacy_id = sealed.authority.legacy_id().map(str::to_owned);
         let switched = self.step(&sealed, Authority::Switched { legacy_id }).await?;
         switched.map(drop).ok_or(Error::Overtaken)

@@ -16,6 +16,10 @@ pub enum Error {
     CrossedTheSwitch,
     #[error("{}", .0.join("; "))]
     BadFiles(Vec<String>),
+    #[error("{}", Vec::from_iter(.0.iter().map(ToString::to_string)).join("; "))]
+    Blocked(Vec<crate::Obstacle>),
+    #[error("{0}")]
+    BadWaiver(String),
     #[error("the repository was sealed, switched or deleted while this worker was busy with it")]
     Overtaken,
     #[error("the job has been given to another worker")]
@@ -51,6 +55,8 @@ impl Error {
             }
             Self::BadFiles(_) | Self::BrokenHistory(_) => ErrorKind::Corrupt,
             Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
+            Self::Blocked(_) => ErrorKind::Conflict,
+            Self::BadWaiver(_) => ErrorKind::Invalid,
             Self::Legacy(error) => error.kind(),
             Self::Catalog(error) => error.kind(),
             Self::Accounts(error) => error.kind(),

@@ -9,6 +9,7 @@
 //! | when a forwarded request may be answered | `forward.rs` |
 //! | the switch | `switch.rs` |
 //! | which legacy repository a name stands for | `adopt.rs` |
+//! | what blocks a switch, and how it is waived | `obstacle.rs` |
 //! | copying files and history | `import/mod.rs` |
 //! | jobs, fairness, demand and the rate limit | `work/mod.rs` |
 //! | plan, status and verify | `report/mod.rs` |
@@ -24,11 +25,14 @@ mod failed_hash;
 mod forward;
 mod import;
 mod metrics;
+mod obstacle;
 mod progress;
 mod report;
 mod switch;
 mod tokens;
 mod under_way;
+mod unsupported;
+mod waiver;
 mod work;
 
 use std::ops::Deref;
@@ -50,6 +54,7 @@ pub use control::{Goal, Selection};
 pub use error::{Error, Result};
 pub use failed_hash::FailedHash;
 pub use forward::Forwarded;
+pub use obstacle::{Obstacle, Reason};
 pub use report::{
     AccountStatus, Blocked, Finding, Phase, Plan, Remaining, RepositoryStatus, Stage, Status,
     Tally, Verification,

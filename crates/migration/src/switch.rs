@@ -10,6 +10,7 @@ use tessera_runtime::fault;
 use crate::authority::{Seal, is_legacy, is_sealed};
 use crate::import::{Import, Occasion};
 use crate::progress::Progress;
+use crate::unsupported::unsupported;
 use crate::{Error, Goal, Migration, Result};
 
 /// A pass that found no more commits than this leaves little for the seal.
@@ -145,11 +146,14 @@ impl Migration {
         };
         // An id is never reused. If the name still has it after the listing, it had it throughout.
         let import = Import::new(self, sealed, Occasion::Sealed);
-        let (there, imported) =
-            tokio::join!(biased; self.incarnation_there(&sealed.name), import.history(&refs));
-        if there?.is_none_or(|there| sealed.authority.legacy_id() != Some(&there.id)) {
-            return Err(Error::Overtaken);
-        }
+        let (there, other_refs, imported) = tokio::join!(biased;
+            self.incarnation_there(&sealed.name),
+            self.legacy.other_refs(&sealed.name),
+            import.history(&refs),
+        );
+        let there = there?.filter(|there| sealed.authority.legacy_id() == Some(&there.id));
+        let there = there.ok_or(Error::Overtaken)?;
+        self.require_waived(&sealed.name, unsupported(&there, &refs, &other_refs?)).await?;
         let heads = imported?.heads;
         // A commit is stored only once each of its files has a root, a tombstone or a strand.
         if self.has_strands(sealed.id).await? {
@@ -157,7 +161,7 @@ impl Migration {
         }
         self.write_refs(sealed, heads).await?;
         fault::gate("worker-before-switch").await;
-        self.take_authority(seal).await?;
+        self.take_authority(seal, there.private || there.gated).await?;
         Ok(Left::Finished)
     }
 

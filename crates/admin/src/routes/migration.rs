@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::Access;
 use tessera_chunking::Sha256;
 use tessera_migration::{
-    Goal, Migration, Plan, Remaining, RepositoryStatus, Selection, Status, Verification,
+    Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Selection, Status, Verification,
 };
 use tessera_runtime::ErrorKind;
 
@@ -61,6 +61,19 @@ pub struct Start {
 pub struct Rate {
     /// `None` is no limit.
     pub bytes_per_second: Option<u64>,
+}
+
+/// A reason that need no longer block a switch or fail a verification.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Waiver {
+    /// The repository, named as reports name it, or `*` for all.
+    pub repository: String,
+    /// What is waived.
+    pub reason: Reason,
+    /// Whether an earlier waiver is taken back instead.
+    #[serde(default)]
+    pub withdraw: bool,
 }
 
 /// Which part of the status is wanted.
@@ -133,6 +146,7 @@ pub(super) fn routes() -> Router<Admin> {
         .route("/api/migration/pause", post(|admin| set_paused(admin, true)))
         .route("/api/migration/resume", post(|admin| set_paused(admin, false)))
         .route("/api/migration/rate", post(set_rate))
+        .route("/api/migration/waivers", post(waive))
         .route("/api/migration/verifications", post(begin_verification))
         .route("/api/migration/verifications/{round}", get(verification))
         .route("/api/migration/tokens", post(import_tokens))
@@ -176,6 +190,15 @@ async fn set_paused(State(admin): State<Admin>, paused: bool) -> Result<Json<()>
 
 async fn set_rate(State(admin): State<Admin>, Json(rate): Json<Rate>) -> Result<Json<()>> {
     Ok(Json(admin.migrating()?.set_rate(rate.bytes_per_second).await?))
+}
+
+async fn waive(State(admin): State<Admin>, Json(waiver): Json<Waiver>) -> Result<Json<()>> {
+    let (migration, Waiver { repository, reason, withdraw }) = (admin.migrating()?, waiver);
+    match withdraw {
+        true => migration.withdraw_waiver(&repository, reason).await?,
+        false => migration.waive(&repository, reason).await?,
+    }
+    Ok(Json(()))
 }
 
 async fn begin_verification(

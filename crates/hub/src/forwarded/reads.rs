@@ -240,7 +240,7 @@ fn describe(legacy::File { blob, size, sha256 }: legacy::File, xet_hash: Option<
 }
 
 pub(super) fn summarise(theirs: legacy::Repository) -> Summary {
-    let legacy::Repository { name, id, private, commit, created, modified } = theirs;
+    let legacy::Repository { name, id, private, commit, created, modified, .. } = theirs;
     Summary { name, incarnation: id, private, created_at: created, commit, modified_at: modified }
 }
 

@@ -15,7 +15,7 @@ use super::transport::{self, header};
 use super::{HttpHub, blame_setting, download, segment, wire};
 use crate::{
     Absent, Body, Commit, Content, Credential, Cursor, Entry, Error, Identity, LegacyHub, Listed,
-    Object, Page, Probe, Repository, Resolved, Result, Snapshot, StoredObject, Write,
+    Object, OtherRefs, Page, Probe, Repository, Resolved, Result, Snapshot, StoredObject, Write,
 };
 
 /// The page size that we wish for.
@@ -38,6 +38,10 @@ impl LegacyHub for HttpHub {
         }
     }
 
+    async fn operator(&self) -> Result<Option<Identity>> {
+        self.whoami(&self.operator_token).await
+    }
+
     async fn probe(&self, token: &str, holder: &Identity) -> Result<Probe> {
         self.probe_token(token, holder).await
     }
@@ -57,6 +61,16 @@ impl LegacyHub for HttpHub {
         cursor: Option<Cursor>,
     ) -> Result<Page<Listed>> {
         self.list(&Credential::Operator, kind, owner, cursor).await
+    }
+
+    async fn spaces(&self, cursor: Option<Cursor>) -> Result<Option<Page<String>>> {
+        let (first, is_first) =
+            ((self.url(["api", "spaces"]), &[("limit", PAGE_ITEMS)][..]), cursor.is_none());
+        let name = |space: wire::Space| Ok(format!("spaces/{}", space.id));
+        match self.page(&Credential::Operator, first, cursor, name).await {
+            Err(error) if is_first && matches!(error.status(), Some(400 | 404 | 405)) => Ok(None),
+            page => page.map(Some),
+        }
     }
 
     async fn repository(&self, repository: &RepositoryName) -> Result<Repository> {
@@ -81,6 +95,12 @@ impl LegacyHub for HttpHub {
         repository: &RepositoryName,
     ) -> Result<Vec<(RefName, CommitId)>> {
         self.get::<wire::Refs>(credential, self.api(repository, &["refs"])).await?.sorted()
+    }
+
+    async fn other_refs(&self, repository: &RepositoryName) -> Result<OtherRefs> {
+        let mut url = self.api(repository, &["refs"]);
+        url.set_query(Some("include_prs=1"));
+        Ok(self.get::<wire::OtherRefs>(&Credential::Operator, url).await?.into())
     }
 
     async fn commits(

@@ -41,6 +41,9 @@ pub(super) struct Repository {
     incarnation: String,
     id: String,
     private: bool,
+    /// `false`, or how readers are approved: `"auto"` or `"manual"`.
+    #[serde(default)]
+    gated: Value,
     sha: Option<String>,
     created_at: Option<String>,
     last_modified: Option<String>,
@@ -55,6 +58,7 @@ impl Repository {
             name,
             id: self.incarnation,
             private: self.private,
+            gated: !matches!(self.gated, Value::Null | Value::Bool(false)),
             commit: self.sha.as_deref().filter(|sha| !sha.is_empty()).map(parse).transpose()?,
             created: date(self.created_at),
             modified: date(self.last_modified),
@@ -155,6 +159,26 @@ impl Refs {
         refs.sort_unstable();
         Ok(refs)
     }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct OtherRefs {
+    pull_requests: Option<Vec<Value>>,
+    converts: Option<Vec<Value>>,
+}
+
+impl From<OtherRefs> for model::OtherRefs {
+    fn from(OtherRefs { pull_requests, converts }: OtherRefs) -> Self {
+        let name = |it: &Value| it["ref"].as_str().map_or_else(|| it.to_string(), str::to_owned);
+        let names = |refs: Option<Vec<Value>>| refs.iter().flatten().map(name).collect();
+        Self { pull_requests: names(pull_requests), converts: names(converts) }
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct Space {
+    pub(super) id: String,
 }
 
 #[derive(Deserialize)]

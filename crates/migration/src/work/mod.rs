@@ -186,6 +186,7 @@ impl Migration {
         let delay = (FIRST_DELAY * (1 << (failures - 1).min(16))).min(LONGEST_DELAY);
         let problems = match error {
             Error::BadFiles(named) => named,
+            Error::Blocked(obstacles) => obstacles.iter().map(ToString::to_string).collect(),
             _ if passing && failures < FAILURES_WORTH_TELLING => Vec::new(),
             error => vec![error.to_string()],
         };

@@ -83,6 +83,7 @@ impl Incarnation {
             name: name.clone(),
             id: self.id.clone(),
             private: self.private,
+            gated: false,
             commit: Some(version.commit.id),
             created: self.created,
             modified: version.commit.date,

@@ -14,7 +14,7 @@ use tessera_catalog::{CommitId, Kind as RepositoryKind, RefName, RepositoryName}
 use tessera_chunking::Sha256;
 use tessera_legacy::{
     Absent, Body, Commit, Content, Credential, Cursor, Entry, Error, Identity, LegacyHub, Listed,
-    Object, Page, Probe, Repository, Resolved, Result, Snapshot, StoredObject, Write,
+    Object, OtherRefs, Page, Probe, Repository, Resolved, Result, Snapshot, StoredObject, Write,
 };
 
 pub(crate) use self::estate::Estate;
@@ -61,6 +61,19 @@ impl Link {
 impl LegacyHub for Link {
     async fn whoami(&self, _: &str) -> Result<Option<Identity>> {
         self.ask(Kind::Read("whoami", b"legacy"), |_| Ok(None)).await
+    }
+
+    async fn operator(&self) -> Result<Option<Identity>> {
+        let user = "operator".to_owned();
+        Ok(Some(Identity { user, organisations: Vec::new(), reads_only: false }))
+    }
+
+    async fn spaces(&self, _: Option<Cursor>) -> Result<Option<Page<String>>> {
+        Ok(None)
+    }
+
+    async fn other_refs(&self, _: &RepositoryName) -> Result<OtherRefs> {
+        Ok(OtherRefs::default())
     }
 
     async fn probe(&self, _: &str, _: &Identity) -> Result<Probe> {

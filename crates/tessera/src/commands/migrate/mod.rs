@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::Result;
 use reqwest::Method;
 use serde_json::json;
-use tessera_admin::routes::migration::{PlanRequest, Rate, Selected, Start, StatusQuery};
-use tessera_migration::{Goal, Plan, RepositoryStatus, Status};
+use tessera_admin::routes::migration::{PlanRequest, Rate, Selected, Start, StatusQuery, Waiver};
+use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, Status};
 
 use crate::operator::Operator;
 use crate::output::Output;
@@ -34,6 +34,12 @@ Examples:
   tessera migrate status
   tessera migrate status models/lab/llama
   tessera migrate status --json | jq .blocked";
+
+const WAIVE_EXAMPLES: &str = "\
+Examples:
+  tessera migrate waive models/lab/llama gated
+  tessera migrate waive spaces/lab/demo space
+  tessera migrate waive '*' convert-refs";
 
 /// Take repositories over from the legacy hub, while everyone keeps working
 #[derive(clap::Args)]
@@ -113,6 +119,19 @@ enum Verb {
     Verify {
         #[command(flatten)]
         which: Which,
+    },
+    /// Let a repository switch, and pass `verify`, in spite of a reason that blocks it
+    ///
+    /// `status` and `verify` name each reason, and say what waiving it gives up.
+    #[command(after_help = WAIVE_EXAMPLES)]
+    Waive {
+        /// The repository, as `status` or `verify` names it. Some reasons allow '*' for all
+        repository: String,
+        /// The word before the colon, such as `gated`
+        reason: Reason,
+        /// Take an earlier waiver back
+        #[arg(long)]
+        withdraw: bool,
     },
     /// Keep old tokens working that no gateway has seen yet
     ///
@@ -201,6 +220,17 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             follow::wait(&operator, which.into(), timeout, output).await?
         }
         Verb::Verify { which } => follow::verify(&operator, which.into(), output).await?,
+        Verb::Waive { repository, reason, withdraw } => {
+            let waiver = Waiver { repository, reason, withdraw };
+            operator.post::<()>("/api/migration/waivers", &waiver).await?;
+            match withdraw {
+                true => output.result(&waiver, "Withdrawn."),
+                false => output.result(&waiver, format!("Waived: {}.", reason.consequence())),
+            }
+            if waiver.repository == "*" && !withdraw {
+                output.note("Workers notice within ten minutes, or at the next `start`.");
+            }
+        }
         Verb::ImportTokens { file, read_only } => {
             tokens::import(&operator, &file, read_only, output).await?
         }

@@ -1,0 +1,43 @@
+//! What a legacy repository may hold that Tessera cannot represent.
+//!
+//! Invariant (kept): a repository that holds any of it neither switches nor passes `verify`, unless
+//! the operator has waived that reason.
+
+use tessera_catalog::{CommitId, RefName};
+use tessera_legacy::{self as legacy, OtherRefs};
+
+use crate::{Obstacle, Reason};
+
+/// How many refs one obstacle names.
+const REFS_NAMED: usize = 5;
+const NAME_CHARACTERS_SHOWN: usize = 100;
+
+/// All that would be lost, or exposed, if this repository switched as it is.
+pub(crate) fn unsupported(
+    theirs: &legacy::Repository,
+    refs: &[(RefName, CommitId)],
+    other_refs: &OtherRefs,
+) -> Vec<Obstacle> {
+    let unservable = refs.iter().filter(|(name, _)| !name.is_servable());
+    let unservable: Vec<_> = unservable.map(|(name, _)| name.to_string()).collect();
+    let gate = (theirs.gated && !theirs.private).then(|| {
+        Obstacle::new(Reason::Gated, "only approved users may read it, and Tessera has no gates")
+    });
+    let of_refs = [
+        (Reason::PullRequests, "Tessera does not import", &other_refs.pull_requests),
+        (Reason::ConvertRefs, "Tessera does not import", &other_refs.converts),
+        (Reason::RefName, "Tessera cannot serve the name", &unservable),
+    ];
+    let of_refs = (of_refs.into_iter().filter(|(.., names)| !names.is_empty()))
+        .map(|(reason, words, names)| Obstacle::new(reason, format!("{words} {}", some_of(names))));
+    gate.into_iter().chain(of_refs).collect()
+}
+
+fn some_of(names: &[String]) -> String {
+    let shown = names.iter().take(REFS_NAMED).map(|name| format!("{name:.NAME_CHARACTERS_SHOWN$}"));
+    let shown = Vec::from_iter(shown).join(", ");
+    match names.len().saturating_sub(REFS_NAMED) {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
+}
