@@ -8,6 +8,7 @@ mod cluster;
 mod gates;
 mod launch;
 mod legacy_hub;
+mod liar;
 mod log;
 mod node;
 mod operator;
@@ -19,6 +20,7 @@ pub use cluster::{Cluster, Description, Lifetime, Machines, Options, Plan, Proce
 pub use gates::{Gate, Gates};
 pub use launch::{Launch, Ready};
 pub use legacy_hub::{LEGACY_TOKEN, LegacyHub};
+pub use liar::{Liar, Lie, Lying};
 pub use node::{ADMIN_TOKEN, Node, NodeOptions};
 pub use operator::Operator;
 pub use ports::free_address;

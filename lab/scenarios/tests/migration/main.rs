@@ -1,6 +1,7 @@
 //! Live migration, on real processes. Gates hold them between the steps of the protocol.
 
 mod damage;
+mod denials;
 mod oddities;
 mod operating;
 mod remade;

@@ -1,7 +1,7 @@
 //! A legacy hub, a gateway in front of it and a worker, each a process of its own.
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::{LegacyHub, Node};
+use lab_cluster::{LegacyHub, Liar, Node};
 use lab_driver::{Client, Edit, Protocol, Repository};
 pub(crate) use lab_scenarios::ensure_file;
 use lab_scenarios::files::{MIB, noise};
@@ -40,10 +40,24 @@ impl World {
     }
 
     pub(crate) async fn with(setup: Setup<'_>) -> Result<Self> {
+        let legacy = Self::legacy_hub(setup).await?;
+        Self::around(&legacy.url.clone(), legacy, setup).await
+    }
+
+    /// A world whose nodes reach the legacy hub through a liar. [`Self::direct`] still gets the truth.
+    pub(crate) async fn with_liar(setup: Setup<'_>) -> Result<(Self, Liar)> {
+        let legacy = Self::legacy_hub(setup).await?;
+        let liar = Liar::in_front_of(&legacy.url).await?;
+        Ok((Self::around(&liar.url, legacy, setup).await?, liar))
+    }
+
+    async fn legacy_hub(setup: Setup<'_>) -> Result<LegacyHub> {
         let users = ["--user=ada:hf_ada:lab", "--user=bob:hf_bob"];
-        let legacy = LegacyHub::start_with(&[&users, setup.legacy].concat()).await?;
-        let options =
-            Node::options().legacy(&legacy.url).args(setup.nodes).plant(setup.bug.unwrap_or(""));
+        LegacyHub::start_with(&[&users, setup.legacy].concat()).await
+    }
+
+    async fn around(url: &str, legacy: LegacyHub, setup: Setup<'_>) -> Result<Self> {
+        let options = Node::options().legacy(url).args(setup.nodes).plant(setup.bug.unwrap_or(""));
         let gateway = options.clone().args(&["--roles=gateway"]).start().await?;
         // A token outlives the legacy hub only if a gateway has seen it.
         Client::new(&gateway.url).token(ADA).get("/api/whoami-v2").await?;
