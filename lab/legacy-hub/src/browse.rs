@@ -1,6 +1,6 @@
 //! Listings. Each page is read from the estate as it stands, so pages are not a snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Bound;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -8,7 +8,7 @@ use axum::http::header;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::estate::{Commit, File, MAIN, Name, RefKind, Repository, Tree, below, blob_id, pointer};
+use crate::estate::{Commit, File, Name, Repository, Tree, below, blob_id, pointer};
 use crate::refusal::{Refusal, Reply, json_reply};
 use crate::routes::{Call, parse};
 
@@ -30,9 +30,10 @@ pub(crate) fn repositories(call: &Call, dataset: bool) -> Reply {
             && call.caller.sees(repository)
             && call.parameter("author").is_none_or(|author| author == repository.name.owner())
     });
-    let items = listed.map(|(number, repository)| {
-        (number.to_string(), summary(repository, repository.revision(MAIN).ok()))
+    let items = listed.take(page_size(call)?.saturating_add(1)).map(|(number, repository)| {
+        Ok((number.to_string(), summary(repository, repository.history.head()?.as_deref())))
     });
+    let items = items.collect::<Result<Vec<_>, Refusal>>()?.into_iter();
     page(call, "cursor", items)
 }
 
@@ -40,8 +41,8 @@ pub(crate) fn repository(call: &Call, name: &Name, revision: Option<&str>) -> Re
     let estate = call.hub.estate.read();
     let repository = call.caller.readable(&estate, name)?;
     let commit = match revision {
-        Some(revision) => Some(repository.revision(revision)?),
-        None => repository.revision(MAIN).ok(),
+        Some(revision) => Some(repository.history.revision(revision, call.quirks())?),
+        None => repository.history.head()?,
     };
     let siblings = commit.iter().flat_map(|commit| &commit.tree).map(|(path, file)| {
         if !call.flag("blobs") {
@@ -50,49 +51,56 @@ pub(crate) fn repository(call: &Call, name: &Name, revision: Option<&str>) -> Re
         let entry = file_entry(path, file);
         let mut sibling =
             json!({ "rfilename": path, "blobId": entry["oid"], "size": entry["size"] });
-        if let File::Large { sha256, size } = file {
+        if let File::Large { sha256, size, .. } = file {
             let pointer_size = &entry["lfs"]["pointerSize"];
             sibling["lfs"] = json!({ "sha256": sha256, "size": size, "pointerSize": pointer_size });
         }
         sibling
     });
-    let mut answer = summary(repository, commit);
-    answer["siblings"] = siblings.collect();
+    let mut answer = summary(repository, commit.as_deref());
+    answer["siblings"] = siblings.take(call.quirks().most_siblings.unwrap_or(usize::MAX)).collect();
     json_reply(answer)
 }
 
 pub(crate) fn refs(call: &Call, name: &Name) -> Reply {
     let estate = call.hub.estate.read();
     let repository = call.caller.readable(&estate, name)?;
-    let list = |wanted, folder: &str| -> Value {
-        let refs = repository.refs.iter().filter(|((kind, _), _)| *kind == wanted);
-        refs.map(|((_, name), target)| {
-            json!({ "name": name, "ref": format!("refs/{folder}/{name}"), "targetCommit": target })
-        })
-        .collect()
+    let refs = repository.history.refs(call.quirks())?;
+    let list = |folder: &str| -> Value {
+        let listed = refs.iter().filter_map(|(full_name, target)| {
+            let name = full_name.strip_prefix(folder)?;
+            Some(json!({ "name": name, "ref": full_name, "targetCommit": target }))
+        });
+        listed.collect()
     };
-    let (branches, tags) = (list(RefKind::Branch, "heads"), list(RefKind::Tag, "tags"));
-    json_reply(json!({ "branches": branches, "tags": tags, "converts": [], "pullRequests": [] }))
+    // The real Hub lists pull requests only to those who ask for them.
+    let pull_requests = if call.flag("include_prs") { list("refs/pr/") } else { json!([]) };
+    json_reply(json!({
+        "branches": list("refs/heads/"),
+        "tags": list("refs/tags/"),
+        "converts": list("refs/convert/"),
+        "pullRequests": pull_requests,
+    }))
 }
 
 /// Paged by offset, so a commit made between two pages repeats an item.
 pub(crate) fn commits(call: &Call, name: &Name, revision: &str) -> Reply {
     let estate = call.hub.estate.read();
     let repository = call.caller.readable(&estate, name)?;
-    let head = repository.revision(revision)?;
-    let history = std::iter::successors(Some(head), |commit| repository.parent(&commit.heading));
-    let items = history.zip(1u64..).skip(number(call, "offset")?.unwrap_or(0)).map(
-        |(Commit { id, heading, .. }, offset)| {
-            let item = json!({
-                "id": id,
-                "title": heading.title,
-                "message": heading.message,
-                "date": date(heading.date),
-                "authors": [{ "user": heading.author }],
-            });
-            (offset.to_string(), item)
-        },
-    );
+    let head = repository.history.revision(revision, call.quirks())?;
+    let offset = number(call, "offset")?.unwrap_or(0);
+    let log = repository.history.log(head, offset, page_size(call)?.saturating_add(1))?;
+    let items = log.zip(offset.saturating_add(1)..).map(|(commit, next_offset)| {
+        let Commit { id, heading, .. } = &*commit;
+        let item = json!({
+            "id": id,
+            "title": heading.title,
+            "message": heading.message,
+            "date": date(heading.date),
+            "authors": [{ "user": heading.author }],
+        });
+        (next_offset.to_string(), item)
+    });
     page(call, "offset", items)
 }
 
@@ -138,13 +146,14 @@ pub(crate) fn paths(call: &Call, name: &Name, revision: &str, body: &[u8]) -> Re
 
 pub(crate) fn large_files(call: &Call, name: &Name) -> Reply {
     let estate = call.hub.estate.read();
-    let objects = &call.caller.readable(&estate, name)?.objects;
-    let items = objects.range::<str, _>(after_cursor(call)).map(|(sha256, holding)| {
+    let repository = call.caller.readable(&estate, name)?;
+    let paths_in_git = first_paths_in_git(repository)?;
+    let items = repository.objects.range::<str, _>(after_cursor(call)).map(|(sha256, holding)| {
         let item = json!({
             "fileOid": sha256,
             "oid": blob_id(pointer(sha256, holding.object.size).as_bytes()),
             "size": holding.object.size,
-            "filename": holding.filename,
+            "filename": paths_in_git.get(sha256).unwrap_or(&holding.filename),
             "pushedAt": date(holding.pushed_at),
         });
         (sha256.clone(), item)
@@ -152,13 +161,33 @@ pub(crate) fn large_files(call: &Call, name: &Name) -> Reply {
     page(call, "cursor", items)
 }
 
+/// The first path that each large file has in a git repository, by its SHA-256.
+fn first_paths_in_git(repository: &Repository) -> Result<HashMap<String, String>, Refusal> {
+    let mut paths = HashMap::new();
+    let Some(bare) = repository.history.git() else { return Ok(paths) };
+    for id in bare.log(&["--all", "--topo-order", "--reverse"])? {
+        for (path, file) in bare.find(&id)?.iter().flat_map(|commit| &commit.tree) {
+            if let File::Large { sha256, .. } = file {
+                paths.entry(sha256.to_string()).or_insert_with(|| path.clone());
+            }
+        }
+    }
+    Ok(paths)
+}
+
 pub(crate) fn tree_at(call: &Call, name: &Name, revision: &str) -> Result<Tree, Refusal> {
-    Ok(call.caller.readable(&call.hub.estate.read(), name)?.revision(revision)?.tree.clone())
+    let estate = call.hub.estate.read();
+    let history = &call.caller.readable(&estate, name)?.history;
+    Ok(history.revision(revision, call.quirks())?.tree.clone())
+}
+
+fn page_size(call: &Call) -> Result<usize, Refusal> {
+    Ok(number(call, "limit")?.unwrap_or(usize::MAX).min(call.hub.options.page_size).max(1))
 }
 
 /// Answers with the first items. Each comes with the value of `parameter` that resumes after it.
 fn page(call: &Call, parameter: &str, items: impl Iterator<Item = (String, Value)>) -> Reply {
-    let limit = number(call, "limit")?.unwrap_or(usize::MAX).min(call.hub.options.page_size).max(1);
+    let limit = page_size(call)?;
     let mut items = items.peekable();
     let (mut positions, values): (Vec<_>, Vec<_>) = items.by_ref().take(limit).unzip();
     let mut response = json_reply(values.into())?;
@@ -197,10 +226,10 @@ fn file_entry(path: &str, file: &File) -> Value {
         File::Inline { size, blob_id, .. } => {
             json!({ "type": "file", "path": path, "size": size, "oid": blob_id })
         }
-        File::Large { sha256, size } => {
-            let pointer = pointer(sha256, *size);
+        File::Large { sha256, size, .. } => {
+            let pointer = file.git_bytes();
             let lfs = json!({ "oid": sha256, "size": size, "pointerSize": pointer.len() });
-            let oid = blob_id(pointer.as_bytes());
+            let oid = blob_id(&pointer);
             json!({ "type": "file", "path": path, "size": size, "oid": oid, "lfs": lfs })
         }
     }

@@ -7,8 +7,7 @@ use axum::body::Body;
 use axum::http::response::Builder;
 use axum::http::{StatusCode, header};
 use axum::response::Response;
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use rand::seq::IndexedRandom;
 
 use crate::estate::{File, Name};
@@ -17,29 +16,64 @@ use crate::refusal::{Refusal, Reply};
 use crate::routes::Call;
 use crate::ticket::Ticket;
 
-pub(crate) fn resolve(call: &Call, name: &Name, revision: &str, path: &str) -> Reply {
+/// What must be escaped in a path that is part of a URL.
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
+
+/// Answers `resolve`, or with `in_cache` the route that `resolve` redirects small files to.
+pub(crate) fn resolve(
+    call: &Call,
+    name: &Name,
+    revision: &str,
+    path: &str,
+    in_cache: bool,
+) -> Reply {
     let estate = call.hub.estate.read();
     let repository = call.caller.readable(&estate, name)?;
-    let commit = repository.revision(revision)?;
+    let commit = repository.history.revision(revision, call.quirks())?;
     let missing = || Refusal::no_entry(path).detail("x-repo-commit", &commit.id);
     let file = commit.tree.get(path).ok_or_else(missing)?;
     let etag = format!("\"{}\"", file.etag());
     let response = Response::builder().header("x-repo-commit", &commit.id);
     match file {
-        File::Inline { base64, size, .. } => {
+        File::Inline { blob_id, .. }
+            if call.quirks().resolve_cache && !repository.private && !in_cache =>
+        {
+            let (kind, path) = (name.kind(), utf8_percent_encode(path, ESCAPED));
+            let cached = format!("/api/resolve-cache/{kind}/{}/{}/{path}", name.id, commit.id);
+            redirect(
+                response.header("x-linked-etag", etag),
+                &format!("{cached}?etag=%22{blob_id}%22"),
+            )
+        }
+        File::Inline { size, .. } => {
             send(call, response.header(header::ETAG, etag), *size, |range| {
-                let bytes = BASE64_STANDARD.decode(&**base64).map_err(io::Error::other)?;
-                Ok(bytes[range.start as usize..range.end as usize].to_vec().into())
+                Ok(file.git_bytes()[range.start as usize..range.end as usize].to_vec().into())
             })
         }
-        File::Large { sha256, size } => response
-            .status(StatusCode::FOUND)
-            .header(header::LOCATION, url(call, &repository.objects[&**sha256].object))
-            .header("x-linked-etag", etag)
-            .header("x-linked-size", *size)
-            .body(Body::empty())
-            .map_err(Refusal::invalid),
+        File::Large { sha256, size, .. } => {
+            // A pointer that was pushed with git may name an object that was never uploaded.
+            let absent = Object { sha256: format!("absent-{sha256}"), size: *size, recipe: None };
+            let object = repository.objects.get(&**sha256).map_or(&absent, |held| &held.object);
+            response
+                .status(StatusCode::FOUND)
+                .header(header::LOCATION, url(call, object))
+                .header("x-linked-etag", etag)
+                .header("x-linked-size", *size)
+                .body(Body::empty())
+                .map_err(Refusal::invalid)
+        }
     }
+}
+
+/// A 307 to another path of this hub. Its length is that of its own message, and not of a file.
+pub(crate) fn redirect(response: Builder, path: &str) -> Reply {
+    let message = format!("Temporary Redirect. Redirecting to {path}");
+    response
+        .status(StatusCode::TEMPORARY_REDIRECT)
+        .header(header::LOCATION, path)
+        .header(header::CONTENT_LENGTH, message.len())
+        .body(message.into())
+        .map_err(Refusal::invalid)
 }
 
 /// A signed URL for the object's bytes.

@@ -2,6 +2,7 @@
 //! rebuilds it exactly.
 
 use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -10,8 +11,9 @@ use base64::prelude::BASE64_STANDARD;
 use serde::{Deserialize, Serialize};
 use sha1::{Digest, Sha1};
 
+use crate::git::Bare;
+use crate::history::{History, Linear};
 use crate::objects::Object;
-use crate::refusal::Refusal;
 
 pub(crate) const MAIN: &str = "main";
 
@@ -27,6 +29,10 @@ impl Name {
         self.id.split_once('/').map_or(&self.id, |(owner, _)| owner)
     }
 
+    pub(crate) fn kind(&self) -> &'static str {
+        if self.dataset { "datasets" } else { "models" }
+    }
+
     pub(crate) fn url(&self, origin: &str) -> String {
         format!("{origin}/{}{}", if self.dataset { "datasets/" } else { "" }, self.id)
     }
@@ -35,14 +41,33 @@ impl Name {
 /// What a path holds.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum File {
-    Inline { base64: Arc<str>, size: u64, blob_id: Arc<str> },
-    Large { sha256: Arc<str>, size: u64 },
+    Inline {
+        base64: Arc<str>,
+        size: u64,
+        blob_id: Arc<str>,
+    },
+    Large {
+        sha256: Arc<str>,
+        size: u64,
+        /// The pointer as it was read from git, where it need not have the usual form.
+        #[serde(skip)]
+        pointer: Option<Arc<str>>,
+    },
 }
 
 impl File {
     pub(crate) fn inline(bytes: &[u8]) -> Self {
         let (base64, blob_id) = (BASE64_STANDARD.encode(bytes).into(), blob_id(bytes).into());
         Self::Inline { base64, size: bytes.len() as u64, blob_id }
+    }
+
+    /// What git holds at the file's path: the file itself, or its pointer.
+    pub(crate) fn git_bytes(&self) -> Vec<u8> {
+        match self {
+            Self::Inline { base64, .. } => BASE64_STANDARD.decode(&**base64).expect("our encoding"),
+            Self::Large { pointer: Some(text), .. } => text.as_bytes().into(),
+            Self::Large { sha256, size, pointer: None } => pointer(sha256, *size).into(),
+        }
     }
 
     /// What huggingface_hub compares its own copy with.
@@ -95,8 +120,8 @@ pub(crate) type Edit = (String, Option<File>);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct NewCommit {
     pub(crate) id: String,
-    heading: Heading,
-    edits: Vec<Edit>,
+    pub(crate) heading: Heading,
+    pub(crate) edits: Vec<Edit>,
 }
 
 impl NewCommit {
@@ -130,7 +155,7 @@ pub(crate) struct Commit {
 pub(crate) struct Holding {
     pub(crate) object: Object,
     pub(crate) pushed_at: u64,
-    /// The first path that it was committed to, if any.
+    /// The first path that it was committed to in a linear history, if any.
     pub(crate) filename: String,
 }
 
@@ -140,61 +165,79 @@ pub(crate) enum RefKind {
     Tag,
 }
 
+impl RefKind {
+    pub(crate) fn full_name(self, name: &str) -> String {
+        format!("refs/{}/{name}", if self == Self::Branch { "heads" } else { "tags" })
+    }
+}
+
 pub(crate) struct Repository {
     /// Rises with each repository made, and is never reused.
     pub(crate) number: u64,
     pub(crate) name: Name,
     pub(crate) private: bool,
     pub(crate) created_at: u64,
-    pub(crate) refs: BTreeMap<(RefKind, String), String>,
-    pub(crate) commits: HashMap<String, Commit>,
+    pub(crate) history: History,
     pub(crate) objects: BTreeMap<String, Box<Holding>>,
 }
 
 impl Repository {
-    pub(crate) fn target(&self, kind: RefKind, name: &str) -> Option<&Commit> {
-        self.refs.get(&(kind, name.into())).map(|id| &self.commits[id])
+    fn linear(&mut self) -> &mut Linear {
+        let History::Linear(linear) = &mut self.history else { unreachable!("a checked change") };
+        linear
     }
 
-    /// The commit that a branch, a tag or a full id names.
-    pub(crate) fn revision(&self, revision: &str) -> Result<&Commit, Refusal> {
-        self.target(RefKind::Branch, revision)
-            .or_else(|| self.target(RefKind::Tag, revision))
-            .or_else(|| self.commits.get(revision))
-            .ok_or_else(|| Refusal::no_revision(revision))
-    }
-
-    pub(crate) fn parent(&self, heading: &Heading) -> Option<&Commit> {
-        heading.parent.as_ref().map(|id| &self.commits[id])
-    }
-
-    fn commit(&mut self, branch: String, NewCommit { id, heading, edits }: NewCommit) {
-        let mut tree = self.parent(&heading).map(|parent| parent.tree.clone()).unwrap_or_default();
-        for (path, file) in edits {
-            if let Some(File::Large { sha256, .. }) = &file
+    fn commit(&mut self, branch: String, commit: NewCommit) {
+        for (path, file) in &commit.edits {
+            if let Some(File::Large { sha256, .. }) = file
                 && let Some(holding) = self.objects.get_mut(&**sha256)
                 && holding.filename.is_empty()
             {
                 holding.filename = path.clone();
             }
-            match file {
-                Some(file) => tree.insert_mut(path, file),
-                None => drop(tree.remove_mut(&path)),
-            }
         }
-        self.refs.insert((RefKind::Branch, branch), id.clone());
-        self.commits.insert(id.clone(), Commit { id, heading, tree });
+        self.linear().commit(branch, commit);
     }
 }
 
 /// One line of the journal. It has been checked already, so applying it cannot fail.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
-    Create { name: Name, private: bool, initial: Option<NewCommit> },
-    Delete { repository: u64 },
-    Hold { repository: u64, object: Object, date: u64 },
-    Commit { repository: u64, branch: String, commit: NewCommit },
-    Point { repository: u64, kind: RefKind, name: String, target: Option<String> },
+    Create {
+        name: Name,
+        private: bool,
+        initial: Option<NewCommit>,
+    },
+    CreateInGit {
+        name: Name,
+        private: bool,
+        date: u64,
+    },
+    /// Git has recorded a commit or a ref, and the estate has nothing to add.
+    MadeInGit,
+    Rename {
+        repository: u64,
+        to: Name,
+    },
+    Delete {
+        repository: u64,
+    },
+    Hold {
+        repository: u64,
+        object: Object,
+        date: u64,
+    },
+    Commit {
+        repository: u64,
+        branch: String,
+        commit: NewCommit,
+    },
+    Point {
+        repository: u64,
+        kind: RefKind,
+        name: String,
+        target: Option<String>,
+    },
 }
 
 #[derive(Default)]
@@ -202,9 +245,35 @@ pub(crate) struct Estate {
     pub(crate) repositories: BTreeMap<u64, Repository>,
     pub(crate) last_number: u64,
     numbers: HashMap<Name, u64>,
+    former_names: HashMap<Name, u64>,
+    git_directory: PathBuf,
 }
 
 impl Estate {
+    pub(crate) fn new(git_directory: PathBuf) -> Self {
+        Self { git_directory, ..Self::default() }
+    }
+
+    /// Where the next repository will lie, if it is made in git.
+    pub(crate) fn next_git_repository(&self) -> Bare {
+        Bare::at(self.git_directory.join(format!("{}.git", self.last_number + 1)))
+    }
+
+    /// The repository that a name leads to, if it is not the present name of any.
+    pub(crate) fn find_by_other_name(&self, name: &Name, any_case: bool) -> Option<&Repository> {
+        if self.numbers.contains_key(name) {
+            return None;
+        }
+        let mut names = self.numbers.iter().chain(&self.former_names);
+        let number = self.former_names.get(name).or_else(|| {
+            let alike = |other: &Name| {
+                other.dataset == name.dataset && other.id.eq_ignore_ascii_case(&name.id)
+            };
+            Some(any_case.then(|| names.find(|(other, _)| alike(other)))??.1)
+        });
+        self.repositories.get(number?)
+    }
+
     pub(crate) fn find(&self, name: &Name) -> Option<&Repository> {
         self.numbers.get(name).map(|number| &self.repositories[number])
     }
@@ -212,21 +281,22 @@ impl Estate {
     pub(crate) fn apply(&mut self, change: Change) {
         match change {
             Change::Create { name, private, initial } => {
-                self.last_number += 1;
-                let mut repository = Repository {
-                    number: self.last_number,
-                    name: name.clone(),
-                    private,
-                    created_at: initial.as_ref().map_or(0, |initial| initial.heading.date),
-                    refs: BTreeMap::new(),
-                    commits: HashMap::new(),
-                    objects: BTreeMap::new(),
-                };
+                let date = initial.as_ref().map_or(0, |initial| initial.heading.date);
+                let repository = self.add(name, private, date, History::Linear(Linear::default()));
                 if let Some(initial) = initial {
                     repository.commit(MAIN.into(), initial);
                 }
-                self.numbers.insert(name, self.last_number);
-                self.repositories.insert(self.last_number, repository);
+            }
+            Change::CreateInGit { name, private, date } => {
+                self.add(name, private, date, History::Git(self.next_git_repository().into()));
+            }
+            Change::MadeInGit => {}
+            Change::Rename { repository, to } => {
+                let from = std::mem::replace(&mut self.repository(repository).name, to.clone());
+                self.numbers.remove(&from);
+                self.former_names.insert(from, repository);
+                self.former_names.remove(&to);
+                self.numbers.insert(to, repository);
             }
             Change::Delete { repository } => {
                 let deleted = self.repositories.remove(&repository).expect("a checked change");
@@ -241,13 +311,28 @@ impl Estate {
                 self.repository(repository).commit(branch, commit);
             }
             Change::Point { repository, kind, name, target } => {
-                let refs = &mut self.repository(repository).refs;
+                let refs = &mut self.repository(repository).linear().refs;
                 match target {
                     Some(target) => refs.insert((kind, name), target),
                     None => refs.remove(&(kind, name)),
                 };
             }
         }
+    }
+
+    fn add(
+        &mut self,
+        name: Name,
+        private: bool,
+        created_at: u64,
+        history: History,
+    ) -> &mut Repository {
+        self.last_number += 1;
+        let (number, objects) = (self.last_number, BTreeMap::new());
+        self.former_names.remove(&name);
+        self.numbers.insert(name.clone(), number);
+        let repository = Repository { number, name, private, created_at, history, objects };
+        self.repositories.entry(number).or_insert(repository)
     }
 
     fn repository(&mut self, number: u64) -> &mut Repository {

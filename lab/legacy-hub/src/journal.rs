@@ -19,7 +19,7 @@ impl Journal {
         file.try_lock().context(format!("another legacy hub is using {}", directory.display()))?;
         File::open(directory)?.sync_all()?;
 
-        let mut estate = Estate::default();
+        let mut estate = Estate::new(std::path::absolute(directory.join("git"))?);
         let (mut reader, mut line, mut whole_bytes) = (BufReader::new(&file), Vec::new(), 0);
         while reader.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
             let damaged = || format!("{} is damaged at byte {whole_bytes}", path.display());

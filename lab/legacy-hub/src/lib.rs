@@ -7,14 +7,20 @@
 //! `estate` holds the repositories in memory, `journal` makes each change durable, and `objects`
 //! keeps large files. `routes` hands each request to `browse`, `write`, `upload` or `download`.
 //! [`Seeder`] fills a stopped hub much faster than its API could.
+//!
+//! With [`Options::git`] its repositories are real git, and with [`Quirks::real_hub`] it answers
+//! as the Hugging Face Hub does. [`GitBackedHub`] runs such a hub inside a test.
 
 mod access;
 mod browse;
 mod download;
 mod estate;
+mod git;
+mod history;
 mod journal;
 mod objects;
 mod options;
+mod quirks;
 mod refusal;
 mod routes;
 mod seeder;
@@ -33,7 +39,9 @@ use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 
 pub use access::User;
+pub use git::{CommitBuilder, GitBackedHub, GitRepository};
 pub use options::Options;
+pub use quirks::Quirks;
 pub use seeder::{SeedFile, Seeder};
 pub use trouble::Trouble;
 
@@ -58,9 +66,7 @@ impl LegacyHub {
         let hub = Arc::new(tokio::task::spawn_blocking(|| Hub::open(options)).await??);
         let listener = TcpListener::bind(listen).await.context(format!("listening on {listen}"))?;
         let address = listener.local_addr()?;
-        let listener = listener.tap_io(|connection| drop(connection.set_nodelay(true)));
-        let router = axum::Router::new().fallback(trouble::answer).with_state(hub);
-        Ok(Self { address, server: tokio::spawn(axum::serve(listener, router).into_future()) })
+        Ok(Self { address, server: tokio::spawn(hub.serve(listener)) })
     }
 
     /// Where the hub answers, without a trailing slash.
@@ -101,6 +107,11 @@ impl Hub {
         })
     }
 
+    async fn serve(self: Arc<Self>, listener: TcpListener) -> std::io::Result<()> {
+        let listener = listener.tap_io(|connection| drop(connection.set_nodelay(true)));
+        axum::serve(listener, axum::Router::new().fallback(trouble::answer).with_state(self)).await
+    }
+
     /// Makes the change that `decide` chooses, durably and then visibly. Once begun it finishes,
     /// even if the client has gone.
     async fn change(
@@ -108,17 +119,18 @@ impl Hub {
         decide: impl FnOnce(&Estate) -> Result<Change, Refusal> + Send + 'static,
     ) -> Result<(), Refusal> {
         let hub = self.clone();
-        objects::blocking(move || {
-            let mut journal = hub.journal.lock();
-            let change = decide(&hub.estate.read())?;
-            // After a failed write, only a restart can tell what the journal holds.
-            if let Err(error) = journal.append(&change).and_then(|()| journal.sync()) {
-                eprintln!("the legacy hub cannot write its journal: {error}");
-                std::process::abort();
-            }
-            hub.estate.write().apply(change);
-            Ok(())
-        })
-        .await
+        objects::blocking(move || hub.change_now(decide)).await
+    }
+
+    fn change_now<E>(&self, decide: impl FnOnce(&Estate) -> Result<Change, E>) -> Result<(), E> {
+        let mut journal = self.journal.lock();
+        let change = decide(&self.estate.read())?;
+        // After a failed write, only a restart can tell what the journal holds.
+        if let Err(error) = journal.append(&change).and_then(|()| journal.sync()) {
+            eprintln!("the legacy hub cannot write its journal: {error}");
+            std::process::abort();
+        }
+        self.estate.write().apply(change);
+        Ok(())
     }
 }

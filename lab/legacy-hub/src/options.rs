@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::Parser;
 use lab_data::parse_bytes;
 
-use crate::{Trouble, User};
+use crate::{Quirks, Trouble, User};
 
 /// How a legacy hub behaves.
 #[derive(Debug, Clone, Parser)]
@@ -54,6 +54,12 @@ pub struct Options {
     /// files. They need no data of their own.
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     pub mirrors: Vec<String>,
+    /// Keeps new repositories in real git. They can then be cloned, pushed to and renamed.
+    #[arg(long)]
+    pub git: bool,
+    /// How it answers where hubs differ.
+    #[command(flatten)]
+    pub quirks: Quirks,
     /// Misbehaviour to put up with.
     #[command(flatten)]
     pub trouble: Trouble,

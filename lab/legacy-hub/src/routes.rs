@@ -1,11 +1,13 @@
-//! Every route that the legacy hub has. A migration may rely on these and no others.
+//! Every route that the legacy hub has. A migration may rely on these and no others, and must
+//! do without those that only a git-backed hub has: git's transport, and renaming.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
+use axum::response::Response;
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
@@ -15,7 +17,7 @@ use crate::access::Caller;
 use crate::estate::{Name, RefKind};
 use crate::refusal::{Refusal, Reply, json_reply};
 use crate::ticket::Ticket;
-use crate::{Hub, browse, download, upload, write};
+use crate::{Hub, Quirks, browse, download, git, upload, write};
 
 const MAX_BODY_BYTES: usize = 1 << 30;
 
@@ -32,6 +34,10 @@ pub(crate) struct Call {
 }
 
 impl Call {
+    pub(crate) fn quirks(&self) -> &Quirks {
+        &self.hub.options.quirks
+    }
+
     pub(crate) fn parameter(&self, name: &str) -> Option<&str> {
         self.query.get(name).map(String::as_str)
     }
@@ -70,18 +76,43 @@ pub(crate) async fn dispatch(hub: Arc<Hub>, request: Request) -> Reply {
         ("POST", ["api", "validate-yaml"]) => json_reply(json!({ "errors": [], "warnings": [] })),
         ("POST", ["api", "repos", "create"]) => write::create(call, parse(&body)?).await,
         ("DELETE", ["api", "repos", "delete"]) => write::delete(call, parse(&body)?).await,
+        ("POST", ["api", "repos", "move"]) if call.hub.options.git => {
+            write::rename(call, parse(&body)?).await
+        }
+        ("GET", ["api", "resolve-cache", kind, owner, name, commit, path @ ..]) => {
+            let name = named(*kind == "datasets", owner, name);
+            download::resolve(&call, &name, commit, &path.join("/"), true)
+        }
         ("GET", ["api", kind @ ("models" | "datasets")]) => {
             browse::repositories(&call, *kind == "datasets")
         }
         (_, ["api", kind @ ("models" | "datasets"), owner, name, rest @ ..]) => {
-            api(call, named(*kind == "datasets", owner, name), method, rest, &body).await
+            let name = named(*kind == "datasets", owner, name);
+            match redirect_to_present_name(&call, &name, &parts.uri) {
+                Some(redirect) => redirect,
+                None => api(call, name, method, rest, &body).await,
+            }
         }
         (_, ["datasets", owner, name, rest @ ..] | [owner, name, rest @ ..]) => {
             let name = name.strip_suffix(".git").unwrap_or(name);
-            web(&call, &named(segments[0] == "datasets", owner, name), method, rest, &body)
+            let name = named(segments[0] == "datasets", owner, name);
+            match redirect_to_present_name(&call, &name, &parts.uri) {
+                Some(redirect) => redirect,
+                None => web(&call, &name, method, rest, body).await,
+            }
         }
         _ => Err(no_route()),
     }
+}
+
+/// Answers a request that gives a repository's former name, or its name in the wrong case.
+fn redirect_to_present_name(call: &Call, name: &Name, uri: &Uri) -> Option<Reply> {
+    let estate = call.hub.estate.read();
+    let found = estate.find_by_other_name(name, call.quirks().redirect_wrong_case);
+    let present = &found.filter(|repository| call.caller.sees(repository))?.name;
+    let target = uri.path_and_query()?.as_str();
+    let target = target.replacen(&format!("/{}", name.id), &format!("/{}", present.id), 1);
+    Some(download::redirect(Response::builder(), &target))
 }
 
 async fn api(call: Call, name: Name, method: &str, route: &[&str], body: &[u8]) -> Reply {
@@ -105,13 +136,16 @@ async fn api(call: Call, name: Name, method: &str, route: &[&str], body: &[u8]) 
     }
 }
 
-fn web(call: &Call, name: &Name, method: &str, route: &[&str], body: &[u8]) -> Reply {
+async fn web(call: &Call, name: &Name, method: &str, route: &[&str], body: Bytes) -> Reply {
     match (method, route) {
         ("GET", ["resolve", revision, path @ ..]) => {
-            download::resolve(call, name, revision, &path.join("/"))
+            download::resolve(call, name, revision, &path.join("/"), false)
         }
-        ("POST", ["info", "lfs", "objects", "batch"]) => upload::batch(call, name, parse(body)?),
-        ("POST", ["info", "lfs", "objects", "verify"]) => upload::verify(call, name, parse(body)?),
+        ("POST", ["info", "lfs", "objects", "batch"]) => upload::batch(call, name, parse(&body)?),
+        ("POST", ["info", "lfs", "objects", "verify"]) => upload::verify(call, name, parse(&body)?),
+        ("GET", ["info", "refs"]) | ("POST", ["git-upload-pack" | "git-receive-pack"]) => {
+            git::transport::serve(call, name, &route.join("/"), body).await
+        }
         _ => Err(no_route()),
     }
 }
@@ -140,6 +174,6 @@ pub(crate) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Refusal> {
     serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(Refusal::invalid)
 }
 
-fn no_route() -> Refusal {
+pub(crate) fn no_route() -> Refusal {
     Refusal::new(StatusCode::NOT_FOUND, "No such route")
 }

@@ -27,7 +27,7 @@ impl SeedFile {
     pub fn generated(recipe: Recipe) -> Self {
         let checkpoint = recipe.build();
         let (sha256, size) = (checkpoint.sha256(), checkpoint.size());
-        let file = File::Large { sha256: sha256.as_str().into(), size };
+        let file = File::Large { sha256: sha256.as_str().into(), size, pointer: None };
         Self { file, object: Some(Object { sha256, size, recipe: Some(recipe) }) }
     }
 }
@@ -65,9 +65,10 @@ impl Seeder {
     ) -> anyhow::Result<String> {
         let name = Name { dataset: false, id: id.into() };
         let found = self.estate.find(&name).with_context(|| format!("create {id} first"))?;
+        ensure!(found.history.git().is_none(), "{id} is in git, and cannot be seeded");
         let repository = found.number;
         let heading = Heading {
-            parent: found.revision(MAIN).ok().map(|head| head.id.clone()),
+            parent: found.history.head()?.map(|head| head.id.clone()),
             title: title.into(),
             message: String::new(),
             author: name.owner().into(),

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use crate::estate::{
     Change, Edit, File, Heading, MAIN, Name, NewCommit, RefKind, Repository, Tree, below, now,
 };
+use crate::git::{Bare, Blob, Draft};
 use crate::refusal::{Refusal, Reply, json_reply};
 use crate::routes::{Call, parse};
 use crate::upload::MAX_INLINE_BYTES;
@@ -46,9 +47,16 @@ pub(crate) async fn create(call: Call, target: Target) -> Reply {
     let exists = Refusal::new(StatusCode::CONFLICT, "The repository exists").detail("url", &url);
     let initial = Some(NewCommit::initial(call.caller.name()?));
     let initial = initial.filter(|_| !call.hub.options.born_empty);
+    let in_git = call.hub.options.git;
     call.hub
         .change(move |estate| match estate.find(&name) {
             Some(_) => Err(exists),
+            None if in_git => {
+                let bare = estate.next_git_repository();
+                bare.initialise()?;
+                initial.map(|initial| commit_in_git(&bare, MAIN, initial)).transpose()?;
+                Ok(Change::CreateInGit { name, private, date: now() })
+            }
             None => Ok(Change::Create { name, private, initial }),
         })
         .await?;
@@ -62,13 +70,34 @@ pub(crate) async fn delete(call: Call, target: Target) -> Reply {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
+pub(crate) struct Move {
+    from_repo: String,
+    to_repo: String,
+    r#type: Option<String>,
+}
+
+pub(crate) async fn rename(call: Call, request: Move) -> Reply {
+    let dataset = request.r#type.as_deref() == Some("dataset");
+    let [from, to] = [request.from_repo, request.to_repo].map(|id| Name { dataset, id });
+    call.caller.require_acting_for(to.owner())?;
+    let caller = call.caller.clone();
+    call.hub
+        .change(move |estate| match estate.find(&to) {
+            Some(_) => Err(Refusal::new(StatusCode::CONFLICT, "The repository exists")),
+            None => Ok(Change::Rename { repository: caller.writable(estate, &from)?.number, to }),
+        })
+        .await?;
+    json_reply(json!({}))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub(crate) struct NewBranch {
     starting_point: Option<String>,
 }
 
 pub(crate) async fn branch(call: Call, name: Name, branch: &str, request: NewBranch) -> Reply {
-    let revision = request.starting_point.unwrap_or(MAIN.into());
-    point(call, name, RefKind::Branch, branch.into(), revision).await
+    point(call, name, RefKind::Branch, branch.into(), request.starting_point).await
 }
 
 #[derive(Deserialize)]
@@ -77,16 +106,29 @@ pub(crate) struct NewTag {
 }
 
 pub(crate) async fn tag(call: Call, name: Name, revision: &str, request: NewTag) -> Reply {
-    point(call, name, RefKind::Tag, request.tag, revision.into()).await
+    point(call, name, RefKind::Tag, request.tag, Some(revision.into())).await
 }
 
-async fn point(call: Call, within: Name, kind: RefKind, name: String, revision: String) -> Reply {
-    change(&call, within, move |repository| {
-        let target = Some(repository.revision(&revision)?.id.clone());
-        if repository.target(kind, &name).is_some() {
+/// Makes a branch or a tag at a revision, which is the default branch if none is given.
+async fn point(
+    call: Call,
+    within: Name,
+    kind: RefKind,
+    name: String,
+    revision: Option<String>,
+) -> Reply {
+    let quirks = *call.quirks();
+    change(&call, within, move |Repository { history, number, .. }| {
+        let revision = revision.map_or_else(|| history.default_branch(), Ok)?;
+        let target = history.revision(&revision, &quirks)?.id.clone();
+        if history.target(kind, &name)?.is_some() {
             return Err(Refusal::new(StatusCode::CONFLICT, format!("{name} already exists")));
         }
-        Ok(Change::Point { repository: repository.number, kind, name, target })
+        let Some(bare) = history.git() else {
+            return Ok(Change::Point { repository: *number, kind, name, target: Some(target) });
+        };
+        bare.advance(&kind.full_name(&name), None, &target).map_err(Refusal::invalid)?;
+        Ok(Change::MadeInGit)
     })
     .await
 }
@@ -94,12 +136,16 @@ async fn point(call: Call, within: Name, kind: RefKind, name: String, revision: 
 /// Deletes a branch or a tag. Its commits stay readable by id.
 pub(crate) async fn unname(call: Call, within: Name, kind: RefKind, name: &str) -> Reply {
     let name = name.to_owned();
-    change(&call, within, move |repository| {
-        repository.target(kind, &name).ok_or_else(|| Refusal::no_revision(&name))?;
-        if (kind, name.as_str()) == (RefKind::Branch, MAIN) {
+    change(&call, within, move |Repository { history, number, .. }| {
+        history.target(kind, &name)?.ok_or_else(|| Refusal::no_revision(&name))?;
+        if kind == RefKind::Branch && name == history.default_branch()? {
             return Err(Refusal::new(StatusCode::FORBIDDEN, "The main branch cannot be deleted"));
         }
-        Ok(Change::Point { repository: repository.number, kind, name, target: None })
+        let Some(bare) = history.git() else {
+            return Ok(Change::Point { repository: *number, kind, name, target: None });
+        };
+        bare.delete_ref(&kind.full_name(&name))?;
+        Ok(Change::MadeInGit)
     })
     .await
 }
@@ -124,8 +170,9 @@ pub(crate) async fn commit(call: Call, name: Name, branch: &str, body: &[u8]) ->
     let author = call.caller.name().unwrap_or_default().to_owned();
     let (made, id) = oneshot::channel();
     change(&call, name, move |repository| {
-        let head = repository.target(RefKind::Branch, &branch);
-        if head.is_none() && branch != MAIN {
+        let head = repository.history.target(RefKind::Branch, &branch)?;
+        let head = head.as_deref();
+        if head.is_none() && branch != repository.history.default_branch()? {
             return Err(Refusal::no_revision(&branch));
         }
         if parent_commit.is_some_and(|parent| head.is_none_or(|head| !head.id.starts_with(&parent)))
@@ -137,12 +184,34 @@ pub(crate) async fn commit(call: Call, name: Name, branch: &str, body: &[u8]) ->
         let (parent, message) = (head.map(|head| head.id.clone()), description.unwrap_or_default());
         let heading = Heading { parent, title: summary, message, author, date: now() };
         let commit = NewCommit::new(heading, edits);
+        if let Some(bare) = repository.history.git() {
+            made.send(commit_in_git(bare, &branch, commit)?).ok();
+            return Ok(Change::MadeInGit);
+        }
         made.send(commit.id.clone()).ok();
         Ok(Change::Commit { repository: repository.number, branch, commit })
     })
     .await?;
     let id = id.await.expect("the commit was made");
     json_reply(json!({ "commitOid": id, "commitUrl": format!("{url}/commit/{id}") }))
+}
+
+/// Has git make the commit, and returns the id that git gave it.
+fn commit_in_git(bare: &Bare, branch: &str, commit: NewCommit) -> Result<String, Refusal> {
+    let NewCommit { heading: Heading { parent, title, message, author, date }, edits, .. } = commit;
+    let edits = edits.into_iter();
+    let edits = edits.map(|(path, file)| (path, file.map(|file| Blob::File(file.git_bytes()))));
+    let id = bare.commit(&Draft {
+        parents: parent.iter().cloned().collect(),
+        author,
+        date,
+        message: format!("{title}\n\n{message}"),
+        edits: edits.collect(),
+    })?;
+    // A push does not wait for the hub's other writers, so it may have moved the branch.
+    bare.advance(&RefKind::Branch.full_name(branch), parent.as_deref(), &id)
+        .map_err(|error| Refusal::new(StatusCode::CONFLICT, error))?;
+    Ok(id)
 }
 
 /// Checks each line against the tree as the lines before it left it.
@@ -184,7 +253,7 @@ impl Line {
                 let size = held.filter(|held| size.is_none_or(|size| size == *held));
                 let size =
                     size.ok_or_else(|| Refusal::invalid(format!("{oid} was not uploaded")))?;
-                Ok(vec![(path, Some(File::Large { sha256: oid.into(), size }))])
+                Ok(vec![(path, Some(File::Large { sha256: oid.into(), size, pointer: None }))])
             }
             Self::DeletedFile { path } => Ok(vec![(path, None)]),
             Self::DeletedFolder { path } => {
