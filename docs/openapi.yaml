@@ -526,7 +526,10 @@ components:
         compacted_packs: { type: integer }
         rewritten_bytes: { type: integer }
         strays: { type: integer }
+        deleted_bytes: { type: integer }
         freed_bytes: { type: integer }
+        trash_bytes: { type: integer }
+        skipped_cells: { type: array, items: { type: integer } }
         held_back_bytes: { type: integer }
         ended_uploads: { type: integer }
         cleared_repositories: { type: integer }
@@ -573,6 +576,7 @@ components:
       properties:
         packs: { type: integer }
         damaged_packs: { type: integer }
+        recovered_packs: { type: integer }
         files: { type: integer }
         damage: { $ref: "#/components/schemas/Damage" }
     ScrubStatus:

@@ -9,7 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
-use tessera_objects::{Error, ObjectKey, Objects};
+use tessera_objects::{Error, NoDeleting, ObjectKey, Objects};
 use tessera_runtime::Buffer;
 
 use crate::{DiskCache, Flights, MemoryCache, Promised};
@@ -55,7 +55,7 @@ pub trait Keepers: Send + Sync + 'static {
 pub struct BlockCache(Arc<Shared>);
 
 struct Shared {
-    objects: Objects,
+    objects: Objects<NoDeleting>,
     memory: MemoryCache<BlockId>,
     disk: Option<DiskCache>,
     keeps_nothing: bool,
@@ -69,7 +69,7 @@ struct Shared {
 
 impl BlockCache {
     /// A cache in front of `objects`. With no memory and no disk it only passes reads on.
-    pub fn new(objects: Objects, memory_bytes: u64, disk: Option<DiskCache>) -> Self {
+    pub fn new(objects: Objects<NoDeleting>, memory_bytes: u64, disk: Option<DiskCache>) -> Self {
         Self(Arc::new(Shared {
             keeps_nothing: memory_bytes == 0 && disk.is_none(),
             memory: MemoryCache::new(memory_bytes),

@@ -1,19 +1,19 @@
 //! A sweep with survivors (`models/compaction.pml`).
 //!
-//! Invariant (reachable): the survivors are durable under a new key before the record is swapped,
-//! and the swap is conditional on the noted version. They keep their numbers, so no manifest
-//! changes, and a reader who finds the old object gone reloads the record.
+//! Invariant (reachable): the survivors are durable under a new key, and have been read back from
+//! it, before the record is swapped. The swap is conditional on the noted version, and puts the old
+//! object in the trash. The survivors keep their numbers, so no manifest changes, and a reader who
+//! finds the old object gone reloads the record.
 
 use bytes::Bytes;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Entry, Pack, Table};
 use tessera_metadata::Versioned;
-use tessera_runtime::{ErrorKind, background, fault};
-use tessera_store::{PackRecord, Published};
+use tessera_runtime::{ErrorKind, fault};
+use tessera_store::{PackRecord, Published, Trashed};
 
-use crate::Result;
 use crate::run::Run;
-use crate::steps::or_nothing;
+use crate::{Error, Result};
 
 impl Run<'_> {
     pub(crate) async fn compact(
@@ -25,24 +25,41 @@ impl Run<'_> {
         let _memory = self.compactions.acquire().await.expect("it is never closed");
         let record = &noted.value;
         self.throttle.admit(record.object_bytes).await;
-        let object = or_nothing(self.store.objects().get_whole(&record.object).await)?;
-        let survivors = record.present.difference(&dead);
-        let Some(compacted) = background(move || rewrite(pack, &object, &survivors)).await else {
+        let survivors = &record.present.difference(&dead);
+        let read = || async {
+            let survivors = survivors.clone();
+            let rewrite = move |object: &Bytes| rewrite(pack, object, &survivors);
+            Ok(self.store.parse_object(&record.object, rewrite).await?)
+        };
+        let Some(compacted) = self.in_cell(record.object.cell, read).await? else {
+            return Ok(());
+        };
+        let Some(compacted) = compacted else {
             // This does nothing if another collector merely got here first.
             return Ok(self.store.report_damage(&pack, &record.object).await?);
         };
 
-        self.throttle.admit(compacted.table.object_bytes()).await;
-        let staged = match self.store.stage(&compacted).await {
-            // A full store needs the other sweeps all the more.
-            Err(error) if error.kind() == ErrorKind::Full => return Ok(()),
+        // It is written, and then read back.
+        self.throttle.admit(2 * compacted.table.object_bytes()).await;
+        let staged = match self.store.stage(&compacted).await.map_err(Error::from) {
+            // A store that is full, or takes no writes, needs the other sweeps all the more.
+            Err(error)
+                if error.as_failure_of_cell().is_some() || error.kind() == ErrorKind::Full =>
+            {
+                tracing::warn!(%pack, %error, "a compaction is left to a later run");
+                return Ok(());
+            }
             staged => staged?,
         };
         fault::gate("gc-before-swap").await;
-        if self.store.publish(&staged, Some(&noted)).await? == Published::Yes {
-            self.count_compacted(record, staged.record.object_bytes);
-        } else {
-            self.store.discard(&pack, &staged.record.object).await?;
+        if self.store.publish(&staged, Some(&noted)).await? != Published::Yes {
+            self.store.discard(staged).await;
+            return Ok(());
+        }
+        self.count_compacted(staged.record.object_bytes);
+        if self.options.grace.is_zero() {
+            // Waiting for the end of the run would need room for every survivor twice.
+            self.delete_trashed(vec![(survivors.clone(), Trashed::replaced(pack, record))]).await?;
         }
         Ok(())
     }

@@ -19,8 +19,8 @@ pub enum Error {
     #[error(transparent)]
     Catalog(#[from] tessera_catalog::Error),
     #[error(
-        "manifest {manifest} of {holder} cannot be read, so nothing was swept: run `tessera \
-         check`, and then upload the files that it names again, or purge them"
+        "manifest {manifest} of {holder} cannot be read, so nothing was swept: make sure that \
+         every cell works, and run `tessera check`. If it names files, upload them again"
     )]
     UnreadableManifest { manifest: Hash, holder: String },
     #[error("this run's marks in {object} are missing or damaged: start the collection again")]
@@ -30,6 +30,11 @@ pub enum Error {
          waits until you release the hold (see `tessera backup --help`)"
     )]
     Held,
+    #[error(
+        "the other cells were collected, but cell {cell} was skipped: {cause}. For a long repair, \
+         leave it out of `write_cells`"
+    )]
+    CellSkipped { cell: u16, cause: tessera_objects::Error },
 }
 
 impl Error {
@@ -37,11 +42,24 @@ impl Error {
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::Metadata(error) => error.kind(),
-            Self::Objects(error) => error.kind(),
+            Self::Objects(error) | Self::CellSkipped { cause: error, .. } => error.kind(),
             Self::Store(error) => error.kind(),
             Self::Catalog(error) => error.kind(),
             Self::UnreadableManifest { .. } => ErrorKind::Corrupt,
             Self::MarksLost { .. } | Self::Held => ErrorKind::Conflict,
         }
+    }
+
+    /// The object store's error, if it says only that a cell is down, full or refuses requests.
+    /// Any other, such as that a cell belongs to another store, casts doubt on the whole run.
+    pub(crate) fn as_failure_of_cell(&self) -> Option<&tessera_objects::Error> {
+        use tessera_objects::Error::{Full, Misconfigured, NotFound, Unavailable};
+        let error = match self {
+            Self::Objects(error) => error,
+            Self::Store(tessera_store::Error::Objects(error)) => &**error,
+            _ => return None,
+        };
+        matches!(error, Unavailable { .. } | Misconfigured { .. } | NotFound { .. } | Full)
+            .then_some(error)
     }
 }

@@ -5,17 +5,18 @@ use tessera_metadata::Key;
 use tessera_store::PackRecord;
 
 use crate::Result;
-use crate::marks::Marker;
+use crate::marks::{Marker, Marks};
 use crate::run::{Run, share_of};
 use crate::steps::pack_of;
 
 impl Run<'_> {
-    pub(crate) async fn forecast(&self) -> Result<()> {
+    pub(crate) async fn forecast(&self) -> Result<Marks> {
         let deleted = self.map_partitions(|partition| self.uncleared(partition)).await?;
         let deleted = deleted.into_iter().flatten().map(|(repository, _)| repository).collect();
         let marker = Marker::new(self.id, self.settings.marked_packs).ignoring(deleted);
         self.mark_stretch(0..self.metadata().partitions().len() as u16, &marker).await?;
-        let marks = &marker.finish();
+        let finished = marker.finish();
+        let marks = &finished;
         self.report.lock().mark = marks.cost;
 
         self.each_partition(|partition| async move {
@@ -37,13 +38,19 @@ impl Run<'_> {
                     continue;
                 }
                 if dead == record.present {
-                    self.count_swept(&record);
+                    self.report.lock().swept_packs += 1;
                 } else {
-                    self.count_compacted(&record, record.object_bytes - share_of(&record, &dead));
+                    self.count_compacted(record.object_bytes - share_of(&record, &dead));
+                }
+                let mut report = self.report.lock();
+                match dead == record.present || self.options.grace.is_zero() {
+                    true => report.deleted_bytes += record.object_bytes,
+                    false => report.trash_bytes += record.object_bytes,
                 }
             }
             Ok(())
         })
-        .await
+        .await?;
+        Ok(finished)
     }
 }

@@ -14,6 +14,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Outcome, Partition, Record, Transaction, Version, Versioned};
 use tessera_runtime::{Throttle, random};
+use tessera_store::Garbage;
 use tokio::time::Instant;
 
 use crate::marks::{Marker, Marks, SPILLS, Spill};
@@ -187,12 +188,14 @@ impl Run<'_> {
 
     async fn remove_spills(&self, folder: &str, least_age: Duration) -> Result<()> {
         for cell in self.store.objects().cells() {
-            let mut spills = self.store.objects().list(cell, folder);
-            while let Some((object, _)) = spills.try_next().await? {
-                if Spill::date(&object).is_some_and(|date| date.age() >= least_age) {
-                    self.delete(&object).await?;
-                }
-            }
+            let remove = || async move {
+                let spills: Vec<_> = self.store.objects().list(cell, folder).try_collect().await?;
+                let spills = spills.into_iter().map(|(object, _)| object);
+                let old =
+                    spills.filter(|it| Spill::date(it).is_some_and(|at| at.age() >= least_age));
+                Ok(self.store.delete(old.map(Garbage::Temporary).collect()).await?)
+            };
+            self.in_cell(cell, remove).await?;
         }
         Ok(())
     }

@@ -29,6 +29,7 @@ mod settings;
 mod steps;
 mod strays;
 mod tidy;
+mod trash;
 mod worker;
 
 use std::sync::Arc;

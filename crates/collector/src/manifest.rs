@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Index, Page, Table};
-use tessera_runtime::{Throttle, background};
+use tessera_runtime::Throttle;
 use tessera_store::{Manifest, PackRecord, Store};
 
-use crate::steps::{REQUEST_BYTES, or_nothing};
+use crate::steps::REQUEST_BYTES;
 use crate::{MarkCost, Result};
 
 /// The chunks that a file needs, those that hold its manifest included.
@@ -25,7 +25,7 @@ pub(crate) struct Needs {
 pub(crate) enum Lacking {
     /// By its record, or for want of one, it is not all there: not yet, or not any more.
     NotStored(Hash),
-    /// Its record says that it is there, and it is not. The record now says that too.
+    /// Its record says that it is there, and it cannot be read. The record now says that too.
     Damaged(Hash),
 }
 
@@ -74,8 +74,8 @@ async fn fetch(store: &Store, pack: Hash, throttle: &Throttle) -> Result<Result<
             return Ok(Err(Lacking::Damaged(pack)));
         }
         throttle.admit(record.object_bytes.max(REQUEST_BYTES)).await;
-        let object = or_nothing(store.objects().get_whole(&record.object).await)?;
-        if let Some(needs) = background(move || parse(pack, &object)).await {
+        let parse = move |object: &Bytes| parse(pack, object);
+        if let Some(needs) = store.parse_object(&record.object, parse).await? {
             return Ok(Ok(needs));
         }
         failed = Some(record.object);
@@ -83,7 +83,7 @@ async fn fetch(store: &Store, pack: Hash, throttle: &Throttle) -> Result<Result<
 }
 
 fn has_every_chunk(record: &PackRecord) -> bool {
-    record.table_bytes == Table::bytes_for(record.present.len() as u32)
+    record.present == record.all_chunks()
 }
 
 fn parse(pack: Hash, object: &Bytes) -> Option<Needs> {

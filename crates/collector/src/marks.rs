@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, checksum};
 use tessera_metadata::Partition;
-use tessera_objects::{ObjectKey, Objects};
+use tessera_objects::{NoDeleting, ObjectKey, Objects};
 use tessera_runtime::{ErrorKind, Timestamp, random};
 use tessera_store::{RepositoryId, Store};
 use tokio::sync::Mutex;
@@ -32,6 +32,11 @@ const SPILLS_AT_ONCE: usize = 16;
 pub(crate) struct MarkedPacks(BTreeMap<Hash, ChunkSet>);
 
 impl MarkedPacks {
+    /// The chunks of a pack that bear a mark.
+    pub(crate) fn of(&self, pack: &Hash) -> ChunkSet {
+        self.0.get(pack).cloned().unwrap_or_default()
+    }
+
     /// Those of a pack's `chunks` that bear no mark.
     pub(crate) fn unmarked(&self, pack: &Hash, chunks: &ChunkSet) -> ChunkSet {
         self.0.get(pack).map_or_else(|| chunks.clone(), |marked| chunks.difference(marked))
@@ -69,7 +74,11 @@ impl Spill {
         object.name.strip_prefix(SPILLS)?.split_once('-')?.0.parse().ok().map(Timestamp)
     }
 
-    async fn load(&self, objects: &Objects, partition: Partition) -> Result<MarkedPacks> {
+    async fn load(
+        &self,
+        objects: &Objects<NoDeleting>,
+        partition: Partition,
+    ) -> Result<MarkedPacks> {
         let lost = || Error::MarksLost { object: self.object.to_string() };
         let place = usize::from(partition.0);
         let start = place.checked_sub(1).map_or(0, |before| self.sections[before].0);
@@ -97,7 +106,7 @@ impl Marks {
     /// All the marks on one partition's packs.
     pub(crate) async fn load(
         &self,
-        objects: &Objects,
+        objects: &Objects<NoDeleting>,
         partition: Partition,
     ) -> Result<MarkedPacks> {
         let mut all = self.in_memory.get(&partition).cloned().unwrap_or_default();

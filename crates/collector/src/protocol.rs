@@ -13,17 +13,18 @@
 
 use std::collections::BTreeMap;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
-use tessera_metadata::{Key, Partition, Version, Versioned};
+use tessera_metadata::{Key, Partition, Transaction, Version, Versioned};
 use tessera_runtime::{Timestamp, fault};
-use tessera_store::{PackRecord, Pin, Root};
+use tessera_store::{PackRecord, Pin, Root, Trashed};
 
 use crate::Result;
 use crate::marks::{Marker, Marks};
 use crate::run::{RECORDS_AT_ONCE, Run, share_of};
-use crate::steps::{each, pack_of};
+use crate::steps::pack_of;
+use crate::trash::BATCH_OBJECTS;
 
 /// The versions of records whose condemned chunks have had their grace.
 #[derive(Default)]
@@ -36,8 +37,9 @@ struct Marked {
 }
 
 impl Run<'_> {
-    /// Sweeps what earlier runs condemned, and condemns what a later run may sweep.
-    pub(crate) async fn collect_packs(&self) -> Result<()> {
+    /// Sweeps what earlier runs condemned, and condemns what a later run may sweep. Returns the
+    /// latest marks.
+    pub(crate) async fn collect_packs(&self) -> Result<Marks> {
         let mut earlier = None;
         if self.options.grace.is_zero() {
             // With no grace to wait out, this run does the earlier one's work too.
@@ -47,13 +49,14 @@ impl Run<'_> {
         }
         let noted = self.note().await?;
         let marked = match earlier {
-            Some(_) if noted.0.is_empty() => return Ok(()),
+            Some(marks) if noted.0.is_empty() => return Ok(marks),
             Some(marks) if fault::planted("BUG_MARK_BEFORE_CONDEMN") => Marked { noted, marks },
             _ => self.mark(noted).await?,
         };
         fault::gate("gc-after-mark").await;
         self.sweep(&marked).await?;
-        self.condemn(&marked.marks).await
+        self.condemn(&marked.marks).await?;
+        Ok(marked.marks)
     }
 
     /// Step 1. The mark may be of any age: a wrong choice costs a writer one rescue.
@@ -132,41 +135,54 @@ impl Run<'_> {
         self.each_partition(|partition| async move {
             let Some(noted) = noted.0.get(&partition) else { return Ok(()) };
             let marked = &marks.load(self.store.objects(), partition).await?;
-            each(noted.clone(), RECORDS_AT_ONCE, |(pack, version)| async move {
+            let sweep_pack = |(pack, version): (Hash, Version)| async move {
                 let key = PackRecord::key(self.metadata(), &pack);
-                let Some(record) = self.metadata().get(&key).await? else { return Ok(()) };
+                let Some(record) = self.metadata().get(&key).await? else { return Ok(None) };
                 if record.version != version && !fault::planted("BUG_SWEEP_ON_FLAG") {
-                    return Ok(());
+                    return Ok(None);
                 }
                 let PackRecord { condemned, present, .. } = &record.value;
                 let all = fault::planted("BUG_SWEEP_ALL_UNMARKED");
                 let dead = marked.unmarked(&pack, if all { present } else { condemned });
                 self.sweep_chunks(pack, record, dead).await
-            })
-            .await
+            };
+            for batch in noted.chunks(BATCH_OBJECTS) {
+                let sweeps: Vec<_> = batch.iter().copied().map(sweep_pack).collect();
+                let swept: Vec<_> =
+                    stream::iter(sweeps).buffer_unordered(RECORDS_AT_ONCE).try_collect().await?;
+                // These have had their grace, and a full disk needs their space before we go on.
+                fault::gate("gc-before-delete").await;
+                let swept =
+                    swept.into_iter().flatten().map(|entry| (marked.of(&entry.pack), entry));
+                self.delete_trashed(swept.collect()).await?;
+            }
+            Ok(())
         })
         .await
     }
 
-    /// Both ways of sweeping are conditional on the record's version, and delete the object last.
+    /// Both ways of sweeping are conditional on the record's version, and put its object in the
+    /// trash. Returns that entry if the whole pack was swept.
     async fn sweep_chunks(
         &self,
         pack: Hash,
         record: Versioned<PackRecord>,
         dead: ChunkSet,
-    ) -> Result<()> {
+    ) -> Result<Option<Trashed>> {
         if dead.is_empty() || !self.may_delete(share_of(&record.value, &dead)) {
-            return Ok(());
+            return Ok(None);
         }
         if dead != record.value.present {
-            return self.compact(pack, record, dead).await;
+            return self.compact(pack, record, dead).await.map(|()| None);
         }
-        let key = PackRecord::key(self.metadata(), &pack);
-        if self.metadata().delete_if(&key, record.version).await?.is_committed() {
-            fault::gate("gc-before-delete").await;
-            self.delete(&record.value.object).await?;
-            self.count_swept(&record.value);
-        }
-        Ok(())
+        let (key, entry) =
+            (PackRecord::key(self.metadata(), &pack), Trashed::swept(pack, &record.value));
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, Some(record.version));
+        transaction.delete(&key);
+        transaction.put(&entry.key(self.metadata()), &entry);
+        let is_swept = self.metadata().commit(transaction).await?.is_committed();
+        self.report.lock().swept_packs += u64::from(is_swept);
+        Ok(is_swept.then_some(entry))
     }
 }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// The counts of one collection. Those of a dry run say what would have happened.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Report {
     /// Whether nothing was changed.
     pub dry_run: bool,
@@ -21,10 +22,16 @@ pub struct Report {
     pub compacted_packs: u64,
     /// The size of their new objects.
     pub rewritten_bytes: u64,
-    /// Deleted objects that no record named.
+    /// Objects that no record named, and that were put in the trash.
     pub strays: u64,
-    /// The space that came back, from all of these.
+    /// The size of the objects that were deleted.
+    pub deleted_bytes: u64,
+    /// The space that came back: what was deleted, less what was rewritten.
     pub freed_bytes: u64,
+    /// The size of the objects that are left in the trash.
+    pub trash_bytes: u64,
+    /// The cells that kept failing, and in which garbage was left.
+    pub skipped_cells: Vec<u16>,
     /// Garbage that was left because of the deletion cap.
     pub held_back_bytes: u64,
     /// Uploads that had been idle for too long.

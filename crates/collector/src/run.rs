@@ -1,5 +1,6 @@
 //! One collection from start to end: its order of work, its allowances and its counts.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -7,13 +8,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Metadata, Partition};
-use tessera_objects::ObjectKey;
+use tessera_objects::Cell;
 use tessera_runtime::{Throttle, Timestamp, random};
 use tessera_store::{PackRecord, Store};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::steps::{REQUEST_BYTES, patiently};
+use crate::steps::patiently;
 use crate::{Collector, DeletionCap, Error, Options, Report, Result, Settings};
 
 /// How many records of one partition are worked on at once.
@@ -42,6 +43,8 @@ pub(crate) struct Run<'a> {
     pub(crate) id: RunId,
     pub(crate) report: Mutex<Report>,
     pub(crate) compactions: Semaphore,
+    /// The cells in which this run has stopped working, and why.
+    pub(crate) failed_cells: Mutex<BTreeMap<Cell, tessera_objects::Error>>,
     may_delete: Allowance,
     may_waste: Allowance,
 }
@@ -59,7 +62,9 @@ impl Collector {
         let began = Instant::now();
         let run = Run::new(self, options, throttle);
         let outcome = run.collect().await;
-        let report = Report { seconds: began.elapsed().as_secs_f64(), ..run.report.into_inner() };
+        let mut report = run.report.into_inner();
+        report.seconds = began.elapsed().as_secs_f64();
+        report.freed_bytes = report.deleted_bytes.saturating_sub(report.rewritten_bytes);
         if !options.dry_run {
             self.metrics.count_run(&report, outcome.is_ok());
             self.record_run(&report, outcome.as_ref().err()).await;
@@ -83,6 +88,7 @@ impl<'a> Run<'a> {
             id: RunId { began: Timestamp::now(), nonce: random() },
             report: Mutex::new(Report { dry_run: options.dry_run, ..Report::default() }),
             compactions: Semaphore::new(COMPACTIONS_AT_ONCE),
+            failed_cells: Mutex::default(),
             may_delete: Allowance(0.into()),
             may_waste: Allowance(UNPROFITABLE_BYTES.into()),
         }
@@ -92,25 +98,37 @@ impl<'a> Run<'a> {
         patiently(self.settings, || self.prepare()).await?;
         self.each_partition(|partition| self.clear_deleted_repositories(partition)).await?;
         self.each_partition(|partition| self.end_abandoned_uploads(partition)).await?;
-        let collected =
-            if self.options.dry_run { self.forecast().await } else { self.collect_packs().await };
+        let collected = self.collect_objects().await;
         // Whatever cannot be removed now is removed as a leftover by a later run.
         self.remove_own_marks().await.ok();
         collected?;
-        self.each_partition(|partition| self.cancel_old_intents(partition)).await?;
-        for cell in self.store.objects().cells() {
-            patiently(self.settings, || self.delete_strays(cell)).await?;
-        }
         if !self.options.dry_run {
             self.forget_missing_files().await?;
             self.each_partition(|partition| self.drop_old_grants(partition)).await?;
             patiently(self.settings, || self.remove_leftover_marks()).await?;
         }
-        Ok(())
+        self.report_failed_cells()
+    }
+
+    async fn collect_objects(&self) -> Result<()> {
+        let marks = if self.options.dry_run {
+            self.forecast().await?
+        } else {
+            self.collect_packs().await?
+        };
+        self.each_partition(|partition| self.cancel_old_intents(partition)).await?;
+        for cell in self.store.objects().cells() {
+            self.in_cell(cell, || self.trash_strays(cell)).await?;
+        }
+        self.each_partition(|partition| self.empty_trash(partition, &marks)).await
     }
 
     async fn prepare(&self) -> Result<()> {
-        self.store.objects().confirm_owner().await?;
+        // A cell that does not answer is asked again before it is listed, and then skipped.
+        match self.store.objects().confirm_owner().await.map_err(Error::from) {
+            Err(error) if error.as_failure_of_cell().is_some() => {}
+            confirmed => confirmed?,
+        }
         if self.metadata().hold().await?.is_some() && !self.options.dry_run {
             return Err(Error::Held);
         }
@@ -179,28 +197,16 @@ impl<'a> Run<'a> {
         is_allowed
     }
 
-    pub(crate) async fn delete(&self, object: &ObjectKey) -> Result<()> {
-        self.throttle.admit(REQUEST_BYTES).await;
-        patiently(self.settings, || async { Ok(self.store.objects().delete(object).await?) }).await
-    }
-
     pub(crate) fn count_condemned(&self, record: &PackRecord, chunks: &ChunkSet) {
         let mut report = self.report.lock();
         report.condemned_packs += u64::from(!chunks.is_empty());
         report.condemned_bytes += share_of(record, chunks);
     }
 
-    pub(crate) fn count_swept(&self, record: &PackRecord) {
-        let mut report = self.report.lock();
-        report.swept_packs += 1;
-        report.freed_bytes += record.object_bytes;
-    }
-
-    pub(crate) fn count_compacted(&self, record: &PackRecord, rewritten_bytes: u64) {
+    pub(crate) fn count_compacted(&self, rewritten_bytes: u64) {
         let mut report = self.report.lock();
         report.compacted_packs += 1;
         report.rewritten_bytes += rewritten_bytes;
-        report.freed_bytes += record.object_bytes.saturating_sub(rewritten_bytes);
     }
 }
 

@@ -29,8 +29,12 @@ pub struct LastRun {
     pub error: Option<String>,
 }
 
-impl Record for LastRun {
-    const TABLE: &'static str = "last-collection";
+/// A [`LastRun`] as JSON, so that a release can add a count without hiding the record from others.
+#[derive(Serialize, Deserialize)]
+struct StoredRun(String);
+
+impl Record for StoredRun {
+    const TABLE: &'static str = "last-collection-json";
 }
 
 impl Collector {
@@ -49,12 +53,14 @@ impl Collector {
 
     /// The latest collection to have ended, unless there has been none.
     pub async fn last_run(&self) -> Result<Option<LastRun>> {
-        Ok(self.store.metadata().get(&Key::new(Partition(0))).await?.map(|last| last.value))
+        let stored = self.store.metadata().get(&Key::<StoredRun>::new(Partition(0))).await?;
+        Ok(stored.and_then(|stored| serde_json::from_str(&stored.value.0).ok()))
     }
 
     pub(crate) async fn record_run(&self, report: &Report, error: Option<&Error>) {
         let (report, error) = (report.clone(), error.map(Error::to_string));
         let last = LastRun { ended_at: Timestamp::now(), report, error };
+        let last = StoredRun(serde_json::to_string(&last).expect("a report can be serialised"));
         if let Err(error) = self.store.metadata().put(&Key::new(Partition(0)), &last).await {
             tracing::warn!(%error, "the end of a collection was not recorded");
         }

@@ -1,7 +1,7 @@
 //! Objects that no record names: left by a crash, a lost race or a PUT that landed late.
 //!
-//! Invariant (reachable): what is read here only chooses candidates. `Store::discard` decides, by
-//! cancelling the object's intent and then reading the record.
+//! Invariant (reachable): a stray is only put in the trash. It may be the last copy of a pack whose
+//! record is missing or out of date, and there `tessera check` can find it again.
 
 use std::time::Duration;
 
@@ -10,11 +10,11 @@ use futures::stream::TryChunksError;
 use tessera_chunking::Hash;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition};
 use tessera_objects::{Cell, ObjectKey};
-use tessera_store::{Intent, PackRecord};
+use tessera_store::{Intent, PackRecord, Trashed};
 
 use crate::Result;
 use crate::run::{RECORDS_AT_ONCE, Run};
-use crate::steps::{REQUEST_BYTES, each};
+use crate::steps::each;
 
 /// An intent covers one PUT, and cancelling it only makes a live writer send that again.
 const LONGEST_PUT: Duration = Duration::from_secs(600);
@@ -33,7 +33,7 @@ impl Run<'_> {
         Ok(cancelled.await?)
     }
 
-    pub(crate) async fn delete_strays(&self, cell: Cell) -> Result<()> {
+    pub(crate) async fn trash_strays(&self, cell: Cell) -> Result<()> {
         let mut pages = self.store.objects().list(cell, "").try_chunks(MAX_OPERATIONS);
         while let Some(page) = pages.try_next().await.map_err(|TryChunksError(_, error)| error)? {
             // An object whose name we did not make is not ours to delete.
@@ -48,24 +48,31 @@ impl Run<'_> {
                     unnamed.push((pack, object, bytes));
                 }
             }
-            let delete = |(pack, object, bytes)| self.delete_stray(pack, object, bytes);
-            each(unnamed, RECORDS_AT_ONCE, delete).await?;
+            let trash = |(pack, object, bytes)| self.trash_stray(pack, object, bytes);
+            each(unnamed, RECORDS_AT_ONCE, trash).await?;
         }
         Ok(())
     }
 
-    async fn delete_stray(&self, pack: Hash, object: ObjectKey, bytes: u64) -> Result<()> {
+    async fn trash_stray(&self, pack: Hash, object: ObjectKey, bytes: u64) -> Result<()> {
         let intent = self.metadata().get(&Intent::key(self.metadata(), &pack, &object)).await?;
         let is_awaited =
             intent.is_some_and(|intent| !self.is_idle(intent.value.since, LONGEST_PUT));
-        if is_awaited || !self.may_delete(bytes) {
+        if is_awaited {
             return Ok(());
         }
-        self.throttle.admit(REQUEST_BYTES).await;
-        if self.options.dry_run || self.store.discard(&pack, &object).await? {
+        let entry = Trashed::stray(pack, object, bytes);
+        if !self.options.dry_run {
+            let is_new = self.store.trash_stray(&entry).await?;
+            self.report.lock().strays += u64::from(is_new);
+        } else if self.metadata().get(&entry.key(self.metadata())).await?.is_none() {
+            let is_deleted = self.options.grace.is_zero() && self.may_delete(bytes);
             let mut report = self.report.lock();
             report.strays += 1;
-            report.freed_bytes += bytes;
+            match is_deleted {
+                true => report.deleted_bytes += bytes,
+                false => report.trash_bytes += bytes,
+            }
         }
         Ok(())
     }

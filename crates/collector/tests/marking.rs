@@ -111,7 +111,7 @@ async fn a_lost_spill_stops_the_run() -> Result<()> {
         yield_now().await;
     }
     for spill in spills(&store).await? {
-        store.objects().delete(&spill).await?;
+        store.delete(vec![tessera_store::Garbage::Temporary(spill)]).await?;
     }
     assert!(matches!(run.await, Err(Error::MarksLost { .. })));
     assert_eq!(small.check(Depth::Structure, &throttle).await?.damage.count, 0);

@@ -1,6 +1,7 @@
 //! The handle through which everyone reaches objects.
 
 use std::fmt;
+use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,9 +44,18 @@ impl fmt::Display for ObjectKey {
     }
 }
 
+/// Marks the handle that was made from the buckets. It is the only kind that has a `delete` method.
+#[derive(Clone, Copy, Debug)]
+pub enum MayDelete {}
+
+/// Marks a handle that can read, write and list objects, but has no way to delete one.
+#[derive(Clone, Copy, Debug)]
+pub enum NoDeleting {}
+
 /// The object store. Clones are cheap, and share their buckets.
 #[derive(Clone)]
-pub struct Objects {
+pub struct Objects<Rights = MayDelete> {
+    rights: PhantomData<Rights>,
     owner: Owner,
     cells: Arc<[CellState]>,
     /// The cells that take new objects.
@@ -71,6 +81,7 @@ impl Objects {
             health: Health::new(slowest.clone()),
         };
         Self {
+            rights: PhantomData,
             owner,
             cells: buckets.into_iter().map(cell).collect(),
             writable: (0..count).map(Cell).collect(),
@@ -93,8 +104,34 @@ impl Objects {
         Ok(Self { writable: cells.into(), ..self })
     }
 
+    /// Removes an object, if there is one. Only `Store::delete` in the store calls this.
+    pub async fn delete(&self, key: &ObjectKey) -> Result<()> {
+        let (state, began) = (self.state(key.cell)?, Instant::now());
+        let result = self.claim_once(key.cell).and_then(|()| state.bucket.delete(&key.name)).await;
+        self.metrics.record(
+            key.cell,
+            "delete",
+            began,
+            result.as_ref().map(|()| 0).map_err(Error::kind),
+        );
+        result
+    }
+}
+
+impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
+    /// A handle to the same cells that cannot delete.
+    pub fn without_deleting(&self) -> Objects<NoDeleting> {
+        let Self { rights: _, owner, cells, writable, metrics } = self.clone();
+        Objects { rights: PhantomData, owner, cells, writable, metrics }
+    }
+
+    /// Whether new objects may be sent to `cell`.
+    pub fn is_writable(&self, cell: Cell) -> bool {
+        self.writable.contains(&cell)
+    }
+
     /// Every cell, in order.
-    pub fn cells(&self) -> impl ExactSizeIterator<Item = Cell> + Clone + use<> {
+    pub fn cells(&self) -> impl ExactSizeIterator<Item = Cell> + Clone + use<Rights> {
         (0..self.cells.len() as u16).map(Cell)
     }
 
@@ -177,19 +214,6 @@ impl Objects {
         self.get_up_to(key, 0..u64::MAX).await
     }
 
-    /// Removes an object, if there is one.
-    pub async fn delete(&self, key: &ObjectKey) -> Result<()> {
-        let (state, began) = (self.state(key.cell)?, Instant::now());
-        let result = self.claim_once(key.cell).and_then(|()| state.bucket.delete(&key.name)).await;
-        self.metrics.record(
-            key.cell,
-            "delete",
-            began,
-            result.as_ref().map(|()| 0).map_err(Error::kind),
-        );
-        result
-    }
-
     /// The key and size of every object in a cell whose name starts with `prefix`, in no promised
     /// order. It confirms the cell's owner first, because what it lists may be taken for strays.
     pub fn list(&self, cell: Cell, prefix: &str) -> BoxStream<'static, Result<(ObjectKey, u64)>> {
@@ -249,7 +273,7 @@ fn is_reserved(name: &str) -> bool {
     [CLAIMS, MARKERS].iter().any(|folder| name.starts_with(folder))
 }
 
-impl fmt::Debug for Objects {
+impl<Rights> fmt::Debug for Objects<Rights> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Objects({} cells)", self.cells.len())
     }

@@ -4,6 +4,7 @@
 //! and nothing ever has to move.
 
 mod bucket;
+mod checksum;
 mod direct;
 mod directory;
 mod disk;
@@ -20,9 +21,10 @@ mod s3;
 pub mod conformance;
 
 pub use bucket::{Bucket, Payload};
+pub use checksum::Checksum;
 pub use directory::DirectoryBucket;
 pub use error::{Error, Result};
-pub use handle::{Cell, ObjectKey, Objects};
+pub use handle::{Cell, MayDelete, NoDeleting, ObjectKey, Objects};
 pub use markers::Markers;
 pub use memory::MemoryBucket;
 pub use owner::Owner;

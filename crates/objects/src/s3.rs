@@ -14,17 +14,19 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{self, AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
     BackoffConfig, Certificate, ClientOptions, GetOptions, GetRange, ObjectStore, ObjectStoreExt,
-    RetryConfig,
+    PutOptions, RetryConfig,
 };
 use serde::{Deserialize, Serialize};
+use tessera_runtime::compute;
 use tokio::sync::Semaphore;
 
 use crate::bucket::check_name;
+use crate::checksum::{Checksum, Md5Connector, WithMd5, content_md5};
 use crate::failover::Failover;
 use crate::{Bucket, Error, Payload, Result};
 
@@ -35,6 +37,9 @@ const CALL_DEADLINE: Duration = Duration::from_secs(90);
 
 /// For how long a request that fails outright is repeated: enough for a gateway to restart.
 const RETRY_PERIOD: Duration = Duration::from_secs(15);
+
+/// How often a PUT is sent while the server says that its body arrived damaged.
+const DAMAGED_PUTS: usize = 3;
 
 /// Where an S3 bucket is, and how hard to press it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +59,8 @@ pub struct S3Settings {
     pub secret_access_key: Option<String>,
     /// A PEM file of authorities to trust besides the system's.
     pub ca: Option<PathBuf>,
+    /// The checksum that is sent with each object, for the server to verify.
+    pub checksum: Checksum,
     /// The most reads that this node keeps in flight.
     pub max_reads: usize,
     /// The most writes and deletes that this node keeps in flight.
@@ -70,6 +77,7 @@ impl Default for S3Settings {
             access_key_id: None,
             secret_access_key: None,
             ca: None,
+            checksum: Checksum::default(),
             max_reads: 128,
             max_writes: 32,
         }
@@ -89,6 +97,7 @@ impl fmt::Debug for S3Settings {
 /// A [`Bucket`] behind an S3 endpoint.
 pub struct S3Bucket {
     endpoints: Arc<Failover<AmazonS3>>,
+    checksum: Checksum,
     reads: Semaphore,
     writes: Semaphore,
 }
@@ -121,11 +130,19 @@ impl S3Bucket {
         if let Some(region) = settings.region {
             builder = builder.with_region(region);
         }
+        builder = match settings.checksum {
+            Checksum::Md5 => {
+                let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
+                let region = region.unwrap_or_else(|| "us-east-1".into());
+                builder.with_region(&region).with_http_connector(Md5Connector { region })
+            }
+            Checksum::Crc64Nvme => builder.with_checksum_algorithm(aws::Checksum::CRC64NVME),
+        };
         let builder = builder
             .with_bucket_name(settings.bucket)
             .with_client_options(options)
             .with_retry(RetryConfig { backoff, max_retries: 100, retry_timeout: RETRY_PERIOD })
-            // Packs carry their own checksums. Signing them would hash every byte on both sides.
+            // A body has a checksum already. Signing it would hash every byte again on both sides.
             .with_unsigned_payload(true)
             .with_disable_bulk_delete(true);
         let client = |endpoint: Option<String>| {
@@ -138,7 +155,7 @@ impl S3Bucket {
         let endpoints = Arc::new(Failover::new(client(settings.endpoint)?, standby));
         let (reads, writes) =
             (Semaphore::new(settings.max_reads), Semaphore::new(settings.max_writes));
-        Ok(Self { endpoints, reads, writes })
+        Ok(Self { endpoints, checksum: settings.checksum, reads, writes })
     }
 
     /// Makes a request when one of `slots` is free, all within the deadline.
@@ -165,11 +182,12 @@ impl S3Bucket {
 #[async_trait]
 impl Bucket for S3Bucket {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
-        let payload = &payload;
-        self.call(&self.writes, name, |client, path| async move {
-            client.put(&path, payload.clone()).await.map(drop)
-        })
-        .await
+        let md5 = match (self.checksum, payload.clone()) {
+            (Checksum::Md5, payload) => Some(compute(move || content_md5(&payload)).await),
+            (Checksum::Crc64Nvme, _) => None,
+        };
+        self.call(&self.writes, name, |client, path| write(client, path, &payload, md5.as_ref()))
+            .await
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
@@ -203,6 +221,27 @@ impl Bucket for S3Bucket {
         });
         pages.try_flatten().boxed()
     }
+}
+
+async fn write(
+    client: &AmazonS3,
+    path: Path,
+    payload: &Payload,
+    md5: Option<&String>,
+) -> object_store::Result<()> {
+    let mut options = PutOptions::default();
+    if let Some(digest) = md5.cloned() {
+        let credential = client.credentials().get_credential().await?;
+        options.extensions.insert(WithMd5 { digest, credential });
+    }
+    let put = || client.put_opts(&path, payload.clone(), options.clone());
+    for _ in 1..DAMAGED_PUTS {
+        match put().await {
+            Err(error) if describe(&error).contains("BadDigest") => {}
+            outcome => return outcome.map(drop),
+        }
+    }
+    put().await.map(drop)
 }
 
 async fn read(client: &AmazonS3, path: Path, range: Range<u64>) -> object_store::Result<Bytes> {

@@ -37,7 +37,7 @@ async fn gateways(strangers: &[String]) -> (Objects, Vec<BlockCache>) {
     for _ in 0..3 {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(format!("http://{}", listener.local_addr().unwrap()));
-        let cache = BlockCache::new(objects.clone(), 64 << 20, None);
+        let cache = BlockCache::new(objects.without_deleting(), 64 << 20, None);
         tokio::spawn(axum::serve(listener, routes(cache.clone(), signer.clone())).into_future());
         caches.push(cache);
     }
@@ -83,7 +83,7 @@ async fn dead_frozen_and_foreign_keepers_fail_no_read() {
     let strangers = [url(&dead), url(&frozen), url(&foreign)];
     drop(dead);
     let other_store = Signer::open(&Metadata::in_memory(1)).await.unwrap();
-    let nothing = BlockCache::new(Objects::in_memory(), 0, None);
+    let nothing = BlockCache::new(Objects::in_memory().without_deleting(), 0, None);
     tokio::spawn(axum::serve(foreign, routes(nothing, other_store)).into_future());
     for cache in gateways(&strangers).await.1 {
         assert_reads_everything(&cache).await;

@@ -85,6 +85,12 @@ impl Error {
         matches!(self, Self::Metadata(_) | Self::Objects(_))
     }
 
+    /// The object store acknowledged an object, and then did not return it. Another may fare better.
+    pub fn not_read_back(object: &tessera_objects::ObjectKey) -> Self {
+        let cause = format!("{object} did not read back as it was written");
+        tessera_objects::Error::Unavailable { cause }.into()
+    }
+
     pub(crate) fn damaged(pack: &Hash, reason: impl std::fmt::Display) -> Self {
         Self::Damaged { pack: *pack, reason: reason.to_string().into() }
     }

@@ -6,14 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use futures::TryStreamExt;
 use tessera_chunking::Hash;
-use tessera_formats::{ChunkSet, PackBuilder, Table};
 use tessera_runtime::background;
 
 use crate::manifest::PlacedRun;
-use crate::{Error, PackRecord, Published, Result, Root, Store};
+use crate::repair::Found;
+use crate::{Result, Root, Store};
 
 impl Store {
     /// Whether no pack of a file is known, or now found, to be damaged. Only then may an upload be
@@ -29,15 +28,17 @@ impl Store {
         if unsound.is_empty() {
             return Ok(true);
         }
-        let runs = self.runs(&earlier.manifest, 0..earlier.size).await.unwrap_or_default();
+        // Without its runs the file can supply nothing, and its root is replaced all the same.
+        let Ok(runs) = self.runs(&earlier.manifest, 0..earlier.size).await else {
+            return Ok(false);
+        };
         for pack in &unsound {
             let held: Vec<_> =
                 runs.iter().filter(|placed| placed.run.pack == *pack).copied().collect();
-            match Box::pin(self.repair(pack, &held, fresh)).await {
-                Ok(()) => tracing::info!(%pack, "a damaged pack was rewritten"),
-                Err(error) => {
-                    tracing::warn!(%pack, %error, "a damaged pack could not be rewritten")
-                }
+            let needed = held.iter().flat_map(PlacedRun::chunks).collect();
+            let supply = |found| self.supply(found, &held, fresh);
+            if let Err(error) = Box::pin(self.repair(pack, &needed, supply)).await {
+                tracing::warn!(%pack, %error, "a damaged pack could not be rewritten");
             }
         }
         Ok(false)
@@ -61,59 +62,21 @@ impl Store {
         Ok(Some(unsound.map(|((pack, _), _)| *pack).collect()))
     }
 
-    /// Rewrites a pack from what is left of its object and from the runs that `fresh` can supply.
-    ///
-    /// Without its table a pack cannot be rebuilt here. It then heals only by being stored again.
-    async fn repair(&self, pack: &Hash, runs: &[PlacedRun], fresh: &Root) -> Result<()> {
-        let record = self.metadata().get(&PackRecord::key(self.metadata(), pack)).await?;
-        let record = record.ok_or(Error::Gone { pack: *pack })?;
-        let object = self.objects().get_whole(&record.value.object).await.unwrap_or_default();
-        let (table, object) = match Table::of_pack(*pack, &object) {
-            Some(table) => (table, object),
-            None => (self.open_pack(pack).await?.table.clone(), Bytes::new()),
-        };
-
-        let mut supplied = BTreeMap::new();
-        for placed in
-            runs.iter().filter(|placed| placed.chunks().end as usize <= table.entries().len())
-        {
-            if placed.chunks().any(|number| !supplied.contains_key(&number)) {
+    /// Adds the chunks of `runs` that are still missing, reading them from `fresh`.
+    async fn supply(&self, mut found: Found, runs: &[PlacedRun], fresh: &Root) -> Result<Found> {
+        for placed in runs {
+            let have = found.chunks();
+            if placed.chunks().any(|number| !have.contains(number)) {
                 let range = placed.start..placed.start + u64::from(placed.run.bytes);
-                let mut bytes =
-                    Bytes::from(self.read(fresh, range).try_collect::<Vec<_>>().await?.concat());
-                for number in placed.chunks() {
-                    let length =
-                        bytes.len().min(table.entries()[number as usize].plain_bytes as usize);
-                    supplied.insert(number, bytes.split_to(length));
-                }
+                let bytes = self.read(fresh, range).try_collect::<Vec<_>>().await?.concat();
+                let first = placed.run.first;
+                found = background(move || {
+                    found.take_run(first, bytes.into());
+                    found
+                })
+                .await;
             }
         }
-
-        let rebuilt = background(move || rebuild(&table, &object, supplied)).await;
-        let mut staged = self.stage(&rebuilt).await?;
-        // Chunks that are still lost stay on the record, for another file's upload to supply.
-        let lost: ChunkSet = record.value.present.difference(&staged.record.present);
-        staged.record.damaged = !lost.is_empty();
-        staged.record.present = staged.record.present.union(&lost);
-        if self.publish(&staged, Some(&record)).await? != Published::Yes {
-            self.discard_or_leave(pack, &staged.record.object).await;
-        }
-        Ok(())
+        Ok(found)
     }
-}
-
-/// A pack with every chunk that was supplied or is still readable, each checked against its hash.
-fn rebuild(
-    table: &Table,
-    object: &Bytes,
-    mut supplied: BTreeMap<u32, Bytes>,
-) -> tessera_formats::Pack {
-    let mut builder = PackBuilder::new();
-    for (number, entry) in (0..).zip(table.entries()) {
-        match supplied.remove(&number).or_else(|| entry.read_from(object)) {
-            Some(plain) if Hash::of_chunk(&plain) == entry.hash => builder.push(entry.hash, &plain),
-            _ => builder.push_absent(entry.hash, entry.plain_bytes),
-        };
-    }
-    builder.finish()
 }

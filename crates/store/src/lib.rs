@@ -11,6 +11,8 @@
 //! | a write of chunks | `chunked/mod.rs` |
 //! | why the collector cannot take what a write relies on | `rely.rs` |
 //! | why a late PUT or DELETE is harmless | `publish.rs` |
+//! | the only way in which an object is deleted | `trash.rs` |
+//! | how damage is repaired | `heal.rs` and `repair.rs` |
 
 mod chunked;
 mod error;
@@ -27,16 +29,18 @@ mod purge;
 mod read;
 mod recent;
 mod rely;
+mod repair;
 mod repository;
 mod root;
 mod settings;
+mod trash;
 mod write;
 
 use std::sync::Arc;
 
 use tessera_cache::BlockCache;
 use tessera_metadata::Metadata;
-use tessera_objects::Objects;
+use tessera_objects::{NoDeleting, Objects};
 
 pub use chunked::{Expected, FileHashAlias, Grant, Grantee, OfferedPack, StatedFile, Term, Upload};
 pub use error::{Error, Result};
@@ -51,6 +55,7 @@ pub use rely::Origin;
 pub use repository::{RepositoryId, Retired};
 pub use root::Root;
 pub use settings::Settings;
+pub use trash::{Garbage, Reason, Trashed};
 pub use write::{Claim, Importing, WriteOptions};
 
 /// Enough for a few streams to read ahead.
@@ -62,7 +67,8 @@ pub struct Store(Arc<Shared>);
 
 struct Shared {
     metadata: Metadata,
-    objects: Objects,
+    objects: Objects<NoDeleting>,
+    deleter: trash::Deleter,
     blocks: BlockCache,
     settings: Settings,
     reading: read::Reading,
@@ -76,6 +82,15 @@ struct Shared {
 impl Store {
     /// Opens the store that lives in these engines.
     pub fn new(metadata: Metadata, objects: Objects, settings: Settings) -> Self {
+        Self::with(metadata, objects.without_deleting(), trash::Deleter::new(objects), settings)
+    }
+
+    fn with(
+        metadata: Metadata,
+        objects: Objects<NoDeleting>,
+        deleter: trash::Deleter,
+        settings: Settings,
+    ) -> Self {
         Self(Arc::new(Shared {
             reading: read::Reading::new(&settings),
             memory: write::Memory::new(settings.upload_memory_bytes, settings.upload_disk_bytes),
@@ -89,6 +104,7 @@ impl Store {
             metrics: metrics::Metrics::default(),
             metadata,
             objects,
+            deleter,
             settings,
         }))
     }
@@ -98,8 +114,18 @@ impl Store {
     #[must_use]
     pub fn cold(&self) -> Self {
         let (cache_bytes, patience) = (COLD_CACHE_BYTES, self.0.settings.patience);
-        let settings = Settings { cache_bytes, patience, ..Settings::default() };
-        Self::new(self.metadata().clone(), self.objects().clone(), settings)
+        self.reopen(Settings { cache_bytes, patience, ..Settings::default() })
+    }
+
+    /// Another handle to the same engines, with its own settings and empty caches.
+    #[must_use]
+    pub fn reopen(&self, settings: Settings) -> Self {
+        Self::with(
+            self.metadata().clone(),
+            self.objects().clone(),
+            self.0.deleter.clone(),
+            settings,
+        )
     }
 
     /// Where the records are.
@@ -113,7 +139,7 @@ impl Store {
     }
 
     /// Where the packs are.
-    pub fn objects(&self) -> &Objects {
+    pub fn objects(&self) -> &Objects<NoDeleting> {
         &self.0.objects
     }
 }

@@ -55,6 +55,12 @@ impl PackRecord {
         Key::new(metadata.partition_of(pack.as_bytes())).with(pack.as_bytes())
     }
 
+    /// Every chunk that the pack has ever had, swept or not.
+    pub fn all_chunks(&self) -> ChunkSet {
+        let entry_bytes = Table::bytes_for(1) - Table::bytes_for(0);
+        ChunkSet::all((self.table_bytes - Table::bytes_for(0)) / entry_bytes)
+    }
+
     /// The chunks that a writer who has pinned the pack may use without rescuing anything.
     pub(crate) fn usable(&self) -> ChunkSet {
         if self.damaged { ChunkSet::default() } else { self.present.difference(&self.condemned) }

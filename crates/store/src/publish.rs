@@ -1,20 +1,22 @@
-//! How an object comes to hold a pack, and how one that holds none is deleted (`models/gc.pml`).
+//! How an object comes to hold a pack (`models/gc.pml`, `models/compaction.pml`).
 //!
 //! Invariants (reachable):
 //! - Every object has a key of its own, announced by an intent before the PUT.
 //! - A record comes to name an object only in the transaction that consumes its intent.
 //! - So once its intent is gone and no record names it, none ever will, and it may be deleted.
+//! - An object replaces another only after it has been read back, and the other goes to the trash
+//!   in the same transaction.
 //!
 //! A PUT or a DELETE may therefore land at any later time, and harm nothing.
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
-use tessera_formats::Pack;
+use tessera_formats::{ChunkSet, Pack};
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
 use tessera_objects::{Cell, ObjectKey};
 use tessera_runtime::{Timestamp, fault, random};
 
-use crate::{PackRecord, Result, Store};
+use crate::{PackRecord, Result, Store, Trashed};
 
 /// Says that an object is being written, and may yet be published.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +39,12 @@ impl Intent {
         Key::new(metadata.partition_of(pack.as_bytes())).with(object.name.as_bytes())
     }
 
+    /// How the names of all of a pack's objects start.
+    pub(crate) fn prefix_of(pack: &Hash) -> String {
+        let text = pack.to_string();
+        format!("{}/{text}-", &text[..2])
+    }
+
     /// The pack that an object was written for, or `None` if the object is not a pack's.
     pub fn pack_of(object: &ObjectKey) -> Option<Hash> {
         let (folder, file) = object.name.split_once('/')?;
@@ -49,9 +57,11 @@ impl Intent {
 #[must_use]
 #[derive(Debug)]
 pub struct Staged {
-    pack: Hash,
-    intent: Version,
-    /// The record that publishing will write.
+    pub(crate) pack: Hash,
+    pub(crate) intent: Version,
+    /// Chunks that a repair could not find. Publishing keeps them on the record, as damage.
+    pub(crate) lost: ChunkSet,
+    /// The record of the object as it was written.
     pub record: PackRecord,
 }
 
@@ -64,6 +74,8 @@ pub enum Published {
     RecordChanged,
     /// The intent was cancelled, so the object can never be published.
     Cancelled,
+    /// The object was to replace another, and did not read back as it was written.
+    Unreadable,
 }
 
 impl Store {
@@ -83,9 +95,8 @@ impl Store {
     }
 
     async fn stage_in(&self, cell: Cell, pack: &Pack) -> Result<Staged> {
-        let text = pack.hash.to_string();
         let nonce: u128 = if fault::planted("BUG_KEY_IS_HASH") { 0 } else { random() };
-        let name = format!("{}/{text}-{nonce:032x}", &text[..2]);
+        let name = format!("{}{nonce:032x}", Intent::prefix_of(&pack.hash));
         let object = ObjectKey { cell, name };
 
         let key = Intent::key(self.metadata(), &pack.hash, &object);
@@ -100,16 +111,28 @@ impl Store {
         fault::gate("after-put").await;
 
         let record = PackRecord::new(object, &pack.table);
-        Ok(Staged { pack: pack.hash, intent, record })
+        Ok(Staged { pack: pack.hash, intent, lost: ChunkSet::new(), record })
     }
 
     /// Points the pack's record at a staged object, if the record is still `replaced`.
-    /// The object that it named before is then deleted.
+    /// The object that it named before goes to the trash.
     pub async fn publish(
         &self,
         staged: &Staged,
         replaced: Option<&Versioned<PackRecord>>,
     ) -> Result<Published> {
+        if replaced.is_some() && !fault::planted("BUG_NO_READ_BACK") {
+            let unread = self.unreadable_chunks(&staged.pack, &staged.record).await?;
+            if !unread.is_empty() {
+                tracing::warn!(object = %staged.record.object, "a new object does not read back");
+                return Ok(Published::Unreadable);
+            }
+        }
+        let published = PackRecord {
+            present: staged.record.present.union(&staged.lost),
+            damaged: !staged.lost.is_empty(),
+            ..staged.record.clone()
+        };
         let record = PackRecord::key(self.metadata(), &staged.pack);
         let intent = Intent::key(self.metadata(), &staged.pack, &staged.record.object);
         let mut transaction = Transaction::new(record.partition());
@@ -118,35 +141,16 @@ impl Store {
         }
         transaction.require(&record, replaced.map(|replaced| replaced.version));
         transaction.delete(&intent);
-        transaction.put(&record, &staged.record);
+        transaction.put(&record, &published);
+        if let Some(replaced) = replaced {
+            let entry = Trashed::replaced(staged.pack, &replaced.value);
+            transaction.put(&entry.key(self.metadata()), &entry);
+        }
         if self.commit(transaction).await?.is_none() {
             let announced = self.metadata().get(&intent).await?.map(|intent| intent.version);
             let stands = announced == Some(staged.intent);
             return Ok(if stands { Published::RecordChanged } else { Published::Cancelled });
         }
-        if let Some(replaced) = replaced {
-            self.discard_or_leave(&staged.pack, &replaced.value.object).await;
-        }
         Ok(Published::Yes)
-    }
-
-    /// Deletes an object unless a record names it, and says whether it did. Safe at any time.
-    pub async fn discard(&self, pack: &Hash, object: &ObjectKey) -> Result<bool> {
-        let intent = Intent::key(self.metadata(), pack, object);
-        let mut cancel = Transaction::new(intent.partition());
-        cancel.delete(&intent);
-        self.commit(cancel).await?;
-        let record = self.metadata().get(&PackRecord::key(self.metadata(), pack)).await?;
-        if record.is_some_and(|record| record.value.object == *object) {
-            return Ok(false);
-        }
-        self.objects().delete(object).await?;
-        Ok(true)
-    }
-
-    pub(crate) async fn discard_or_leave(&self, pack: &Hash, object: &ObjectKey) {
-        if let Err(error) = self.discard(pack, object).await {
-            tracing::debug!(%error, object = object.name, "a stray was left to the collector");
-        }
     }
 }

@@ -155,13 +155,17 @@ impl Store {
                         return Ok(());
                     }
                     Published::RecordChanged => staged = Some(candidate),
-                    Published::Cancelled => {
-                        self.discard_or_leave(&pack.hash, &candidate.record.object).await
+                    // The collector has taken it for a stray, and will delete it.
+                    Published::Cancelled => {}
+                    Published::Unreadable => {
+                        let error = Error::not_read_back(&candidate.record.object);
+                        self.discard(candidate).await;
+                        return Err(error);
                     }
                 }
             }
             if let Some(loser) = staged {
-                self.discard_or_leave(&pack.hash, &loser.record.object).await;
+                self.discard(loser).await;
             }
             Ok::<_, Error>(())
         })

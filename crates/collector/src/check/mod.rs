@@ -12,6 +12,8 @@ mod packs;
 mod roots;
 mod scrub;
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -52,6 +54,9 @@ pub struct CheckReport {
     pub packs: u64,
     /// How many of them are damaged. One that no file needs is only garbage.
     pub damaged_packs: u64,
+    /// How many packs were repaired with chunks from the trash, or from objects that no record named.
+    #[serde(default)]
+    pub recovered_packs: u64,
     /// How many roots were checked.
     pub files: u64,
     /// Those that are not whole.
@@ -101,6 +106,7 @@ struct Check<'a> {
     memory: Semaphore,
     /// Which chunks of a damaged pack are lost, as of a version of its record.
     lost: Cache<(Hash, Version), ChunkSet>,
+    recovered: AtomicU64,
 }
 
 impl Collector {
@@ -117,6 +123,7 @@ impl Collector {
             report.damaged_packs += damaged;
         }
         (report.files, report.damage) = check.all_roots().await?;
+        report.recovered_packs = check.recovered.load(Relaxed);
         Ok(report)
     }
 
@@ -134,7 +141,7 @@ impl Collector {
 impl<'a> Check<'a> {
     fn new(collector: &'a Collector, throttle: &'a Throttle) -> Self {
         let (memory, lost) = (Semaphore::new(PACKS_AT_ONCE), Cache::new(REMEMBERED_PACKS));
-        Self { collector, throttle, memory, lost }
+        Self { collector, throttle, memory, lost, recovered: AtomicU64::new(0) }
     }
 
     fn metadata(&self) -> &'a Metadata {

@@ -1,19 +1,34 @@
 //! Compares a pack's record with its object, and makes the record say what was found.
 
-use bytes::Bytes;
+use std::sync::atomic::Ordering::Relaxed;
+
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Table};
 use tessera_metadata::Versioned;
-use tessera_runtime::background;
 use tessera_store::PackRecord;
 
 use super::{Check, Depth};
-use crate::Result;
-use crate::steps::{REQUEST_BYTES, or_nothing};
+use crate::steps::REQUEST_BYTES;
+use crate::{Error, Result};
 
 impl Check<'_> {
-    /// Whether a pack is damaged. One that has come back, with its disk, is marked sound again.
+    /// Whether a pack is damaged, even after a repair with what the trash holds of it.
     pub(super) async fn pack(
+        &self,
+        pack: Hash,
+        record: Versioned<PackRecord>,
+        depth: Depth,
+    ) -> Result<bool> {
+        let is_damaged = self.judge(pack, record, depth).await?;
+        if is_damaged && self.recover(&pack, &ChunkSet::new()).await? {
+            let record = self.metadata().get(&PackRecord::key(self.metadata(), &pack)).await?;
+            return Ok(record.is_some_and(|record| record.value.damaged));
+        }
+        Ok(is_damaged)
+    }
+
+    /// Whether a pack is damaged. One that has come back, with its disk, is marked sound again.
+    async fn judge(
         &self,
         pack: Hash,
         mut record: Versioned<PackRecord>,
@@ -23,7 +38,7 @@ impl Check<'_> {
         loop {
             let looks_sound = depth == Depth::Structure
                 && !record.value.damaged
-                && self.has_structure(pack, &record.value).await?;
+                && self.has_structure(pack, &record.value).await;
             let damaged = !looks_sound && !self.lost_chunks(pack, &record).await?.is_empty();
             if damaged == record.value.damaged {
                 return Ok(damaged);
@@ -43,16 +58,16 @@ impl Check<'_> {
         }
     }
 
-    async fn has_structure(&self, pack: Hash, record: &PackRecord) -> Result<bool> {
+    async fn has_structure(&self, pack: Hash, record: &PackRecord) -> bool {
         self.throttle.admit(REQUEST_BYTES + u64::from(record.table_bytes)).await;
         let objects = self.collector.store.objects();
         let (front, end) = futures::join!(
             objects.get(&record.object, 0..record.table_bytes.into()),
             objects.get(&record.object, record.object_bytes - 1..record.object_bytes),
         );
-        let has_end = !or_nothing(end)?.is_empty();
-        let table = Table::of_pack(pack, &or_nothing(front)?);
-        Ok(has_end && table.is_some_and(|table| table.present().contains_all(&record.present)))
+        // After any failure the caller reads the whole object, and that decides.
+        let table = front.ok().and_then(|front| Table::of_pack(pack, &front));
+        end.is_ok() && table.is_some_and(|table| table.present().contains_all(&record.present))
     }
 
     /// The chunks that a record promises and its object cannot supply.
@@ -63,21 +78,25 @@ impl Check<'_> {
     ) -> Result<ChunkSet> {
         let read = async {
             let _memory = self.memory.acquire().await.expect("it is never closed");
-            let PackRecord { object, object_bytes, present, .. } = &record.value;
-            self.throttle.admit(REQUEST_BYTES.max(*object_bytes)).await;
-            let object = or_nothing(self.collector.store.objects().get_whole(object).await)?;
-            self.collector.metrics.verified_bytes.inc_by(object.len() as u64);
-            Ok(present.difference(&background(move || sound_chunks(pack, &object)).await))
+            let object_bytes = record.value.object_bytes;
+            self.throttle.admit(REQUEST_BYTES.max(object_bytes)).await;
+            self.collector.metrics.verified_bytes.inc_by(object_bytes);
+            Ok(self.collector.store.unreadable_chunks(&pack, &record.value).await?)
         };
         self.lost.get_or_insert_async(&(pack, record.version), read).await
     }
-}
 
-/// The pack's name vouches for its table, and the table's hashes for its chunks.
-fn sound_chunks(pack: Hash, object: &Bytes) -> ChunkSet {
-    let Some(table) = Table::of_pack(pack, object) else { return ChunkSet::new() };
-    let sound = (0..).zip(table.entries()).filter(|(_, entry)| {
-        entry.read_from(object).is_some_and(|plain| Hash::of_chunk(&plain) == entry.hash)
-    });
-    sound.map(|(number, _)| number).collect()
+    /// Puts back what the trash and the strays hold of a pack. Returns whether any chunk came back.
+    pub(super) async fn recover(&self, pack: &Hash, needed: &ChunkSet) -> Result<bool> {
+        let _memory = self.memory.acquire().await.expect("it is never closed");
+        match self.collector.store.recover(pack, needed).await.map_err(Error::from) {
+            // A store that cannot be written to can still be checked.
+            Err(error) if error.as_failure_of_cell().is_some() => {
+                tracing::warn!(%pack, %error, "a pack could not be recovered");
+                Ok(false)
+            }
+            recovered => recovered
+                .inspect(|&came_back| _ = self.recovered.fetch_add(came_back.into(), Relaxed)),
+        }
+    }
 }

@@ -1,8 +1,10 @@
 //! Compares roots with the records of their packs, and names those that are not whole.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt};
 use tessera_chunking::{Hash, Sha256};
-use tessera_formats::ChunkSet;
+use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS};
 use tessera_metadata::{Key, Partition, Versioned};
 use tessera_store::{Manifest, PackRecord, RepositoryId, Retired, Root};
 
@@ -18,6 +20,13 @@ struct Finding {
     repository: RepositoryId,
     sha256: Sha256,
     problem: String,
+}
+
+/// What is wrong with a root.
+struct Problem {
+    text: String,
+    /// The pack that fails it, and the chunks that it needs from that pack.
+    lacking: Option<(Hash, ChunkSet)>,
 }
 
 impl Check<'_> {
@@ -45,34 +54,62 @@ impl Check<'_> {
 
     async fn root(&self, key: Key<Root>, mut root: Versioned<Root>) -> Result<Option<Finding>> {
         let (repository, sha256) = Root::identify(&key);
-        while let Some(problem) = self.problem(&sha256, &root.value).await? {
+        let mut tried = BTreeSet::new();
+        while let Some(Problem { text: problem, lacking }) =
+            self.problem(&sha256, &root.value).await?
+        {
             // It may have been purged and swept, or healed, while we were looking.
             match self.metadata().get_together((&key, &repository.key::<Retired>())).await? {
                 (None, _) | (_, Some(_)) => break,
                 (Some(now), None) if now.version != root.version => root = now,
-                (Some(_), None) => return Ok(Some(Finding { repository, sha256, problem })),
+                (Some(_), None) => match lacking {
+                    // Another root's check may have recovered the pack, so we look again either way.
+                    Some((pack, needed)) if tried.insert(pack) => {
+                        self.recover_for_root(&pack, &needed).await?
+                    }
+                    _ => return Ok(Some(Finding { repository, sha256, problem })),
+                },
             }
         }
         Ok(None)
     }
 
-    async fn problem(&self, sha256: &Sha256, root: &Root) -> Result<Option<String>> {
+    async fn problem(&self, sha256: &Sha256, root: &Root) -> Result<Option<Problem>> {
         if let Manifest::Embedded(bytes) = &root.manifest {
-            return Ok((Sha256::of(bytes) != *sha256).then(|| "its bytes have changed".into()));
+            let problem = Problem { text: "its bytes have changed".into(), lacking: None };
+            return Ok((Sha256::of(bytes) != *sha256).then_some(problem));
         }
         let needs = match needs_of(&self.collector.store, &root.manifest, self.throttle).await? {
             Ok(needs) => needs.chunks,
-            Err(lacking) => return Ok(Some(format!("manifest {} is lost", lacking.pack()))),
+            Err(lacking) => {
+                let (pack, all) = (lacking.pack(), ChunkSet::all(MAX_PACK_CHUNKS));
+                let text = format!("manifest {pack} cannot be read");
+                return Ok(Some(Problem { text, lacking: Some((pack, all)) }));
+            }
         };
         let keys: Vec<_> =
             needs.keys().map(|pack| PackRecord::key(self.metadata(), pack)).collect();
         for ((pack, chunks), record) in needs.iter().zip(self.metadata().get_many(&keys).await?) {
             let lost = self.lost_among(*pack, chunks, record).await?;
             if lost > 0 {
-                return Ok(Some(format!("pack {pack} has lost {lost} of its chunks")));
+                let text = format!("{lost} of its chunks in pack {pack} cannot be read");
+                return Ok(Some(Problem { text, lacking: Some((*pack, chunks.clone())) }));
             }
         }
         Ok(None)
+    }
+
+    /// Recovers chunks that a root needs and that no record promises. The first pass has already
+    /// tried those that a record does promise.
+    async fn recover_for_root(&self, pack: &Hash, needed: &ChunkSet) -> Result<()> {
+        let record = self.metadata().get(&PackRecord::key(self.metadata(), pack)).await?;
+        let is_promised = record.is_some_and(|Versioned { value: record, .. }| {
+            record.present.contains_all(&needed.intersection(&record.all_chunks()))
+        });
+        if !is_promised {
+            self.recover(pack, needed).await?;
+        }
+        Ok(())
     }
 
     /// A damaged pack harms only the files that need the chunks that are lost.

@@ -15,6 +15,7 @@ mod fetch;
 mod inspect;
 mod open;
 mod plan;
+pub(crate) mod whole;
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -106,6 +106,12 @@ impl Store {
         self.0.reading.packs.0.insert(pack, Arc::new(OpenPack::new(pack, object, table)));
     }
 
+    /// The table that this node once read from `object`, if it is still in the cache.
+    pub(crate) fn remembered_table(&self, pack: &Hash, object: &ObjectKey) -> Option<Table> {
+        let open = self.0.reading.packs.0.get(pack)?;
+        (open.object == *object).then(|| open.table.clone())
+    }
+
     pub(super) fn forget_table(&self, pack: &Hash) {
         self.0.reading.packs.0.remove(pack);
     }

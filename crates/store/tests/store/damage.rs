@@ -11,7 +11,6 @@ async fn flip(store: &Store, pack: &PackRecord, offsets: &[usize]) {
     for &offset in offsets {
         object[offset] ^= 4;
     }
-    store.objects().delete(&pack.object).await.unwrap();
     store.objects().put(&pack.object, object.into()).await.unwrap();
 }
 

@@ -23,7 +23,7 @@ pub(crate) fn store_with(settings: Settings) -> Store {
 
 /// Another node on the same engines, with nothing in its caches.
 pub(crate) fn cold(store: &Store) -> Store {
-    Store::new(store.metadata().clone(), store.objects().clone(), Settings::default())
+    store.reopen(Settings::default())
 }
 
 pub(crate) fn repository(account: &str) -> RepositoryId {

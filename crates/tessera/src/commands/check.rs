@@ -36,8 +36,11 @@ pub(crate) struct Args {
 pub(crate) async fn run(Args { read_data, rate, operator }: Args, output: Output) -> Result<()> {
     let new = NewCheck { read_data, bytes_per_second: rate };
     let report: CheckReport = operator.post("/api/check", &new).await?;
-    let CheckReport { files, packs, damaged_packs, damage } = &report;
+    let CheckReport { files, packs, damaged_packs, recovered_packs, damage } = &report;
     let mut text = format!("Checked       {files} files in {packs} packs\n");
+    if *recovered_packs > 0 {
+        text += &format!("Recovered     {recovered_packs} packs, from the trash or from strays\n");
+    }
     if *damaged_packs > 0 {
         text += &format!("DAMAGED       {damaged_packs} packs\n");
     }
@@ -45,7 +48,8 @@ pub(crate) async fn run(Args { read_data, rate, operator }: Args, output: Output
     match damage.count {
         0 => Ok(()),
         count => {
-            let fix = "upload them again, which may also heal others that share their chunks";
+            let fix = "if a cell is failing, repair it and check again. Otherwise upload them \
+                       again, which may also heal others that share their chunks";
             Err(failure(ErrorKind::Corrupt, format!("{count} files are not whole; {fix}")))
         }
     }

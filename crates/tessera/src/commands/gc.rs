@@ -49,7 +49,7 @@ enum Verb {
 
 #[derive(clap::Args)]
 struct Run {
-    /// How long garbage stays condemned. With 0s it is swept in this run [default: the node's]
+    /// How long garbage stays condemned, or in the trash. With 0s it goes in this run [default: the node's]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     grace: Option<Duration>,
     /// End uploads that have been idle for this long [default: the node's]
@@ -108,14 +108,18 @@ fn describe(report: &Report) -> String {
             report.mark.references, report.mark.seconds
         ),
         format!("Condemned     about {} in {condemned_packs} packs", bytes(report.condemned_bytes)),
-        format!("Deleted       {swept_packs} packs and {strays} stray objects"),
+        format!("Swept         {swept_packs} packs, and found {strays} stray objects"),
         format!("Compacted     {compacted_packs} packs, into {}", bytes(report.rewritten_bytes)),
         format!(
             "Cleared       {cleared_repositories} repositories, {ended_uploads} uploads and \
              {dropped_hints} hints"
         ),
         format!("Freed         {}", bytes(report.freed_bytes)),
+        format!("In the trash  {}", bytes(report.trash_bytes)),
     ];
+    for cell in &report.skipped_cells {
+        lines.push(format!("SKIPPED       cell {cell}, which failed; the node's log says how"));
+    }
     if report.held_back_bytes > 0 {
         let held_back = bytes(report.held_back_bytes);
         lines.push(format!("HELD BACK     {held_back}; if that is expected, raise --max-delete"));

@@ -1,0 +1,109 @@
+//! Empties the trash, and keeps one failing cell from stopping the work in the others.
+//!
+//! What is read here only chooses candidates. `Store::delete` decides whether each may go.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use tessera_formats::ChunkSet;
+use tessera_metadata::{Key, Partition};
+use tessera_objects::Cell;
+use tessera_runtime::fault;
+use tessera_store::{Garbage, Reason, Trashed};
+
+use crate::marks::Marks;
+use crate::run::Run;
+use crate::steps::{REQUEST_BYTES, patiently};
+use crate::{Error, Result};
+
+/// How many objects are handed to `Store::delete` at a time.
+pub(crate) const BATCH_OBJECTS: usize = 256;
+
+impl Run<'_> {
+    /// Deletes what has had its grace, unless `marks` show that a file may still need it.
+    pub(crate) async fn empty_trash(&self, partition: Partition, marks: &Marks) -> Result<()> {
+        let entries = self.metadata().scan_all(Key::<Trashed>::new(partition));
+        let entries: Vec<_> = entries.map_ok(|(_, entry)| entry.value).try_collect().await?;
+        let mut left_bytes: u64 = entries.iter().map(|entry| entry.bytes).sum();
+        // The cap has already counted the other objects, when their chunks were swept.
+        let is_due = |entry: &Trashed| {
+            entry.since.age() >= self.options.grace
+                && (entry.reason != Reason::Stray || self.may_delete(entry.bytes))
+        };
+        let due: Vec<_> = entries.into_iter().filter(is_due).collect();
+        if !due.is_empty() {
+            let marked = marks.load(self.store.objects(), partition).await?;
+            let due = due.into_iter().map(|entry| (marked.of(&entry.pack), entry)).collect();
+            left_bytes = left_bytes.saturating_sub(self.delete_trashed(due).await?);
+        }
+        self.report.lock().trash_bytes += left_bytes;
+        Ok(())
+    }
+
+    /// Deletes objects from the trash, given the chunks of each one's pack that are in use.
+    /// Returns how many bytes went.
+    pub(crate) async fn delete_trashed(&self, entries: Vec<(ChunkSet, Trashed)>) -> Result<u64> {
+        let mut by_cell = BTreeMap::<_, Vec<_>>::new();
+        for (needed, entry) in entries {
+            by_cell.entry(entry.object.cell).or_default().push((needed, entry));
+        }
+        let mut bytes = 0;
+        for (cell, entries) in by_cell {
+            for batch in entries.chunks(BATCH_OBJECTS) {
+                let deleted = self.in_cell(cell, || self.delete_batch(batch)).await?;
+                bytes += deleted.unwrap_or_default();
+            }
+        }
+        self.report.lock().deleted_bytes += bytes;
+        Ok(bytes)
+    }
+
+    async fn delete_batch(&self, batch: &[(ChunkSet, Trashed)]) -> Result<u64> {
+        if self.options.dry_run {
+            return Ok(batch.iter().map(|(_, entry)| entry.bytes).sum());
+        }
+        for (_, entry) in batch {
+            // The object that took its place is read first, and is about as long.
+            let is_read = entry.reason != Reason::Swept;
+            self.throttle.admit(REQUEST_BYTES + if is_read { entry.bytes } else { 0 }).await;
+        }
+        let garbage = |(needed, entry): (ChunkSet, Trashed)| {
+            let needed =
+                if fault::planted("BUG_TRASH_IGNORES_MARKS") { ChunkSet::new() } else { needed };
+            Garbage::Trashed { entry, grace: self.options.grace, needed }
+        };
+        let deleted = self.store.delete(batch.iter().cloned().map(garbage).collect()).await?;
+        Ok(deleted.iter().map(|entry| entry.bytes).sum())
+    }
+
+    /// Does a step, which must be safe to repeat, in one cell. If the cell keeps failing, this and
+    /// all later steps in it are skipped and give `None`. A failure of anything else stops the run.
+    pub(crate) async fn in_cell<T, F>(&self, cell: Cell, step: impl Fn() -> F) -> Result<Option<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        if self.failed_cells.lock().contains_key(&cell) {
+            return Ok(None);
+        }
+        match patiently(self.settings, step).await {
+            Ok(outcome) => Ok(Some(outcome)),
+            Err(error) => {
+                let Some(cause) = error.as_failure_of_cell() else { return Err(error) };
+                tracing::warn!(cell = cell.0, %cause, "this collection goes on without a cell");
+                self.failed_cells.lock().entry(cell).or_insert_with(|| cause.clone());
+                Ok(None)
+            }
+        }
+    }
+
+    /// Reports the cells that were skipped. It is an error only if the settings say that one of
+    /// them can be written to, since an operator who has left a cell out knows that it fails.
+    pub(crate) fn report_failed_cells(&self) -> Result<()> {
+        let failed = std::mem::take(&mut *self.failed_cells.lock());
+        self.report.lock().skipped_cells = failed.keys().map(|cell| cell.0).collect();
+        match failed.into_iter().find(|(cell, _)| self.store.objects().is_writable(*cell)) {
+            Some((cell, cause)) => Err(Error::CellSkipped { cell: cell.0, cause }),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The trash, and the only function that deletes objects (`models/gc.pml`, `models/compaction.pml`).
+//!
+//! An object that was swept, was replaced, or looks stray stays where it is, and gets a [`Trashed`]
+//! record. Until it is deleted, a repair can take chunks from it (`repair.rs`).
+//!
+//! Invariants (reachable):
+//! - An object enters the trash in a transaction after which it has no intent and no record names
+//!   it. So no record will ever name it again, and its DELETE may land at any later time.
+//! - It is deleted only after the grace, only if its pack's record has every chunk that is known to
+//!   be needed, and only after all the chunks of that record have been read from the object that
+//!   the record names.
+//!
+//! Nothing else can delete an object. The one handle that has a `delete` method is a private field
+//! of [`Deleter`], and [`Store::objects`] gives everyone else a handle that has none.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Hash;
+use tessera_formats::ChunkSet;
+use tessera_metadata::{Key, Metadata, Record, Transaction, Version};
+use tessera_objects::{MayDelete, ObjectKey, Objects};
+use tessera_runtime::{Timestamp, fault};
+
+use crate::{Error, Intent, PackRecord, Result, Staged, Store};
+
+/// How many objects are judged at once. Judging one may hold a whole pack in memory.
+const JUDGED_AT_ONCE: usize = 4;
+const DELETES_AT_ONCE: usize = 32;
+
+/// An object that waits to be deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trashed {
+    /// The pack that it was written for.
+    pub pack: Hash,
+    /// The object.
+    pub object: ObjectKey,
+    /// Its length.
+    pub bytes: u64,
+    /// When its grace began.
+    pub since: Timestamp,
+    /// How it came here.
+    pub reason: Reason,
+}
+
+/// Why an object is in the trash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// Every chunk of its pack was swept. Its grace began when they were condemned.
+    Swept,
+    /// Its pack was compacted, repaired or stored again.
+    Replaced,
+    /// It was found in a cell, and no record named it.
+    Stray,
+}
+
+impl Record for Trashed {
+    const TABLE: &'static str = "trash";
+}
+
+impl Trashed {
+    /// The entry for the object that `record` names, when the record is deleted.
+    pub fn swept(pack: Hash, record: &PackRecord) -> Self {
+        Self { since: record.condemned_at, reason: Reason::Swept, ..Self::replaced(pack, record) }
+    }
+
+    /// The entry for the object that `record` names, when the record moves to another.
+    pub fn replaced(pack: Hash, record: &PackRecord) -> Self {
+        let (object, bytes) = (record.object.clone(), record.object_bytes);
+        Self { pack, object, bytes, since: Timestamp::now(), reason: Reason::Replaced }
+    }
+
+    /// The entry for an object that no record seems to name.
+    pub fn stray(pack: Hash, object: ObjectKey, bytes: u64) -> Self {
+        Self { pack, object, bytes, since: Timestamp::now(), reason: Reason::Stray }
+    }
+
+    /// The key of this entry, which lies in its pack's partition.
+    pub fn key(&self, metadata: &Metadata) -> Key<Self> {
+        Key::new(metadata.partition_of(self.pack.as_bytes()))
+            .with(self.pack.as_bytes())
+            .with(self.object.cell.0.to_be_bytes())
+            .with(&self.object.name)
+    }
+}
+
+/// What a caller may ask [`Store::delete`] to delete.
+#[derive(Debug)]
+pub enum Garbage {
+    /// An object in the trash.
+    Trashed {
+        /// Which object. Its entry is read again.
+        entry: Trashed,
+        /// How long it must have waited.
+        grace: Duration,
+        /// The chunks of its pack that the latest mark found in use.
+        needed: ChunkSet,
+    },
+    /// An object that the caller wrote and will not publish. No record has ever named it, so no
+    /// file can depend on it, and it need not wait.
+    Unpublished(Box<Staged>),
+    /// A temporary object of the collector's. It is refused if it has the name of a pack's object.
+    Temporary(ObjectKey),
+}
+
+/// The handle that can delete objects.
+#[derive(Clone)]
+pub(crate) struct Deleter(Objects<MayDelete>);
+
+impl Deleter {
+    pub(crate) fn new(objects: Objects<MayDelete>) -> Self {
+        Self(objects)
+    }
+}
+
+/// An object that has passed every test, and is about to be deleted.
+struct Approved {
+    object: ObjectKey,
+    /// Its entry in the trash, and that entry's version.
+    entry: Option<(Trashed, Version)>,
+}
+
+impl Store {
+    /// Deletes those objects of a batch that may go, and returns the entries that left the trash.
+    /// It is safe to call at any time, with any garbage. A failure leaves the rest where it is.
+    pub async fn delete(&self, batch: Vec<Garbage>) -> Result<Vec<Trashed>> {
+        let judged: Vec<_> = batch.into_iter().map(|garbage| self.approve(garbage)).collect();
+        let judged: Vec<_> =
+            stream::iter(judged).buffer_unordered(JUDGED_AT_ONCE).try_collect().await?;
+        let approved: Vec<Approved> = judged.into_iter().flatten().collect();
+        if approved.is_empty() {
+            return Ok(Vec::new());
+        }
+
+        // Conditions on the whole store belong here: after the records were read, before any DELETE.
+
+        let deletions = approved.into_iter().map(|Approved { object, entry }| async move {
+            self.0.deleter.0.delete(&object).await?;
+            let Some((entry, version)) = entry else { return Ok::<_, Error>(None) };
+            // After a conflict, another collector has deleted it too, and counts it.
+            let removed = self.metadata().delete_if(&entry.key(self.metadata()), version).await?;
+            Ok(removed.is_committed().then_some(entry))
+        });
+        let deletions = stream::iter(deletions.collect::<Vec<_>>());
+        let removed: Vec<_> = deletions.buffer_unordered(DELETES_AT_ONCE).try_collect().await?;
+        Ok(removed.into_iter().flatten().collect())
+    }
+
+    /// Puts an object in the trash, unless a record names it or it is there already.
+    pub async fn trash_stray(&self, entry: &Trashed) -> Result<bool> {
+        let pack = entry.pack;
+        let (key, record) = (entry.key(self.metadata()), PackRecord::key(self.metadata(), &pack));
+        let (earlier, seen) = self.metadata().get_together((&key, &record)).await?;
+        if earlier.is_some() || seen.as_ref().is_some_and(|it| it.value.object == entry.object) {
+            return Ok(false);
+        }
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&record, seen.map(|seen| seen.version));
+        transaction.require(&key, None);
+        transaction.delete(&Intent::key(self.metadata(), &pack, &entry.object));
+        transaction.put(&key, entry);
+        Ok(self.commit(transaction).await?.is_some())
+    }
+
+    /// Deletes an object that the caller will not publish. After a failure it becomes a stray.
+    pub async fn discard(&self, staged: Staged) {
+        if let Err(error) = Box::pin(self.delete(vec![Garbage::Unpublished(staged.into())])).await {
+            tracing::debug!(%error, "an unpublished object was left to the collector");
+        }
+    }
+
+    async fn approve(&self, garbage: Garbage) -> Result<Option<Approved>> {
+        match garbage {
+            Garbage::Trashed { entry, grace, needed } => {
+                self.approve_trashed(&entry, grace, &needed).await
+            }
+            Garbage::Unpublished(staged) => {
+                // Publishing consumes the intent. So if it still stands, that never happened.
+                let intent = Intent::key(self.metadata(), &staged.pack, &staged.record.object);
+                let cancelled = self.metadata().delete_if(&intent, staged.intent).await?;
+                let approved = Approved { object: staged.record.object, entry: None };
+                Ok(cancelled.is_committed().then_some(approved))
+            }
+            Garbage::Temporary(object) => {
+                assert!(Intent::pack_of(&object).is_none(), "{object} may hold a pack");
+                Ok(Some(Approved { object, entry: None }))
+            }
+        }
+    }
+
+    async fn approve_trashed(
+        &self,
+        asked: &Trashed,
+        grace: Duration,
+        needed: &ChunkSet,
+    ) -> Result<Option<Approved>> {
+        let (Trashed { pack, object, .. }, key) = (asked, asked.key(self.metadata()));
+        let record = PackRecord::key(self.metadata(), pack);
+        let (entry, record) = self.metadata().get_together((&key, &record)).await?;
+        let Some(entry) = entry.filter(|entry| entry.value.since.age() >= grace) else {
+            return Ok(None);
+        };
+        let may_go = match record.map(|record| record.value) {
+            None => needed.is_empty(),
+            Some(record) if record.object == *object => {
+                // A restore has pointed the record at this object again.
+                self.metadata().delete_if(&key, entry.version).await.map(drop)?;
+                false
+            }
+            Some(_) if fault::planted("BUG_DELETE_UNREAD") => true,
+            Some(record) => {
+                record.present.contains_all(&needed.intersection(&record.all_chunks()))
+                    // A cell that fails now must not keep the rest of the batch from going.
+                    && self.unreadable_chunks(pack, &record).await.is_ok_and(|it| it.is_empty())
+            }
+        };
+        let approved =
+            Approved { object: object.clone(), entry: Some((entry.value, entry.version)) };
+        Ok(may_go.then_some(approved))
+    }
+}
