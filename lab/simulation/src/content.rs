@@ -53,6 +53,11 @@ impl Content {
         Self::of(shared.chain([named(format!("number {number}").into())]).collect())
     }
 
+    /// A few bytes that only this number gives, which lie in their root.
+    pub(crate) fn small(number: usize) -> Self {
+        Self::of(vec![named(format!("small {number}").into())])
+    }
+
     /// Hundreds of tiny chunks in no order, whose manifest is a pack of its own.
     pub(crate) fn scattered() -> Self {
         let tiny: Vec<_> = (0..8).map(|number| named(vec![number; 5].into())).collect();

@@ -3,6 +3,7 @@
 //! A *schedule* is one story told from one seed, on one thread and in virtual time. The nodes are
 //! the product's own crates. Only what they call is simulated, and every call may stall, be
 //! refused, lose its request or its answer, take effect late, or kill its caller (`link.rs`).
+//! Some stories also cut nodes off, answer them falsely (`falsehood.rs`), or let bytes rot.
 //! Each promise has a checker of its own (`promises/`). `overtaking/` uses the same nodes with no
 //! dice: it halts each request at each of its calls, and lets a deletion, purge or switch pass.
 //!
@@ -16,12 +17,15 @@
 mod collection;
 mod content;
 mod dice;
+mod falsehood;
+mod files;
 mod legacy;
 mod link;
 mod migration;
 mod node;
 mod overtaking;
 mod promises;
+mod rot;
 mod schedule;
 mod search;
 mod stores;

@@ -44,6 +44,7 @@ pub(crate) struct Link {
     pub(crate) weather: Arc<Mutex<Weather>>,
     pub(crate) halt: Arc<Halt>,
     frozen_until: Arc<Mutex<Option<Instant>>>,
+    cut_off_until: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Link {
@@ -56,6 +57,7 @@ impl Link {
             weather,
             halt,
             frozen_until: Arc::default(),
+            cut_off_until: Arc::default(),
         }
     }
 
@@ -68,8 +70,10 @@ impl Link {
     ) -> Result<T, Failure> {
         self.wait_until_able().await;
         let (climate, writes) = (&self.world.climate, matches!(kind, Kind::Write(..)));
+        let is_cut_off = self.cut_off_until.lock().is_some_and(|end| Instant::now() < end);
         let fate = match self.world.is_calm() {
             true => Fate::Answered,
+            false if is_cut_off => Fate::Refused,
             false => self.weather.lock().fate(climate, kind),
         };
         self.world.count_call(fate);
@@ -97,6 +101,11 @@ impl Link {
             Fate::Refused => Err(Failure::Refused),
             Fate::RequestLost => Err(Failure::Unknown),
             Fate::AnswerLost => {
+                self.exchange(there, back, writes, call, effect).await;
+                Err(Failure::Unknown)
+            }
+            Fate::CutOff => {
+                *self.cut_off_until.lock() = Some(Instant::now() + climate.outage());
                 self.exchange(there, back, writes, call, effect).await;
                 Err(Failure::Unknown)
             }

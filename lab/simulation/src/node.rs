@@ -50,6 +50,7 @@ impl Node {
             tessera_store::Settings {
                 cache_bytes,
                 pack_bytes,
+                inspect_reused: world.inspects_reused_chunks(),
                 ..tessera_store::Settings::default()
             },
         );

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tessera_runtime::simulation::{self, Simulation};
 use tokio::runtime::Runtime;
 
+use crate::files::{self, Trouble};
 use crate::world::World;
 use crate::{Promise, Violation, collection, migration};
 
@@ -49,12 +50,26 @@ pub enum Story {
     SweepRace,
     /// The same for one repository, a few commits and reads, and a few workers.
     SwitchRace,
+    /// Pushes, purges, duplicates and reads through the hub, while nodes are also cut off for so
+    /// long that they cannot learn what became of a write.
+    Outages,
+    /// The same, while the bucket answers falsely and stored chunks rot.
+    Damage,
+    /// The same as `Outages`, while the repositories are switched.
+    FilesAtSwitch,
 }
 
 impl Story {
     /// Every story.
-    pub const ALL: &[Self] =
-        &[Self::Collection, Self::Migration, Self::SweepRace, Self::SwitchRace];
+    pub const ALL: &[Self] = &[
+        Self::Collection,
+        Self::Migration,
+        Self::SweepRace,
+        Self::SwitchRace,
+        Self::Outages,
+        Self::Damage,
+        Self::FilesAtSwitch,
+    ];
 
     /// Its name on the command line.
     pub fn name(self) -> &'static str {
@@ -63,6 +78,9 @@ impl Story {
             Self::Migration => "migration",
             Self::SweepRace => "sweep-race",
             Self::SwitchRace => "switch-race",
+            Self::Outages => "outages",
+            Self::Damage => "damage",
+            Self::FilesAtSwitch => "files-at-switch",
         }
     }
 
@@ -72,6 +90,9 @@ impl Story {
             Self::Migration => migration::tell(world).await,
             Self::SweepRace => collection::race::tell(world).await,
             Self::SwitchRace => migration::race::tell(world).await,
+            Self::Outages => files::tell(world, Trouble::Outages).await,
+            Self::Damage => files::tell(world, Trouble::Damage).await,
+            Self::FilesAtSwitch => files::tell(world, Trouble::Switch).await,
         }
     }
 }

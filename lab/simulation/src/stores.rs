@@ -10,6 +10,8 @@ use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
 use tessera_metadata::{self as metadata, Partition};
 use tessera_objects::{self as objects, Bucket};
 
+use crate::dice::{below, chance};
+use crate::falsehood::Falsehood;
 use crate::link::{Failure, Kind, Link};
 
 #[async_trait]
@@ -67,10 +69,17 @@ impl Bucket for Link {
 
     async fn get(&self, name: &str, range: Range<u64>) -> objects::Result<Bytes> {
         let (bucket, owned) = (self.world.bucket.clone(), name.to_owned());
-        let effect = async move { bucket.get(&owned, range).await };
-        self.call(Kind::Read("get", b""), || format!("GET {name}"), effect)
-            .await
-            .map_err(no_objects)?
+        let (kind, asked) = (Kind::Read("get", b""), range.clone());
+        let falsehood = self.falsehood(kind, Falsehood::OF_BUCKETS);
+        let effect = async move { bucket.get(&owned, asked).await };
+        let answer = self.call(kind, || format!("GET {name} {range:?}"), effect).await;
+        let bytes = answer.map_err(no_objects)??;
+        match falsehood {
+            Some(Falsehood::ObjectAbsent) => Err(objects::Error::NotFound { name: name.into() }),
+            Some(Falsehood::ObjectShort) => Ok(bytes.slice(..shorter_than(bytes.len()))),
+            Some(Falsehood::ObjectDamaged) => Ok(with_a_flipped_bit(&bytes)),
+            _ => Ok(bytes),
+        }
     }
 
     async fn delete(&self, name: &str) -> objects::Result<()> {
@@ -86,17 +95,32 @@ impl Bucket for Link {
         let listing = async move {
             let (bucket, asked) = (link.world.bucket.clone(), prefix.clone());
             let effect = async move { bucket.list(&asked).try_collect::<Vec<_>>().await };
-            let listed = link
-                .call(
-                    Kind::Read("list", prefix.get(..1).unwrap_or("").as_bytes()),
-                    || format!("LIST {prefix}"),
-                    effect,
-                )
-                .await;
-            Ok(stream::iter(listed.map_err(no_objects)??).map(Ok))
+            let kind = Kind::Read("list", prefix.get(..1).unwrap_or("").as_bytes());
+            let falsehood =
+                link.falsehood(kind, &[Falsehood::ObjectAbsent, Falsehood::ObjectShort]);
+            let listed = link.call(kind, || format!("LIST {prefix}"), effect).await;
+            let mut listed = listed.map_err(no_objects)??;
+            match falsehood {
+                Some(Falsehood::ObjectAbsent) => listed.clear(),
+                Some(_) => listed.truncate(shorter_than(listed.len())),
+                None => {}
+            }
+            Ok(stream::iter(listed).map(Ok))
         };
         listing.try_flatten_stream().boxed()
     }
+}
+
+fn shorter_than(length: usize) -> usize {
+    if chance(0.3) { 0 } else { below(length.max(1)) }
+}
+
+fn with_a_flipped_bit(bytes: &[u8]) -> Bytes {
+    let mut damaged = bytes.to_vec();
+    if let Some(byte) = damaged.get_mut(below(bytes.len().max(1))) {
+        *byte ^= 1 << below(8);
+    }
+    damaged.into()
 }
 
 fn no_metadata(failure: Failure) -> metadata::Error {

@@ -7,6 +7,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tessera_runtime::random;
 
 use crate::dice::{below, chance, one_of, span_up_to};
@@ -14,6 +15,8 @@ use crate::link::Kind;
 
 /// Longer than every timer of the product, but for the grace period.
 const VERY_LONG: Duration = Duration::from_secs(3 * 24 * 3600);
+
+const LONGEST_OUTAGE: Duration = Duration::from_secs(600);
 
 /// What happens to one call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +35,9 @@ pub(crate) enum Fate {
     AnswerLost,
     /// The caller gives up on it, and it takes effect afterwards.
     Late,
+    /// It takes effect, its answer is lost, and its node then reaches nothing for a while. So the
+    /// caller cannot even find out what happened.
+    CutOff,
     /// The caller's node dies, while the call is on its way or just before.
     Crashed,
 }
@@ -46,6 +52,7 @@ impl Fate {
             Self::RequestLost => "requests lost",
             Self::AnswerLost => "answers lost",
             Self::Late => "late effects",
+            Self::CutOff => "nodes cut off",
             Self::Crashed => "crashes",
         }
     }
@@ -53,7 +60,7 @@ impl Fate {
 
 /// What holds throughout a schedule.
 pub(crate) struct Climate {
-    faults: Vec<Fate>,
+    faults: Mutex<Vec<Fate>>,
     /// About how long operations wait and calls stall, so that the two overlap.
     pace: Duration,
 }
@@ -64,7 +71,23 @@ impl Climate {
             [Fate::Refused, Fate::RequestLost, Fate::AnswerLost, Fate::Late, Fate::Crashed];
         let mut faults = vec![Fate::Stalled, Fate::Stalled, Fate::Stalled, Fate::Frozen];
         faults.extend(others.into_iter().filter(|_| chance(0.3)));
-        Self { faults, pace: Duration::from_millis(one_of(&[100, 300, 300, 1_000, 10_000])) }
+        let pace = Duration::from_millis(one_of(&[100, 300, 300, 1_000, 10_000]));
+        Self { faults: faults.into(), pace }
+    }
+
+    /// Lets nodes be cut off in most schedules of a story.
+    pub(crate) fn add_outages(&self) {
+        self.faults.lock().extend(vec![Fate::CutOff; one_of(&[0, 2, 6])]);
+    }
+
+    /// How long a node is cut off, or a store goes on answering falsely. Others get through a few
+    /// operations meanwhile, and sometimes it outlasts the patience of every retry loop.
+    pub(crate) fn outage(&self) -> Duration {
+        if chance(0.1) {
+            span_up_to(LONGEST_OUTAGE)
+        } else {
+            self.pace.mul_f64(4.0 * random::<f64>())
+        }
     }
 
     /// The time that a healthy call takes in one direction.
@@ -108,14 +131,19 @@ impl Weather {
         if self.lag.is_some() { racing_stall() } else { climate.stall() }
     }
 
-    pub(crate) fn fate(&self, climate: &Climate, kind: Kind<'_>) -> Fate {
+    /// Whether this call meets a fault.
+    pub(crate) fn strikes(&self, kind: Kind<'_>) -> bool {
         let is_weak = self.weakness.is_some_and(|salt| {
             let mut hasher = DefaultHasher::new();
             (salt, kind).hash(&mut hasher);
             hasher.finish().is_multiple_of(5)
         });
-        match chance(if is_weak { 0.5 } else { self.background }) {
-            true => one_of(&climate.faults),
+        chance(if is_weak { 0.5 } else { self.background })
+    }
+
+    pub(crate) fn fate(&self, climate: &Climate, kind: Kind<'_>) -> Fate {
+        match self.strikes(kind) {
+            true => one_of(&climate.faults.lock()),
             false if self.lag.is_some_and(|lag| chance(lag * weight(kind))) => Fate::Stalled,
             false => Fate::Answered,
         }

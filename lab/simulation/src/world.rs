@@ -6,13 +6,17 @@ use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tessera_catalog::{Catalog, RepositoryName};
 use tessera_metadata::{MemoryEngine, Metadata};
-use tessera_objects::MemoryBucket;
+use tessera_objects::{MemoryBucket, Objects};
+use tessera_store::Store;
 use tokio_util::sync::CancellationToken;
 
 use crate::dice::one_of;
+use crate::falsehood::Falsehoods;
 use crate::legacy::Estate;
 use crate::promises::reachable::Reachable;
+use crate::rot::Rot;
 use crate::trace::Trace;
 use crate::weather::{Climate, Fate};
 use crate::{Promise, Violation};
@@ -30,11 +34,14 @@ pub(crate) struct World {
     /// The metadata as only a checker can see it: at once, and with no faults.
     pub(crate) truth: Metadata,
     pub(crate) climate: Climate,
+    pub(crate) falsehoods: Falsehoods,
+    pub(crate) rot: Rot,
     pub(crate) trace: Trace,
     /// Cancelled by the first violation.
     pub(crate) broken: CancellationToken,
     violation: Mutex<Option<Violation>>,
     is_calm: AtomicBool,
+    inspects_reused_chunks: AtomicBool,
     calls: AtomicU64,
     reachable: Reachable,
 }
@@ -49,10 +56,13 @@ impl World {
             legacy: Mutex::default(),
             migration: OnceLock::new(),
             climate: Climate::draw(),
+            falsehoods: Falsehoods::default(),
+            rot: Rot::default(),
             trace: Trace::new(keep_lines),
             broken: CancellationToken::new(),
             violation: Mutex::default(),
             is_calm: AtomicBool::new(true),
+            inspects_reused_chunks: AtomicBool::new(false),
             calls: AtomicU64::new(0),
             reachable: Reachable::default(),
         })
@@ -61,6 +71,26 @@ impl World {
     /// Makes every node that starts from now on forward to the legacy hub.
     pub(crate) fn put_in_front_of_legacy_hub(&self, settings: tessera_migration::Settings) {
         self.migration.set(settings).expect("a story does this once");
+    }
+
+    /// Chooses whether nodes that start from now on read back the chunks that an upload reuses.
+    pub(crate) fn inspect_reused_chunks(&self, inspect: bool) {
+        self.inspects_reused_chunks.store(inspect, Ordering::Relaxed);
+    }
+
+    pub(crate) fn inspects_reused_chunks(&self) -> bool {
+        self.inspects_reused_chunks.load(Ordering::Relaxed)
+    }
+
+    /// Whether a node may have had a reason to take a pack for damaged.
+    pub(crate) fn has_seen_damage(&self) -> bool {
+        self.rot.has_begun() || self.falsehoods.told() > 0
+    }
+
+    /// Whether the catalog has a repository of this name at this instant.
+    pub(crate) fn has_repository(&self, name: &RepositoryName) -> bool {
+        let store = Store::new(self.truth.clone(), Objects::in_memory(), Default::default());
+        at_once(Catalog::new(store).lookup(name)).is_some()
     }
 
     /// Runs the part of a story in which faults strike.

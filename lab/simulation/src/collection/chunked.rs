@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::slice;
 
+use bytes::Bytes;
 use futures::stream;
 use tessera_chunking::{Hash, TreeHasher, verification_hash};
 use tessera_runtime::random;
-use tessera_store::{Grantee, RepositoryId, Result, StatedFile, Term, Upload, UploadId};
+use tessera_store::{
+    Grantee, OfferedPack, RepositoryId, Result, StatedFile, Term, Upload, UploadId,
+};
 use tokio::time::sleep;
 
 use crate::content::Content;
@@ -16,21 +19,10 @@ use crate::node::Node;
 
 pub(super) async fn upload(node: &Node, repository: RepositoryId, file: &Content) -> Result<()> {
     let upload = Upload { repository, id: UploadId::random(), grantee: Grantee(random()) };
-    let mut places = BTreeMap::new();
     let asked = file.chunks[below(file.chunks.len())].0;
-    for pack in node.store.offer(&upload, &asked, |_| async { true }).await? {
-        let offered = (0..).zip(pack.chunks).filter_map(|(number, chunk)| Some((chunk?.0, number)));
-        places.extend(offered.map(|(chunk, number)| (chunk, (pack.hash, number))));
-    }
-
-    let new = file.chunks.iter().filter(|(chunk, _)| !places.contains_key(chunk));
-    let new: BTreeMap<_, _> = new.cloned().collect();
-    if !new.is_empty() {
-        let lengths = new.iter().map(|(chunk, plain)| (*chunk, plain.len() as u64));
-        let pack = lengths.collect::<TreeHasher>().pack_hash();
-        let body = stream::iter([Ok::<_, Infallible>(new.values().cloned().collect())]);
-        node.store.receive_pack(&upload, pack, body).await?;
-        places.extend((0..).zip(new.keys()).map(|(number, chunk)| (*chunk, (pack, number))));
+    let (places, new) = plan(file, node.store.offer(&upload, &asked, |_| async { true }).await?);
+    if let Some(PackToSend { hash, chunks }) = new {
+        node.store.receive_pack(&upload, hash, stream::iter([Ok::<_, Infallible>(chunks)])).await?;
     }
 
     // Every chunk has now been promised, and the client may take its time.
@@ -39,6 +31,33 @@ pub(super) async fn upload(node: &Node, repository: RepositoryId, file: &Content
     node.store.accept(&upload, slice::from_ref(&stated)).await?;
     node.store.end_upload(&upload, &[stated]).await.ok();
     Ok(())
+}
+
+/// The chunks that the server did not offer.
+pub(crate) struct PackToSend {
+    pub(crate) hash: Hash,
+    pub(crate) chunks: Vec<Bytes>,
+}
+
+/// Gives each chunk of a file a pack and a number: in an offered pack, or else in a new one.
+pub(crate) fn plan(
+    file: &Content,
+    offered: Vec<OfferedPack>,
+) -> (BTreeMap<Hash, (Hash, u32)>, Option<PackToSend>) {
+    let mut places = BTreeMap::new();
+    for pack in offered {
+        let offered = (0..).zip(pack.chunks).filter_map(|(number, chunk)| Some((chunk?.0, number)));
+        places.extend(offered.map(|(chunk, number)| (chunk, (pack.hash, number))));
+    }
+    let new = file.chunks.iter().filter(|(chunk, _)| !places.contains_key(chunk));
+    let new: BTreeMap<_, _> = new.cloned().collect();
+    if new.is_empty() {
+        return (places, None);
+    }
+    let lengths = new.iter().map(|(chunk, plain)| (*chunk, plain.len() as u64));
+    let hash = lengths.collect::<TreeHasher>().pack_hash();
+    places.extend((0..).zip(new.keys()).map(|(number, chunk)| (*chunk, (hash, number))));
+    (places, Some(PackToSend { hash, chunks: new.into_values().collect() }))
 }
 
 pub(crate) fn state(file: &Content, places: &BTreeMap<Hash, (Hash, u32)>) -> StatedFile {

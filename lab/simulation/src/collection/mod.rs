@@ -31,7 +31,7 @@ use crate::world::{World, at_once};
 /// Long enough for every late effect to land, and for leftovers to be known as such.
 pub(crate) const SETTLING: Duration = Duration::from_secs(8 * 24 * 3600);
 
-const NEVER: Duration = Duration::MAX;
+pub(crate) const NEVER: Duration = Duration::MAX;
 
 /// What one schedule is about.
 struct Plot {
@@ -133,7 +133,7 @@ impl Plot {
     }
 }
 
-/// One collection. Nothing is ever damaged here, so only an unavailable engine may stop it.
+/// One collection. Only an engine that is unavailable or has answered falsely may stop it.
 pub(crate) async fn collect(node: &Node, grace: Duration, upload_timeout: Duration) {
     node.note(format_args!("collects with a grace of {grace:?}"));
     let options = Options { grace, upload_timeout, ..Options::default() };
@@ -167,7 +167,7 @@ async fn check(node: &Node) {
 
 fn excuse(node: &Node, error: &Error) {
     let is_passing = error.kind() == ErrorKind::Retry || matches!(error, Error::MarksLost { .. });
-    if !is_passing || node.world().is_calm() {
+    if !(is_passing || node.world().falsehoods.told() > 0) || node.world().is_calm() {
         node.world().violate(Promise::Progress, format!("the collector stopped: {error}"));
     }
 }

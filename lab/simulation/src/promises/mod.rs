@@ -4,6 +4,7 @@ pub(crate) mod exact;
 pub(crate) mod fresh;
 pub(crate) mod kept;
 pub(crate) mod reachable;
+pub(crate) mod register;
 pub(crate) mod saved;
 
 use std::fmt;

@@ -58,16 +58,26 @@ fn object_with(world: &World, pack: &Hash, chunks: &ChunkSet) -> Result<Bytes, S
     let record = at_once(world.truth.get(&PackRecord::key(&world.truth, pack)));
     let record =
         record.ok_or_else(|| format!("a root needs pack {pack}, which has no record"))?.value;
-    if record.damaged {
+    if record.damaged && !world.has_seen_damage() {
         return Err(format!("a root needs pack {pack}, which was taken for damaged"));
     }
     let object =
         world.bucket.get(&record.object.name, 0..u64::MAX).now_or_never().and_then(Result::ok);
     let object = object.ok_or_else(|| format!("a root needs pack {pack}, whose object is gone"))?;
-    let stored = Table::parse(&object).map(|table| table.present()).unwrap_or_default();
-    match chunks.difference(&stored.intersection(&record.present)) {
+    let table = Table::parse(&object).map_err(|error| format!("pack {pack}: {error}"))?;
+    let mut held = table.present().intersection(&record.present);
+    if world.has_seen_damage() {
+        // A chunk that has rotted may be left out. Any other must still have its bytes.
+        let entries = (0..).zip(table.entries());
+        let sound = entries.filter(|(number, entry)| {
+            world.rot.has_struck(&entry.hash)
+                || held.contains(*number) && entry.read_from(&object).is_some()
+        });
+        held = sound.map(|(number, _)| number).collect();
+    }
+    match chunks.difference(&held) {
         missing if missing.is_empty() => Ok(object),
-        missing => Err(format!("a root needs chunks {missing:?} of pack {pack}, which were swept")),
+        missing => Err(format!("a root needs chunks {missing:?} of pack {pack}, which are gone")),
     }
 }
 

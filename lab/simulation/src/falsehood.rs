@@ -1,0 +1,86 @@
+//! Answers that arrive in time and are untrue.
+//!
+//! `weather.rs` decides whether a call is answered. This file decides whether the answer is true.
+//! A story names the falsehoods that it allows, and each schedule draws some of them. Most strike
+//! one call. Some last for a while, and then every node gets the same untrue answer.
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::dice::{chance, one_of};
+use crate::link::{Kind, Link};
+
+/// A way in which an answer can be untrue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Falsehood {
+    /// The bucket says that an object is not there, or lists nothing.
+    ObjectAbsent,
+    /// The bucket sends only the start of an object or of a listing, and reports success.
+    ObjectShort,
+    /// A bit of an object flips on its way from the bucket.
+    ObjectDamaged,
+}
+
+impl Falsehood {
+    pub(crate) const OF_BUCKETS: &[Self] =
+        &[Self::ObjectAbsent, Self::ObjectShort, Self::ObjectDamaged];
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::ObjectAbsent => "objects falsely absent",
+            Self::ObjectShort => "objects cut short",
+            Self::ObjectDamaged => "objects damaged in transit",
+        }
+    }
+}
+
+/// The falsehoods of one schedule.
+#[derive(Default)]
+pub(crate) struct Falsehoods(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    allowed: Vec<Falsehood>,
+    /// One that is told to everyone until the given time.
+    lasting: Option<(Falsehood, Instant)>,
+    told: u64,
+}
+
+impl Falsehoods {
+    /// Lets this schedule tell some of `kinds`.
+    pub(crate) fn allow_some_of(&self, kinds: &[Falsehood]) {
+        self.0.lock().allowed.extend(kinds.iter().filter(|_| chance(0.6)));
+    }
+
+    /// How many have been told so far.
+    pub(crate) fn told(&self) -> u64 {
+        self.0.lock().told
+    }
+}
+
+impl Link {
+    /// Decides whether a call gets one of the untrue answers that are `possible` for it.
+    pub(crate) fn falsehood(&self, kind: Kind<'_>, possible: &[Falsehood]) -> Option<Falsehood> {
+        let (world, mut state) = (&self.world, self.world.falsehoods.0.lock());
+        let choices: Vec<_> =
+            possible.iter().copied().filter(|it| state.allowed.contains(it)).collect();
+        if choices.is_empty() || world.is_calm() {
+            return None;
+        }
+        let falsehood = match state.lasting {
+            Some((lasting, end)) if Instant::now() < end && choices.contains(&lasting) => lasting,
+            _ if self.weather.lock().strikes(kind) => {
+                let falsehood = one_of(&choices);
+                if chance(0.2) {
+                    state.lasting = Some((falsehood, Instant::now() + world.climate.outage()));
+                }
+                falsehood
+            }
+            _ => return None,
+        };
+        state.told += 1;
+        world.trace.count(falsehood.name(), 1);
+        world.trace.note(&self.name, format_args!("its next call is lied to: {falsehood:?}"));
+        Some(falsehood)
+    }
+}

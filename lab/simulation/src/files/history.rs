@@ -1,0 +1,133 @@
+//! All that clients have sent and been told about each file of each repository.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use parking_lot::Mutex;
+use tessera_catalog::{CommitId, RepositoryName};
+use tessera_hub::Error;
+use tessera_runtime::ErrorKind;
+
+use crate::Promise;
+use crate::content::Content;
+use crate::dice::{below, one_of};
+use crate::promises::register::{Ending, Register, Sent, Step};
+use crate::world::World;
+
+/// A content, and the one path at which it is ever committed.
+pub(super) struct File {
+    pub(super) path: String,
+    pub(super) content: Content,
+    /// Whether it travels inside its commit, and so is never uploaded or asked for by hash.
+    pub(super) is_inline: bool,
+}
+
+/// One file in one repository.
+#[derive(Clone, Copy)]
+pub(super) struct Place<'a> {
+    pub(super) name: &'a RepositoryName,
+    pub(super) file: &'a File,
+}
+
+pub(super) struct History {
+    pub(super) files: Vec<File>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Counts the beginnings and ends of operations, since many share an instant of virtual time.
+    clock: u64,
+    repositories: Vec<RepositoryName>,
+    /// Each duplicate that was acknowledged, after its source.
+    duplicates: Vec<(RepositoryName, RepositoryName)>,
+    places: BTreeMap<(RepositoryName, String), Past>,
+}
+
+/// The past of one [`Place`].
+#[derive(Default)]
+pub(super) struct Past {
+    pub(super) register: Register,
+    /// The acknowledged commits of its path. No path is ever deleted.
+    pub(super) commits: Vec<CommitId>,
+}
+
+impl History {
+    pub(super) fn draw() -> Self {
+        Self { files: super::draw_files(), state: Mutex::default() }
+    }
+
+    pub(super) fn any_file(&self) -> &File {
+        &self.files[below(self.files.len())]
+    }
+
+    pub(super) fn add_repository(&self, name: &RepositoryName) {
+        self.state.lock().repositories.push(name.clone());
+    }
+
+    pub(super) fn repositories(&self) -> Vec<RepositoryName> {
+        self.state.lock().repositories.clone()
+    }
+
+    pub(super) fn any_repository(&self) -> RepositoryName {
+        one_of(&self.state.lock().repositories)
+    }
+
+    pub(super) fn add_duplicate(&self, from: &RepositoryName, to: &RepositoryName) {
+        self.state.lock().duplicates.push((from.clone(), to.clone()));
+    }
+
+    pub(super) fn duplicates(&self) -> Vec<(RepositoryName, RepositoryName)> {
+        self.state.lock().duplicates.clone()
+    }
+
+    /// A time later than any that was given out before.
+    pub(super) fn now(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.clock += 1;
+        state.clock
+    }
+
+    pub(super) fn past<T>(&self, place: Place<'_>, visit: impl FnOnce(&mut Past) -> T) -> T {
+        let key = (place.name.clone(), place.file.path.clone());
+        visit(self.state.lock().places.entry(key).or_default())
+    }
+
+    pub(super) fn committed(&self, place: Place<'_>, commit: CommitId) {
+        self.past(place, |past| past.commits.push(commit));
+    }
+
+    pub(super) fn send(&self, place: Place<'_>, step: Step) -> Sent {
+        let now = self.now();
+        self.past(place, |past| past.register.send(step, now))
+    }
+
+    /// Records the end of an operation, and checks that the history still makes sense.
+    pub(super) fn end(&self, world: &World, place: Place<'_>, sent: Sent, ending: Ending) {
+        let now = self.now();
+        self.past(place, |Past { register, .. }| {
+            register.end(sent, ending, now);
+            if !register.is_linearizable() {
+                let what = format!("no order explains the answers about {place}:{register}");
+                world.violate(Promise::Saved, what);
+            }
+        });
+    }
+
+    /// Records that a request which began at `start` has just found the file there, or absent.
+    pub(super) fn saw(&self, world: &World, place: Place<'_>, start: u64, is_there: bool) {
+        let sent = self.past(place, |past| past.register.send(Step::Saw { is_there }, start));
+        self.end(world, place, sent, Ending::TookEffect);
+    }
+}
+
+/// Whether a client is left not knowing the outcome, as it is by a 5xx.
+pub(super) fn is_failure(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::Retry | ErrorKind::Corrupt | ErrorKind::Internal)
+}
+
+impl fmt::Display for Place<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{} = {} in {}", self.file.path, self.file.content, self.name)
+    }
+}
