@@ -179,7 +179,8 @@ impl Plot {
         // The runbook: check, and upload the damaged files again. After that, rot excuses nothing.
         if world.rot.has_begun() {
             node.collector().check(Depth::Data, &Throttle::default()).await.ok();
-            for (name, file) in &present {
+            // An upload that names damaged chunks is refused, and told to run again.
+            for (name, file) in present.iter().chain(&present) {
                 self.history.push(node, Place { name, file }).await;
             }
             world.rot.forget();

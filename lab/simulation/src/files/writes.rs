@@ -187,7 +187,7 @@ fn judge_error(node: &Node, place: Place<'_>, what: &str, error: &Error) {
     let is_allowed = match error {
         Error::NotYetSwitched(_) => true,
         // The client named chunks that cannot be read, and is to send them next time.
-        Error::StaleChunks(_) => !world.is_calm() && world.has_seen_damage(),
+        Error::StaleChunks(_) => world.has_seen_damage(),
         error => !world.is_calm() && is_failure(error),
     };
     if !is_allowed {
