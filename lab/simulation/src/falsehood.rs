@@ -19,17 +19,44 @@ pub(crate) enum Falsehood {
     ObjectShort,
     /// A bit of an object flips on its way from the bucket.
     ObjectDamaged,
+    /// The legacy hub says that a repository does not exist.
+    Denial,
+    /// It lists a repository's refs as they were some writes ago.
+    StaleRefs,
+    /// It lists no refs.
+    EmptyRefs,
+    /// Its listing skips a repository, as one paged by offset does after a deletion.
+    ShiftedPage,
+    /// It has restarted on an empty directory. This always lasts a while.
+    EmptyHub,
+    /// The operator's token has become an ordinary user's. This always lasts a while.
+    LostRole,
 }
 
 impl Falsehood {
     pub(crate) const OF_BUCKETS: &[Self] =
         &[Self::ObjectAbsent, Self::ObjectShort, Self::ObjectDamaged];
 
+    pub(crate) const OF_THE_LEGACY_HUB: &[Self] = &[
+        Self::Denial,
+        Self::StaleRefs,
+        Self::EmptyRefs,
+        Self::ShiftedPage,
+        Self::EmptyHub,
+        Self::LostRole,
+    ];
+
     fn name(self) -> &'static str {
         match self {
             Self::ObjectAbsent => "objects falsely absent",
             Self::ObjectShort => "objects cut short",
             Self::ObjectDamaged => "objects damaged in transit",
+            Self::Denial => "repositories denied",
+            Self::StaleRefs => "stale refs",
+            Self::EmptyRefs => "empty refs",
+            Self::ShiftedPage => "shifted pages",
+            Self::EmptyHub => "answers of an empty hub",
+            Self::LostRole => "answers to a token without its role",
         }
     }
 }
@@ -52,6 +79,11 @@ impl Falsehoods {
         self.0.lock().allowed.extend(kinds.iter().filter(|_| chance(0.6)));
     }
 
+    /// Whether everyone is being told `falsehood` at this moment.
+    pub(crate) fn is_lasting(&self, falsehood: Falsehood) -> bool {
+        self.0.lock().lasting.is_some_and(|(it, end)| it == falsehood && Instant::now() < end)
+    }
+
     /// How many have been told so far.
     pub(crate) fn told(&self) -> u64 {
         self.0.lock().told
@@ -71,7 +103,7 @@ impl Link {
             Some((lasting, end)) if Instant::now() < end && choices.contains(&lasting) => lasting,
             _ if self.weather.lock().strikes(kind) => {
                 let falsehood = one_of(&choices);
-                if chance(0.2) {
+                if matches!(falsehood, Falsehood::EmptyHub | Falsehood::LostRole) || chance(0.2) {
                     state.lasting = Some((falsehood, Instant::now() + world.climate.outage()));
                 }
                 falsehood

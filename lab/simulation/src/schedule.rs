@@ -57,6 +57,8 @@ pub enum Story {
     Damage,
     /// The same as `Outages`, while the repositories are switched.
     FilesAtSwitch,
+    /// The same as `Migration`, while the legacy hub answers falsely, and `verify` runs amid its lies.
+    Lies,
 }
 
 impl Story {
@@ -69,6 +71,7 @@ impl Story {
         Self::Outages,
         Self::Damage,
         Self::FilesAtSwitch,
+        Self::Lies,
     ];
 
     /// Its name on the command line.
@@ -81,6 +84,7 @@ impl Story {
             Self::Outages => "outages",
             Self::Damage => "damage",
             Self::FilesAtSwitch => "files-at-switch",
+            Self::Lies => "lies",
         }
     }
 
@@ -93,6 +97,7 @@ impl Story {
             Self::Outages => files::tell(world, Trouble::Outages).await,
             Self::Damage => files::tell(world, Trouble::Damage).await,
             Self::FilesAtSwitch => files::tell(world, Trouble::Switch).await,
+            Self::Lies => migration::lies::tell(world).await,
         }
     }
 }

@@ -117,7 +117,7 @@ impl History {
     /// Records that a request which began at `start` has just found the file there, or absent.
     pub(super) fn saw(&self, world: &World, place: Place<'_>, start: u64, is_there: bool) {
         let sent = self.past(place, |past| past.register.send(Step::Saw { is_there }, start));
-        self.end(world, place, sent, Ending::TookEffect);
+        self.end(world, place, sent, Ending::Applied);
     }
 }
 

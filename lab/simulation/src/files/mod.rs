@@ -105,7 +105,7 @@ impl Plot {
         let new = NewCommit { branch, title, message, parent: None, changes: vec![change] };
         let commit = estate.write(name, Write::Commit(new)).expect("it has the file");
         let sent = self.history.send(place, Step::Set);
-        self.history.end(world, place, sent, Ending::TookEffect);
+        self.history.end(world, place, sent, Ending::Applied);
         self.history.committed(place, commit.expect("a commit has an id"));
     }
 

@@ -96,7 +96,7 @@ impl History {
             Ok(missing) => {
                 let is_copied = missing.is_empty();
                 self.saw(world, Place { name: from, file }, start, is_copied);
-                let ending = if is_copied { Ending::TookEffect } else { Ending::HadNoEffect };
+                let ending = if is_copied { Ending::Applied } else { Ending::NotApplied };
                 self.end(world, place, sent, ending);
                 world.trace.count("copies", is_copied.into());
             }
@@ -139,7 +139,7 @@ impl History {
                 source.register.was_set_before(start) && !source.register.was_ever_cleared()
             });
             let ending =
-                if stood_throughout { Ending::TookEffect } else { Ending::MayHaveTakenEffect };
+                if stood_throughout { Ending::Applied } else { Ending::Unknown };
             self.end(world, place, sent, ending);
         }
     }
@@ -158,7 +158,7 @@ impl History {
         node.note(format_args!("{what}: ends for {place}: {:?}", outcome.as_ref().map(drop)));
         match &outcome {
             Ok(_) => {
-                self.end(node.world(), place, sent, Ending::TookEffect);
+                self.end(node.world(), place, sent, Ending::Applied);
                 node.world().trace.count(what, 1);
             }
             Err(error) => self.end_in_error(node, place, sent, what, error),
@@ -172,11 +172,11 @@ impl History {
         if matches!(error, Error::Catalog(CatalogError::NotUploaded(_)))
             && self.past(place, |past| past.register.is_overlapped_by_a_purge(sent))
         {
-            return self.end(node.world(), place, sent, Ending::MayHaveTakenEffect);
+            return self.end(node.world(), place, sent, Ending::Unknown);
         }
         judge_error(node, place, what, error);
         if !is_failure(error) {
-            self.end(node.world(), place, sent, Ending::HadNoEffect);
+            self.end(node.world(), place, sent, Ending::NotApplied);
         }
     }
 }

@@ -10,21 +10,25 @@ use tessera_legacy::{
 };
 use tessera_runtime::{Timestamp, random};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Estate {
     pub(crate) repositories: BTreeMap<RepositoryName, Incarnation>,
     pub(crate) is_off: bool,
 }
 
+#[derive(Clone)]
 pub(crate) struct Incarnation {
     id: String,
-    private: bool,
+    pub(super) private: bool,
     pub(super) created: Timestamp,
     pub(super) refs: BTreeMap<RefName, CommitId>,
+    /// The refs before each write, which a stale replica may still show.
+    pub(super) earlier_refs: Vec<BTreeMap<RefName, CommitId>>,
     pub(super) versions: BTreeMap<CommitId, Version>,
     pub(crate) objects: BTreeMap<Sha256, Bytes>,
 }
 
+#[derive(Clone)]
 pub(super) struct Version {
     pub(super) commit: Commit,
     pub(super) parent: Option<CommitId>,
@@ -33,6 +37,15 @@ pub(super) struct Version {
 }
 
 impl Estate {
+    /// Makes some repositories private, for a token without its role to miss. No replica will be so
+    /// stale as to lack a write from before this, which nobody could then know of.
+    pub(crate) fn prepare_for_lies(&mut self) {
+        for repository in self.repositories.values_mut() {
+            repository.private = random();
+            repository.earlier_refs.clear();
+        }
+    }
+
     pub(crate) fn open(&mut self, name: &RepositoryName) -> Result<&mut Incarnation> {
         let missing = || Error::not_found(Absent::Repository, "no such repository");
         self.repositories.get_mut(name).ok_or_else(missing)
@@ -43,6 +56,9 @@ impl Estate {
         name: &RepositoryName,
         write: Write,
     ) -> Result<Option<CommitId>> {
+        if let Some(repository) = self.repositories.get_mut(name) {
+            repository.earlier_refs.push(repository.refs.clone());
+        }
         match write {
             Write::Create { .. } if self.repositories.contains_key(name) => return refuse(409),
             Write::Create { private } => {
@@ -72,8 +88,8 @@ impl Estate {
 impl Incarnation {
     fn new(private: bool) -> Self {
         let (id, created) = (hex::encode(random::<[u8; 12]>()), Timestamp::now());
-        let (refs, versions, objects) = Default::default();
-        let mut new = Self { id, private, created, refs, versions, objects };
+        let (refs, earlier_refs, versions, objects) = Default::default();
+        let mut new = Self { id, private, created, refs, earlier_refs, versions, objects };
         new.advance(RefName::main(), "initial commit".into(), BTreeMap::new());
         new
     }

@@ -2,6 +2,7 @@
 //! gave up on may land at any later time.
 
 mod estate;
+mod lies;
 
 use std::fmt::Debug;
 use std::iter::successors;
@@ -19,6 +20,7 @@ use tessera_legacy::{
 
 pub(crate) use self::estate::Estate;
 use self::estate::{Incarnation, refuse};
+use crate::falsehood::Falsehood;
 use crate::link::{Failure, Kind, Link};
 
 const PAGE_ITEMS: usize = 3;
@@ -27,13 +29,14 @@ impl Link {
     async fn ask<T: Debug + Send + 'static>(
         &self,
         kind: Kind<'_>,
-        question: impl FnOnce(&mut Estate) -> Result<T> + Send + 'static,
+        question: impl FnOnce(&mut Estate) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
-        let world = self.world.clone();
+        let (world, is_write) = (self.world.clone(), matches!(kind, Kind::Write(..)));
+        let lie = self.falsehood(kind, lies::possible_for(kind));
         let effect = async move {
             match &mut *world.legacy.lock() {
                 Estate { is_off: true, .. } => Err(Error::NotSent { reason: "it is off".into() }),
-                estate => question(estate),
+                estate => lies::answer(estate, lie, is_write, question),
             }
         };
         let (Kind::Read(verb, _) | Kind::Write(verb, _)) = kind;
@@ -49,7 +52,7 @@ impl Link {
         &self,
         verb: &'static str,
         name: &RepositoryName,
-        question: impl FnOnce(&RepositoryName, &Incarnation) -> Result<T> + Send + 'static,
+        question: impl FnOnce(&RepositoryName, &Incarnation) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
         let name = name.clone();
         self.ask(Kind::Read(verb, b"legacy"), move |estate| question(&name, estate.open(&name)?))
@@ -81,7 +84,7 @@ impl LegacyHub for Link {
     }
 
     async fn refuses_operator(&self, _: &RepositoryName) -> Result<bool> {
-        Ok(false)
+        Ok(self.world.falsehoods.is_lasting(Falsehood::LostRole) && !self.world.is_calm())
     }
 
     fn operator_token_hash(&self) -> Sha256 {

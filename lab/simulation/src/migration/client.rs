@@ -18,13 +18,21 @@ use crate::world::World;
 /// The rolls below this are commits and reads.
 pub(super) const COMMITS_AND_READS: usize = 15;
 
+/// One of the rolls that create a repository.
+const CREATION: usize = 29;
+
 impl Plot {
     pub(super) async fn client(&self, world: &Arc<World>, number: usize) {
         let mut node = Node::start(world, &format!("gateway-{number}"));
         for _ in 0..3 + below(5) {
             let ledger = self.any_ledger();
             let request = async |node: &Node| {
-                self.request(node, ledger, below(if self.has_deletions { 30 } else { 20 })).await;
+                // Whoever is told that a repository does not exist may well try to create it.
+                let roll = match world.falsehoods.told() > 0 && chance(0.1) {
+                    true => CREATION,
+                    false => below(if self.has_deletions { 30 } else { 20 }),
+                };
+                self.request(node, ledger, roll).await;
             };
             node.attempt(request).await;
         }
@@ -33,7 +41,7 @@ impl Plot {
     /// Makes the kind of request that `roll` stands for, and judges its refusal.
     pub(super) async fn request(&self, node: &Node, ledger: &Ledger, roll: usize) {
         let (world, era) = (node.world(), ledger.era());
-        let must_exist = ledger.now().0.exists;
+        let (must_exist, lies_told) = (ledger.now().0.exists, world.falsehoods.told());
         let (what, outcome) = match roll {
             0..9 => ("commits", self.commit(node, ledger).await),
             9..COMMITS_AND_READS => ("reads", self.read(node, ledger).await),
@@ -48,6 +56,9 @@ impl Plot {
             Ok(()) => world.trace.count(what, 1),
             Err((ErrorKind::Retry | ErrorKind::Conflict, _)) => {}
             Err(_) if !must_exist || ledger.era() != era => {}
+            // Until the switch, a client may hear what the legacy hub says.
+            Err((ErrorKind::NotFound | ErrorKind::Denied, _))
+                if world.falsehoods.told() > lies_told => {}
             Err((_, error)) => world.violate(Promise::Saved, format!("{what}: {error}")),
         }
     }

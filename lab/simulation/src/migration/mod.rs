@@ -5,6 +5,7 @@
 //! the legacy hub is turned off, and all that is owed is read back.
 
 mod client;
+pub(crate) mod lies;
 pub(crate) mod race;
 
 use std::collections::BTreeMap;
@@ -68,7 +69,7 @@ async fn epilogue(world: &Arc<World>, plot: &Plot) {
     }
 
     world.legacy.lock().is_off = false;
-    match timeout(FINISHING, verify(&node)).await {
+    match timeout(FINISHING, verify(&node)).await.map(|found| found.expect("faults have stopped")) {
         Err(_) => return world.violate(Promise::Progress, "the verification does not finish"),
         // A create or a delete that landed after the switch is rightly left to the operator.
         Ok(found) if !found.problems.is_empty() && plot.has_deletions => return,
@@ -83,20 +84,20 @@ async fn epilogue(world: &Arc<World>, plot: &Plot) {
     }
 }
 
-async fn verify(node: &Node) -> Verification {
+async fn verify(node: &Node) -> tessera_migration::Result<Verification> {
     let migration = node.migration();
     let verdict = async {
         let round = migration.begin_verification(&Selection::default()).await?;
         loop {
             match migration.verification(round).await? {
-                Some(verdict) => return Ok::<_, tessera_migration::Error>(verdict),
+                Some(verdict) => return Ok(verdict),
                 None => sleep(POLL).await,
             }
         }
     };
     tokio::select! {
         biased;
-        verdict = verdict => verdict.expect("faults have stopped"),
+        verdict = verdict => verdict,
         () = migration.work() => unreachable!("a worker never stops"),
     }
 }

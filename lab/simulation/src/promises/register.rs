@@ -39,9 +39,9 @@ pub(crate) struct Sent(usize);
 /// What is known of a write that can no longer take effect.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
-    TookEffect,
-    MayHaveTakenEffect,
-    HadNoEffect,
+    Applied,
+    Unknown,
+    NotApplied,
 }
 
 impl Register {
@@ -53,8 +53,8 @@ impl Register {
 
     pub(crate) fn end(&mut self, Sent(index): Sent, ending: Ending, now: u64) {
         let event = &mut self.events[index];
-        event.is_certain = ending == Ending::TookEffect;
-        event.end = if ending == Ending::HadNoEffect { 0 } else { now };
+        event.is_certain = ending == Ending::Applied;
+        event.end = if ending == Ending::NotApplied { 0 } else { now };
     }
 
     /// Whether anyone has ever asked for the file to be purged.
@@ -132,7 +132,7 @@ mod tests {
         for (time, &(step, is_answered)) in (1..).step_by(2).zip(steps) {
             let sent = register.send(step, time);
             if is_answered {
-                register.end(sent, Ending::TookEffect, time + 1);
+                register.end(sent, Ending::Applied, time + 1);
             }
         }
         register.is_linearizable()

@@ -1,0 +1,51 @@
+//! The untrue answers of the legacy hub. Each is the true answer of a hub that holds less.
+
+use tessera_legacy::Result;
+
+use super::Estate;
+use crate::dice::{below, one_of};
+use crate::falsehood::Falsehood;
+use crate::link::Kind;
+
+/// The lies that a call of this kind can be told.
+pub(super) fn possible_for(kind: Kind<'_>) -> &'static [Falsehood] {
+    use Falsehood::{Denial, EmptyHub, EmptyRefs, LostRole, ShiftedPage, StaleRefs};
+    match kind {
+        Kind::Read("repositories", _) => &[ShiftedPage, EmptyHub, LostRole],
+        Kind::Read("refs", _) => &[Denial, StaleRefs, EmptyRefs, EmptyHub, LostRole],
+        _ => &[Denial, EmptyHub, LostRole],
+    }
+}
+
+/// Answers a question, with a lie if there is one. A write that the lie does not make the hub refuse
+/// goes to what the hub really holds, so the hub itself never loses what it has acknowledged.
+pub(super) fn answer<T>(
+    estate: &mut Estate,
+    lie: Option<Falsehood>,
+    is_write: bool,
+    question: impl FnOnce(&mut Estate) -> Result<T> + Clone,
+) -> Result<T> {
+    let Some(lie) = lie else { return question(estate) };
+    let answer = question.clone()(&mut as_told(estate.clone(), lie))?;
+    if is_write { question(estate) } else { Ok(answer) }
+}
+
+fn as_told(mut estate: Estate, lie: Falsehood) -> Estate {
+    let repositories = &mut estate.repositories;
+    match lie {
+        Falsehood::Denial | Falsehood::EmptyHub => repositories.clear(),
+        Falsehood::LostRole => repositories.retain(|_, repository| !repository.private),
+        Falsehood::ShiftedPage => {
+            let skipped = repositories.keys().nth(below(repositories.len().max(1))).cloned();
+            repositories.retain(|name, _| Some(name) != skipped.as_ref());
+        }
+        Falsehood::EmptyRefs => repositories.values_mut().for_each(|it| it.refs.clear()),
+        Falsehood::StaleRefs => {
+            for repository in repositories.values_mut().filter(|it| !it.earlier_refs.is_empty()) {
+                repository.refs = one_of(&repository.earlier_refs);
+            }
+        }
+        other => unreachable!("{other:?} is not the legacy hub's"),
+    }
+    estate
+}
