@@ -9,6 +9,8 @@ use rand::seq::IndexedRandom;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::history::{Recorder, Switch};
+
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const ORDER_PATIENCE: Duration = Duration::from_secs(5);
 /// A collection that takes longer is left to its fate, and another starts beside it.
@@ -16,7 +18,7 @@ const COLLECTION_PATIENCE: Duration = Duration::from_secs(60);
 /// How long the store may take to work again once faults have stopped.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(120);
 /// How long migration may take to finish once faults have stopped.
-const MIGRATION_PATIENCE: Duration = Duration::from_secs(300);
+pub(crate) const MIGRATION_PATIENCE: Duration = Duration::from_secs(300);
 
 /// The operator, with a way into every node.
 pub struct Operators {
@@ -65,17 +67,29 @@ impl Operators {
         }
     }
 
-    /// The same, and then waits for its switch. If that never comes, the end of the run says so.
-    pub(crate) async fn switch(&self, repository: &str) {
-        let switched = async {
-            self.migrate(repository).await;
-            while let Ok(operator) = self.any()
-                && operator.run(&["migrate", "wait", "--repository", repository]).await.is_err()
-            {
-                sleep(RETRY_INTERVAL).await;
+    /// Asks who has authority over a repository until it is switched, and records the answers.
+    /// `order` runs after the first question, and is to begin the migration.
+    pub(crate) async fn watch_switch(
+        &self,
+        repository: &str,
+        recorder: &Recorder,
+        order: impl Future<Output = ()>,
+    ) {
+        let (mut legacy_us, mut order) = (None, Some(order));
+        while let Ok(operator) = self.any() {
+            let (asked_us, question) = (recorder.now_us(), ["migrate", "status", repository]);
+            if let Ok(Ok(status)) = timeout(ORDER_PATIENCE, operator.json(&question)).await {
+                if status["stage"] == "switched" {
+                    let (repository, switched_us) = (repository.to_owned(), recorder.now_us());
+                    return recorder.switch(Switch { repository, legacy_us, switched_us });
+                }
+                legacy_us = Some(asked_us);
             }
-        };
-        _ = timeout(MIGRATION_PATIENCE, switched).await;
+            match order.take() {
+                Some(order) => order.await,
+                None => sleep(RETRY_INTERVAL).await,
+            }
+        }
     }
 
     /// Limits migration, pauses it, and lets it run free, again and again. Faults lose some orders.
@@ -102,8 +116,8 @@ impl Operators {
         finished.context("migration did not finish, although every fault is healed")?
     }
 
-    /// Waits until a whole collection succeeds, which needs both engines, and counts the switches.
-    pub(crate) async fn switched_once_healthy(&self) -> Result<u64> {
+    /// Waits until a whole collection succeeds, which needs both engines.
+    pub(crate) async fn wait_until_healthy(&self) -> Result<()> {
         let deadline = Instant::now() + RECOVERY_PATIENCE;
         while let Err(error) = self.collect().await {
             if Instant::now() > deadline {
@@ -111,7 +125,7 @@ impl Operators {
             }
             sleep(RETRY_INTERVAL).await;
         }
-        count(&self.any()?.status().await?, "/repositories/switched")
+        Ok(())
     }
 
     pub(crate) async fn check_all_data(&self) -> Result<()> {

@@ -82,6 +82,7 @@ impl Report {
         report.counts.insert("operations", history.operations.len() as u64);
         report.counts.insert("faults", history.faults.len() as u64);
         report.counts.insert("reads of large files", reads_of_large_files(history));
+        report.require("switches", history.real_switches());
         for kind in REQUIRED {
             if report.operations.get(kind).is_none_or(|tally| tally.succeeded == 0) {
                 report.failures.push(format!("no {kind} succeeded"));

@@ -17,7 +17,7 @@ use crate::stage::{Role, Stage, sandbox};
 use crate::workload::{Load, Shape};
 
 /// On the cluster a collection takes longer than the gap between two faults, so by chance none may end.
-/// Load and faults then go on for as long again.
+/// The same goes for a switch. Load and faults then go on for as long again.
 const MAX_ROUNDS: u64 = 3;
 
 /// What to torture, and how.
@@ -106,14 +106,14 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
         let faults = nemesis.run(shape.seed.wrapping_add(round), Instant::now() + shape.duration);
         ((), repaired) = tokio::join!(load.run(shape, teams.collect(), &operators), faults);
         let (_, sweeps) = operators.collected();
-        if sweeps > 0 || repaired.is_err() {
+        recorder.flush()?;
+        let switches = History::read(&[history_path])?.real_switches();
+        if sweeps > 0 && switches > 0 || repaired.is_err() {
             break;
         }
-        eprintln!("no collection has finished a sweep yet");
+        eprintln!("there have been only {sweeps} sweeps and {switches} switches so far");
     }
-    recorder.flush()?;
     let (collections, sweeps) = operators.collected();
-    let mut switches = 0;
     let wound_up = async {
         repaired?;
         if options.last_blackout {
@@ -122,7 +122,7 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
         for member in &stage.members {
             nemesis.expect_running(member).await?;
         }
-        switches = operators.switched_once_healthy().await?;
+        operators.wait_until_healthy().await?;
         wind_up(stage, &operators, &load, &History::read(&[history_path])?).await
     };
     let wound_up = wound_up.await;
@@ -131,7 +131,6 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
     let history = History::read(&[history_path])?;
     let mut report = Report::of(&history);
     report.failures.extend(wound_up.err().map(|error| format!("{error:#}")));
-    report.require("switches", switches);
     report.require("collections", collections);
     report.require("sweeps", sweeps);
     if has_faults {

@@ -68,6 +68,7 @@ enum Part {
     Check {
         /// What `load` and `audit` wrote, and a file with a line for each fault, such as
         /// {"fault":{"kind":"pause","role":"etcd","target":"a","start_us":1,"end_us":2}}.
+        /// A fault of a node also needs "servers", a list of the gateways' HOST:PORT that it struck.
         #[arg(required = true)]
         histories: Vec<PathBuf>,
     },

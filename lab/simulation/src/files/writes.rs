@@ -138,8 +138,7 @@ impl History {
             let stood_throughout = self.past(Place { name: from, ..place }, |source| {
                 source.register.was_set_before(start) && !source.register.was_ever_cleared()
             });
-            let ending =
-                if stood_throughout { Ending::Applied } else { Ending::Unknown };
+            let ending = if stood_throughout { Ending::Applied } else { Ending::Unknown };
             self.end(world, place, sent, ending);
         }
     }

@@ -1,12 +1,10 @@
 //! Checks answers that are wrong whatever the order of operations: wrong bytes, leaks, refusals
-//! that nothing justifies, and errors while nothing is broken.
+//! that nothing justifies, and errors that no fault excuses.
 
+use super::excuses::{CLOCK_SLACK_US, Circumstances};
 use super::{Promise, Repository, UPLOAD_TIMEOUT, Violation, overlaps};
-use crate::faults::Kind;
 use crate::history::{Answer, Call, Fault, Id, Operation, Protocol};
 
-/// How far the clock that timed a fault may be from the clock that timed an operation.
-const CLOCK_SLACK_US: u64 = 1_000_000;
 /// A node that waits this long for its metadata may go on serving a URL of a file that it knew.
 const METADATA_PATIENCE_US: u64 = 100_000;
 
@@ -25,12 +23,9 @@ fn judge(
 ) -> Option<(Promise, &'static str)> {
     let Operation { call, answer, .. } = operation;
     let span = operation.start_us..operation.end_us;
-    let began = |fault: &Fault| fault.start_us <= span.end + CLOCK_SLACK_US;
-    // A jump of the clock ends signed URLs, tokens and open uploads early, which is allowed.
-    let expired = || {
-        let jumps = faults.iter().filter(|fault| fault.kind == Kind::ClockJump.name());
-        jumps.into_iter().any(|jump| began(jump) && span.start <= jump.end_us + CLOCK_SLACK_US)
-    };
+    let was_switched = repository.switched_us.is_some_and(|time_us| time_us < span.start);
+    let circumstances = Circumstances::of(operation, faults, was_switched);
+    let expired = || circumstances.excuse_an_expiry();
     // A transfer may be refused, and a download cut short, if its file is being deleted under it.
     let deleted = || match call {
         Call::Fetch { content, .. }
@@ -44,28 +39,29 @@ fn judge(
     let missing = matches!(answer, Answer::NoRepository | Answer::NoRevision | Answer::NoEntry);
     let refused = missing || matches!(answer, Answer::Refused { .. });
     let outstayed = span.end - span.start + CLOCK_SLACK_US >= UPLOAD_TIMEOUT.as_micros() as u64;
-    let calm = operation.audit || !faults.first().is_some_and(began);
+    let failed_unexcused = operation.failed() && !circumstances.excuse_a_failure();
 
     match (call, answer) {
         (Call::Fetch { range: Some(_), .. }, Answer::WrongBytes(_)) => {
             Some((Promise::Exact, "a range differs from the original"))
         }
         (_, Answer::WrongBytes(_)) => Some((Promise::Saved, "a file differs from the original")),
-        (_, &Answer::FellBack { silence }) if !silence || !silenced(faults, operation) => {
+        (_, &Answer::FellBack { silence }) if !silence || !circumstances.excuse_silence() => {
             Some((Promise::Fresh, "a gateway that ran left huggingface_hub to its older file"))
         }
         (Call::Probe { .. }, Answer::Done) => Some((Promise::Private, "an outsider got through")),
         (Call::Probe { .. }, _) => None,
         (Call::Revisit { .. }, _) if refused => None,
         (&Call::Revisit { content }, Answer::Done) => {
-            outlived_a_purge(repository, faults, operation, content)
-                .then_some((Promise::Deleted, "a download URL still serves a purged file"))
+            (outlived_a_purge(repository, operation, content)
+                && !circumstances.excuse_stale_metadata())
+            .then_some((Promise::Deleted, "a download URL still serves a purged file"))
         }
         (Call::Fetch { .. }, _) if operation.audit && *answer != Answer::Done => {
             Some((Promise::Reachable, "a file cannot be read, although every fault is healed"))
         }
-        (Call::Upload { .. }, _) if calm && operation.failed() => {
-            Some((Promise::Served, "an upload failed while nothing was broken"))
+        (Call::Upload { .. }, _) if failed_unexcused => {
+            Some((Promise::Served, "an upload failed, and no fault excuses it"))
         }
         _ if !operation.audit && deleted() => None,
         (Call::Fetch { .. } | Call::Stall { .. }, _) if missing || refused && !expired() => {
@@ -96,24 +92,11 @@ fn judge(
         (_, Answer::Refused { .. }) if !expired() => {
             Some((Promise::Served, "an honest request was refused in a way that nobody retries"))
         }
-        _ if calm && operation.failed() => {
-            Some((Promise::Served, "a request failed while nothing was broken"))
+        _ if failed_unexcused => {
+            Some((Promise::Served, "a request failed, and no fault excuses it"))
         }
         _ => None,
     }
-}
-
-fn during<'a>(faults: &'a [Fault], operation: &'a Operation) -> impl Iterator<Item = &'a Fault> {
-    faults.iter().filter(|fault| {
-        fault.start_us <= operation.end_us + CLOCK_SLACK_US
-            && operation.start_us <= fault.end_us + CLOCK_SLACK_US
-    })
-}
-
-/// Whether some gateway may have been unable to send anything. Partitions spare the clients.
-fn silenced(faults: &[Fault], operation: &Operation) -> bool {
-    during(faults, operation)
-        .any(|fault| ["node", "all"].contains(&&*fault.role) && !fault.kind.ends_with("partition"))
 }
 
 /// Whether an upload may have named chunks whose only copy was damaged, and which it had not sent
@@ -137,14 +120,7 @@ fn repeats_a_refusal(repository: &Repository<'_>, upload: &Operation) -> bool {
 }
 
 /// Whether the node that served an old URL had to know that its file was purged.
-fn outlived_a_purge(
-    repository: &Repository<'_>,
-    faults: &[Fault],
-    revisit: &Operation,
-    content: Id,
-) -> bool {
-    let cut_off = during(faults, revisit)
-        .any(|fault| !(fault.role.starts_with("ceph") || fault.role == "legacy-hub"));
+fn outlived_a_purge(repository: &Repository<'_>, revisit: &Operation, content: Id) -> bool {
     let writes = repository.operations.iter().filter_map(|write| match write.call {
         Call::Upload { content: other, .. } | Call::Copy { content: other } if other == content => {
             write.effect_us()
@@ -159,5 +135,5 @@ fn outlived_a_purge(
             && !overlaps(&writes, &(purge.start_us..revisit.end_us))
     };
     let prompt = revisit.end_us - revisit.start_us < METADATA_PATIENCE_US;
-    prompt && !cut_off && repository.operations.iter().any(binds)
+    prompt && repository.operations.iter().any(binds)
 }

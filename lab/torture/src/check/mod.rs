@@ -5,6 +5,7 @@
 
 mod answers;
 mod commits;
+mod excuses;
 mod linearizable;
 mod register;
 #[cfg(test)]
@@ -42,7 +43,7 @@ pub enum Promise {
     Deleted,
     /// Knowing a name or a hash grants nothing.
     Private,
-    /// Honest requests are never refused for good, and never fail without a fault.
+    /// Honest requests are never refused for good, and fail only when a fault excuses it.
     Served,
 }
 
@@ -65,6 +66,8 @@ struct Repository<'a> {
     deletions: Vec<Range<u64>>,
     /// The same for the purges of each file.
     purges: HashMap<Id, Vec<Range<u64>>>,
+    /// When the operator first saw that it was switched.
+    switched_us: Option<u64>,
 }
 
 /// Every broken promise that the history shows, earliest first.
@@ -79,6 +82,11 @@ pub fn check(history: &History) -> Vec<Violation> {
                 repository.purges.entry(content).or_default().extend(operation.effect_us());
             }
             _ => {}
+        }
+    }
+    for switch in &history.switches {
+        if let Some(Repository { switched_us, .. }) = repositories.get_mut(&*switch.repository) {
+            *switched_us = Some(switch.switched_us.min(switched_us.unwrap_or(u64::MAX)));
         }
     }
     let mut violations = Vec::new();

@@ -2,7 +2,7 @@
 
 use super::{Promise, check};
 use crate::history::{
-    Answer, Call, Commit, Fault, History, Id, MAIN, Operation, Protocol, Revision,
+    Answer, Call, Commit, Fault, History, Id, MAIN, Operation, Protocol, Revision, Switch,
 };
 
 type Step = (Call, Answer);
@@ -26,6 +26,7 @@ fn history_under(fault: Option<&str>, steps: &[Step]) -> History {
         kind: kind.into(),
         role: "node".into(),
         target: "node-0".into(),
+        servers: vec![String::new()],
         start_us: 0,
         end_us: 1_000,
         damaged_us: (kind == "flipped-bits").then_some(12),
@@ -37,6 +38,7 @@ fn history_under(fault: Option<&str>, steps: &[Step]) -> History {
         history.operations.push(Operation {
             repository,
             server,
+            second_server: None,
             start_us,
             end_us,
             audit,
@@ -271,4 +273,62 @@ fn a_deletion_excuses_the_refusal_of_an_upload_but_not_its_failure() {
     };
     assert!(!blames_the_upload(refused(403, upload(1))));
     assert!(blames_the_upload(lost(upload(1))));
+}
+
+/// Whether a step that fails is excused by a pause of node 0, once `change` has been made.
+fn is_excused(step: Step, change: impl FnOnce(&mut History)) -> bool {
+    let mut history = history_under(Some("pause"), &[lost(step)]);
+    change(&mut history);
+    check(&history).is_empty()
+}
+
+#[test]
+fn a_struck_node_excuses_only_its_own_requests_and_only_while_it_is_struck() {
+    assert!(is_excused(read(1), |_| ()));
+    assert!(!is_excused(read(1), |history| history.operations[1].server = "other".into()));
+    assert!(is_excused(upload(1), |history| {
+        history.operations[1].server = "other".into();
+        history.operations[1].second_server = Some(String::new());
+    }));
+    assert!(!is_excused(read(1), |history| {
+        (history.operations[1].start_us, history.operations[1].end_us) = (2_000_000, 2_000_001);
+    }));
+}
+
+#[test]
+fn a_struck_engine_excuses_only_what_cannot_be_waited_out() {
+    let of = |role: &'static str| {
+        move |history: &mut History| {
+            history.faults[0].role = role.into();
+            history.faults[0].servers.clear();
+        }
+    };
+    assert!(is_excused(commit(1), of("etcd")));
+    assert!(!is_excused(read(1), of("etcd")));
+    assert!(is_excused(fetch(None), of("ceph-osd")));
+    assert!(!is_excused(read(1), of("ceph-osd")));
+    assert!(is_excused(read(1), of("legacy-hub")));
+    assert!(!is_excused(read(1), |history| {
+        of("legacy-hub")(history);
+        history.switches.push(Switch {
+            repository: String::new(),
+            legacy_us: None,
+            switched_us: 7,
+        });
+    }));
+}
+
+#[test]
+fn only_a_repository_that_left_the_legacy_hub_under_load_counts_as_a_switch() {
+    let switches = |legacy_us, steps: &[Step]| {
+        let mut history = history_under(None, steps);
+        history.switches.push(Switch { repository: String::new(), legacy_us, switched_us: 100 });
+        history.real_switches()
+    };
+    assert_eq!(switches(Some(7), &[commit(1)]), 1);
+    assert_eq!(switches(None, &[commit(1)]), 0);
+    assert_eq!(switches(Some(7), &[]), 0);
+    assert_eq!(switches(Some(7), &[lost((Call::DeleteRepository, Answer::Done))]), 0);
+    let report = crate::report::Report::of(&history_under(None, &[commit(1)]));
+    assert!(report.failures.iter().any(|failure| failure == "there were no switches"));
 }

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 use self::disk::Disk;
 use self::network::Network;
 pub use self::plan::Kind;
-use crate::history::{Fault, Recorder};
+use crate::history::{Fault, Recorder, address_of};
 use crate::stage::{Member, Role, Stage, sandbox};
 
 /// A process notices a change of its clock file within this time.
@@ -169,11 +169,23 @@ impl<'a> Nemesis<'a> {
             kind: kind.name(),
             role,
             target,
+            servers: self.gateways_struck(kind, member),
             start_us,
             end_us,
             damaged_us,
         });
         struck.with_context(|| format!("{} of {}", kind.name(), member.name))
+    }
+
+    /// The nodes of an embedded store share one disk, so a fault of that disk strikes them all.
+    fn gateways_struck(&self, kind: Kind, member: &Member) -> Vec<String> {
+        let strikes_the_disk = kind.needs_own_disks() || kind.damages_a_disk();
+        let is_struck = |node: &Member| {
+            node.name == member.name || strikes_the_disk && node.data == member.data
+        };
+        let gateways =
+            self.stage.with_role(Role::Node).into_iter().zip(&self.stage.access.gateways);
+        gateways.filter(|(node, _)| is_struck(node)).map(|(_, url)| address_of(url)).collect()
     }
 
     /// An engine may give up under another's fault, for its supervisor to restart. A node may not.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Fault, History, Id, Operation};
+use super::{Fault, History, Id, Operation, Switch};
 use crate::content::Recipe;
 
 #[derive(Serialize, Deserialize)]
@@ -17,6 +17,7 @@ use crate::content::Recipe;
 enum Line {
     Operation(Operation),
     Fault(Fault),
+    Switch(Switch),
     Recipe(Id, Recipe),
 }
 
@@ -58,6 +59,10 @@ impl Recorder {
         self.write(&Line::Fault(fault));
     }
 
+    pub(crate) fn switch(&self, switch: Switch) {
+        self.write(&Line::Switch(switch));
+    }
+
     pub(crate) fn recipe(&self, id: Id, recipe: Recipe) {
         self.write(&Line::Recipe(id, recipe));
     }
@@ -80,6 +85,7 @@ impl History {
                 match line.with_context(|| format!("{}:{}", path.display(), index + 1))? {
                     Line::Operation(operation) => history.operations.push(operation),
                     Line::Fault(fault) => history.faults.push(fault),
+                    Line::Switch(switch) => history.switches.push(switch),
                     Line::Recipe(id, recipe) => history.recipes.push((id, recipe)),
                 }
             }

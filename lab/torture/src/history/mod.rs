@@ -1,6 +1,7 @@
 //! The record of a run: what each client sent, what it got back, and when.
 //!
-//! Nothing in it comes from inside the system under test. Times are microseconds on the monotonic
+//! Nothing in it comes from inside the system under test, but for what `migrate status` says of
+//! switches. Times are microseconds on the monotonic
 //! clock of the machine that recorded them, counted from the Unix epoch. All clients of one
 //! repository run on one machine, so no check compares two clocks.
 
@@ -24,6 +25,8 @@ pub struct History {
     pub operations: Vec<Operation>,
     /// In the order in which they started.
     pub faults: Vec<Fault>,
+    /// What the operator saw of each repository's switch.
+    pub switches: Vec<Switch>,
     /// How to make again each file that a client made up.
     pub recipes: Vec<(Id, Recipe)>,
 }
@@ -40,6 +43,9 @@ pub struct Operation {
     pub repository: String,
     /// The address that was asked.
     pub server: String,
+    /// The address to which the second half of an upload was sent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second_server: Option<String>,
     /// Before the first byte was sent.
     pub start_us: u64,
     /// After the last byte was received, or the client gave up.
@@ -181,6 +187,9 @@ pub struct Fault {
     pub role: String,
     /// The processes or machines that it struck.
     pub target: String,
+    /// The addresses of the gateways that it struck, as operations give them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub servers: Vec<String>,
     /// When it began.
     pub start_us: u64,
     /// When it ended.
@@ -188,6 +197,43 @@ pub struct Fault {
     /// If it damaged the store's only copy of some packs, when it had finished doing so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub damaged_us: Option<u64>,
+}
+
+/// The operator's word that a repository is switched.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Switch {
+    /// Such as `models/owner/name`.
+    pub repository: String,
+    /// When the operator last asked and was told that the legacy hub had authority, if ever.
+    pub legacy_us: Option<u64>,
+    /// When the operator had been told that it was switched.
+    pub switched_us: u64,
+}
+
+impl History {
+    /// How many repositories passed from the legacy hub to Tessera while clients used them.
+    ///
+    /// One that was born switched does not count. Nor does one that may have been deleted before,
+    /// since its next incarnation may have been born switched.
+    pub fn real_switches(&self) -> u64 {
+        let is_real = |switch: &&Switch| {
+            let Some(legacy_us) = switch.legacy_us else { return false };
+            let load = || {
+                let all = self.operations.iter();
+                all.filter(|operation| {
+                    !operation.audit && operation.repository == switch.repository
+                })
+            };
+            let may_have_deleted = |operation: &Operation| {
+                operation.call == Call::DeleteRepository
+                    && operation.effect_us().is_some_and(|span| span.start <= switch.switched_us)
+            };
+            load().any(|operation| operation.acknowledged() && operation.end_us < legacy_us)
+                && load().any(|operation| operation.start_us > legacy_us)
+                && !load().any(may_have_deleted)
+        };
+        self.switches.iter().filter(is_real).count() as u64
+    }
 }
 
 impl Operation {
@@ -239,4 +285,9 @@ impl TryFrom<String> for Id {
     fn try_from(text: String) -> Result<Self, String> {
         Self::parse(&text).ok_or_else(|| format!("{text:?} is not 16 hexadecimal digits"))
     }
+}
+
+/// How a history names the server at this URL.
+pub(crate) fn address_of(url: &str) -> String {
+    url.trim_start_matches("http://").to_owned()
 }

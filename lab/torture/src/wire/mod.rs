@@ -19,7 +19,7 @@ pub(crate) use self::files::File;
 use crate::history::{Answer, Id};
 
 /// Longer than any fault but the longest pauses, so that most answers are seen and can be checked.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A step's result. The error is the answer that ends the whole operation.

@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 
 use super::Load;
 use crate::content::Recipe;
-use crate::history::{Answer, Call, Commit, Id, MAIN, Operation, Protocol, Revision};
+use crate::history::{Answer, Call, Commit, Id, MAIN, Operation, Protocol, Revision, address_of};
 use crate::wire::{File, Step, Wire};
 
 /// A client waits this long after a failure, or a dead server would fill the history.
@@ -51,6 +51,8 @@ pub(super) struct Client {
 /// An operation that has begun.
 pub(super) struct Begun {
     pub wire: Wire,
+    /// The server to which the second half of an upload is sent.
+    second_server: Option<String>,
     start_us: u64,
 }
 
@@ -90,14 +92,15 @@ impl Client {
     }
 
     pub(super) fn begin(&mut self) -> Begun {
-        Begun { wire: self.wire(), start_us: self.load.recorder.now_us() }
+        Begun { wire: self.wire(), second_server: None, start_us: self.load.recorder.now_us() }
     }
 
     pub(super) async fn record(&self, begun: &Begun, call: Call, answer: Step<Answer>) -> Answer {
         let (Ok(answer) | Err(answer)) = answer;
         let operation = Operation {
             repository: self.repository.clone(),
-            server: begun.wire.server.trim_start_matches("http://").to_owned(),
+            server: address_of(&begun.wire.server),
+            second_server: begun.second_server.as_deref().map(address_of),
             start_us: begun.start_us,
             end_us: self.load.recorder.now_us(),
             audit: self.audit,
@@ -149,6 +152,7 @@ impl Client {
     /// Dawdles while the upload is open, and then goes on through any gateway.
     async fn try_upload(&mut self, file: &File, protocol: Protocol, dawdle: Duration) -> Answer {
         let (begun, second, streamed) = (self.begin(), self.wire(), self.random.random());
+        let begun = Begun { second_server: Some(second.server.clone()), ..begun };
         let mut offered = false;
         let answer = async {
             if protocol == Protocol::Chunks {

@@ -18,12 +18,12 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::client::{Client, Notes};
 use crate::content::Recipe;
 use crate::history::{Answer, Recorder};
-use crate::operator::Operators;
+use crate::operator::{MIGRATION_PATIENCE, Operators};
 use crate::wire::{Wire, http_client};
 
 /// How many things are done to a repository on the legacy hub before the gateways see it.
@@ -257,15 +257,19 @@ impl Load {
                 // The others wait, unmoved, for the end of the run.
                 if random.random_bool(0.9) || is_outlasted {
                     let moment = from + (until - from).mul_f64(random.random_range(0.1..0.6));
-                    let operators = operators.clone();
+                    let (operators, recorder) = (operators.clone(), self.recorder.clone());
+                    let (last_order, last_look) = match is_outlasted {
+                        true => (moment + MIGRATION_PATIENCE, moment + MIGRATION_PATIENCE),
+                        false => (until, start + shape.duration),
+                    };
                     tasks.push(tokio::spawn(async move {
                         tokio::time::sleep_until(moment).await;
-                        if let Some(switched) = switched {
-                            operators.switch(&name).await;
-                            switched.store(true, Ordering::Relaxed);
-                        } else {
-                            _ = tokio::time::timeout_at(until, operators.migrate(&name)).await;
-                        }
+                        let order =
+                            async { _ = timeout_at(last_order, operators.migrate(&name)).await };
+                        // If the switch never comes, the end of the run says so.
+                        _ = timeout_at(last_look, operators.watch_switch(&name, &recorder, order))
+                            .await;
+                        switched.inspect(|switched| switched.store(true, Ordering::Relaxed));
                     }));
                 }
             }

@@ -1,0 +1,120 @@
+//! Which fault excuses which failure. `docs/promises.md` has the same rules as a table.
+//!
+//! A fault excuses nothing before it struck or after its repair. A struck node excuses only the
+//! requests that were sent to it. A struck member of an engine excuses only those that need that
+//! engine in a way that cannot be waited out. No fault ever excuses a wrong answer.
+
+use crate::faults::Kind;
+use crate::history::{Call, Fault, Operation};
+use crate::wire::PATIENCE;
+
+/// How far the clock that timed a fault may be from the clock that timed an operation.
+pub(super) const CLOCK_SLACK_US: u64 = 1_000_000;
+
+/// The faults that were in progress at some time during one operation.
+pub(super) struct Circumstances<'a> {
+    operation: &'a Operation,
+    faults: Vec<&'a Fault>,
+    /// Whether the repository was seen to be switched before the operation began.
+    was_switched: bool,
+}
+
+impl<'a> Circumstances<'a> {
+    pub(super) fn of(operation: &'a Operation, faults: &'a [Fault], was_switched: bool) -> Self {
+        let overlaps = |fault: &&Fault| {
+            fault.start_us <= operation.end_us + CLOCK_SLACK_US
+                && operation.start_us <= fault.end_us + CLOCK_SLACK_US
+        };
+        // The audit comes after every repair, however soon.
+        let faults = faults.iter().filter(|_| !operation.audit).filter(overlaps).collect();
+        Self { operation, faults, was_switched }
+    }
+
+    /// Whether the operation may have been left without an answer.
+    pub(super) fn excuse_a_failure(&self) -> bool {
+        let Operation { call, start_us, end_us, .. } = self.operation;
+        let ran_out_of_patience = end_us - start_us >= PATIENCE.as_micros() as u64;
+        self.faults.iter().any(|fault| match &*fault.role {
+            "all" => true,
+            "node" => self.was_sent_to_the_victim_of(fault) || self.may_have_been_ended_by(fault),
+            "legacy-hub" => self.may_need_the_legacy_hub(),
+            // A write may lose its reply with the member. A read must be asked of another.
+            "etcd" => is_write(call) || ran_out_of_patience,
+            role => role.starts_with("ceph") && needs_objects(call),
+        })
+    }
+
+    /// Whether a wrong clock may have ended a signed URL, a token or an open upload early.
+    pub(super) fn excuse_an_expiry(&self) -> bool {
+        self.faults.iter().filter(|fault| is_clock_jump(fault)).any(|fault| match &*fault.role {
+            "node" => self.was_sent_to_the_victim_of(fault) || self.may_have_been_ended_by(fault),
+            "legacy-hub" => self.may_need_the_legacy_hub(),
+            role => role == "all",
+        })
+    }
+
+    /// Whether the gateway may have been unable to send anything. Partitions spare the clients.
+    pub(super) fn excuse_silence(&self) -> bool {
+        self.faults.iter().any(|fault| {
+            (fault.role == "all" || self.was_sent_to_the_victim_of(fault))
+                && !fault.kind.ends_with("partition")
+        })
+    }
+
+    /// Whether the gateway may have been out of touch with its metadata.
+    pub(super) fn excuse_stale_metadata(&self) -> bool {
+        self.faults.iter().any(|fault| {
+            ["all", "etcd"].contains(&&*fault.role) || self.was_sent_to_the_victim_of(fault)
+        })
+    }
+
+    fn was_sent_to_the_victim_of(&self, fault: &Fault) -> bool {
+        let Operation { server, second_server, .. } = self.operation;
+        fault
+            .servers
+            .iter()
+            .any(|struck| struck == server || Some(struck) == second_server.as_ref())
+    }
+
+    /// A collector whose clock has jumped ends the open uploads of every node.
+    fn may_have_been_ended_by(&self, fault: &Fault) -> bool {
+        is_clock_jump(fault)
+            && matches!(self.operation.call, Call::Upload { .. } | Call::Copy { .. })
+    }
+
+    /// A copy also needs its source, which is another repository.
+    fn may_need_the_legacy_hub(&self) -> bool {
+        !self.was_switched || matches!(self.operation.call, Call::Copy { .. })
+    }
+}
+
+fn is_clock_jump(fault: &Fault) -> bool {
+    fault.kind == Kind::ClockJump.name()
+}
+
+fn is_write(call: &Call) -> bool {
+    matches!(
+        call,
+        Call::CreateRepository
+            | Call::DeleteRepository
+            | Call::CreateRef { .. }
+            | Call::DeleteRef { .. }
+            | Call::Upload { .. }
+            | Call::Copy { .. }
+            | Call::Purge { .. }
+            | Call::Commit(_)
+    )
+}
+
+/// A commit may carry files of its own, and a copy reads its file's manifest.
+fn needs_objects(call: &Call) -> bool {
+    matches!(
+        call,
+        Call::Upload { .. }
+            | Call::Copy { .. }
+            | Call::Commit(_)
+            | Call::Fetch { .. }
+            | Call::Stall { .. }
+            | Call::Revisit { .. }
+    )
+}
