@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::ValueEnum;
 use lab_cluster::ADMIN_TOKEN;
 use tokio::time::Instant;
 
@@ -33,6 +32,7 @@ pub struct Options {
     #[arg(long, default_value_t = 1, conflicts_with = "embedded")]
     pub cells: usize,
     /// Only these kinds of fault. With none named there are no faults, and every error counts.
+    /// The legacy hub's lies and the operator's mistakes happen only if they are named.
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub faults: Option<Vec<Kind>>,
     /// If there are blackouts, have one more as the load ends, when there is most to lose.
@@ -84,13 +84,13 @@ pub fn supervise(options: &Options) -> Result<bool> {
 pub async fn torture(options: &Options) -> Result<Report> {
     let folder = options.dir.as_deref().context("the supervisor names a folder")?;
     eprintln!("seed {}: starting the store and the legacy hub", options.shape.seed);
-    let stage = Stage::lay_out(folder, options)?;
+    let stage = Stage::lay_out(folder, options).await?;
     perform(&stage, options, &folder.join("history.jsonl")).await
 }
 
 async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Result<Report> {
     let Options { shape, faults, .. } = options;
-    let kinds = faults.clone().unwrap_or_else(|| Kind::value_variants().to_vec());
+    let kinds = faults.clone().unwrap_or_else(Kind::failures);
     let has_faults = !kinds.is_empty();
     let recorder = Arc::new(Recorder::append(history_path, 0)?);
     let operators = Arc::new(Operators::new(&stage.admin_urls, ADMIN_TOKEN));

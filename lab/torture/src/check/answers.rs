@@ -23,7 +23,7 @@ fn judge(
 ) -> Option<(Promise, &'static str)> {
     let Operation { call, answer, .. } = operation;
     let span = operation.start_us..operation.end_us;
-    let was_switched = repository.switched_us.is_some_and(|time_us| time_us < span.start);
+    let was_switched = repository.was_switched_for(operation);
     let circumstances = Circumstances::of(operation, faults, was_switched);
     let expired = || circumstances.excuse_an_expiry();
     // A transfer may be refused, and a download cut short, if its file is being deleted under it.

@@ -2,10 +2,12 @@
 //!
 //! A fault excuses nothing before it struck or after its repair. A struck node excuses only the
 //! requests that were sent to it. A struck member of an engine excuses only those that need that
-//! engine in a way that cannot be waited out. No fault ever excuses a wrong answer.
+//! engine in a way that cannot be waited out. No fault excuses wrong bytes or a lost write.
+
+use clap::ValueEnum;
 
 use crate::faults::Kind;
-use crate::history::{Call, Fault, Operation};
+use crate::history::{Answer, Call, Fault, Operation};
 use crate::wire::PATIENCE;
 
 /// How far the clock that timed a fault may be from the clock that timed an operation.
@@ -42,6 +44,22 @@ impl<'a> Circumstances<'a> {
             "etcd" => is_write(call) || ran_out_of_patience,
             role => role.starts_with("ceph") && needs_objects(call),
         })
+    }
+
+    /// Whether the answer may be a lie of the legacy hub that a gateway has passed on, as it must
+    /// while that hub has authority. Any later answer must be right again.
+    pub(super) fn excuse_as_hearsay(&self) -> bool {
+        let Operation { call, answer, .. } = self.operation;
+        let is_denial = matches!(
+            answer,
+            Answer::NoRepository | Answer::Refused { status: 401 | 403 | 404, .. }
+        );
+        let could_be_told = |fault: &&Fault| match Kind::from_str(&fault.kind, false) {
+            Ok(Kind::FalseDenial | Kind::EmptyHub | Kind::LostRole) => is_denial,
+            Ok(Kind::StaleRefs | Kind::EmptyRefs) => *call == Call::Refs,
+            _ => false,
+        };
+        self.may_need_the_legacy_hub() && self.faults.iter().any(could_be_told)
     }
 
     /// Whether a wrong clock may have ended a signed URL, a token or an open upload early.

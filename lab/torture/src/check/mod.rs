@@ -11,6 +11,7 @@ mod register;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::ops::Range;
@@ -18,7 +19,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::history::{Call, History, Id, Operation};
+use self::excuses::Circumstances;
+use crate::history::{Answer, Call, History, Id, Operation, Switch};
 
 /// The store's `--upload-timeout` in a run. An upload that lasts this long may be ended.
 pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -71,9 +73,26 @@ struct Repository<'a> {
 }
 
 /// Every broken promise that the history shows, earliest first.
-pub fn check(history: &History) -> Vec<Violation> {
+pub fn check<'a>(history: &'a History) -> Vec<Violation> {
     let mut repositories: BTreeMap<&str, Repository<'_>> = BTreeMap::new();
-    for operation in &history.operations {
+    for Switch { repository, switched_us: seen_us, .. } in &history.switches {
+        let switched_us = &mut repositories.entry(repository).or_default().switched_us;
+        *switched_us = Some(switched_us.map_or(*seen_us, |other_us| other_us.min(*seen_us)));
+    }
+    let without_hearsay = |operation: &'a Operation| {
+        let was_switched = repositories
+            .get(&*operation.repository)
+            .is_some_and(|it| it.was_switched_for(operation));
+        match Circumstances::of(operation, &history.faults, was_switched).excuse_as_hearsay() {
+            true => Cow::Owned(Operation {
+                answer: Answer::Lost("hearsay".into()),
+                ..operation.clone()
+            }),
+            false => Cow::Borrowed(operation),
+        }
+    };
+    let operations: Vec<_> = history.operations.iter().map(without_hearsay).collect();
+    for operation in &operations {
         let repository = repositories.entry(&operation.repository).or_default();
         repository.operations.push(operation);
         match operation.call {
@@ -82,11 +101,6 @@ pub fn check(history: &History) -> Vec<Violation> {
                 repository.purges.entry(content).or_default().extend(operation.effect_us());
             }
             _ => {}
-        }
-    }
-    for switch in &history.switches {
-        if let Some(Repository { switched_us, .. }) = repositories.get_mut(&*switch.repository) {
-            *switched_us = Some(switch.switched_us.min(switched_us.unwrap_or(u64::MAX)));
         }
     }
     let mut violations = Vec::new();
@@ -100,6 +114,10 @@ pub fn check(history: &History) -> Vec<Violation> {
 }
 
 impl Repository<'_> {
+    fn was_switched_for(&self, operation: &Operation) -> bool {
+        self.switched_us.is_some_and(|time_us| time_us < operation.start_us)
+    }
+
     fn purges(&self, content: Id) -> &[Range<u64>] {
         self.purges.get(&content).map_or(&[], Vec::as_slice)
     }

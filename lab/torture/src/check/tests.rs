@@ -332,3 +332,20 @@ fn only_a_repository_that_left_the_legacy_hub_under_load_counts_as_a_switch() {
     let report = crate::report::Report::of(&history_under(None, &[commit(1)]));
     assert!(report.failures.iter().any(|failure| failure == "there were no switches"));
 }
+
+#[test]
+fn a_lie_of_the_legacy_hub_excuses_a_denial_only_while_it_is_told() {
+    let denied = |change: fn(&mut History)| {
+        let steps = [commit(1), with(Answer::NoRepository, read(1))];
+        let mut history = history_under(Some("empty-hub"), &steps);
+        history.faults[0].role = "legacy-hub".into();
+        change(&mut history);
+        check(&history).iter().map(|violation| violation.promise).collect::<Vec<_>>()
+    };
+    assert_eq!(denied(|_| ()), []);
+    assert_ne!(denied(|history| history.faults[0].kind = "stale-refs".into()), []);
+    let later = |history: &mut History| {
+        (history.operations[2].start_us, history.operations[2].end_us) = (2_000_000, 2_000_001);
+    };
+    assert_ne!(denied(later), []);
+}

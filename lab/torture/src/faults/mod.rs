@@ -1,6 +1,8 @@
 //! Strikes the processes of a stage, repairs them, and records when.
 
 pub(crate) mod disk;
+mod lies;
+mod mistakes;
 mod network;
 mod plan;
 
@@ -178,8 +180,13 @@ impl<'a> Nemesis<'a> {
     }
 
     /// The nodes of an embedded store share one disk, so a fault of that disk strikes them all.
+    /// A node that is started by mistake is no gateway of the run, and so excuses nothing.
     fn gateways_struck(&self, kind: Kind, member: &Member) -> Vec<String> {
-        let strikes_the_disk = kind.needs_own_disks() || kind.damages_a_disk();
+        if matches!(kind, Kind::EmptyBucket | Kind::CopiedStore) {
+            return Vec::new();
+        }
+        let strikes_the_disk =
+            kind.needs_own_disks() || kind.damages_a_disk() || kind == Kind::FrozenThroughRestore;
         let is_struck = |node: &Member| {
             node.name == member.name || strikes_the_disk && node.data == member.data
         };
@@ -268,6 +275,15 @@ impl<'a> Nemesis<'a> {
             }
             Kind::PowerLoss => self.lose_power(&self.users_of_disk(member), brief).await?,
             Kind::Blackout => self.lose_power(&Vec::from_iter(&stage.members), brief).await?,
+            Kind::FalseDenial
+            | Kind::StaleRefs
+            | Kind::EmptyRefs
+            | Kind::ShiftedPages
+            | Kind::EmptyHub
+            | Kind::LostRole => lies::tell(stage, kind, long / 2).await?,
+            Kind::EmptyBucket => mistakes::give_an_empty_bucket(stage).await?,
+            Kind::CopiedStore => mistakes::collect_from_a_copy(stage, long / 2).await?,
+            Kind::FrozenThroughRestore => mistakes::restore_around(stage, member, long / 4).await?,
         }
         if matches!(kind, Kind::Kill | Kind::Restart | Kind::OldDisk | Kind::EmptyDisk) {
             stage.revive(&[member]).await?;

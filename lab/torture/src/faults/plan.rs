@@ -31,12 +31,53 @@ pub enum Kind {
     PowerLoss,
     /// The same, for every process at once.
     Blackout,
+    /// The legacy hub answers some requests with a false `RepoNotFound`.
+    FalseDenial,
+    /// It lists refs as they were some seconds ago.
+    StaleRefs,
+    /// It lists no refs.
+    EmptyRefs,
+    /// Each page of its list of repositories lacks one.
+    ShiftedPages,
+    /// It lists and finds no repository at all.
+    EmptyHub,
+    /// It takes the operator's token for an ordinary user's.
+    LostRole,
+    /// The operator starts another node of an embedded store, with an empty bucket.
+    EmptyBucket,
+    /// The operator starts a node on an old copy of its metadata, and collects there.
+    CopiedStore,
+    /// The operator restores a backup of it, and one node is frozen instead of stopped.
+    FrozenThroughRestore,
 }
 
 impl Kind {
     /// What histories and the command line call it.
     pub fn name(self) -> String {
         self.to_possible_value().expect("no kind is hidden").get_name().to_owned()
+    }
+
+    /// The kinds that a run has unless it names some: those in which a process or a disk fails.
+    pub(crate) fn failures() -> Vec<Self> {
+        let all = Self::value_variants().iter().copied();
+        all.filter(|kind| !kind.is_lie() && !kind.is_mistake()).collect()
+    }
+
+    /// Whether the legacy hub answers falsely. It then stands behind a proxy, which no partition cuts.
+    pub(crate) fn is_lie(self) -> bool {
+        matches!(
+            self,
+            Self::FalseDenial
+                | Self::StaleRefs
+                | Self::EmptyRefs
+                | Self::ShiftedPages
+                | Self::EmptyHub
+                | Self::LostRole
+        )
+    }
+
+    fn is_mistake(self) -> bool {
+        matches!(self, Self::EmptyBucket | Self::CopiedStore | Self::FrozenThroughRestore)
     }
 
     pub(super) fn needs_own_disks(self) -> bool {
@@ -56,6 +97,8 @@ impl Kind {
         match (self, role) {
             (Self::Kill | Self::Restart | Self::Pause, _) => true,
             (Self::Partition | Self::OneWayPartition, _) => true,
+            _ if self.is_lie() => role == Role::Legacy,
+            _ if self.is_mistake() => role == Role::Node && embedded,
             (Self::Blackout, _) => role == Role::Node,
             // etcd does not get its time from the C library, where the jumps are made.
             (Self::ClockJump, _) => role != Role::Etcd,
@@ -65,7 +108,7 @@ impl Kind {
             // The legacy hub and the embedded store have one copy of everything.
             (_, Role::Legacy) => false,
             (Self::OldDisk | Self::EmptyDisk, _) => !embedded,
-            (Self::FlippedBits, _) => true,
+            (kind, _) => kind == Self::FlippedBits,
         }
     }
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use lab_cluster::{
-    Cluster, LEGACY_TOKEN, Launch, Lifetime, Options, Plan, Process, ProcessEntry, Ready, Shape,
-    binary, free_address,
+    Cluster, LEGACY_TOKEN, Launch, Liar, Lifetime, Options, Plan, Process, ProcessEntry, Ready,
+    Shape, binary, free_address,
 };
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -52,6 +52,10 @@ pub(crate) struct Stage {
     pub legacy_url: String,
     pub access: Access,
     pub admin_urls: Vec<String>,
+    /// What stands between the nodes and the legacy hub, in a run in which that lies.
+    pub liar: Option<Liar>,
+    seed: u64,
+    store: Mutex<PathBuf>,
     cluster: Option<Cluster>,
     processes: Mutex<HashMap<String, Process>>,
 }
@@ -81,15 +85,23 @@ impl Role {
 }
 
 impl Stage {
-    /// Decides every name, folder and address, and starts nothing.
-    pub(crate) fn lay_out(folder: &Path, options: &run::Options) -> Result<Self> {
+    /// Decides every name, folder and address, and starts no process.
+    pub(crate) async fn lay_out(folder: &Path, options: &run::Options) -> Result<Self> {
         let (nodes, seed) = (options.nodes, options.shape.seed);
         std::fs::create_dir_all(folder.join("logs"))?;
         let legacy_address = free_address()?;
+        let legacy_url = format!("http://{legacy_address}");
+        let liar = match options.faults.iter().flatten().any(|kind| kind.is_lie()) {
+            true => Some(Liar::in_front_of(&legacy_url).await?),
+            false => None,
+        };
         let mut stage = Self {
             folder: folder.to_owned(),
             members: Vec::new(),
-            legacy_url: format!("http://{legacy_address}"),
+            legacy_url,
+            liar,
+            seed,
+            store: Mutex::new(folder.join("store")),
             access: Access {
                 gateways: Vec::new(),
                 owner_token: OWNER_TOKEN.into(),
@@ -108,10 +120,10 @@ impl Stage {
             .args(["--operator-token", LEGACY_TOKEN, "--user", &format!("owner:{OWNER_TOKEN}")])
             .args(["--user", &format!("outsider:{OUTSIDER_TOKEN}")])
             .ready_when(Ready::Listening(legacy_address));
-        stage.add(Role::Legacy, legacy, "legacy-hub")?;
+        stage.add(Role::Legacy, legacy, folder.join("legacy-hub"))?;
         if options.embedded {
             for number in 0..nodes {
-                stage.add_embedded_node(&format!("node-{number}"), seed)?;
+                stage.add_embedded_node(&format!("node-{number}"))?;
             }
         } else {
             stage.add_cluster(Shape { nodes, cells: options.cells, ..Shape::default() }, seed)?;
@@ -123,29 +135,47 @@ impl Stage {
         Ok(Launch::new(name, binary(program)?, self.folder.join(format!("logs/{name}.log"))))
     }
 
-    fn add(&mut self, role: Role, launch: Launch, data: &str) -> Result<()> {
-        let (name, data) = (launch.name.clone(), self.folder.join(data));
+    fn add(&mut self, role: Role, launch: Launch, data: PathBuf) -> Result<()> {
         std::fs::create_dir_all(&data)?;
-        let launch = Some(launch.arg("--data").arg(&data));
-        self.members.push(Member { name, role, data, launch });
+        self.members.push(Member { name: launch.name.clone(), role, data, launch: Some(launch) });
         Ok(())
     }
 
-    fn add_embedded_node(&mut self, name: &str, seed: u64) -> Result<()> {
+    fn add_embedded_node(&mut self, name: &str) -> Result<()> {
+        let (launch, url, admin_url) = self.embedded_node(name)?;
+        self.access.gateways.push(url);
+        self.admin_urls.push(admin_url);
+        self.add(Role::Node, launch, self.store())
+    }
+
+    /// How to start a node once it has been given `--data`, and its public and admin URLs.
+    pub(crate) fn embedded_node(&self, name: &str) -> Result<(Launch, String, String)> {
         let (address, admin_address) = (free_address()?.to_string(), free_address()?.to_string());
         let launch = self
             .launch(name, "tessera")?
             .args(["serve", "--listen", &address, "--admin-listen", &admin_address])
-            .args(["--legacy", &self.legacy_url])
-            .envs(settings(seed))
+            .args(["--legacy", self.legacy_url_for_nodes()])
+            .envs(settings(self.seed))
             .ready_when(Ready::Answering(format!("http://{address}/health/ready")));
-        self.access.gateways.push(format!("http://{address}"));
-        self.admin_urls.push(format!("http://{admin_address}"));
-        self.add(Role::Node, launch, "store")
+        Ok((launch, format!("http://{address}"), format!("http://{admin_address}")))
+    }
+
+    fn legacy_url_for_nodes(&self) -> &str {
+        self.liar.as_ref().map_or(&self.legacy_url, |liar| &liar.url)
+    }
+
+    /// The data directory of the embedded store.
+    pub(crate) fn store(&self) -> PathBuf {
+        self.store.lock().clone()
+    }
+
+    /// Gives nodes another data directory, from their next start on.
+    pub(crate) fn move_store(&self, data: PathBuf) {
+        *self.store.lock() = data;
     }
 
     fn add_cluster(&mut self, shape: Shape, seed: u64) -> Result<()> {
-        let (legacy, environment) = (Some(self.legacy_url.clone()), settings(seed));
+        let (legacy, environment) = (Some(self.legacy_url_for_nodes().to_owned()), settings(seed));
         let options = Options { legacy, environment, ..Options::default() };
         let plan = Plan::on_this_machine(shape, options)?;
         let cluster = Cluster::lay_out(&self.folder, plan, Lifetime::Ours)?;
@@ -236,7 +266,8 @@ impl Stage {
         if let Some(cluster) = self.cluster_of(member) {
             cluster.start(&member.name).await?;
         } else if let (Some(launch), None) = (&member.launch, self.pid(member)) {
-            let process = launch.clone().start().await?;
+            let data = if member.role == Role::Node { self.store() } else { member.data.clone() };
+            let process = launch.clone().arg("--data").arg(data).start().await?;
             self.processes.lock().insert(member.name.clone(), process);
         }
         Ok(())
