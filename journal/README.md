@@ -23,6 +23,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Requests that a deletion overtakes](overtaken.md) | That a 503 which blamed the switch had anything to do with a switch. |
 | | [Slow disks](slow-disks.md) | That a test which failed once was merely unlucky. |
 | | [Access](access.md), [our own client](client.md) | |
+| | [The client and the user's disk](local-files.md) | That a file which was right when we checked it is right when we finish. |
 | Migrating | [Taking over](migration.md) | That forks which move together deduplicate by themselves. |
 | | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |

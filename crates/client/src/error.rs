@@ -60,9 +60,31 @@ pub enum Error {
         /// Why.
         cause: io::Error,
     },
-    /// A local file changed while it was being pushed.
-    #[error("{} changed while it was being read: push it again once it is finished", .0.display())]
+    /// A local file changed during a push or a pull.
+    #[error("{} changed during the transfer: try again once nothing is writing it", .0.display())]
     Changed(PathBuf),
+    /// A file that was to be pushed may not be finished.
+    #[error(
+        "process {process} still has {} open for writing: push again once it is finished, or pass --allow-open",
+        path.display()
+    )]
+    StillOpen {
+        /// Which file.
+        path: PathBuf,
+        /// The id of the process.
+        process: u32,
+    },
+    /// A folder in the destination is a link, so writing in it would change another folder.
+    #[error(
+        "{} is a link, and a pull does not write through links: remove it, or pull to another folder",
+        .0.display()
+    )]
+    Link(PathBuf),
+    /// The destination's disk takes two paths of the repository for one.
+    #[error(
+        "`{0}` and `{1}` are one file on this disk, which may ignore case: pull them to different folders"
+    )]
+    SameFile(String, String),
     /// Another process is pulling the same file.
     #[error("another pull is writing {}: wait for it to end", .0.display())]
     Busy(PathBuf),
@@ -92,7 +114,11 @@ impl Error {
                 io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorKind::Full,
                 _ => ErrorKind::Invalid,
             },
-            Self::Changed(_) | Self::Busy(_) => ErrorKind::Conflict,
+            Self::Changed(_)
+            | Self::StillOpen { .. }
+            | Self::Link(_)
+            | Self::SameFile(..)
+            | Self::Busy(_) => ErrorKind::Conflict,
         }
     }
 

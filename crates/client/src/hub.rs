@@ -181,7 +181,7 @@ impl Client {
         while let Some(url) = next.filter(|_| items.len() < limit) {
             let attempt = || async {
                 let answer = transport.send(transport.request(Method::GET, &url)).await?;
-                Ok((next_page(&url, answer.headers()), transport.json::<Vec<T>>(answer).await?))
+                Ok((next_page(&url, answer.headers())?, transport.json::<Vec<T>>(answer).await?))
             };
             let page;
             (next, page) = transport.retry(doing, attempt).await?;
@@ -192,8 +192,30 @@ impl Client {
     }
 }
 
-fn next_page(current: &Url, headers: &HeaderMap) -> Option<Url> {
-    let mut links =
-        headers.get(LINK)?.to_str().ok()?.split('<').filter_map(|link| link.split_once('>'));
-    current.join(links.find(|(_, relation)| relation.contains("rel=\"next\""))?.0).ok()
+/// A link that is overlooked would end a listing early, and a pull would then leave files out.
+fn next_page(current: &Url, headers: &HeaderMap) -> Result<Option<Url>> {
+    let values = headers.get_all(LINK).iter();
+    let text: String = values.map(|value| String::from_utf8_lossy(value.as_bytes())).collect();
+    let mut links = text.split('<').filter_map(|link| link.split_once('>'));
+    let next = links.find(|(_, relation)| relation.replace('"', "").contains("rel=next"));
+    next.map(|(link, _)| current.join(link).map_err(Error::garbled)).transpose()
+}
+
+#[cfg(test)]
+mod tests {
+    use reqwest::header::HeaderValue;
+
+    use super::*;
+
+    #[test]
+    fn the_next_page_is_found_in_any_link_header_or_is_an_error() {
+        let next = |links: &[&str]| {
+            let value = |link: &&str| (LINK, HeaderValue::from_bytes(link.as_bytes()).unwrap());
+            next_page(&"http://hub/tree".parse().unwrap(), &links.iter().map(value).collect())
+        };
+        let found = next(&["</style>; rel=\"preload\"", "</tree?after=é>; rel=next"]).unwrap();
+        assert_eq!(found.unwrap().as_str(), "http://hub/tree?after=%C3%A9");
+        assert!(next(&["<http://[>; rel=\"next\""]).is_err());
+        assert!(next(&[]).unwrap().is_none());
+    }
 }

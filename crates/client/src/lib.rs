@@ -26,6 +26,7 @@ mod pull;
 mod push;
 mod repository;
 mod settings;
+mod stamp;
 mod transport;
 
 pub use error::{Error, Result};

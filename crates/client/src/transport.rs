@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
@@ -48,8 +49,15 @@ impl Transport {
 
     /// The hub's URL with these segments, each escaped as a whole.
     pub(crate) fn url<'a>(&self, segments: impl IntoIterator<Item = &'a str>) -> Url {
+        // The URL library would escape them too, but it drops tabs and line breaks.
+        const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
+        let mut path = self.hub.path().trim_end_matches('/').to_owned();
+        for segment in segments {
+            path.push('/');
+            path.extend(utf8_percent_encode(segment, RESERVED));
+        }
         let mut url = self.hub.clone();
-        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(segments);
+        url.set_path(&path);
         url
     }
 
@@ -167,5 +175,17 @@ impl Transport {
             true => Error::Damaged(message),
             false => Error::Answer { status: status.as_u16(), message },
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_keeps_every_character_of_a_path() {
+        let transport = Transport::new(Settings::new("http://hub/prefix/")).unwrap();
+        let url = transport.url(["a\tb\n", "c/d %.txt"]);
+        assert_eq!(url.as_str(), "http://hub/prefix/a%09b%0A/c%2Fd%20%25.txt");
     }
 }

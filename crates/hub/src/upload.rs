@@ -4,13 +4,14 @@
 //! this same repository whose packs are whole. A hash alone earns nothing. Until the switch, the
 //! legacy hub must have the file too.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, TokenId};
-use tessera_catalog::{RepositoryName, Snapshot, check_path};
+use tessera_catalog::{File, RepositoryName, Snapshot, check_path};
 use tessera_legacy::Object;
 use tessera_runtime::Timestamp;
 use tessera_store::{Claim, Origin, RepositoryId, Root, WriteOptions};
@@ -92,8 +93,8 @@ impl Hub {
         let paths = &paths;
         let there = |there| There::files_at(there, revision, paths);
         let here = |_, snapshot: Snapshot| async move {
-            let found = self.files_at(&snapshot, paths).await?.into_iter();
-            Ok((snapshot.repository, found.map(|found| Some(found?.1)).collect()))
+            let found = self.files_at(&snapshot, paths).await?;
+            Ok((snapshot.repository, self.unless_damaged(snapshot.repository, files, found).await?))
         };
         let (repository, current) =
             match self.read_at(caller, (name, revision), Access::Write, there, here).await {
@@ -112,6 +113,34 @@ impl Hub {
         }
         self.store.expect(repository, &expected).await;
         Ok(placements)
+    }
+
+    /// Leaves out each damaged inline file that a client may be about to skip as unchanged, so that
+    /// it sends the file and heals it. [`Self::offer_uploads`] does the same for large files.
+    async fn unless_damaged(
+        &self,
+        repository: RepositoryId,
+        announced: &[Announced],
+        found: Vec<Option<(File, FileInfo)>>,
+    ) -> Result<Vec<Option<FileInfo>>> {
+        let may_be_skipped = announced.iter().zip(&found).filter_map(|(announced, found)| {
+            let (file, _) = found.as_ref()?;
+            (!file.lfs && file.size == announced.size).then_some(file.sha256)
+        });
+        let hashes: Vec<_> = may_be_skipped.collect();
+        let mut damaged = HashSet::new();
+        if !hashes.is_empty() {
+            let roots = self.store.roots(repository, &hashes).await?;
+            let deadline = Instant::now() + LONGEST_CHECK;
+            let checks = hashes.into_iter().zip(roots).map(|(sha256, root)| async move {
+                let Some(root) = root else { return Ok(Some(sha256)) };
+                let is_whole = timeout_at(deadline, self.store.is_whole(&root)).await;
+                Ok::<_, Error>((!is_whole.unwrap_or(Ok(false))?).then_some(sha256))
+            });
+            damaged = stream::iter(checks).buffered(CHECKS_AT_ONCE).boxed().try_collect().await?;
+        }
+        let is_sound = |(file, _): &(File, FileInfo)| !damaged.contains(&Some(file.sha256));
+        Ok(found.into_iter().map(|found| Some(found.filter(is_sound)?.1)).collect())
     }
 
     /// For each object, a signed [`UploadTicket`], `None` if it is here already, or a refusal.

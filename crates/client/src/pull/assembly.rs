@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
 use tessera_xet::ListedChunk;
 
+use super::destination::Target;
 use super::partial::Partial;
 use crate::{Progress, Result};
 
@@ -148,49 +149,54 @@ impl Assembly {
         !(0..self.layout.count()).any(|index| self.lacks(index))
     }
 
-    pub(super) fn finish(&self) -> Result<()> {
+    pub(super) fn finish(&self, target: &Target) -> Result<()> {
         assert!(self.is_whole(), "every missing chunk has been fetched");
-        self.partial.finish()
+        target.finish(&self.partial)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::pull::destination::Destination;
 
-    fn assembly(target: &std::path::Path, chunks: &[&[u8]]) -> Assembly {
+    fn target(folder: &tempfile::TempDir) -> Target {
+        Destination::new(folder.path(), &["file"], &[]).target("file")
+    }
+
+    fn assembly(target: &Target, chunks: &[&[u8]]) -> Assembly {
         let list = |bytes: &&[u8]| ListedChunk {
             hash: Hash::of_chunk(bytes),
             plain_bytes: bytes.len() as u32,
         };
         let layout = Layout::new(&chunks.iter().map(list).collect::<Vec<_>>());
-        Assembly::new(Arc::new(layout), Partial::open(target).unwrap(), Arc::default()).unwrap()
+        Assembly::new(Arc::new(layout), target.open_partial().unwrap(), Arc::default()).unwrap()
     }
 
     #[test]
     fn a_repeated_chunk_is_fetched_once_and_wrong_bytes_are_not_kept() {
         let folder = tempfile::tempdir().unwrap();
-        let target = folder.path().join("file");
+        let target = target(&folder);
         let assembly = assembly(&target, &[b"aa", b"b", b"aa", b"ccc"]);
         assert_eq!(assembly.missing(100), [0..2, 3..4]);
         assert!(!assembly.accept(1..2, b"x").unwrap());
         assert!(assembly.accept(0..1, b"aa").unwrap());
         assert_eq!(assembly.missing(100), [1..2, 3..4]);
         assert!(assembly.accept(1..2, b"b").unwrap() && assembly.accept(3..4, b"ccc").unwrap());
-        assembly.finish().unwrap();
-        assert_eq!(std::fs::read(target).unwrap(), b"aabaaccc");
+        assembly.finish(&target).unwrap();
+        assert_eq!(std::fs::read(target.location).unwrap(), b"aabaaccc");
     }
 
     #[test]
     fn a_partial_file_of_another_version_gives_only_what_is_right() {
         let folder = tempfile::tempdir().unwrap();
-        let target = folder.path().join("file");
-        Partial::open(&target).unwrap().write(&[(0, b"aaXcccYY and a tail")]).unwrap();
+        let target = target(&folder);
+        target.open_partial().unwrap().write(&[(0, b"aaXcccYY and a tail")]).unwrap();
         let assembly = assembly(&target, &[b"aa", b"b", b"ccc", b"aa"]);
         assembly.recover(0..4).unwrap();
         assert_eq!(assembly.missing(100), vec![1..2; 1]);
         assembly.offer(&[b"b"]).unwrap();
-        assembly.finish().unwrap();
-        assert_eq!(std::fs::read(target).unwrap(), b"aabcccaa");
+        assembly.finish(&target).unwrap();
+        assert_eq!(std::fs::read(target.location).unwrap(), b"aabcccaa");
     }
 }

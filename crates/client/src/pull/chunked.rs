@@ -18,7 +18,7 @@ use tessera_xet::ListedChunk;
 
 use super::Outcome;
 use super::assembly::{Assembly, Layout};
-use super::partial::Partial;
+use super::destination::Target;
 use super::source::Source;
 use crate::chunk_api::ChunkApi;
 use crate::{Error, Result};
@@ -58,16 +58,17 @@ pub(super) async fn list(
 pub(super) async fn pull(
     source: &Source<'_>,
     chunks: Vec<ListedChunk>,
-    target: &Path,
+    target: &Target,
     like: Vec<PathBuf>,
 ) -> Result<Outcome> {
     let (client, layout) = (source.client, Arc::new(Layout::new(&chunks)));
     drop(chunks);
-    if is_up_to_date(target, &layout).await? {
+    if target.has_file() && is_up_to_date(&target.location, &layout).await? {
+        target.keep();
         client.progress().process(source.entry.size);
         return Ok(Outcome::Unchanged);
     }
-    let partial = Partial::open(target)?;
+    let partial = target.open_partial()?;
     let is_resumed = partial.length()? > 0;
     let assembly = Arc::new(Assembly::new(layout, partial, client.transport.progress.clone())?);
     if is_resumed {
@@ -87,7 +88,8 @@ pub(super) async fn pull(
         .buffer_unordered(client.settings().streams)
         .try_collect::<()>()
         .await?;
-    compute(move || assembly.finish()).await?;
+    let target = target.clone();
+    compute(move || assembly.finish(&target)).await?;
     Ok(Outcome::Written)
 }
 

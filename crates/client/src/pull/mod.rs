@@ -2,32 +2,38 @@
 //!
 //! Invariant (exact): a file gets its name only once all its bytes have matched the hash that the
 //! commit lists for it. Until then they are in a partial file, from which the next pull resumes.
+//! A pull succeeds only if, at its end, every path still leads to the file that was verified for it.
 
 mod assembly;
 mod chunked;
+mod destination;
 mod nearby;
 mod partial;
 mod source;
 mod whole;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OnceCell, Semaphore};
 
+use self::destination::Destination;
+pub(crate) use self::destination::PARTIAL_SUFFIX;
 use self::nearby::Nearby;
-pub(crate) use self::partial::PARTIAL_SUFFIX;
 use self::source::Source;
 use crate::chunk_api::ChunkApi;
 use crate::repository::check_path;
-use crate::{Client, Entry, Repository, Result, Summary};
+use crate::{Client, Entry, Error, Repository, Result, Summary};
 
 /// Below this, asking for a chunk list costs more than it could save.
 const SMALLEST_CHUNKED_BYTES: u64 = 1 << 20;
 const FILES_AT_ONCE: usize = 16;
 /// Each has streams of its own. A second one keeps the network busy while the first reads the disk.
 const LARGE_FILES_AT_ONCE: usize = 2;
+/// A file that changes after it was verified is pulled again, but not for ever.
+const MAX_ROUNDS: usize = 3;
 
 /// What to pull, and where to.
 #[derive(Clone, Debug)]
@@ -61,7 +67,7 @@ enum Outcome {
 struct Session<'a> {
     client: &'a Client,
     repository: &'a Repository,
-    pull: &'a Pull,
+    destination: Arc<Destination>,
     commit: &'a str,
     nearby: Nearby,
     chunk_api: OnceCell<ChunkApi>,
@@ -90,37 +96,78 @@ impl Client {
         let session = Session {
             client: self,
             repository,
-            pull,
+            destination: self.prepare_destination(repository, &commit, pull, &files).await?,
             commit: &commit,
             nearby: Nearby::survey(pull, &files).await?,
             chunk_api: OnceCell::new(),
             large_files: Semaphore::new(LARGE_FILES_AT_ONCE),
         };
-        let outcomes: Vec<Outcome> = stream::iter(0..files.len())
-            .map(|index| session.pull_file(&files[index]))
-            .buffer_unordered(FILES_AT_ONCE)
-            .try_collect()
-            .await?;
+        let written_files = session.pull_all(&files).await?;
         Ok(Summary {
             commit,
             files: files.len(),
-            unchanged_files: outcomes.iter().filter(|&&done| done == Outcome::Unchanged).count(),
+            unchanged_files: files.len() - written_files,
             total_bytes,
             moved_bytes: self.progress().moved_bytes() - moved_before,
         })
     }
+
+    async fn prepare_destination(
+        &self,
+        repository: &Repository,
+        commit: &str,
+        pull: &Pull,
+        files: &[Entry],
+    ) -> Result<Arc<Destination>> {
+        let paths: Vec<&str> = files.iter().map(|file| file.path.as_str()).collect();
+        let destination = Destination::new(&pull.destination, &paths, &[]);
+        if pull.paths.is_empty() {
+            return Ok(destination);
+        }
+        // What looks like our partial file may be a file of the commit, which an earlier pull brought.
+        let committed = self.entries(repository, commit, &destination.partials_on_disk()).await?;
+        let others: Vec<&str> = committed.iter().map(|entry| entry.path.as_str()).collect();
+        Ok(Destination::new(&pull.destination, &paths, &others))
+    }
 }
 
 impl Session<'_> {
+    /// Pulls the files, and then again those that have changed since they were verified, as a link
+    /// does when the file that it leads to is replaced. Returns how many had to be written.
+    async fn pull_all(&self, files: &[Entry]) -> Result<usize> {
+        let (mut pending, mut written) = (Vec::from_iter(0..files.len()), HashSet::new());
+        for round in 0..MAX_ROUNDS {
+            let outcomes: Vec<_> = stream::iter(pending)
+                .map(|index| async move {
+                    Ok::<_, Error>((index, self.pull_file(&files[index]).await?))
+                })
+                .buffer_unordered(FILES_AT_ONCE)
+                .try_collect()
+                .await?;
+            let writes = outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::Written);
+            written.extend(writes.clone().map(|(index, _)| *index));
+            // Some disks never give the same stamp twice. There a second reading has to suffice.
+            let is_settled = round > 0 && writes.count() == 0;
+            let has_changed =
+                |&index: &usize| !self.destination.is_still_verified(&files[index].path);
+            pending = (0..files.len()).filter(has_changed).collect();
+            if pending.is_empty() || is_settled {
+                return Ok(written.len());
+            }
+            self.client.progress().expect(pending.iter().map(|&index| files[index].size).sum());
+        }
+        Err(Error::Changed(self.destination.target(&files[pending[0]].path).location))
+    }
+
     async fn pull_file(&self, entry: &Entry) -> Result<Outcome> {
         let source = Source::new(self.client, self.repository, self.commit, entry);
-        let target = self.pull.destination.join(&entry.path);
+        let target = self.destination.target(&entry.path);
         if entry.size < SMALLEST_CHUNKED_BYTES {
             return whole::pull(&source, &target).await;
         }
         let mut namesake = self.nearby.namesake(entry).await;
         let like = namesake.iter().cloned().chain(self.nearby.like(entry)).collect();
-        *namesake = Some(target.clone());
+        *namesake = Some(target.location.clone());
         let _turn = self.large_files.acquire().await;
         // A file that has not been converted has no chunks yet, and its SHA-256 for a file hash.
         let sha256 = entry.large.map(|large| large.sha256.into());

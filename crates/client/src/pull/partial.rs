@@ -2,35 +2,32 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
+use rustix::fs::OFlags;
 
 use crate::{Error, Result};
-
-pub(crate) const PARTIAL_SUFFIX: &str = ".tessera-partial";
 
 /// What it holds when opened is only a guess: it may be of another version, or torn by a crash.
 #[derive(Debug)]
 pub(super) struct Partial {
     pub(super) file: File,
     pub(super) path: PathBuf,
-    target: PathBuf,
     /// Guards the file's position. Writers would take turns anyway, but spinning in the kernel.
     writing: Mutex<()>,
 }
 
 impl Partial {
     /// Opens or creates the partial file of `target`, and locks other pulls out of it.
-    pub(super) fn open(target: &Path) -> Result<Self> {
-        let name = target.file_name().expect("paths are checked").to_string_lossy();
-        // A name may have only 255 bytes.
-        let path = target
-            .with_file_name(format!(".{}{PARTIAL_SUFFIX}", &name[..name.floor_char_boundary(230)]));
-        let folder = path.parent().expect("it has a name");
-        fs::create_dir_all(folder).map_err(Error::file(folder))?;
-        let options = File::options().read(true).write(true).create(true).clone();
+    pub(super) fn open(path: PathBuf, target: &Path) -> Result<Self> {
+        // Writing to a link, hard or symbolic, would change some other file.
+        if path.symlink_metadata().is_ok_and(|found| !found.is_file() || found.nlink() > 1) {
+            fs::remove_file(&path).map_err(Error::file(&path))?;
+        }
+        let mut options = File::options();
+        options.read(true).write(true).create(true).custom_flags(OFlags::NOFOLLOW.bits() as i32);
         let file = options.open(&path).map_err(Error::file(&path))?;
         let inode = |metadata: io::Result<fs::Metadata>| metadata.ok().map(|found| found.ino());
         match file.try_lock() {
@@ -40,7 +37,7 @@ impl Partial {
                 Err(Error::Busy(target.to_owned()))
             }
             // Some network file systems have no locks, and that is no reason to refuse.
-            _ => Ok(Self { file, path, target: target.to_owned(), writing: Mutex::new(()) }),
+            _ => Ok(Self { file, path, writing: Mutex::new(()) }),
         }
     }
 
@@ -70,10 +67,5 @@ impl Partial {
         let mut runs =
             pieces.chunk_by(|(offset, bytes), next| offset + bytes.len() as u64 == next.0);
         runs.try_for_each(write).map_err(Error::file(&self.path))
-    }
-
-    /// Gives it the target's name. Whoever has the old file open keeps reading that.
-    pub(super) fn finish(&self) -> Result<()> {
-        fs::rename(&self.path, &self.target).map_err(Error::file(&self.target))
     }
 }

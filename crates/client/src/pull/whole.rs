@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_runtime::compute;
 
 use super::Outcome;
+use super::destination::Target;
 use super::partial::Partial;
 use super::source::Source;
 use crate::digest::Digest;
@@ -18,15 +19,18 @@ use crate::{Error, Result};
 
 const RANGE_BYTES: u64 = 8 << 20;
 
-pub(super) async fn pull(source: &Source<'_>, target: &Path) -> Result<Outcome> {
+pub(super) async fn pull(source: &Source<'_>, target: &Target) -> Result<Outcome> {
     let (entry, progress) = (source.entry, source.client.progress());
-    if target.metadata().is_ok_and(|found| found.is_file() && found.len() == entry.size)
-        && hash_file(Digest::like(entry), target.to_owned()).await?.finish() == entry.content_id()
+    if target.has_file()
+        && target.location.metadata().is_ok_and(|found| found.len() == entry.size)
+        && hash_file(Digest::like(entry), target.location.clone()).await?.finish()
+            == entry.content_id()
     {
+        target.keep();
         progress.process(entry.size);
         return Ok(Outcome::Unchanged);
     }
-    let partial = Arc::new(Partial::open(target)?);
+    let partial = Arc::new(target.open_partial()?);
     if partial.length()? > entry.size {
         partial.set_length(0)?;
     }
@@ -43,7 +47,7 @@ pub(super) async fn pull(source: &Source<'_>, target: &Path) -> Result<Outcome> 
         }
     };
     source.client.transport.retry("verifying a file", attempt).await??;
-    partial.finish()?;
+    target.finish(&partial)?;
     Ok(Outcome::Written)
 }
 

@@ -2,7 +2,8 @@
 //!
 //! Invariant: each attempt names its parent and holds only what that parent lacks. So an attempt
 //! whose answer was lost is not repeated while its effect stands, and one that arrives late cannot
-//! undo a newer commit.
+//! undo a newer commit. An inline file that the hub has lost, or found damaged, counts as lacking:
+//! only a commit can bring its bytes back.
 
 use std::collections::HashMap;
 
@@ -15,7 +16,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
 
-use super::selection::LocalFile;
+use super::finished;
+use super::selection::{LocalFile, announce};
 use crate::digest::Digest;
 use crate::{Client, Error, Push, Repository, Result};
 
@@ -64,6 +66,7 @@ pub(super) async fn commit(
     client: &Client,
     repository: &Repository,
     push: &Push,
+    (large, inline): (&[LocalFile], &[LocalFile]),
     changes: &[Change],
 ) -> Result<(String, usize)> {
     #[derive(Deserialize)]
@@ -79,8 +82,17 @@ pub(super) async fn commit(
     let attempt = || async {
         let parent = client.resolve(repository, &push.branch).await?;
         let entries = client.entries(repository, &parent, &paths).await?;
-        let present: HashMap<&str, String> =
+        let mut present: HashMap<&str, String> =
             entries.iter().map(|it| (&*it.path, it.content_id())).collect();
+        // The hub is asked again, since an earlier attempt or another push may have healed them.
+        let is_doubtful = |file: &&LocalFile| {
+            present.get(&*file.path).is_some_and(|id| file.held.as_ref() != Some(id))
+        };
+        let doubtful: Vec<&LocalFile> = inline.iter().filter(is_doubtful).collect();
+        let advice = announce(client, repository, &push.branch, &doubtful).await?;
+        present.retain(|&path, _| advice.get(path).is_none_or(|advice| advice.oid.is_some()));
+        finished::check(push, large, inline).await?;
+
         let is_lacking = |change: &&Change| present.get(&*change.path) != Some(&change.content_id);
         let lacking: Vec<&Change> = changes.iter().filter(is_lacking).collect();
         let changed = *lacked_at_first.get_or_init(|| lacking.len());

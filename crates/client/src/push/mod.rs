@@ -4,10 +4,12 @@
 //! reader   cuts and hashes a file, on several threads
 //! packer   looks each chunk up in the index, and sends those that are new as packs
 //! journal  notes each pack that arrived, for the next push if this one is interrupted
+//! finished checks that nothing is still writing the files
 //! commit   moves the branch
 //! ```
 
 mod commit;
+mod finished;
 mod index;
 mod journal;
 mod packer;
@@ -51,13 +53,22 @@ pub struct Push {
     pub message: Option<String>,
     /// Whether the repository is to be public, if the push has to create it.
     pub create_public: bool,
+    /// Whether to commit a large file that some process still has open for writing.
+    pub allow_open: bool,
 }
 
 impl Push {
     /// A push to `main`.
     pub fn new(source: impl Into<PathBuf>) -> Self {
         let branch = "main".to_owned();
-        Self { source: source.into(), path: None, branch, message: None, create_public: false }
+        Self {
+            source: source.into(),
+            path: None,
+            branch,
+            message: None,
+            create_public: false,
+            allow_open: false,
+        }
     }
 }
 
@@ -101,7 +112,8 @@ impl Client {
                 .extend(large.iter().zip(hashes).map(|(file, sha256)| Change::large(file, sha256)));
             upload = Some(finished);
         }
-        let (commit, changed) = commit::commit(self, repository, push, &changes).await?;
+        let (commit, changed) =
+            commit::commit(self, repository, push, (&large, &inline), &changes).await?;
         if let Some(upload) = upload {
             upload.forget();
         }

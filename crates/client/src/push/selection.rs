@@ -1,10 +1,10 @@
 //! Which local files a push covers, and which of them go inline.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -16,6 +16,7 @@ use walkdir::WalkDir;
 use crate::hub::PATHS_PER_REQUEST;
 use crate::pull::PARTIAL_SUFFIX;
 use crate::repository::check_path;
+use crate::stamp::Stamp;
 use crate::{Client, Error, Push, Repository, Result};
 
 /// The hub tells text from binary by this much of a file.
@@ -27,7 +28,9 @@ pub(super) struct LocalFile {
     /// Its path in the repository.
     pub(super) path: String,
     pub(super) size: u64,
-    modified: Option<SystemTime>,
+    /// The id of what the hub said it holds, undamaged, at this path.
+    pub(super) held: Option<String>,
+    stamp: Stamp,
     sample: Vec<u8>,
 }
 
@@ -36,14 +39,13 @@ impl LocalFile {
         let (file, mut sample) = (File::open(source)?, Vec::new());
         let metadata = file.metadata()?;
         file.take(SAMPLE_BYTES).read_to_end(&mut sample)?;
-        let (size, modified) = (metadata.len(), metadata.modified().ok());
-        Ok(Self { source: source.to_owned(), path, size, modified, sample })
+        let (size, stamp) = (metadata.len(), Stamp::of(&metadata));
+        Ok(Self { source: source.to_owned(), path, size, held: None, stamp, sample })
     }
 
     /// Call this after reading the file: a trainer may still have been writing it.
     pub(super) fn check_unchanged(&self) -> Result<()> {
-        let now = self.source.metadata().map_err(Error::file(&self.source))?;
-        let is_same = (now.len(), now.modified().ok()) == (self.size, self.modified);
+        let is_same = Stamp::at(&self.source) == Some(self.stamp);
         is_same.then_some(()).ok_or_else(|| Error::Changed(self.source.clone()))
     }
 }
@@ -53,11 +55,14 @@ pub(super) async fn select(push: &Push) -> Result<Vec<LocalFile>> {
     compute(move || walk(&push)).await
 }
 
+/// Whether a push passes over files and folders of this name.
+pub(super) fn is_left_out(name: &OsStr) -> bool {
+    name == ".git" || name.as_encoded_bytes().ends_with(PARTIAL_SUFFIX.as_bytes())
+}
+
 fn walk(push: &Push) -> Result<Vec<LocalFile>> {
-    let is_wanted = |found: &walkdir::DirEntry| {
-        let name = found.file_name().to_string_lossy();
-        found.depth() == 0 || (name != ".git" && !name.ends_with(PARTIAL_SUFFIX))
-    };
+    let is_wanted =
+        |found: &walkdir::DirEntry| found.depth() == 0 || !is_left_out(found.file_name());
     let walk = WalkDir::new(&push.source).follow_links(true).sort_by_file_name();
     let mut files = Vec::new();
     for found in walk.into_iter().filter_entry(is_wanted) {
@@ -98,28 +103,46 @@ pub(super) async fn sort(
     client: &Client,
     repository: &Repository,
     branch: &str,
-    files: Vec<LocalFile>,
+    mut files: Vec<LocalFile>,
 ) -> Result<(Vec<LocalFile>, Vec<LocalFile>)> {
+    let mut advice = announce(client, repository, branch, &Vec::from_iter(&files)).await?;
+    for file in &mut files {
+        file.held = advice.get_mut(&file.path).and_then(|advice| advice.oid.take());
+    }
+    let is_inline =
+        |file: &LocalFile| advice.get(&file.path).is_some_and(|it| it.upload_mode == "regular");
+    Ok(files.into_iter().partition(|file| file.size > 0 && !is_inline(file)))
+}
+
+/// What the hub says of a file that is about to be sent.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct Advice {
+    path: String,
+    upload_mode: String,
+    /// The id of what is at its path. The hub gives none if it has lost that, or found it damaged.
+    pub(super) oid: Option<String>,
+}
+
+/// The hub's advice for each of these files, by path.
+pub(super) async fn announce(
+    client: &Client,
+    repository: &Repository,
+    branch: &str,
+    files: &[&LocalFile],
+) -> Result<HashMap<String, Advice>> {
     #[derive(Deserialize)]
     struct Answer {
-        files: Vec<Mode>,
-    }
-    #[derive(Deserialize)]
-    #[serde(rename_all = "camelCase")]
-    struct Mode {
-        path: String,
-        upload_mode: String,
+        files: Vec<Advice>,
     }
 
     let url = client.api_url(repository, &["preupload", branch]);
-    let mut inline = HashSet::new();
+    let mut advice = HashMap::new();
     for batch in files.chunks(PATHS_PER_REQUEST) {
-        let describe = |file: &LocalFile| json!({ "path": file.path, "size": file.size, "sample": BASE64_STANDARD.encode(&file.sample) });
+        let describe = |file: &&LocalFile| json!({ "path": file.path, "size": file.size, "sample": BASE64_STANDARD.encode(&file.sample) });
         let body = json!({ "files": batch.iter().map(describe).collect::<Vec<_>>() });
         let answer: Answer = client.post("announcing files", &url, &body).await?;
-        inline.extend(
-            answer.files.into_iter().filter(|it| it.upload_mode == "regular").map(|it| it.path),
-        );
+        advice.extend(answer.files.into_iter().map(|it| (it.path.clone(), it)));
     }
-    Ok(files.into_iter().partition(|file| file.size > 0 && !inline.contains(&file.path)))
+    Ok(advice)
 }

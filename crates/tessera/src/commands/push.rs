@@ -36,11 +36,14 @@ pub(crate) struct Args {
     /// If the repository has to be created, let anyone read it
     #[arg(long)]
     public: bool,
+    /// Commit a large file even though some process still has it open for writing
+    #[arg(long)]
+    allow_open: bool,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
-    let Args { remote, source, path, message, branch, public } = args;
-    let push = Push { source, path, branch, message, create_public: public };
+    let Args { remote, source, path, message, branch, public, allow_open } = args;
+    let push = Push { source, path, branch, message, create_public: public, allow_open };
     let meter = Meter::new(output);
     let client = remote.connect(&meter)?;
     let pushed =

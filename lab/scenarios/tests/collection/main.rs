@@ -4,6 +4,7 @@ mod damage;
 mod load;
 mod races;
 mod reclaiming;
+mod small_files;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,6 +1,7 @@
 //! `tessera push`, `pull`, `ls` and `log`, against a real node and through a relay that misbehaves.
 
 mod everyday;
+mod local_files;
 mod trouble;
 
 use std::fs;
