@@ -579,6 +579,7 @@ components:
         recovered_packs: { type: integer }
         files: { type: integer }
         damage: { $ref: "#/components/schemas/Damage" }
+        broken_refs: { type: array, items: { type: string } }
     ScrubStatus:
       description: The scrub's pace, and all known damage.
       type: object

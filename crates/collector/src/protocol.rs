@@ -116,7 +116,10 @@ impl Run<'_> {
 
     /// Step 2, second half.
     async fn mark(&self, noted: Noted) -> Result<Marked> {
-        Ok(Marked { marks: self.mark_everything().await?, noted })
+        let marks = self.mark_everything().await?;
+        // A part of the metadata that has lost writes would have shown too few pins and roots.
+        patiently(self.settings, || async { Ok(self.metadata().confirm_current().await?) }).await?;
+        Ok(Marked { marks, noted })
     }
 
     /// Pins first, and then roots: a pin that becomes a root meanwhile is met as one or the other.

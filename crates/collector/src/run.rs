@@ -129,6 +129,7 @@ impl<'a> Run<'a> {
             Err(error) if error.as_failure_of_cell().is_some() => {}
             confirmed => confirmed?,
         }
+        self.metadata().confirm_current().await?;
         if self.metadata().hold().await?.is_some() && !self.options.dry_run {
             return Err(Error::Held);
         }

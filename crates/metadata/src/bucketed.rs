@@ -177,6 +177,18 @@ impl Engine for BucketedEngine {
         Some(Arc::new(Self { inner: self.inner.glancing()?, prefixes: self.prefixes.clone() }))
     }
 
+    async fn confirm_current(&self) -> Result<()> {
+        self.inner.confirm_current().await
+    }
+
+    async fn check_structure(&self) -> Result<()> {
+        self.inner.check_structure().await
+    }
+
+    async fn problems(&self) -> Vec<String> {
+        self.inner.problems().await
+    }
+
     fn register_metrics(&self, registry: &mut Registry) {
         self.inner.register_metrics(registry);
     }

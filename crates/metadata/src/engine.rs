@@ -113,6 +113,22 @@ pub trait Engine: Send + Sync + 'static {
         None
     }
 
+    /// Fails unless the engine holds every write that is known to have been acknowledged, and its
+    /// replicas agree. When it succeeds, the reads that ended before it began can be relied on.
+    async fn confirm_current(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Reads all of the engine's own structures, and fails if any is damaged. It takes long.
+    async fn check_structure(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// What an operator must put right, although calls may still succeed.
+    async fn problems(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Adds whatever the engine counts.
     fn register_metrics(&self, _registry: &mut Registry) {}
 }

@@ -24,7 +24,7 @@ pub enum Error {
          {MAX_OPERATIONS} operations and {MAX_BYTES} bytes"
     )]
     TooLarge { operations: usize, bytes: usize },
-    #[error("the metadata record {key} is damaged; run `tessera check`")]
+    #[error("the metadata record {key} is damaged; see \"Damaged metadata\" in the runbooks")]
     DamagedRecord { key: String },
     #[error("the metadata store is damaged ({cause}); restore it from a backup")]
     DamagedStore { cause: String },

@@ -31,6 +31,7 @@ mod etcd;
 mod glance;
 mod handle;
 mod identity;
+mod integrity;
 mod key;
 mod memory;
 mod record;

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::engine::Entry;
-use crate::{Error, Key, Result, Version};
+use crate::{Error, Key, Partition, Result, Version};
 
 const MOST_ADDED_FIELDS: usize = 8;
 
@@ -41,16 +41,13 @@ pub struct Versioned<R> {
 
 pub(crate) fn encode<R: Record>(key: &Key<R>, record: &R) -> Bytes {
     let mut bytes = postcard::to_extend(record, vec![R::FORMAT]).expect("records serialize");
-    bytes.extend(checksum(key, &bytes));
+    bytes.extend(checksum(key.partition(), key.as_bytes(), &bytes));
     bytes.into()
 }
 
 pub(crate) fn decode<R: Record>(key: &Key<R>, entry: &Entry) -> Result<Versioned<R>> {
     let damaged = || Error::DamagedRecord { key: format!("{key:?}") };
-    let (body, stored) = entry.value.split_last_chunk().ok_or_else(damaged)?;
-    if *stored != checksum(key, body) {
-        return Err(damaged());
-    }
+    let body = verified(key.partition(), key.as_bytes(), &entry.value)?;
     let (&found, fields) = body.split_first().ok_or_else(damaged)?;
     let value = if found == R::FORMAT {
         let padded = |_| postcard::from_bytes(&[fields, &[0; MOST_ADDED_FIELDS]].concat());
@@ -62,10 +59,18 @@ pub(crate) fn decode<R: Record>(key: &Key<R>, entry: &Entry) -> Result<Versioned
     Ok(Versioned { value, version: entry.version })
 }
 
-fn checksum<R>(key: &Key<R>, body: &[u8]) -> [u8; 4] {
+/// A stored value of any table without its checksum, if the checksum matches.
+pub(crate) fn verified<'a>(partition: Partition, key: &[u8], value: &'a [u8]) -> Result<&'a [u8]> {
+    match value.split_last_chunk() {
+        Some((body, stored)) if *stored == checksum(partition, key, body) => Ok(body),
+        _ => Err(Error::DamagedRecord { key: format!("{}:{}", partition.0, key.escape_ascii()) }),
+    }
+}
+
+fn checksum(partition: Partition, key: &[u8], body: &[u8]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&key.partition().0.to_be_bytes());
-    hasher.update(key.as_bytes());
+    hasher.update(&partition.0.to_be_bytes());
+    hasher.update(key);
     hasher.update(body);
     hasher.finalize().to_le_bytes()
 }

@@ -134,6 +134,9 @@ impl Store {
         }
 
         // Conditions on the whole store belong here: after the records were read, before any DELETE.
+        if approved.iter().any(|approved| approved.entry.is_some()) {
+            self.metadata().confirm_current().await?;
+        }
 
         let deletions = approved.into_iter().map(|Approved { object, entry }| async move {
             self.0.deleter.0.delete(&object).await?;

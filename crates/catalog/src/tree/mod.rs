@@ -22,7 +22,7 @@ use crate::{BlobId, Catalog, Error, Result, lfs_pointer};
 
 /// Names one immutable tree. The default is the empty tree.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TreeId(Option<NodeId>);
+pub struct TreeId(pub(crate) Option<NodeId>);
 
 /// What a path names. The bytes are the store's root for `sha256`, inline or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

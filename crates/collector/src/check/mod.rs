@@ -5,9 +5,13 @@
 //! compares each root with the records of its packs (`roots.rs`). The scrub makes the same two
 //! passes slowly, a partition at a time (`scrub.rs`).
 //!
+//! Both passes believe the metadata, and neither would notice a root that is missing. So a check
+//! begins with the metadata itself, and follows every ref to its files (`metadata.rs`).
+//!
 //! Invariant: a check that races with uploads and collection reports no false damage. A record is
 //! blamed only if it was read again after the failure, and had not changed.
 
+mod metadata;
 mod packs;
 mod roots;
 mod scrub;
@@ -61,6 +65,9 @@ pub struct CheckReport {
     pub files: u64,
     /// Those that are not whole.
     pub damage: Damage,
+    /// The first of the refs that lead to a commit or a tree that is missing.
+    #[serde(default)]
+    pub broken_refs: Vec<String>,
 }
 
 /// Roots that are not whole.
@@ -113,7 +120,7 @@ impl Collector {
     /// Checks every pack and every root. Damage is recorded, so that a new upload can heal it.
     pub async fn check(&self, depth: Depth, throttle: &Throttle) -> Result<CheckReport> {
         let check = &Check::new(self, throttle);
-        let mut report = CheckReport::default();
+        let mut report = check.all_metadata().await?;
         let in_partition =
             |partition| patiently(&self.settings, move || check.packs_in(partition, depth));
         let all: Vec<_> = self.store.metadata().partitions().map(in_partition).collect();
@@ -122,7 +129,9 @@ impl Collector {
             report.packs += packs;
             report.damaged_packs += damaged;
         }
-        (report.files, report.damage) = check.all_roots().await?;
+        let (files, damage) = check.all_roots().await?;
+        report.files = files;
+        report.damage.add(damage);
         report.recovered_packs = check.recovered.load(Relaxed);
         Ok(report)
     }

@@ -21,6 +21,7 @@ use crate::engine::{Change, Engine, Verdict};
 use crate::identity::{Origin, Phase, Stamp};
 use crate::{
     Error, Identity, MAX_BYTES, MAX_OPERATIONS, Metadata, Partition, Record, Result, Version,
+    record,
 };
 
 const PARTITIONS_AT_ONCE: usize = 4;
@@ -58,6 +59,7 @@ pub async fn create<R: Record>(
         None => return Err(Error::Misconfigured { cause: "it is empty".into() }),
     };
     let label = Label { identity, date: Timestamp::now() };
+    engine.check_structure().await?;
     let mut writer = FrameWriter::new(file, label).await?;
     let mut records = 0;
     let everything = Bytes::new()..Bytes::from_static(&[u8::MAX]);
@@ -72,6 +74,9 @@ pub async fn create<R: Record>(
         let scans = (0..identity.partitions).map(Partition).map(scan);
         let mut partitions = stream::iter(scans).buffered(PARTITIONS_AT_ONCE);
         while let Some((partition, mut entries)) = partitions.try_next().await? {
+            for (key, entry) in &entries {
+                record::verified(partition, key, &entry.value)?;
+            }
             entries.retain(|(key, _)| !left_out.iter().any(|table| is_in(table, key)));
             records += entries.len() as u64;
             for entries in batches(entries.into_iter().map(|(key, entry)| (key, entry.value))) {
@@ -87,7 +92,11 @@ pub async fn create<R: Record>(
 pub async fn verify(file: impl AsyncRead + Unpin) -> Result<Contents> {
     let (mut reader, label) = FrameReader::new(file).await?;
     let mut records = 0;
-    while let Some((_, entries)) = reader.next_entries().await? {
+    while let Some((partition, entries)) = reader.next_entries().await? {
+        // Version 0.1 copied damaged records into its backups without noticing.
+        for (key, value) in &entries {
+            record::verified(partition, key, value)?;
+        }
         records += entries.len() as u64;
     }
     Ok(Contents { label, records })

@@ -4,9 +4,13 @@
 //!
 //! One thread writes, and puts every change that is waiting into one SQLite transaction, so that
 //! they share a sync. Readers have connections of their own and never wait for it.
+//!
+//! SQLite has no checksums on its pages and can drop the end of its log, so two things are kept
+//! beside the records: a second copy of their [`versions`], and a [`tally`] of the commits.
 
 mod tally;
 mod turns;
+mod versions;
 
 use std::fs::{self, File};
 use std::ops::Range;
@@ -81,7 +85,7 @@ impl SqliteEngine {
         let tally_path = path.with_extension("sqlite-tally");
         let tally = Tally::open(&tally_path).map_err(io_error)?;
         if !path.exists() {
-            tally.set(0);
+            tally.clear().map_err(io_error)?;
         }
         let writer = connect(&path).map_err(sqlite_error)?;
         let lost = prepare(&writer, tally.get()).map_err(sqlite_error)?;
@@ -130,7 +134,11 @@ impl Engine for SqliteEngine {
         self.read(move |connection| {
             let mut get = connection
                 .prepare_cached("SELECT version, value FROM entries WHERE part = ? AND key = ?")?;
-            let get = |key: &Bytes| get.query_row(params![partition.0, &key[..]], entry).optional();
+            let get = |key: &Bytes| {
+                let found = get.query_row(params![partition.0, &key[..]], entry).optional()?;
+                let version = found.as_ref().map(|entry| entry.version);
+                versions::confirm(connection, partition, key, version).map(|()| found)
+            };
             keys.iter().map(get).collect()
         })
         .await
@@ -149,10 +157,21 @@ impl Engine for SqliteEngine {
                  WHERE part = ? AND key >= ? AND key < ? ORDER BY key LIMIT ?",
             )?;
             let bounds = params![partition.0, &range.start[..], &range.end[..], limit];
-            scan.query_map(bounds, |row| Ok((row.get::<_, Vec<u8>>(2)?.into(), entry(row)?)))?
-                .collect()
+            let rows =
+                scan.query_map(bounds, |row| Ok((row.get::<_, Vec<u8>>(2)?.into(), entry(row)?)))?;
+            let found = rows.collect::<rusqlite::Result<Vec<_>>>()?;
+            versions::confirm_range(connection, partition, &range, limit, &found).map(|()| found)
         })
         .await
+    }
+
+    async fn check_structure(&self) -> Result<()> {
+        // A new connection has no pages in its cache, and so reads what is in the file now.
+        let path = self.readers.path.clone();
+        let check =
+            move || connect(&path)?.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0));
+        let verdict: String = tessera_runtime::background(check).await.map_err(sqlite_error)?;
+        if verdict == "ok" { Ok(()) } else { Err(Error::DamagedStore { cause: verdict }) }
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
@@ -176,6 +195,7 @@ fn prepare(writer: &Connection, tallied: i64) -> rusqlite::Result<i64> {
     writer.execute_batch(SCHEMA)?;
     let lost = tallied.saturating_sub(commits(writer)?);
     if lost <= 0 {
+        versions::prepare(writer)?;
         writer.set_db_config(KEEP_LOG, false)?;
         // A process that was killed may have left a commit that is readable but not yet synced.
         writer.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?;
@@ -194,48 +214,58 @@ fn write_until_closed(
 ) {
     let (mut batch, mut turns) = (Vec::new(), Turns::default());
     while waiting.blocking_recv_many(&mut batch, MAX_CHANGES_PER_SYNC) > 0 {
-        let verdicts = write_batch(&mut connection, tally, &mut turns, &batch);
-        for (place, waiter) in batch.drain(..).enumerate() {
-            let verdict = verdicts.as_ref().map(|verdicts| verdicts[place]).map_err(Error::clone);
-            // The caller may have given up.
-            let _ = waiter.reply.send(verdict);
+        let (verdicts, commit) = match write_batch(&mut connection, &batch) {
+            Ok((verdicts, commit)) => (Ok(verdicts), commit),
+            Err(error) => (Err(error), None),
+        };
+        let replies: Vec<_> = batch.drain(..).map(|waiter| waiter.reply).collect();
+        let answer = move || {
+            for (place, reply) in replies.into_iter().enumerate() {
+                let verdict = verdicts.as_ref().map(|all| all[place]).map_err(Error::clone);
+                // The caller may have given up.
+                let _ = reply.send(verdict);
+            }
+        };
+        match commit {
+            Some(number) => {
+                turns.note_commit(number);
+                tally.record(number, answer);
+            }
+            None => answer(),
         }
         turns.give_way();
     }
 }
 
+/// Returns a verdict for each change, and the number of the commit if one was made.
 fn write_batch(
     connection: &mut Connection,
-    tally: &Tally,
-    turns: &mut Turns,
     batch: &[WaitingChange],
-) -> Result<Vec<Verdict>> {
+) -> Result<(Vec<Verdict>, Option<i64>)> {
     let transaction = connection
         .transaction_with_behavior(TransactionBehavior::Immediate)
         .map_err(sqlite_error)?;
+    versions::catch_up(&transaction).map_err(sqlite_error)?;
     let verdicts = batch.iter().map(|waiter| apply(&transaction, waiter.partition, &waiter.change));
     let verdicts: Vec<_> = verdicts.collect::<rusqlite::Result<_>>().map_err(sqlite_error)?;
     if !verdicts.contains(&Verdict::Committed) {
-        return Ok(verdicts);
+        return Ok((verdicts, None));
     }
-    let commits = count_commit(&transaction).map_err(sqlite_error)?;
+    let number = count_commit(&transaction).map_err(sqlite_error)?;
     match transaction.commit().map_err(sqlite_error) {
-        Ok(()) => {
-            tally.set(commits);
-            turns.note_commit(commits);
-            Ok(verdicts)
-        }
+        Ok(()) => Ok((verdicts, Some(number))),
         Err(Error::Full) => Err(Error::Full),
         // A sync that failed may have left the whole commit in the log.
         Err(error) => {
             tracing::error!(%error, "a commit to SQLite failed");
-            Ok(vec![Verdict::Unknown; batch.len()])
+            Ok((vec![Verdict::Unknown; batch.len()], None))
         }
     }
 }
 
 fn count_commit(connection: &Connection) -> rusqlite::Result<i64> {
     connection.prepare_cached("UPDATE commits SET count = count + 1")?.execute([])?;
+    versions::mark_current(connection)?;
     commits(connection)
 }
 
@@ -252,7 +282,9 @@ fn apply(
         connection.prepare_cached("SELECT version FROM entries WHERE part = ? AND key = ?")?;
     for (key, required) in &change.conditions {
         let version = get.query_row(params![partition.0, &key[..]], |row| row.get(0).map(Version));
-        if version.optional()? != *required {
+        let version = version.optional()?;
+        versions::confirm(connection, partition, key, version)?;
+        if version != *required {
             return Ok(Verdict::Conflict);
         }
     }
@@ -265,6 +297,7 @@ fn apply(
             }
             None => delete.execute(params![partition.0, &key[..]])?,
         };
+        versions::set(connection, partition, key, value.as_ref().map(|_| change.version))?;
     }
     Ok(Verdict::Committed)
 }
@@ -298,7 +331,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("metadata.db");
         let writer = connect(&path).unwrap();
-        writer.execute_batch(SCHEMA).unwrap();
+        prepare(&writer, 0).unwrap();
         writer.execute_batch("PRAGMA max_page_count = 20").unwrap();
         let engine =
             SqliteEngine::start(path, writer, Tally::open(&folder.path().join("tally")).unwrap())
@@ -342,6 +375,24 @@ mod tests {
         fs::write(&log, sound).unwrap();
         let found = SqliteEngine::open(&path).unwrap();
         assert!(found.get_many(Partition(0), vec!["three".into()]).await.unwrap()[0].is_some());
+    }
+
+    #[tokio::test]
+    async fn a_commit_is_reported_only_once_its_tally_would_survive_a_loss_of_power() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, cached, durable] =
+            ["m", "cached", "durable"].map(|name| folder.path().join(name));
+        let (from, to) = (cached.clone(), durable.clone());
+        let tally = Tally::syncing_with(&cached, move |_| fs::copy(&from, &to).map(drop)).unwrap();
+        let writer = connect(&path).unwrap();
+        prepare(&writer, 0).unwrap();
+        let engine = SqliteEngine::start(path, writer, tally).unwrap();
+        for commits in 1..100 {
+            let writes = vec![("key".into(), Some("value".into()))];
+            let change = Change { version: Version::random(), conditions: vec![], writes };
+            engine.commit(Partition(0), change).await.unwrap();
+            assert_eq!(Tally::open(&durable).unwrap().get(), commits);
+        }
     }
 
     #[test]

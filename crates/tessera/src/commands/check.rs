@@ -18,7 +18,8 @@ Examples:
 
 /// Find every file that is not whole. It exits with 0 only if there is none
 ///
-/// Each pack's object must be there, with its full length and its own table. Damage is recorded,
+/// Every metadata record must match its checksum, and every branch and tag must lead to all its
+/// commits, trees and files. Each pack's object must be there, with its full length and its own table. Damage is recorded,
 /// so that nothing new relies on it, and uploading a damaged file again heals it.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -36,7 +37,7 @@ pub(crate) struct Args {
 pub(crate) async fn run(Args { read_data, rate, operator }: Args, output: Output) -> Result<()> {
     let new = NewCheck { read_data, bytes_per_second: rate };
     let report: CheckReport = operator.post("/api/check", &new).await?;
-    let CheckReport { files, packs, damaged_packs, recovered_packs, damage } = &report;
+    let CheckReport { files, packs, damaged_packs, recovered_packs, damage, broken_refs } = &report;
     let mut text = format!("Checked       {files} files in {packs} packs\n");
     if *recovered_packs > 0 {
         text += &format!("Recovered     {recovered_packs} packs, from the trash or from strays\n");
@@ -44,7 +45,14 @@ pub(crate) async fn run(Args { read_data, rate, operator }: Args, output: Output
     if *damaged_packs > 0 {
         text += &format!("DAMAGED       {damaged_packs} packs\n");
     }
+    for broken in broken_refs {
+        text += &format!("BROKEN        {broken}\n");
+    }
     output.result(&report, text + &describe(damage));
+    if !broken_refs.is_empty() {
+        let fix = "commits or trees are missing; see \"Damaged metadata\" in the runbooks";
+        return Err(failure(ErrorKind::Corrupt, fix));
+    }
     match damage.count {
         0 => Ok(()),
         count => {

@@ -2,6 +2,7 @@
 
 mod damage;
 mod load;
+mod metadata;
 mod races;
 mod reclaiming;
 mod small_files;

@@ -1,0 +1,41 @@
+//! Ways to ask whether the metadata can be believed, for the collector, `check` and health probes.
+
+use bytes::Bytes;
+
+use crate::{MAX_OPERATIONS, Metadata, Partition, Result, record};
+
+/// A scan costs etcd its whole range whatever the limit, so pages of a whole partition are large.
+const PAGE_RECORDS: usize = 20 * MAX_OPERATIONS;
+
+impl Metadata {
+    /// Fails if any part of the store has lost acknowledged writes, or has replicas that disagree.
+    /// Call it after reading that something is not needed, and before deleting that thing.
+    pub async fn confirm_current(&self) -> Result<()> {
+        self.engine().confirm_current().await
+    }
+
+    /// Reads all of the engine's own structures, and fails if any is damaged.
+    pub async fn check_structure(&self) -> Result<()> {
+        self.engine().check_structure().await
+    }
+
+    /// Compares every record of a partition with its checksum, whatever its table. This also finds
+    /// a record whose key was damaged, and which no scan of one table would therefore meet.
+    pub async fn check_records(&self, partition: Partition) -> Result<()> {
+        let (partition, mut start) = (self.checked(partition), Bytes::new());
+        loop {
+            let rest = start..Bytes::from_static(&[u8::MAX]);
+            let page = self.engine().scan(partition, rest, PAGE_RECORDS).await?;
+            for (key, entry) in &page {
+                record::verified(partition, key, &entry.value)?;
+            }
+            let Some((last, _)) = page.get(PAGE_RECORDS - 1) else { return Ok(()) };
+            start = [last, &[0][..]].concat().into();
+        }
+    }
+
+    /// What an operator must put right, although calls may still succeed.
+    pub async fn problems(&self) -> Vec<String> {
+        self.engine().problems().await
+    }
+}
