@@ -23,7 +23,7 @@ use tessera_store::{PackRecord, Pin, Root, Trashed};
 use crate::Result;
 use crate::marks::{Marker, Marks};
 use crate::run::{RECORDS_AT_ONCE, Run, share_of};
-use crate::steps::pack_of;
+use crate::steps::{pack_of, patiently};
 use crate::trash::BATCH_OBJECTS;
 
 /// The versions of records whose condemned chunks have had their grace.

@@ -69,8 +69,9 @@ async fn no_flipped_bit_hides_or_changes_a_record_and_whatever_fails_a_read_fail
 
     // Every byte of each page's header and first cell pointers, and of the cell at its end, which in
     // an inner page steers searches. Of the rest, one byte in 61.
-    let is_tried =
-        |place: &usize| !(24..PAGE_BYTES - 8).contains(&(place % PAGE_BYTES)) || place % 61 == 0;
+    let is_tried = |place: &usize| {
+        !(24..PAGE_BYTES - 8).contains(&(place % PAGE_BYTES)) || place.is_multiple_of(61)
+    };
     let mut failed_reads = 0;
     for place in (0..sound.len()).filter(is_tried) {
         let mut flipped = sound.clone();
