@@ -89,6 +89,7 @@ impl Catalog {
                 message: proposal.message.clone(),
                 authors: vec![proposal.author.clone()],
                 date: Timestamp::now(),
+                merge: None,
             };
             let mut transaction = tree.save().await?;
             self.store.require_alive(&mut transaction, repository.id);

@@ -29,7 +29,7 @@ pub enum Error {
     InvalidCursor,
     #[error("{0:?} would be both a file and a folder: delete the one that is in the way")]
     FileAndFolder(String),
-    #[error("the main branch cannot be deleted")]
+    #[error("the default branch cannot be deleted")]
     MainBranch,
     #[error(
         "{0:?} has not been uploaded to this repository, or was permanently deleted: upload it first"

@@ -1,6 +1,13 @@
 //! Commits as they are stored, and walking through them.
+//!
+//! A commit's *history* is the commit and all its ancestors, in the order in which clients see
+//! them. For a commit with one parent, that is the commit and then its parent's history. Tessera
+//! makes no other kind, but it imports merges, and each of those records the order that the legacy
+//! hub gave. `journal/real-hubs.md` says why that order is stored and not worked out.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
@@ -10,10 +17,11 @@ use tessera_store::RepositoryId;
 
 use crate::{Catalog, CommitId, Error, Head, RefName, Result, TreeId};
 
-/// One version of a repository. History is linear, and a commit never changes.
+/// One version of a repository. A commit never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
-    /// The commit before it.
+    /// The commit after it in its history. That is one of its parents, but a merge has others, so
+    /// use [`Self::ancestors`] to walk the graph.
     pub parent: Option<CommitId>,
     /// How many ancestors it has.
     pub height: u64,
@@ -27,6 +35,67 @@ pub struct Commit {
     pub authors: Vec<String>,
     /// When it was made.
     pub date: Timestamp,
+    /// Its history, if that is not simply itself and then its parent's.
+    pub merge: Option<Merge>,
+}
+
+/// What follows a merge in its history: the commits of each run, and then the history of `rest`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Merge {
+    /// The commits that come before the merged lines of history have joined.
+    pub runs: Vec<Run>,
+    /// The commit whose own history is all that remains, unless the runs leave nothing.
+    pub rest: Option<CommitId>,
+}
+
+/// Commits in a row, each the [`Commit::parent`] of the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// The first of them.
+    pub newest: CommitId,
+    /// How many there are.
+    pub length: u64,
+}
+
+/// A place in a history, written `COMMIT`, `COMMIT:SKIP` or `COMMIT:SKIP:NEXT`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HistoryCursor {
+    /// Whose history it is.
+    pub commit: CommitId,
+    /// How many of its commits come before this place.
+    pub skip: u64,
+    /// The commit at this place. It only spares a walk from the start of its run.
+    pub next: Option<CommitId>,
+}
+
+impl From<CommitId> for HistoryCursor {
+    fn from(commit: CommitId) -> Self {
+        Self { commit, skip: 0, next: None }
+    }
+}
+
+impl fmt::Display for HistoryCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self { commit, skip: 0, .. } => write!(formatter, "{commit}"),
+            Self { commit, skip, next: None } => write!(formatter, "{commit}:{skip}"),
+            Self { commit, skip, next: Some(next) } => write!(formatter, "{commit}:{skip}:{next}"),
+        }
+    }
+}
+
+impl FromStr for HistoryCursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut parts = text.splitn(3, ':');
+        let mut parse = || {
+            let commit = parts.next()?.parse().ok()?;
+            let skip = parts.next().map_or(Some(0), |skip| skip.parse::<u32>().ok())?.into();
+            Some(Self { commit, skip, next: parts.next().map(str::parse).transpose().ok()? })
+        };
+        parse().ok_or(Error::InvalidCursor)
+    }
 }
 
 impl Record for Commit {
@@ -42,6 +111,15 @@ impl Commit {
     /// What a ref to this commit holds.
     pub fn head(&self, id: CommitId) -> Head {
         Head { commit: id, height: self.height, tree: self.tree, date: self.date }
+    }
+
+    /// Some of its ancestors, from which all the others can be reached in the same way.
+    pub fn ancestors(&self) -> impl Iterator<Item = CommitId> + '_ {
+        let merged = self
+            .merge
+            .iter()
+            .flat_map(|merge| merge.runs.iter().map(|run| run.newest).chain(merge.rest));
+        self.parent.into_iter().chain(merged)
     }
 
     /// Makes `transaction` store this commit. It adds no condition.
@@ -66,22 +144,74 @@ impl Catalog {
         Ok(self.metadata.get(&Commit::key(repository, id)).await?.map(|found| found.value))
     }
 
-    /// Up to `limit` commits, from `newest` backwards.
+    /// Up to `limit` commits of a history, and the place after them if there are more.
     pub async fn history(
         &self,
         repository: RepositoryId,
-        newest: CommitId,
+        from: HistoryCursor,
         limit: usize,
-    ) -> Result<Vec<(CommitId, Commit)>> {
-        let (mut history, mut next) = (Vec::new(), Some(newest));
-        while history.len() < limit
-            && let Some(id) = next
+    ) -> Result<(Vec<(CommitId, Commit)>, Option<HistoryCursor>)> {
+        let (mut page, mut place) = (Vec::new(), Some(from));
+        while page.len() < limit
+            && let Some(HistoryCursor { commit, skip, mut next }) = place
         {
-            let commit = self.commit_by_id(repository, id).await?.ok_or(Error::BrokenHistory)?;
-            next = commit.parent;
-            history.push((id, commit));
+            let found = self.stored_commit(repository, commit).await?;
+            let Merge { runs, rest } =
+                found.merge.clone().unwrap_or(Merge { runs: Vec::new(), rest: found.parent });
+            if skip == 0 {
+                page.push((commit, found));
+                next = None;
+            }
+            let mut end = 1;
+            for Run { newest, length } in runs {
+                let start = end;
+                end += length;
+                if skip >= end {
+                    continue;
+                }
+                let (mut id, first) = next.take().map_or((newest, start), |next| (next, skip));
+                for position in first..end {
+                    if page.len() == limit {
+                        let place = HistoryCursor { commit, skip: position, next: Some(id) };
+                        return Ok((page, Some(place)));
+                    }
+                    let merged = self.stored_commit(repository, id).await?;
+                    let parent = merged.parent.unwrap_or(id);
+                    if position >= skip {
+                        page.push((id, merged));
+                    }
+                    id = parent;
+                }
+            }
+            place =
+                rest.map(|commit| HistoryCursor { commit, skip: skip.saturating_sub(end), next });
         }
-        Ok(history)
+        Ok((page, place))
+    }
+
+    /// Whether `commit` is `head` or one of its ancestors. This reads only the commits that have
+    /// more ancestors than `commit` has, and their parents.
+    pub async fn reaches(
+        &self,
+        repository: RepositoryId,
+        head: CommitId,
+        commit: CommitId,
+    ) -> Result<bool> {
+        let Some(sought) = self.commit_by_id(repository, commit).await? else { return Ok(false) };
+        let (mut to_visit, mut seen) = (vec![head], BTreeSet::from([head]));
+        while !seen.contains(&commit)
+            && let Some(id) = to_visit.pop()
+        {
+            let found = self.stored_commit(repository, id).await?;
+            if found.height > sought.height {
+                to_visit.extend(found.ancestors().filter(|ancestor| seen.insert(*ancestor)));
+            }
+        }
+        Ok(seen.contains(&commit))
+    }
+
+    async fn stored_commit(&self, repository: RepositoryId, id: CommitId) -> Result<Commit> {
+        self.commit_by_id(repository, id).await?.ok_or(Error::BrokenHistory)
     }
 
     /// A path for each of these files, if any version that a ref reaches has one, with that ref.
@@ -106,7 +236,7 @@ impl Catalog {
             if !seen_commits.insert(id) {
                 continue;
             }
-            let commit = self.commit_by_id(repository, id).await?.ok_or(Error::BrokenHistory)?;
+            let commit = self.stored_commit(repository, id).await?;
             let tree = self.tree(repository, commit.tree);
             tree.visit_unseen(&mut seen_nodes, |path, file| {
                 if wanted.remove(&file.sha256) {
@@ -114,7 +244,7 @@ impl Catalog {
                 }
             })
             .await?;
-            to_visit.extend(commit.parent.map(|parent| (name, parent)));
+            to_visit.extend(commit.ancestors().map(|ancestor| (name, ancestor)));
         }
         Ok(paths)
     }

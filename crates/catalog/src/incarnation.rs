@@ -6,7 +6,9 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_store::{RepositoryId, Retired};
 
 use crate::tree::{Node, is_half_full};
-use crate::{AppliedAnew, Catalog, Commit, ImportedRef, Ref, RepositoryName, Result};
+use crate::{
+    AppliedAnew, Catalog, Commit, Conventions, ImportedRef, Ref, RepositoryName, Result, TagObject,
+};
 
 /// Leads from an id back to its name, which never changes.
 #[derive(Serialize, Deserialize)]
@@ -32,6 +34,8 @@ impl Catalog {
         // in between could arrive without its nodes, so only those seen beforehand are copied.
         let commits = self.metadata.scan_all(from.key::<Commit>()).map_ok(|(key, _)| key);
         let commits: Vec<_> = commits.try_collect().await?;
+        self.copy_table::<Conventions>(from, to, |_| true).await?;
+        self.copy_table::<TagObject>(from, to, |_| true).await?;
         self.copy_table::<Node>(from, to, |_| true).await?;
         self.copy_table::<Commit>(from, to, |key| commits.binary_search(key).is_ok()).await
     }
@@ -45,6 +49,8 @@ impl Catalog {
         self.metadata.delete_all(id.key::<Ref>()).await?;
         self.metadata.delete_all(id.key::<ImportedRef>()).await?;
         self.metadata.delete_all(id.key::<AppliedAnew>()).await?;
+        self.metadata.delete_all(id.key::<Conventions>()).await?;
+        self.metadata.delete_all(id.key::<TagObject>()).await?;
         self.metadata.delete_all(id.key::<Commit>()).await?;
         self.metadata.delete_all(id.key::<Node>()).await?;
         Ok(self.metadata.delete_all(id.key::<Incarnation>()).await?)

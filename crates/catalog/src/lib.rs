@@ -20,6 +20,7 @@ mod locate;
 mod name;
 mod refs;
 mod repository;
+mod revision;
 mod tree;
 mod turns;
 
@@ -33,13 +34,14 @@ use tessera_store::{RepositoryId, Store};
 pub use check::Flaw;
 pub use commit::{Change, Proposal};
 pub use error::{Error, Result};
-pub use history::Commit;
+pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, lfs_pointer};
 pub use imported::{AppliedAnew, ImportedRef};
 pub use locate::{Located, Snapshot};
 pub use name::{Kind, RefName, RepositoryName, check_path};
 pub use refs::{Head, Ref};
 pub use repository::{Authority, Repository, RepositoryRecord};
+pub use revision::{Conventions, DEFAULT_BRANCH, TagObject};
 pub use tree::{Edit, Entry, File, Tree, TreeId};
 
 /// How often a read-then-write is tried while others keep getting in between.
@@ -63,6 +65,7 @@ struct Memory {
     nodes: tree::NodeCache,
     heads: Cache<(RepositoryId, CommitId), Head>,
     names: Cache<RepositoryId, RepositoryName>,
+    conventions: Cache<RepositoryId, Conventions>,
     /// The id that a name had when last read. Only ever a guess, checked by the read that uses it.
     likely_ids: Cache<RepositoryName, RepositoryId>,
     /// Roots seen while their repository's record of purges had that version.
@@ -77,6 +80,7 @@ impl Catalog {
             nodes: Cache::with_weighter(CACHED_ITEMS / 4, NODE_CACHE_BYTES, tree::ByWeight),
             heads: Cache::new(CACHED_ITEMS),
             names: Cache::new(CACHED_ITEMS),
+            conventions: Cache::new(CACHED_ITEMS),
             likely_ids: Cache::new(CACHED_ITEMS),
             file_hashes: Cache::new(CACHED_ITEMS),
             turns: turns::Turns::default(),

@@ -8,7 +8,8 @@ use tessera_metadata::Version;
 use tessera_store::{Purges, RepositoryId};
 
 use crate::{
-    Catalog, CommitId, Error, Head, MAX_ATTEMPTS, RefName, Repository, RepositoryName, Result,
+    Catalog, CommitId, DEFAULT_BRANCH, Error, Head, MAX_ATTEMPTS, RefName, Repository,
+    RepositoryName, Result,
 };
 
 /// A name's record, and what a revision meant at the same instant.
@@ -38,10 +39,12 @@ impl Snapshot {
 }
 
 impl Catalog {
-    /// Reads `name` and `revision`: a commit id, a branch, a tag, or `refs/heads/...` or
-    /// `refs/tags/...`. This takes one call, or two the first time that a node meets the name.
+    /// Reads `name` and `revision`: a commit id, a branch, a tag, `refs/heads/...`, `refs/tags/...`,
+    /// or [`DEFAULT_BRANCH`]. This takes one call, or two the first time that a node meets the
+    /// name. The revisions of `revision.rs` take more.
     pub async fn locate(&self, name: &RepositoryName, revision: &str) -> Result<Option<Located>> {
-        let (commit, [first, second]) = meanings(revision);
+        let (commit, [mut first, mut second]) = meanings(revision);
+        let mut means_default = revision == DEFAULT_BRANCH;
         let name_key = self.name_key(name);
         let mut guess = self.memory.likely_ids.get(name);
         for _ in 0..MAX_ATTEMPTS {
@@ -55,7 +58,8 @@ impl Catalog {
                 continue;
             };
             let keys = (&name_key, &first.key(id), &second.key(id), &id.key::<Purges>());
-            let (record, first, second, purges) = self.metadata.get_together(keys).await?;
+            let (record, first_found, second_found, purges) =
+                self.metadata.get_together(keys).await?;
             let Some(repository) = record.map(|record| Repository::read(name, record)) else {
                 return Ok(None);
             };
@@ -63,13 +67,40 @@ impl Catalog {
                 guess = Some(self.remember(&repository));
                 continue;
             }
+            if repository.deleted {
+                return Ok(Some(Located { repository, snapshot: None }));
+            }
+            if means_default {
+                let default = self.conventions_of(&repository).await?.default_branch();
+                if default != first {
+                    (first, second) = (default.clone(), default);
+                    continue;
+                }
+            }
             let pinned = match commit {
-                Some(commit) if !repository.deleted => self.head_by_id(id, commit).await?,
-                _ => None,
+                Some(commit) => self.head_by_id(id, commit).await?,
+                None => None,
             };
-            let named = [first, second].into_iter().find_map(|found| found?.value.0);
+            let named = [first_found, second_found].map(|found| found?.value.0);
+            let head = match (pinned, named) {
+                (None, [Some(branch), Some(tag)]) if branch != tag => {
+                    Some(if self.conventions_of(&repository).await?.tags_first {
+                        tag
+                    } else {
+                        branch
+                    })
+                }
+                (None, [None, None]) if revision == "HEAD" && !means_default => {
+                    means_default = true;
+                    continue;
+                }
+                (None, [None, None]) => match self.commit_by_digits(id, revision).await? {
+                    Some(commit) => self.head_by_id(id, commit).await?,
+                    None => None,
+                },
+                (pinned, [first, second]) => pinned.or(first).or(second),
+            };
             let purges = purges.map(|purges| purges.version);
-            let head = pinned.or(named).filter(|_| !repository.deleted);
             let snapshot = head.map(|head| Snapshot { repository: id, head, purges });
             return Ok(Some(Located { repository, snapshot }));
         }
@@ -126,7 +157,9 @@ impl RefName {
 fn meanings(revision: &str) -> (Option<CommitId>, [RefName; 2]) {
     let branch = |name: &str| RefName::Branch(name.to_owned());
     let tag = |name: &str| RefName::Tag(name.to_owned());
-    if let Some(name) = revision.strip_prefix("refs/heads/") {
+    if revision == DEFAULT_BRANCH {
+        (None, [RefName::main(), RefName::main()])
+    } else if let Some(name) = revision.strip_prefix("refs/heads/") {
         (None, [branch(name), branch(name)])
     } else if let Some(name) = revision.strip_prefix("refs/tags/") {
         (None, [tag(name), tag(name)])

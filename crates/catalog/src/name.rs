@@ -105,7 +105,8 @@ impl FromStr for RepositoryName {
     }
 }
 
-/// A branch or a tag. Where both have one name, a revision means the branch.
+/// A branch or a tag. Where both have one name, a revision means the branch, unless the
+/// repository's [`Conventions`](crate::Conventions) say otherwise.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RefName {
     /// Moves with each commit.
@@ -115,7 +116,7 @@ pub enum RefName {
 }
 
 impl RefName {
-    /// The branch that every repository has.
+    /// The default branch of every repository that is made here.
     pub fn main() -> Self {
         Self::Branch("main".to_owned())
     }

@@ -61,12 +61,6 @@ impl Catalog {
         Ok(live.try_collect().await?)
     }
 
-    /// Where `main` stands in each of these repositories.
-    pub async fn main_heads(&self, repositories: &[RepositoryId]) -> Result<Vec<Option<Head>>> {
-        let keys: Vec<_> = repositories.iter().map(|id| RefName::main().key(*id)).collect();
-        Ok(self.metadata.get_many(&keys).await?.into_iter().map(|found| found?.value.0).collect())
-    }
-
     /// Makes a new branch or tag.
     pub async fn create_ref(
         &self,
@@ -80,7 +74,7 @@ impl Catalog {
 
     /// Deletes a branch or tag. Its commits stay, and can still be read by their ids.
     pub async fn delete_ref(&self, repository: &Repository, name: &RefName) -> Result<()> {
-        if *name == RefName::main() {
+        if *name == self.conventions(repository.id).await?.default_branch() {
             return Err(Error::MainBranch);
         }
         if !name.fits_a_key() {

@@ -184,6 +184,7 @@ impl Catalog {
                 message: String::new(),
                 authors: vec![author.to_owned()],
                 date: created_at,
+                merge: None,
             };
             let head = first.put(&mut transaction, id, CommitId::random());
             RefName::main().put(&mut transaction, id, Some(head));

@@ -29,12 +29,14 @@ pub(crate) struct Error {
     commit: Option<CommitId>,
     /// The repository that is in the way. Clients read it even from a refusal.
     url: Option<String>,
+    /// The size of a file that was asked for with another.
+    pub(crate) true_size: Option<u64>,
 }
 
 impl Error {
     pub(crate) fn new(status: StatusCode, message: impl ToString) -> Self {
         let message = message.to_string().chars().take(MAX_MESSAGE_CHARACTERS).collect();
-        Self { status, message, code: None, commit: None, url: None }
+        Self { status, message, code: None, commit: None, url: None, true_size: None }
     }
 
     pub(crate) fn invalid(message: impl ToString) -> Self {
@@ -81,6 +83,7 @@ impl From<HubError> for Error {
             HubError::HiddenFromAnonymous(_) => {
                 (reply.status, reply.code) = (StatusCode::UNAUTHORIZED, Some("RepoNotFound"));
             }
+            HubError::WrongObjectSize { stored, .. } => reply.true_size = Some(stored),
             HubError::TokenNeeded => reply.status = StatusCode::UNAUTHORIZED,
             HubError::TooLarge { .. } => reply.status = StatusCode::PAYLOAD_TOO_LARGE,
             HubError::EntryNotFound { commit, .. } => {
@@ -125,7 +128,7 @@ struct Body<'a> {
 
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
-        let Self { status, message, code, commit, url } = self;
+        let Self { status, message, code, commit, url, .. } = self;
         if status.is_server_error() {
             tracing::warn!(%status, message, "a request failed");
         }

@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::de::DeserializeOwned;
-use tessera_hub::{Caller, Kind, RepositoryName};
+use tessera_hub::{Caller, DEFAULT_BRANCH, Kind, RepositoryName};
 
 use crate::Shared;
 use crate::error::{Error, Result};
@@ -53,7 +53,7 @@ impl FromRequestParts<Shared> for Asking {
 /// so a revision may hold `%2F`.
 pub(crate) struct Target {
     pub(crate) name: RepositoryName,
-    /// The route's `{revision}`, or `main`.
+    /// The route's `{revision}`, or else the default branch.
     pub(crate) revision: String,
     /// The route's `{*path}`, or nothing.
     pub(crate) path: String,
@@ -72,7 +72,7 @@ impl FromRequestParts<Shared> for Target {
         let name = name.strip_suffix(".git").unwrap_or(name);
         Ok(Self {
             name: RepositoryName::new(kind, part("owner").unwrap_or_default(), name)?,
-            revision: part("revision").unwrap_or("main").to_owned(),
+            revision: part("revision").unwrap_or(DEFAULT_BRANCH).to_owned(),
             path: part("path").unwrap_or_default().to_owned(),
         })
     }

@@ -12,6 +12,9 @@ use crate::{ContentTicket, Error, Hub, Result, hold};
 
 impl Hub {
     /// The bytes of a ticket's file in `range`, which must lie within it.
+    ///
+    /// A pointer that came from the legacy hub may have a wrong size, and then so has its ticket.
+    /// [`Error::WrongObjectSize`] gives the size with which to ask again.
     pub async fn read(
         &self,
         ticket: &ContentTicket,
@@ -19,6 +22,10 @@ impl Hub {
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
         let root = match self.standing(ticket.repository, ticket.sha256).await? {
             Standing::Rooted(root) if root.size == ticket.size => root,
+            Standing::Rooted(root) => {
+                let (sha256, stored, claimed) = (ticket.sha256, root.size, ticket.size);
+                return Err(Error::WrongObjectSize { sha256, stored, claimed });
+            }
             Standing::Rootless { failed_hash } => {
                 return Box::pin(self.read_rootless(ticket, range, failed_hash)).await;
             }

@@ -85,9 +85,9 @@ impl Error {
         }
     }
 
-    /// Whether it says that `revision` is a `main` that has no commit yet, as on some legacy hubs.
+    /// Whether it says that `revision` is a default branch that has no commit yet, as on some legacy hubs.
     pub(crate) fn is_unborn(&self, revision: &str) -> bool {
-        revision == "main"
+        matches!(revision, "main" | tessera_catalog::DEFAULT_BRANCH)
             && match self {
                 Self::Legacy(error) => error.absent() == Some(tessera_legacy::Absent::Revision),
                 error => matches!(error, Self::Catalog(CatalogError::RevisionNotFound(_))),

@@ -3,7 +3,9 @@
 use std::future::ready;
 
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Commit, CommitId, Error as CatalogError, RefName, RepositoryName, Snapshot};
+use tessera_catalog::{
+    Commit, CommitId, Error as CatalogError, HistoryCursor, RefName, RepositoryName, Snapshot,
+};
 use tessera_legacy::Write;
 
 use crate::forwarded::{Side, There};
@@ -16,10 +18,7 @@ impl Hub {
         caller: &Caller,
         name: &RepositoryName,
     ) -> Result<Vec<(RefName, CommitId)>> {
-        let here = |repository| async move {
-            let refs = self.catalog.refs(repository).await?;
-            Ok(refs.into_iter().map(|(name, head)| (name, head.commit)).collect())
-        };
+        let here = |repository| async move { Ok(self.catalog.listed_refs(repository).await?) };
         self.read_repository(caller, name, There::refs, here).await
     }
 
@@ -65,7 +64,7 @@ impl Hub {
         hold(|| self.catalog.delete_ref(&repository, old)).await
     }
 
-    /// Commits from `revision` backwards. A cursor is the id of the next commit to show, so pages
+    /// Commits from `revision` backwards. A cursor is a place in the history of one commit, so pages
     /// neither skip nor repeat while the branch moves.
     pub async fn history(
         &self,
@@ -75,19 +74,25 @@ impl Hub {
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<Page<LogEntry>> {
-        if cursor.is_some_and(|cursor| cursor.parse::<CommitId>().is_err()) {
-            return Err(CatalogError::InvalidCursor.into());
-        }
-        let revision = cursor.unwrap_or(revision);
-        let there = |there| There::history(there, revision, limit);
-        let here = |_, snapshot| self.history_here(snapshot, limit);
+        let cursor = cursor.map(str::parse::<HistoryCursor>).transpose()?;
+        let pinned = cursor.map(|cursor| cursor.commit.to_string());
+        let revision = pinned.as_deref().unwrap_or(revision);
+        let skip = cursor.map_or(0, |cursor| cursor.skip);
+        let there = |there| There::history(there, revision, skip, limit);
+        let here = |_, snapshot| self.history_here(snapshot, cursor, limit);
         self.read_at(caller, (name, revision), Access::Read, there, here).await
     }
 
-    async fn history_here(&self, snapshot: Snapshot, limit: usize) -> Result<Page<LogEntry>> {
-        let commits =
-            self.catalog.history(snapshot.repository, snapshot.head.commit, limit).await?;
-        let next = commits.last().and_then(|(_, oldest)| oldest.parent).map(|id| id.to_string());
+    async fn history_here(
+        &self,
+        snapshot: Snapshot,
+        cursor: Option<HistoryCursor>,
+        limit: usize,
+    ) -> Result<Page<LogEntry>> {
+        let commit = snapshot.head.commit;
+        let from = cursor.map_or(commit.into(), |cursor| HistoryCursor { commit, ..cursor });
+        let (commits, next) = self.catalog.history(snapshot.repository, from, limit).await?;
+        let next = next.map(|next| next.to_string());
         let entry = |(id, Commit { title, message, authors, date, .. })| LogEntry {
             id,
             title,

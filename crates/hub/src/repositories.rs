@@ -121,7 +121,7 @@ impl Hub {
         let next = shown.last().filter(|_| more).map(|last| last.name.owner_and_name());
 
         let ids: Vec<_> = shown.iter().map(|repository| repository.id).collect();
-        let heads = self.catalog.main_heads(&ids).await?;
+        let heads = self.catalog.default_heads(&ids).await?;
         let mut items = Vec::new();
         for (repository, head) in shown.iter().zip(heads) {
             if head.is_some() || self.catalog.find(repository.id).await?.is_some() {

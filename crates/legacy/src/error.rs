@@ -26,6 +26,14 @@ pub enum Error {
     /// The hub does not accept the operator's token. Nothing changed.
     #[error("the legacy hub rejects the operator's token: correct TESSERA_LEGACY_TOKEN")]
     OperatorRejected,
+    /// The reply that carries a large file gives another size than the caller expected.
+    #[error("the legacy hub's copy of the file has {actual} bytes, not {expected}")]
+    WrongSize {
+        /// The size that a pointer or a listing gave.
+        expected: u64,
+        /// The size of the bytes.
+        actual: u64,
+    },
 }
 
 /// The hub's own account of why it said no.
@@ -66,7 +74,7 @@ impl Error {
     pub fn status(&self) -> Option<u16> {
         match self {
             Self::Refused(refusal) => Some(refusal.status),
-            Self::NotSent { .. } | Self::Unknown { .. } | Self::OperatorRejected => None,
+            _ => None,
         }
     }
 
@@ -74,7 +82,7 @@ impl Error {
     pub fn absent(&self) -> Option<Absent> {
         match self {
             Self::Refused(refusal) => refusal.absent,
-            Self::NotSent { .. } | Self::Unknown { .. } | Self::OperatorRejected => None,
+            _ => None,
         }
     }
 
@@ -85,6 +93,7 @@ impl Error {
             (_, Some(401 | 403)) => ErrorKind::Denied,
             (_, Some(409 | 412)) => ErrorKind::Conflict,
             (_, Some(_)) => ErrorKind::Invalid,
+            (_, None) if matches!(self, Self::WrongSize { .. }) => ErrorKind::Corrupt,
             (_, None) => ErrorKind::Retry,
         }
     }

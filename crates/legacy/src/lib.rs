@@ -7,6 +7,7 @@ mod error;
 mod http;
 mod model;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use async_trait::async_trait;
@@ -19,8 +20,8 @@ use tessera_chunking::Sha256;
 pub use error::{Absent, Error, Refusal, Result};
 pub use http::{Deadlines, HttpHub, SetupError};
 pub use model::{
-    Change, Commit, Content, Credential, Cursor, Entry, File, Identity, Listed, NewCommit, Object,
-    OtherRefs, Page, Probe, Repository, Resolved, Snapshot, StoredObject, Write,
+    Change, Commit, Content, Credential, Cursor, Entry, File, Folder, Identity, Listed, NewCommit,
+    Object, OtherRefs, Page, Probe, Repository, Resolved, StoredObject, Write,
 };
 
 /// The bytes of a file, on their way in or out.
@@ -31,6 +32,15 @@ pub type Body = BoxStream<'static, Result<Bytes>>;
 /// A read sees every write that was acknowledged before it began, and is repeated through passing
 /// faults. A write is sent once, and its [`Error`] says what is known of the outcome. Calls that
 /// take no [`Credential`] are the operator's. No bytes are checked against their hash here.
+///
+/// Some of the hub's answers cannot be relied on, and so no call passes them on:
+/// - The `siblings` of a repository are cut short when there are many. Files are listed only by
+///   [`Self::tree`], which is paged and takes a commit id.
+/// - The length of a redirect is not the length of a file. An inline file's size comes from the
+///   reply that carries its bytes, and a download fails if its reply states an unexpected size.
+///
+/// A name that the hub redirects to another, because it is an old name or is in the wrong case, is
+/// [`Absent::Repository`] to every call but [`Self::moved_to`]. So a repository has only one name.
 #[async_trait]
 pub trait LegacyHub: Send + Sync + 'static {
     /// Whose token this is, or `None` if the hub rejects it.
@@ -62,15 +72,22 @@ pub trait LegacyHub: Send + Sync + 'static {
     /// Which incarnation has this name now.
     async fn repository(&self, repository: &RepositoryName) -> Result<Repository>;
 
-    /// Every file of one revision, as of one instant.
-    async fn snapshot(
+    /// The repository that the hub serves for this name, if its own name is another.
+    async fn moved_to(&self, _old: &RepositoryName) -> Result<Option<Repository>> {
+        Ok(None)
+    }
+
+    /// The incarnation, with the commit that a revision means in it. The empty revision means the
+    /// default branch.
+    async fn revision(
         &self,
         credential: &Credential,
         repository: &RepositoryName,
         revision: &str,
-    ) -> Result<Snapshot>;
+    ) -> Result<Repository>;
 
-    /// Every branch and tag.
+    /// Every branch and tag. The id of an annotated tag may be that of the tag's own git object,
+    /// which the hub accepts as a revision.
     async fn refs(
         &self,
         credential: &Credential,
@@ -80,7 +97,8 @@ pub trait LegacyHub: Send + Sync + 'static {
     /// Every ref that is neither a branch nor a tag.
     async fn other_refs(&self, repository: &RepositoryName) -> Result<OtherRefs>;
 
-    /// One page of history, newest first. Pages agree with each other only for a commit id.
+    /// One page of history: a commit and then all its ancestors, in the order of `git log`. Pages
+    /// agree with each other only for a commit id.
     async fn commits(
         &self,
         credential: &Credential,
@@ -89,11 +107,31 @@ pub trait LegacyHub: Send + Sync + 'static {
         cursor: Option<Cursor>,
     ) -> Result<Page<Commit>>;
 
-    /// One page of a commit's whole tree.
+    /// A page of the same history that starts after its first `skip` commits. `limit` is a wish.
+    async fn commits_from(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        revision: &str,
+        mut skip: usize,
+        _limit: usize,
+    ) -> Result<Page<Commit>> {
+        let mut page = self.commits(credential, repository, revision, None).await?;
+        while skip >= page.items.len() && page.next.is_some() {
+            skip -= page.items.len();
+            page = self.commits(credential, repository, revision, page.next).await?;
+        }
+        page.items.drain(..skip.min(page.items.len()));
+        Ok(page)
+    }
+
+    /// One page of what a folder holds at a commit.
     async fn tree(
         &self,
+        credential: &Credential,
         repository: &RepositoryName,
         commit: CommitId,
+        folder: Folder<'_>,
         cursor: Option<Cursor>,
     ) -> Result<Page<Entry>>;
 
@@ -140,7 +178,8 @@ pub trait LegacyHub: Send + Sync + 'static {
         files: &[Sha256],
     ) -> Result<Vec<Option<u64>>>;
 
-    /// A range of a large file. The stream ends early only with an error.
+    /// A range of a large file. The stream ends early only with an error. If the file's size is
+    /// not the one given, it fails with [`Error::WrongSize`] before the first byte.
     fn download(&self, repository: &RepositoryName, object: Object, range: Range<u64>) -> Body;
 
     /// Stores a large file. `body` is left unread if the repository has it already.
@@ -172,4 +211,35 @@ where
         }
     });
     pages.try_flatten().boxed()
+}
+
+/// Every file of a commit, sorted by path.
+pub async fn all_files(
+    hub: &dyn LegacyHub,
+    credential: &Credential,
+    repository: &RepositoryName,
+    commit: CommitId,
+) -> Result<Vec<(String, File)>> {
+    let entries = all_pages(|at| hub.tree(credential, repository, commit, Folder::EVERYTHING, at));
+    let entries: Vec<Entry> = entries.try_collect().await?;
+    let files = entries.into_iter().filter_map(|entry| Some((entry.path, entry.file?)));
+    Ok(files.collect::<BTreeMap<_, _>>().into_iter().collect())
+}
+
+/// A commit's history after its first `skip` commits, fetched in pages of about `page_items`.
+pub fn all_commits<'a>(
+    hub: &'a dyn LegacyHub,
+    credential: &'a Credential,
+    repository: &'a RepositoryName,
+    commit: CommitId,
+    skip: usize,
+    page_items: usize,
+) -> BoxStream<'a, Result<Commit>> {
+    all_pages(move |cursor| async move {
+        let revision = commit.to_string();
+        match cursor {
+            None => hub.commits_from(credential, repository, &revision, skip, page_items).await,
+            cursor => hub.commits(credential, repository, &revision, cursor).await,
+        }
+    })
 }

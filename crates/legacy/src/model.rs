@@ -61,7 +61,7 @@ pub struct Repository {
     pub private: bool,
     /// Whether a user must be approved, or accept terms, before reading its files.
     pub gated: bool,
-    /// The commit of `main`, or of the revision that was asked for.
+    /// The commit of its default branch, or of the revision that was asked for.
     pub commit: Option<CommitId>,
     /// When it was made.
     pub created: Timestamp,
@@ -87,13 +87,18 @@ pub struct OtherRefs {
     pub converts: Vec<String>,
 }
 
-/// A repository, with all the files of one revision.
-#[derive(Clone, Debug)]
-pub struct Snapshot {
-    /// The incarnation that was read.
-    pub repository: Repository,
-    /// Sorted by path.
-    pub files: Vec<(String, File)>,
+/// The part of a tree to list.
+#[derive(Clone, Copy, Debug)]
+pub struct Folder<'a> {
+    /// Its path, with no `/` at either end. The top folder's is empty.
+    pub path: &'a str,
+    /// Whether to list everything beneath it, and not only what it holds directly.
+    pub recursive: bool,
+}
+
+impl Folder<'_> {
+    /// The whole tree.
+    pub const EVERYTHING: Self = Self { path: "", recursive: true };
 }
 
 /// A large file, which the hub keeps under its hash.
@@ -121,10 +126,18 @@ pub struct StoredObject {
 pub struct File {
     /// Git's id for the content, or for the pointer of a large file.
     pub blob: BlobId,
-    /// The content's length in bytes.
+    /// The content's length in bytes. For a large file this is what its pointer says, which may be
+    /// wrong.
     pub size: u64,
     /// `None` for an inline file, whose SHA-256 the hub does not list.
     pub sha256: Option<Sha256>,
+}
+
+/// How the hub would list a file that has been imported.
+impl From<tessera_catalog::File> for File {
+    fn from(file: tessera_catalog::File) -> Self {
+        Self { blob: file.blob, size: file.size, sha256: file.lfs.then_some(file.sha256) }
+    }
 }
 
 /// A line of a tree's listing.
@@ -136,7 +149,8 @@ pub struct Entry {
     pub file: Option<File>,
 }
 
-/// A commit. History is linear, so its parent is the next in any listing.
+/// A commit. The hub does not say what its parents are, and after a merge the next commit in a
+/// listing need not be one of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Commit {
     /// Unique only within its repository.

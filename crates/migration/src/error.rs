@@ -26,6 +26,10 @@ pub enum Error {
     LeaseLost,
     #[error("the legacy hub's history of {0} contradicts itself")]
     BrokenHistory(tessera_catalog::CommitId),
+    #[error(
+        "merge {0} interleaves too many commits for its history to be stored: on the legacy hub, rebase what it merged"
+    )]
+    MergeTooLarge(tessera_catalog::CommitId),
     #[error("the migration has not started: run `tessera migrate start`")]
     NotStarted,
     #[error("the migration is paused: run `tessera migrate resume`")]
@@ -53,7 +57,9 @@ impl Error {
             Self::CrossedTheSwitch | Self::Overtaken | Self::LeaseLost | Self::Contended => {
                 ErrorKind::Retry
             }
-            Self::BadFiles(_) | Self::BrokenHistory(_) => ErrorKind::Corrupt,
+            Self::BadFiles(_) | Self::BrokenHistory(_) | Self::MergeTooLarge(_) => {
+                ErrorKind::Corrupt
+            }
             Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
             Self::Blocked(_) => ErrorKind::Conflict,
             Self::BadWaiver(_) => ErrorKind::Invalid,

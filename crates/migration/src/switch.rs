@@ -8,7 +8,7 @@ use tessera_legacy::Credential;
 use tessera_runtime::fault;
 
 use crate::authority::{Seal, is_legacy, is_sealed};
-use crate::import::{Import, Occasion};
+use crate::import::{Import, Occasion, keep_conventions};
 use crate::progress::Progress;
 use crate::unsupported::unsupported;
 use crate::{Error, Goal, Migration, Result};
@@ -159,6 +159,7 @@ impl Migration {
         if self.has_strands(sealed.id).await? {
             return Ok(Left::Copying);
         }
+        keep_conventions(self, sealed, &there, &heads).await?;
         self.write_refs(sealed, heads).await?;
         fault::gate("worker-before-switch").await;
         self.take_authority(seal, there.private || there.gated).await?;

@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tessera_catalog::{CommitId, Kind, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_legacy::{Credential, Deadlines, HttpHub, LegacyHub, NewCommit, Object, Result, Write};
+use tessera_legacy::{
+    Credential, Deadlines, Folder, HttpHub, LegacyHub, NewCommit, Object, Result, Write,
+};
 use tokio::runtime::Runtime;
 
 use crate::Target;
@@ -115,10 +117,12 @@ async fn make_call(hub: &HttpHub, call: u8) -> Result<()> {
         0 => drop(hub.whoami("token").await?),
         1 => drop(hub.repositories(Kind::Model, None, None).await?),
         2 => assert_eq!(&hub.repository(name).await?.name, name),
-        3 => assert!(hub.snapshot(who, name, "main").await?.files.is_sorted_by_key(|file| &file.0)),
+        3 => drop(hub.revision(who, name, "main").await?),
         4 => assert!(hub.refs(who, name).await?.is_sorted()),
         5 => drop(hub.commits(who, name, "main", None).await?),
-        6 => drop(hub.tree(name, ID.parse::<CommitId>().unwrap(), None).await?),
+        6 => drop(
+            hub.tree(who, name, ID.parse::<CommitId>().unwrap(), Folder::EVERYTHING, None).await?,
+        ),
         7 => drop(hub.objects(name, None).await?),
         8 => _ = hub.resolve(who, name, "main", "a").await?,
         9 => {

@@ -23,7 +23,7 @@ async fn racing_commits_from_many_nodes_all_land() {
     assert_eq!(world.paths().await.len(), 60);
     let head = world.at("main").await.unwrap().head;
     assert_eq!(
-        world.catalog.history(world.repository.id, head.commit, 100).await.unwrap().len(),
+        world.catalog.history(world.repository.id, head.commit.into(), 100).await.unwrap().0.len(),
         61
     );
 }

@@ -6,7 +6,7 @@ use axum::response::Response;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::RefName;
-use tessera_hub::hold;
+use tessera_hub::{DEFAULT_BRANCH, hold};
 
 use super::json::date;
 use super::paging::Paging;
@@ -60,7 +60,7 @@ pub(super) async fn create_branch(
     target: Target,
     JsonBody(request): JsonBody<NewBranch>,
 ) -> Result<Json<Value>> {
-    let start = request.starting_point.as_deref().unwrap_or("main");
+    let start = request.starting_point.as_deref().unwrap_or(DEFAULT_BRANCH);
     gateway.hub.create_ref(&caller, &target.name, &RefName::Branch(target.revision), start).await?;
     Ok(Json(json!({})))
 }

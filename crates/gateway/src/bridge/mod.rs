@@ -26,7 +26,7 @@ use tessera_hub::{ContentTicket, Hub};
 pub(crate) use self::body::{Source, respond};
 pub(crate) use self::range::{Wanted, content_range, unsatisfiable};
 use crate::Shared;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::request::Path;
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
@@ -43,12 +43,27 @@ async fn content(
 ) -> Result<Response> {
     let hub = &gateway.hub;
     let ticket = hub.content_ticket(&ticket)?;
+    match answer(hub, &ticket, &method, &request).await {
+        // The file's pointer states a wrong size. As on the legacy hub, the true bytes are served.
+        Err(Error { true_size: Some(size), .. }) => {
+            answer(hub, &ContentTicket { size, ..ticket }, &method, &request).await
+        }
+        response => response,
+    }
+}
+
+async fn answer(
+    hub: &Hub,
+    ticket: &ContentTicket,
+    method: &Method,
+    request: &HeaderMap,
+) -> Result<Response> {
     let (size, etag) = (ticket.size, format!("\"{}\"", ticket.etag()));
     let resumes_another_file = request.get(IF_RANGE).is_some_and(|tag| *tag != etag);
-    let wanted = if resumes_another_file { Wanted::Whole } else { Wanted::of(&request, size) };
+    let wanted = if resumes_another_file { Wanted::Whole } else { Wanted::of(request, size) };
     // HEAD must not wait for the object store, but should notice that a file was deleted.
     let read =
-        |range: Range<u64>| hub.read(&ticket, if method == Method::HEAD { 0..0 } else { range });
+        |range: Range<u64>| hub.read(ticket, if method == Method::HEAD { 0..0 } else { range });
 
     let mut response = match wanted {
         Wanted::Whole => respond(StatusCode::OK, size, read(0..size).await?).await?,
@@ -68,10 +83,10 @@ async fn content(
         }
         Wanted::Several(ranges) => {
             drop(read(0..0).await?);
-            several(hub, &ticket, ranges)
+            several(hub, ticket, ranges)
         }
     };
-    describe(&ticket, etag, response.headers_mut());
+    describe(ticket, etag, response.headers_mut());
     Ok(response)
 }
 

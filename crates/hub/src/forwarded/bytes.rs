@@ -4,8 +4,9 @@
 //! and a download that began before the switch ends after it.
 //!
 //! Invariant (exact): a read of a whole file releases its last bytes only once their hash has been
-//! seen to be right. A range has no hash of its own, so a small file is checked whole first. For a
-//! large one that would outlast the client: its range is as good as the legacy hub's, and is refused
+//! seen to be right. A range has no hash of its own, so a small file is checked whole, and
+//! its ranges are cut from those very bytes. For a large one that would outlast the client: its range
+//! is as good as the legacy hub's, and is refused
 //! once that file has been seen to fail its hash.
 
 use std::ops::Range;
@@ -13,9 +14,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::{Sha256, Sha256Hasher};
-use tessera_legacy::Object;
+use tessera_legacy::{self as legacy, Object};
 use tessera_store::{FileId, RepositoryId};
 
 use super::Forwarding;
@@ -23,6 +26,23 @@ use crate::{ContentTicket, Error, Hub, Result, hold};
 
 /// Download clients split no file of this size, so only true readers of ranges pay for the check.
 const SMALL_FILE_BYTES: u64 = 10 << 20;
+
+const CHECKED_BYTES: u64 = 128 << 20;
+
+pub(super) type CheckedFiles = Cache<FileId, Bytes, ByLength>;
+
+pub(super) fn checked_files() -> CheckedFiles {
+    Cache::with_weighter((CHECKED_BYTES / SMALL_FILE_BYTES) as usize, CHECKED_BYTES, ByLength)
+}
+
+#[derive(Clone)]
+pub(super) struct ByLength;
+
+impl Weighter<FileId, Bytes> for ByLength {
+    fn weight(&self, _: &FileId, content: &Bytes) -> u64 {
+        content.len() as u64 + 256
+    }
+}
 
 type Body = BoxStream<'static, Result<Bytes>>;
 
@@ -41,18 +61,18 @@ impl Hub {
         if let (Some(path), Some(commit), Some(blob)) =
             (&ticket.unhashed_path, ticket.commit, ticket.blob)
         {
-            return hold(|| {
-                self.read_inline(
-                    forwarding,
-                    (repository, &name),
-                    (commit, path),
-                    blob,
-                    range.clone(),
-                )
-            })
-            .await;
+            let place = (&name, commit, &**path);
+            return hold(|| self.read_inline(forwarding, ticket, place, blob, range.clone())).await;
         }
         let object = Object { sha256: ticket.sha256, size: ticket.size };
+        if object.size == 0 && object.sha256 != Sha256::of(b"") {
+            // No reply would carry any bytes to correct this size, or to be checked.
+            let (sha256, hub) = (object.sha256, forwarding.migration.legacy());
+            return Err(match hub.sizes(&name, &[sha256]).await?[0] {
+                Some(stored @ 1..) => Error::WrongObjectSize { sha256, stored, claimed: 0 },
+                _ => Error::DamagedOnLegacy(sha256.to_string()),
+            });
+        }
         let is_whole = range == (0..object.size);
         if failed_hash && !is_whole && !range.is_empty() {
             return Err(Error::DamagedOnLegacy(object.sha256.to_string()));
@@ -66,17 +86,40 @@ impl Hub {
             failed_hash,
             left: range,
         };
-        if !is_whole && !range.is_empty() && object.size <= SMALL_FILE_BYTES {
+        // The size that the bytes have is believed if their hash is going to be checked. Otherwise
+        // the file may just as well have been cut short.
+        let is_small = object.size <= SMALL_FILE_BYTES;
+        let explain = |error| match error {
+            Error::Legacy(legacy::Error::WrongSize { actual, .. }) if is_whole || is_small => {
+                forwarding.sizes.remove(&file);
+                Error::WrongObjectSize {
+                    sha256: object.sha256,
+                    stored: actual,
+                    claimed: object.size,
+                }
+            }
+            Error::Legacy(legacy::Error::WrongSize { .. }) => {
+                forwarding.sizes.remove(&file);
+                Error::DamagedOnLegacy(object.sha256.to_string())
+            }
+            error => error,
+        };
+        if !is_whole && !range.is_empty() && is_small {
             let check = async {
-                let mut whole = relay(0..object.size);
-                while whole.next().await?.is_some() {}
-                Ok::<_, Error>(())
+                let (mut whole, mut content) =
+                    (relay(0..object.size), Vec::with_capacity(object.size as usize));
+                while let Some(piece) = whole.next().await? {
+                    content.extend_from_slice(&piece);
+                }
+                Ok(Bytes::from(content))
             };
-            forwarding.checked.get_or_insert_async(&file, check).await?;
+            let content =
+                forwarding.checked.get_or_insert_async(&file, check).await.map_err(explain)?;
+            return cut(ticket, &content, range);
         }
         let mut relay = relay(range);
         // A failure to begin can still be given a status.
-        let first = relay.next().await?;
+        let first = relay.next().await.map_err(explain)?;
         let rest = stream::try_unfold(relay, |mut relay| async move {
             Ok(relay.next().await?.map(|piece| (piece, relay)))
         });
@@ -86,31 +129,32 @@ impl Hub {
     async fn read_inline(
         &self,
         forwarding: &Forwarding,
-        (repository, name): (RepositoryId, &RepositoryName),
-        (commit, path): (CommitId, &str),
+        ticket: &ContentTicket,
+        (name, commit, path): (&RepositoryName, CommitId, &str),
         blob: BlobId,
         range: Range<u64>,
     ) -> Result<Body> {
         if range.is_empty() {
             return Ok(stream::empty().boxed());
         }
+        let repository = ticket.repository;
         if let Some(imported) = self.catalog.commit_by_id(repository, commit).await?
             && let Some(file) = self.catalog.tree(repository, imported.tree).get(path).await?
         {
             let root = self.served_root(repository, file.sha256).await?;
-            let root = root.filter(|root| file.blob == blob && range.end <= root.size);
+            let root = root.filter(|root| file.blob == blob && root.size == ticket.size);
             let root = root.ok_or(Error::ObjectNotFound(file.sha256))?;
             return Ok(self.store.read(&root, range).err_into().boxed());
         }
         let content = forwarding.migration.legacy().read_inline(name, commit, path).await?;
-        if BlobId::of(&content) != blob || range.end > content.len() as u64 {
+        if BlobId::of(&content) != blob {
             return Err(Error::DamagedOnLegacy(path.to_owned()));
         }
         let sha256 = Sha256::of(&content);
         if self.is_purged(repository, sha256).await? {
             return Err(Error::ObjectNotFound(sha256));
         }
-        Ok(stream::iter([Ok(content.slice(range.start as usize..range.end as usize))]).boxed())
+        cut(ticket, &content, range)
     }
 
     /// The size of each of these files, purged or not, if the legacy hub has it for this very
@@ -146,6 +190,15 @@ impl Hub {
     }
 }
 
+/// A range of a file that has been checked against its hash, unless the ticket's size is not its own.
+fn cut(ticket: &ContentTicket, content: &Bytes, range: Range<u64>) -> Result<Body> {
+    let (sha256, stored, claimed) = (ticket.sha256, content.len() as u64, ticket.size);
+    if stored != claimed {
+        return Err(Error::WrongObjectSize { sha256, stored, claimed });
+    }
+    Ok(stream::iter([Ok(content.slice(range.start as usize..range.end as usize))]).boxed())
+}
+
 /// Passes on a download from the legacy hub.
 struct Relay {
     hub: Hub,
@@ -162,6 +215,7 @@ impl Relay {
     async fn next(&mut self) -> Result<Option<Bytes>> {
         let piece = match self.source.try_next().await {
             // The legacy hub may have been turned off by now, in which case the store has the rest.
+            Err(error @ Error::Legacy(legacy::Error::WrongSize { .. })) => return Err(error),
             Err(error @ Error::Legacy(_)) => {
                 let root = self.hub.served_root(self.file.repository, self.file.sha256).await?;
                 let root = root.filter(|root| self.left.end <= root.size).ok_or(error)?;

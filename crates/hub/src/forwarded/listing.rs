@@ -123,7 +123,7 @@ impl Hub {
                 if ours.deleted || ours.authority.legacy_id() != Some(&summary.incarnation) {
                     continue;
                 }
-                let head = self.catalog.main_heads(&[ours.id]).await?.pop().flatten();
+                let head = self.catalog.default_heads(&[ours.id]).await?.pop().flatten();
                 if head.is_none() && self.catalog.find(ours.id).await?.is_none() {
                     continue;
                 }

@@ -11,6 +11,7 @@
 mod bytes;
 mod listing;
 mod reads;
+mod trees;
 mod uploads;
 mod writes;
 
@@ -34,8 +35,9 @@ pub(crate) struct Forwarding {
     pub(crate) migration: Migration,
     /// The sizes of large files that had no root, since a Xet client comes back with only a hash.
     sizes: Arc<Cache<FileId, u64>>,
-    /// The small ones that this node has read whole from the legacy hub, and found sound.
-    checked: Arc<Cache<FileId, ()>>,
+    /// The bytes of small ones that this node has read whole from the legacy hub, and found sound.
+    checked: Arc<bytes::CheckedFiles>,
+    trees: Arc<trees::Trees>,
 }
 
 /// Which side has the answer.
@@ -71,8 +73,13 @@ impl Hub {
         let (store, catalog, accounts) =
             (self.store.clone(), self.catalog.clone(), self.accounts.clone());
         let migration = Migration::new(store, catalog, accounts, legacy, settings);
-        let (sizes, checked) = (Cache::new(CACHED_FILES).into(), Cache::new(CACHED_FILES).into());
-        Self { forwarding: Some(Forwarding { migration, sizes, checked }), ..self }
+        let forwarding = Forwarding {
+            migration,
+            sizes: Cache::new(CACHED_FILES).into(),
+            checked: bytes::checked_files().into(),
+            trees: trees::Trees::new().into(),
+        };
+        Self { forwarding: Some(forwarding), ..self }
     }
 
     /// The migration, if there is a legacy hub.

@@ -2,17 +2,23 @@
 //!
 //! Listings are paged here, with the cursors that the local side uses. Those name a commit, so a
 //! listing that spans a switch goes on where it left off.
+//!
+//! Files are listed in two steps, as the legacy hub has no one route that gives both: the commit
+//! that the revision means, and then that commit's tree, which is cached (`trees.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use tessera_catalog::{BlobId, CommitId, RefName, Repository};
+use tessera_catalog::{BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository};
 use tessera_chunking::{Hash, Sha256};
-use tessera_legacy::{self as legacy, Content, all_pages};
+use tessera_legacy::{self as legacy, Content, Folder, all_commits, all_pages};
 use tessera_store::{FileId, RepositoryId};
 use tokio::time::Instant;
 
 use super::There;
+use super::trees::Listing;
 use crate::served::Sighting;
 use crate::{
     ContentTicket, Error, FileInfo, Hub, Info, Item, LfsFile, LogEntry, Page, Resolved, Result,
@@ -65,21 +71,28 @@ impl There<'_> {
             self.legacy().resolve(&self.credential, &self.repository.name, revision, path).await?;
         self.forwarding.migration.note_round_trip(began.elapsed());
         if let Some(Content::Large(legacy::Object { sha256, size })) = resolved.content {
-            self.forwarding.sizes.insert(FileId { repository, sha256 }, size);
+            // This is a pointer's word, so it does not replace what may have come from the bytes.
+            let file = FileId { repository, sha256 };
+            if !self.forwarding.sizes.contains_key(&file) {
+                self.forwarding.sizes.insert(file, size);
+            }
         }
         Ok(Named { repository: self.repository, resolved })
     }
 
     pub(crate) async fn info(self, revision: &str, with_files: bool) -> Result<Info> {
-        let snapshot =
-            self.legacy().snapshot(&self.credential, &self.repository.name, revision).await?;
-        let files = if with_files { snapshot.files } else { Vec::new() };
+        let theirs = self.revision(revision).await?;
+        let mut files = Vec::new();
+        if with_files && theirs.commit.is_some() {
+            let listing = self.listing(&theirs, Folder::EVERYTHING).await?;
+            files.extend(listing.iter().filter_map(|(path, file)| Some((path.clone(), (*file)?))));
+        }
         let purged = self.purged_among(files.iter().filter_map(|(_, file)| file.sha256)).await?;
         let shown = files
             .into_iter()
             .filter(|(_, file)| file.sha256.is_none_or(|it| !purged.contains(&it)));
         let files = shown.map(|(path, file)| (path, describe(file, None))).collect();
-        Ok(Info { summary: summarise(snapshot.repository), files })
+        Ok(Info { summary: summarise(theirs), files })
     }
 
     /// The entries of `folder` whose sort keys come after `after`.
@@ -90,28 +103,19 @@ impl There<'_> {
         after: &str,
         limit: usize,
     ) -> Result<Page<TreeEntry>> {
-        let snapshot =
-            self.legacy().snapshot(&self.credential, &self.repository.name, revision).await?;
-        let commit = snapshot.repository.commit.ok_or_else(|| no_revision(revision))?;
-        let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
-        // A folder's key ends in `/`, which puts it just before what it holds.
-        let mut entries = BTreeMap::<&str, Option<legacy::File>>::new();
-        for (path, file) in snapshot.files.iter().filter(|(path, _)| path.starts_with(&prefix)) {
-            let ends =
-                path.match_indices('/').map(|(at, _)| at + 1).filter(|end| *end > prefix.len());
-            let keys = ends.map(|end| (&path[..end], None)).chain([(&**path, Some(*file))]);
-            entries.extend(keys.take(if recursive { usize::MAX } else { 1 }));
-        }
-        if entries.is_empty() && after.is_empty() && !folder.is_empty() {
+        let theirs = self.revision(revision).await?;
+        let commit = theirs.commit.ok_or_else(|| no_revision(revision))?;
+        let listing = self.listing(&theirs, Folder { path: folder, recursive }).await?;
+        if listing.is_empty() && after.is_empty() && !folder.is_empty() {
             return Err(Error::EntryNotFound { path: folder.to_owned(), commit });
         }
-        let mut rest = entries.into_iter().filter(|(key, _)| *key > after);
+        let mut rest = listing.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
         let page: Vec<_> = rest.by_ref().take(limit).collect();
         let next =
             page.last().filter(|_| rest.next().is_some()).map(|(key, _)| format!("{commit}:{key}"));
-        let entry = |(key, file): (&str, _)| legacy::Entry {
+        let entry = |(key, file): (&String, &Option<legacy::File>)| legacy::Entry {
             path: key.trim_end_matches('/').to_owned(),
-            file,
+            file: *file,
         };
         let items =
             self.entries(&commit.to_string(), page.into_iter().map(entry).collect()).await?;
@@ -123,11 +127,37 @@ impl There<'_> {
         revision: &str,
         paths: &[String],
     ) -> Result<Vec<TreeEntry>> {
+        let entries = self.paths(revision, paths).await?;
+        if entries.iter().all(|entry| entry.file.is_some()) {
+            return self.entries(revision, entries).await;
+        }
+        // A folder's id is made from its commit's, which this route does not give.
+        let commit = self.revision(revision).await?.commit.ok_or_else(|| no_revision(revision))?;
+        let commit = commit.to_string();
+        let entries = if commit == revision { entries } else { self.paths(&commit, paths).await? };
+        self.entries(&commit, entries).await
+    }
+
+    /// The entries at those of `paths` that exist, in the order of `paths`.
+    async fn paths(&self, revision: &str, paths: &[String]) -> Result<Vec<legacy::Entry>> {
         let paths: Vec<_> =
             paths.iter().map(|path| path.trim_end_matches('/').to_owned()).collect();
-        let entries =
+        let found =
             self.legacy().paths(&self.credential, &self.repository.name, revision, &paths).await?;
-        self.entries(revision, entries).await
+        let found: BTreeMap<_, _> = found.iter().map(|entry| (&entry.path, entry)).collect();
+        Ok(paths.iter().filter_map(|path| found.get(path).copied().cloned()).collect())
+    }
+
+    async fn revision(&self, revision: &str) -> Result<legacy::Repository> {
+        Ok(self.legacy().revision(&self.credential, &self.repository.name, revision).await?)
+    }
+
+    async fn listing(
+        &self,
+        theirs: &legacy::Repository,
+        folder: Folder<'_>,
+    ) -> Result<Arc<Listing>> {
+        self.forwarding.trees.list(self.legacy(), &self.credential, theirs, folder).await
     }
 
     /// The incarnation, and the file at each path unless there is none or it was purged.
@@ -138,7 +168,8 @@ impl There<'_> {
     ) -> Result<(RepositoryId, Vec<Option<FileInfo>>)> {
         let repository = self.repository.id;
         let wanted: Vec<_> = paths.iter().map(|path| (*path).to_owned()).collect();
-        let files = self.paths_info(revision, &wanted).await?.into_iter().filter_map(|entry| {
+        let entries = self.paths(revision, &wanted).await?;
+        let files = self.entries(revision, entries).await?.into_iter().filter_map(|entry| {
             match entry.item {
                 Item::File(file) => Some((entry.path, file)),
                 Item::Folder(_) => None,
@@ -154,21 +185,36 @@ impl There<'_> {
 
     /// The commit that a revision means.
     pub(crate) async fn commit_of(self, revision: &str) -> Result<CommitId> {
-        Ok(self.history(revision, 1).await?.items.first().ok_or_else(|| no_revision(revision))?.id)
+        let commit = match revision {
+            DEFAULT_BRANCH => self.revision(revision).await?.commit,
+            _ => self.history(revision, 0, 1).await?.items.first().map(|newest| newest.id),
+        };
+        commit.ok_or_else(|| no_revision(revision))
     }
 
-    pub(crate) async fn history(self, revision: &str, limit: usize) -> Result<Page<LogEntry>> {
-        let (legacy, name) = (self.legacy(), &self.repository.name);
-        let first = legacy.commits(&self.credential, name, revision, None).await?;
+    /// If `skip` is not zero, `revision` is a commit's id.
+    pub(crate) async fn history(
+        self,
+        revision: &str,
+        skip: u64,
+        limit: usize,
+    ) -> Result<Page<LogEntry>> {
+        let (legacy, credential, name) = (self.legacy(), &self.credential, &self.repository.name);
+        let first =
+            legacy.commits_from(credential, name, revision, skip as usize, limit + 1).await?;
         let mut commits = first.items;
+        let newest = commits.first().filter(|_| skip == 0).map(|newest| newest.id);
+        let commit = newest.or(revision.parse().ok()).ok_or_else(|| no_revision(revision))?;
         if commits.len() <= limit && first.next.is_some() {
             // Later pages go by offset, so they fit the first only if the revision cannot move.
-            let pinned =
-                commits.first().map_or(revision.to_owned(), |newest| newest.id.to_string());
-            let log = all_pages(|cursor| legacy.commits(&self.credential, name, &pinned, cursor));
-            commits = log.take(limit + 1).try_collect().await?;
+            let skip = skip as usize + commits.len();
+            let rest = all_commits(legacy, credential, name, commit, skip, limit + 1);
+            commits.extend(rest.take(limit + 1 - commits.len()).try_collect::<Vec<_>>().await?);
         }
-        let next = commits.get(limit).map(|next| next.id.to_string());
+        // After a merge, the history of the next commit alone may leave out some of what follows.
+        let next = commits.get(limit).map(|next| {
+            HistoryCursor { commit, skip: skip + limit as u64, next: Some(next.id) }.to_string()
+        });
         let entry = |legacy::Commit { id, title, message, authors, date }| LogEntry {
             id,
             title,

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 
-use super::{HttpHub, transport};
+use super::{HttpHub, download, transport};
 use crate::{Absent, Credential, Error, LegacyHub, Object, Refusal, Result, all_pages};
 
 pub(super) const LFS_JSON: &str = "application/vnd.git-lfs+json";
@@ -104,7 +104,7 @@ impl HttpHub {
                 .header(CONTENT_TYPE, LFS_JSON)
                 .body(body.to_string());
             let reply = self.send(credential, request, self.deadlines.silence).await?;
-            transport::json(reply, self.deadlines.silence).await
+            transport::json(transport::succeeded(reply)?, self.deadlines.silence).await
         })
         .await?;
         let result_for = |object: &Object| {
@@ -202,7 +202,7 @@ impl HttpHub {
     async fn probe_size(&self, url: Url) -> Option<u64> {
         let request = self.clients.content.get(url).header(RANGE, "bytes=0-0");
         let reply = transport::send(request, self.deadlines.silence).await.ok()?;
-        transport::header(&reply, "content-range")?.rsplit_once('/')?.1.parse().ok()
+        download::file_size(&reply)
     }
 }
 

@@ -94,6 +94,10 @@ impl Download {
         if fresh {
             self.hub.urls.insert(key, url);
         }
+        let expected = self.object.size;
+        if let Some(actual) = file_size(&reply).filter(|actual| *actual != expected) {
+            return Err(Error::WrongSize { expected, actual });
+        }
         match first_offset(&reply) {
             Some(offset) if offset <= self.wanted.start => Ok((reply, offset)),
             _ => Err(Error::unknown("it sent the wrong range")),
@@ -110,4 +114,16 @@ fn first_offset(reply: &Response) -> Option<u64> {
         }
         _ => None,
     }
+}
+
+/// The size of the whole file, if this reply carries some of its bytes and says.
+pub(super) fn file_size(reply: &Response) -> Option<u64> {
+    let size = match reply.status() {
+        StatusCode::OK => transport::header(reply, "content-length")?,
+        StatusCode::PARTIAL_CONTENT => {
+            transport::header(reply, "content-range")?.rsplit_once('/')?.1
+        }
+        _ => return None,
+    };
+    size.parse().ok()
 }

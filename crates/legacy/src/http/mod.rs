@@ -2,7 +2,10 @@
 
 mod batch;
 mod download;
+mod history;
 mod probe;
+mod redirect;
+mod resolve;
 mod routes;
 mod transport;
 mod upload;
@@ -11,6 +14,7 @@ mod wire;
 use std::sync::Arc;
 use std::time::Duration;
 
+use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use quick_cache::sync::Cache;
 use reqwest::{RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
@@ -23,6 +27,8 @@ pub use transport::Deadlines;
 use crate::{Absent, Credential, Cursor, Error, Page, Result};
 
 const CACHED_URLS: usize = 16_384;
+/// What is escaped within one segment of a URL's path.
+const ESCAPED: &AsciiSet = &CONTROLS.add(b'%').add(b'/').add(b'\\');
 
 /// Why a client could not be made.
 #[derive(Debug, thiserror::Error)]
@@ -58,10 +64,16 @@ impl HttpHub {
         })
     }
 
-    /// Each segment is escaped whole, so a `/` within a revision stays within it.
+    /// Each segment is escaped whole, so a `/` within a revision stays within it. `Url` escapes
+    /// most other characters itself, but would silently drop tabs and line breaks.
     fn url<'a>(&self, segments: impl IntoIterator<Item = &'a str>) -> Url {
+        let mut path = self.base.path().trim_end_matches('/').to_owned();
+        for segment in segments {
+            path.push('/');
+            path.extend(utf8_percent_encode(segment, ESCAPED));
+        }
         let mut url = Url::clone(&self.base);
-        url.path_segments_mut().expect("HTTP URLs have paths").pop_if_empty().extend(segments);
+        url.set_path(&path);
         url
     }
 
@@ -77,11 +89,8 @@ impl HttpHub {
     }
 
     fn file_url(&self, repository: &RepositoryName, revision: &str, path: &str) -> Result<Url> {
-        let route: Vec<_> =
-            ["resolve", segment(revision)?].into_iter().chain(path.split('/')).collect();
-        if route.iter().any(|part| segment(part).is_err()) {
-            return Err(Error::not_found(Absent::Entry, format!("{path:?} not found")));
-        }
+        let mut route = vec!["resolve", segment(revision)?];
+        route.extend(segments_of(path)?);
         Ok(self.web(repository, "", &route))
     }
 
@@ -100,7 +109,7 @@ impl HttpHub {
         silence: Duration,
     ) -> Result<Response> {
         let reply = transport::send(self.sign(credential, request), silence).await;
-        reply.map_err(|error| blame_setting(credential, error))
+        self.unless_moved(reply.map_err(|error| blame_setting(credential, error))?)
     }
 
     /// Reads JSON, and the cursor of the page after it.
@@ -112,6 +121,7 @@ impl HttpHub {
         transport::repeat(self.deadlines, || async {
             let request = request.try_clone().ok_or_else(|| Error::unknown("a bad request"))?;
             let reply = self.send(credential, request, self.deadlines.silence).await?;
+            let reply = transport::succeeded(reply)?;
             // The hub may name itself by the hostname that gateways have taken over, so only the
             // path and query of a link are kept.
             let next = transport::next_link(&reply).map(|link| reply.url().join(link));
@@ -146,13 +156,17 @@ impl HttpHub {
 }
 
 /// Refuses a revision that would vanish from a URL, and so turn one route into another.
-///
-/// URLs lose their tabs and line breaks first, so `.<tab>.` climbs just as `..` does.
 fn segment(revision: &str) -> Result<&str> {
-    if matches!(revision, "" | "." | "..") || revision.contains(['\t', '\n', '\r']) {
+    if matches!(revision, "" | "." | "..") {
         return Err(Error::not_found(Absent::Revision, format!("revision {revision:?} not found")));
     }
     Ok(revision)
+}
+
+/// The same for each part of a path.
+fn segments_of(path: &str) -> Result<Vec<&str>> {
+    let segments = path.split('/').map(segment).collect::<Result<_>>();
+    segments.map_err(|_| Error::not_found(Absent::Entry, format!("{path:?} not found")))
 }
 
 /// To a bad token the hub says that private repositories do not exist. That must not be believed.

@@ -5,23 +5,22 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use reqwest::header::{ACCEPT_ENCODING, CONTENT_TYPE, LOCATION};
-use reqwest::{RequestBuilder, Url};
+use reqwest::RequestBuilder;
+use reqwest::header::CONTENT_TYPE;
 use serde_json::json;
 use tessera_catalog::{CommitId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 
-use super::transport::{self, header};
-use super::{HttpHub, blame_setting, download, segment, wire};
+use super::{HttpHub, download, segment, segments_of, transport, wire};
 use crate::{
-    Absent, Body, Commit, Content, Credential, Cursor, Entry, Error, Identity, LegacyHub, Listed,
-    Object, OtherRefs, Page, Probe, Repository, Resolved, Result, Snapshot, StoredObject, Write,
+    Body, Commit, Credential, Cursor, Entry, Folder, Identity, LegacyHub, Listed, Object,
+    OtherRefs, Page, Probe, Repository, Resolved, Result, StoredObject, Write,
 };
 
 /// The page size that we wish for.
 const PAGE_ITEMS: &str = "1000";
 /// Most who list history want only its newest few commits.
-const COMMIT_PAGE_ITEMS: &str = "100";
+const COMMIT_PAGE_ITEMS: usize = 100;
 /// A client gives its HEAD 10 s, so a first attempt that hangs must leave time for a second.
 const FIRST_RESOLVE_SILENCE: Duration = Duration::from_secs(3);
 
@@ -78,15 +77,21 @@ impl LegacyHub for HttpHub {
         self.get::<wire::Repository>(&Credential::Operator, url).await?.named(repository)
     }
 
-    async fn snapshot(
+    async fn moved_to(&self, old: &RepositoryName) -> Result<Option<Repository>> {
+        self.follow_moves(old).await
+    }
+
+    async fn revision(
         &self,
         credential: &Credential,
         repository: &RepositoryName,
         revision: &str,
-    ) -> Result<Snapshot> {
-        let mut url = self.api(repository, &["revision", segment(revision)?]);
-        url.set_query(Some("blobs=true"));
-        self.get::<wire::Snapshot>(credential, url).await?.of(repository)
+    ) -> Result<Repository> {
+        let url = match revision {
+            "" => self.api(repository, &[]),
+            _ => self.api(repository, &["revision", segment(revision)?]),
+        };
+        self.get::<wire::Repository>(credential, url).await?.named(repository)
     }
 
     async fn refs(
@@ -110,20 +115,37 @@ impl LegacyHub for HttpHub {
         revision: &str,
         cursor: Option<Cursor>,
     ) -> Result<Page<Commit>> {
-        let url = self.api(repository, &["commits", segment(revision)?]);
-        let first = (url, &[("limit", COMMIT_PAGE_ITEMS)][..]);
-        self.page(credential, first, cursor, |commit: wire::Commit| commit.try_into()).await
+        self.commit_page(credential, repository, revision, COMMIT_PAGE_ITEMS, cursor).await
+    }
+
+    async fn commits_from(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        revision: &str,
+        skip: usize,
+        limit: usize,
+    ) -> Result<Page<Commit>> {
+        self.seek_in_history(credential, repository, revision, skip, limit).await
     }
 
     async fn tree(
         &self,
+        credential: &Credential,
         repository: &RepositoryName,
         commit: CommitId,
+        folder: Folder<'_>,
         cursor: Option<Cursor>,
     ) -> Result<Page<Entry>> {
-        let url = self.api(repository, &["tree", &commit.to_string()]);
-        let first = (url, &[("recursive", "true"), ("limit", PAGE_ITEMS)][..]);
-        self.page(&Credential::Operator, first, cursor, |entry: wire::Entry| entry.try_into()).await
+        let commit = commit.to_string();
+        let mut route = vec!["tree", &commit];
+        if !folder.path.is_empty() {
+            route.extend(segments_of(folder.path)?);
+        }
+        let mut query = vec![("limit", PAGE_ITEMS)];
+        query.extend(folder.recursive.then_some(("recursive", "true")));
+        let first = (self.api(repository, &route), &query[..]);
+        self.page(credential, first, cursor, |entry: wire::Entry| entry.try_into()).await
     }
 
     async fn paths(
@@ -228,40 +250,6 @@ impl HttpHub {
             .collect();
         let first = (self.url(["api", kind.plural()]), &query[..]);
         self.page(credential, first, cursor, |it: wire::Repository| it.listed(kind)).await
-    }
-
-    async fn resolve_once(
-        &self,
-        credential: &Credential,
-        repository: &RepositoryName,
-        url: Url,
-        silence: Duration,
-    ) -> Result<Resolved> {
-        let request = self.clients.reads.head(url).header(ACCEPT_ENCODING, "identity");
-        let reply = transport::exchange(self.sign(credential, request), silence).await?;
-        let commit = header(&reply, "x-repo-commit").map(wire::parse).transpose()?;
-        let reply = match (transport::accept(reply, silence).await, commit) {
-            (Err(error), Some(commit)) if error.absent() == Some(Absent::Entry) => {
-                return Ok(Resolved { commit, content: None });
-            }
-            (reply, _) => reply.map_err(|error| blame_setting(credential, error))?,
-        };
-        let either = |linked, plain| header(&reply, linked).or(header(&reply, plain)).unwrap_or("");
-        let etag = either("x-linked-etag", "etag").trim_start_matches("W/").trim_matches('"');
-        let size = wire::parse(either("x-linked-size", "content-length"))?;
-        let content = match etag.parse() {
-            Ok(sha256) => {
-                if let Some(url) =
-                    header(&reply, LOCATION.as_str()).and_then(|url| url.parse().ok())
-                {
-                    self.urls.insert((repository.clone(), sha256), url);
-                }
-                Content::Large(Object { sha256, size })
-            }
-            Err(_) => Content::Inline { blob: wire::parse(etag)?, size },
-        };
-        let commit = commit.ok_or_else(|| Error::unknown("it named no commit"))?;
-        Ok(Resolved { commit, content: Some(content) })
     }
 
     fn write_request(&self, repository: &RepositoryName, write: &Write) -> Result<RequestBuilder> {

@@ -42,7 +42,7 @@ impl Default for Deadlines {
 /// Three pools, because their needs differ.
 #[derive(Clone, Debug)]
 pub(super) struct Clients {
-    /// For reads of the API. A redirect is an answer there, and is not followed.
+    /// For reads of the API. What a redirect means there is decided in `redirect.rs`.
     pub(super) reads: Client,
     /// For the bytes of files, which may lie behind redirects.
     pub(super) content: Client,
@@ -88,7 +88,8 @@ impl Attempts {
     /// Waits until the next attempt is due, or returns `error` if there should be none.
     pub(super) async fn after(&mut self, error: Error) -> Result<()> {
         let failing_since = *self.failing_since.get_or_insert_with(Instant::now);
-        let settled = matches!(error, Error::Refused(_) | Error::OperatorRejected);
+        let settled =
+            matches!(error, Error::Refused(_) | Error::OperatorRejected | Error::WrongSize { .. });
         if settled || failing_since.elapsed() >= self.allowed {
             return Err(error);
         }

@@ -34,6 +34,7 @@ impl From<Whoami> for model::Identity {
     }
 }
 
+/// Its `siblings` are deliberately not read: the hub cuts that list short, and does not say so.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(super) struct Repository {
@@ -75,37 +76,10 @@ impl Repository {
 }
 
 #[derive(Deserialize)]
-pub(super) struct Snapshot {
-    #[serde(flatten)]
-    repository: Repository,
-    siblings: Vec<Sibling>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Sibling {
-    rfilename: String,
-    blob_id: String,
-    size: u64,
-    lfs: Option<Lfs>,
-}
-
-#[derive(Deserialize)]
 pub(super) struct Lfs {
     sha256: Option<Sha256>,
     oid: Option<Sha256>,
     size: u64,
-}
-
-impl Snapshot {
-    pub(super) fn of(self, asked: &RepositoryName) -> Result<model::Snapshot> {
-        let entry = |sibling: Sibling| {
-            Ok((sibling.rfilename, file(&sibling.blob_id, sibling.size, sibling.lfs)?))
-        };
-        let mut files: Vec<_> = self.siblings.into_iter().map(entry).collect::<Result<_>>()?;
-        files.sort_unstable_by(|(left, _), (right, _)| left.cmp(right));
-        Ok(model::Snapshot { repository: self.repository.named(asked)?, files })
-    }
 }
 
 fn file(blob: &str, size: u64, lfs: Option<Lfs>) -> Result<model::File> {

@@ -48,9 +48,9 @@ impl Migration {
         file: &Wanted,
         haste: &(dyn Fn() -> Haste + Sync),
     ) -> Result<()> {
-        let legacy::Object { sha256, size } = file.object;
         fault::gate("worker-before-copy").await;
-        let download = self.legacy.download(name, file.object, 0..size);
+        let (legacy::Object { sha256, size }, download) =
+            self.start_download(name, file.object).await;
         let body =
             stream::try_unfold((self.clone(), download), |(migration, mut download)| async move {
                 let turn = migration.courtesy.turn().await;
@@ -79,6 +79,30 @@ impl Migration {
         };
         let path = if file.path.is_empty() { "an uncommitted object" } else { &file.path };
         Err(Error::BadFiles(vec![format!("{path} (SHA-256 {sha256}): {reason}")]))
+    }
+
+    /// The whole of a large file, and its true size. A pointer that someone wrote by hand may have
+    /// the right hash and a wrong size, and it is the hash that decides whether the bytes are good.
+    async fn start_download(
+        &self,
+        name: &RepositoryName,
+        mut object: legacy::Object,
+    ) -> (legacy::Object, legacy::Body) {
+        let mut download = self.legacy.download(name, object, 0..object.size).fuse();
+        let first = download.next().await;
+        let actual = match &first {
+            Some(Err(legacy::Error::WrongSize { actual, .. })) => Some(*actual),
+            // No reply has stated a size: the hub refused the one that we gave, or we gave zero.
+            None | Some(Err(legacy::Error::Refused(_))) => {
+                self.legacy.sizes(name, &[object.sha256]).await.ok().and_then(|sizes| sizes[0])
+            }
+            Some(_) => None,
+        };
+        if let Some(actual) = actual.filter(|actual| *actual != object.size) {
+            object.size = actual;
+            return (object, self.legacy.download(name, object, 0..actual));
+        }
+        (object, stream::iter(first).chain(download).boxed())
     }
 
     pub(crate) async fn copy_inline(
@@ -111,7 +135,8 @@ impl Migration {
     /// What is wrong with a file that could not be read, or an error if the file is not to blame.
     async fn blame(&self, name: &RepositoryName, error: legacy::Error) -> Result<String> {
         match (&error, error.absent()) {
-            (legacy::Error::Refused(_), None | Some(Absent::Entry | Absent::Object)) => {}
+            (legacy::Error::Refused(_), None | Some(Absent::Entry | Absent::Object))
+            | (legacy::Error::WrongSize { .. }, _) => {}
             // A hub that keeps failing on one file may have lost it, unless it fails on everything.
             (legacy::Error::Unknown { .. }, _) => drop(self.legacy.repository(name).await?),
             _ => return Err(error.into()),

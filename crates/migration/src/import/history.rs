@@ -1,17 +1,21 @@
 //! Imports commits, oldest first, keeping their ids, dates, authors and ETags.
 //!
 //! The legacy hub cannot say what a commit changed, so each one's whole tree is fetched, several at
-//! a time, and compared with its parent's.
+//! a time, and compared with its parent's. `ancestry.rs` finds the commits and their parents.
 //!
 //! Invariant (kept): no commit that a worker stores takes effect after the switch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::{BlobId, Commit, CommitId, Edit, File, Head, RefName, Repository, TreeId};
-use tessera_legacy::{self as legacy, Credential, Object, all_pages};
-use tessera_metadata::Version;
+use tessera_catalog::{
+    BlobId, Commit, CommitId, Edit, File, Head, RefName, Repository, Run, TagObject, TreeId,
+};
+use tessera_legacy::{self as legacy, Credential, Object, all_files};
+use tessera_metadata::{Transaction, Version};
 
+use super::ancestry::{Ancestry, Lineage};
+use super::tags::AnnotatedTags;
 use super::{Import, Occasion, REQUESTS_AT_ONCE, Wanted};
 use crate::work::Haste;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result};
@@ -36,7 +40,7 @@ pub(crate) struct Imported {
 /// A commit that has yet to be stored.
 struct Pending {
     commit: legacy::Commit,
-    parent: Option<CommitId>,
+    lineage: Lineage,
     /// `None` deletes a path.
     changes: Vec<(String, Option<legacy::File>)>,
 }
@@ -44,7 +48,9 @@ struct Pending {
 impl Pending {
     fn message_bytes(&self) -> usize {
         let legacy::Commit { title, message, authors, .. } = &self.commit;
-        [title, message].into_iter().chain(authors).map(String::len).sum()
+        let runs = self.lineage.merge.as_ref().map_or(0, |merge| merge.runs.len());
+        let text: usize = [title, message].into_iter().chain(authors).map(String::len).sum();
+        text + runs * size_of::<Run>()
     }
 }
 
@@ -59,24 +65,32 @@ impl Import<'_> {
     /// Imports every commit that these refs reach, and secures every file that is wanted.
     pub(crate) async fn history(mut self, refs: &[(RefName, CommitId)]) -> Result<Imported> {
         let (migration, repository) = (self.migration, self.repository);
-        let mut stored = Stored { heads: BTreeMap::new(), version: repository.version };
-        let unseen = self.unseen_commits(refs, &mut stored.heads).await?;
+        let mut ancestry = Ancestry::new(&*migration.legacy, &migration.metadata, repository);
+        let tags = self.find_commits(refs, &mut ancestry).await?;
+        let (unseen, heads) = ancestry.finish();
         let new_commits = unseen.len();
+        let (stored_before, mut stored) =
+            (&heads.clone(), Stored { heads, version: repository.version });
 
         // A commit's base is the tree before it in this list, unless it starts a branch.
         let previous: Vec<_> =
-            [None].into_iter().chain(unseen.iter().map(|it| Some(it.commit.id))).collect();
-        let fetch = |(pending, previous): (Pending, Option<CommitId>)| async move {
+            [None].into_iter().chain(unseen.iter().map(|(commit, _)| Some(commit.id))).collect();
+        let fetch = |((commit, lineage), previous): ((legacy::Commit, Lineage), _)| async move {
             let base = async {
-                match pending.parent {
+                match lineage.parent {
                     None => Ok(Some(Files::new())),
                     parent if parent == previous => Ok(None),
-                    Some(parent) => migration.files_at(repository, parent).await.map(Some),
+                    Some(parent) => match stored_before.get(&parent) {
+                        Some(head) => {
+                            stored_files(migration, repository, head.tree).await.map(Some)
+                        }
+                        None => legacy_files(migration, repository, parent).await.map(Some),
+                    },
                 }
             };
             let trees =
-                tokio::try_join!(biased; base, migration.files_at(repository, pending.commit.id))?;
-            Ok::<_, Error>((pending, trees))
+                tokio::try_join!(biased; base, legacy_files(migration, repository, commit.id))?;
+            Ok::<_, Error>((Pending { commit, lineage, changes: Vec::new() }, trees))
         };
         let mut trees = stream::iter(unseen.into_iter().zip(previous))
             .map(fetch)
@@ -99,56 +113,39 @@ impl Import<'_> {
         self.wanted.extend(self.objects.drain(..).map(Wanted::from));
         self.store_batch(batch, &mut stored).await?;
 
-        let heads = refs.iter().map(|(name, id)| (name.clone(), stored.heads[id])).collect();
-        Ok(Imported { heads, new_commits })
+        for objects in tags.new.chunks(COMMITS_TOGETHER) {
+            let mut writes = Transaction::new(repository.id.partition());
+            for (id, object) in objects {
+                writes.put(&TagObject::key(repository.id, *id), object);
+            }
+            self.store(writes, &mut stored).await?;
+        }
+
+        let heads = refs.iter().map(|(name, id)| (name.clone(), stored.heads[&tags.peel(*id)]));
+        Ok(Imported { heads: heads.collect(), new_commits })
     }
 
-    /// The commits that the refs reach and we lack, each after its parent, `main`'s first.
-    async fn unseen_commits(
+    /// Finds every commit that the refs reach: `main`'s first, then other branches', then tags'.
+    async fn find_commits(
         &self,
         refs: &[(RefName, CommitId)],
-        heads: &mut BTreeMap<CommitId, Head>,
-    ) -> Result<Vec<Pending>> {
-        let (migration, repository) = (self.migration, self.repository);
-        let mut tips: Vec<_> =
-            refs.iter().map(|(name, id)| (*name != RefName::main(), *id)).collect();
-        tips.sort_by_key(|(is_side, _)| *is_side);
-        let keys: Vec<_> = tips.iter().map(|(_, id)| Commit::key(repository.id, *id)).collect();
-        for ((_, id), found) in tips.iter().zip(migration.metadata.get_many(&keys).await?) {
-            heads.extend(found.map(|found| (*id, found.value.head(*id))));
+        ancestry: &mut Ancestry<'_>,
+    ) -> Result<AnnotatedTags> {
+        ancestry.unknown(&refs.iter().map(|(_, id)| *id).collect::<Vec<_>>()).await?;
+        let (mut branches, tags): (Vec<_>, Vec<_>) =
+            refs.iter().partition(|(name, _)| matches!(name, RefName::Branch(_)));
+        branches.sort_by_key(|(name, _)| *name != RefName::main());
+        for (_, id) in branches {
+            ancestry.add(*id).await?;
         }
-
-        let (mut unseen, mut listed) = (Vec::new(), BTreeSet::new());
-        for (_, tip) in tips {
-            if heads.contains_key(&tip) || listed.contains(&tip) {
-                continue;
-            }
-            let (mut line, mut parent) = (Vec::<legacy::Commit>::new(), None);
-            let revision = tip.to_string();
-            let mut log = all_pages(|cursor| {
-                migration.legacy.commits(&Credential::Operator, &repository.name, &revision, cursor)
-            });
-            while let Some(commit) = log.try_next().await? {
-                let id = commit.id;
-                if let Some(known) = migration.catalog.commit_by_id(repository.id, id).await? {
-                    heads.insert(id, known.head(id));
-                }
-                if heads.contains_key(&id) || listed.contains(&id) {
-                    parent = Some(id);
-                    break;
-                }
-                line.push(commit);
-            }
-            let starts_at_tip = line.first().map(|commit| commit.id).or(parent) == Some(tip);
-            if !starts_at_tip || !line.iter().all(|commit| listed.insert(commit.id)) {
-                return Err(Error::BrokenHistory(tip));
-            }
-            for commit in line.into_iter().rev() {
-                let parent = parent.replace(commit.id);
-                unseen.push(Pending { commit, parent, changes: Vec::new() });
-            }
+        let annotated =
+            AnnotatedTags::find(&self.migration.metadata, self.repository.id, refs, ancestry)
+                .await?;
+        let tagged: Vec<_> = tags.iter().map(|(_, id)| annotated.peel(*id)).collect();
+        for id in ancestry.unknown(&tagged).await? {
+            ancestry.add(id).await?;
         }
-        Ok(unseen)
+        Ok(annotated)
     }
 
     /// What changed from `before` to `after`. New large files become wanted.
@@ -172,6 +169,14 @@ impl Import<'_> {
     }
 
     async fn store_batch(&mut self, batch: Vec<Pending>, stored: &mut Stored) -> Result<()> {
+        // A listing does not say which incarnation it is of, and commit ids may repeat in the next.
+        // An id is never reused, so if the name has ours now, it had it during every listing.
+        if !batch.is_empty() {
+            let theirs = self.migration.legacy.repository(&self.repository.name).await?;
+            if self.repository.authority.legacy_id() != Some(&theirs.id) {
+                return Err(Error::Overtaken);
+            }
+        }
         self.secure_wanted().await?;
         let inline = self.copy_inline_files(&batch).await?;
         let mut batch = batch.into_iter().peekable();
@@ -222,20 +227,12 @@ impl Import<'_> {
         let (migration, repository) = (self.migration, self.repository);
         let mut tree = migration.catalog.tree(repository.id, TreeId::default());
         let mut commits = Vec::new();
-        for Pending { commit, parent, changes } in together {
-            let parent = parent.map(|parent| stored.heads[&parent]);
-            tree.turn_to(parent.map(|parent| parent.tree).unwrap_or_default());
+        for Pending { commit, lineage: Lineage { parent, height, merge }, changes } in together {
+            tree.turn_to(parent.map(|parent| stored.heads[&parent].tree).unwrap_or_default());
             tree.apply(&edit_of(changes, inline)).await?;
             let legacy::Commit { id, title, message, date, authors } = commit;
-            let commit = Commit {
-                parent: parent.map(|parent| parent.commit),
-                height: parent.map_or(0, |parent| parent.height + 1),
-                tree: tree.id(),
-                title,
-                message,
-                authors,
-                date,
-            };
+            let commit =
+                Commit { parent, height, tree: tree.id(), title, message, authors, date, merge };
             stored.heads.insert(id, commit.head(id));
             commits.push((id, commit));
         }
@@ -243,12 +240,19 @@ impl Import<'_> {
         for (id, commit) in &commits {
             commit.put(&mut writes, repository.id, *id);
         }
+        self.store(writes, stored).await?;
+        migration.metrics.imported_commits.inc_by(commits.len() as u64);
+        Ok(())
+    }
+
+    /// Makes these writes, unless the repository has switched or gone since the import began.
+    async fn store(&self, writes: Transaction, stored: &mut Stored) -> Result<()> {
+        let (migration, repository) = (self.migration, self.repository);
         for _ in 0..MAX_ATTEMPTS {
             let mut transaction = writes.clone();
             transaction
                 .require(&migration.catalog.name_key(&repository.name), Some(stored.version));
             if migration.metadata.commit(transaction).await?.is_committed() {
-                migration.metrics.imported_commits.inc_by(commits.len() as u64);
                 return Ok(());
             }
             // A seal that was made or broken meanwhile does not matter. A switch does.
@@ -277,17 +281,19 @@ fn edit_of(changes: Vec<(String, Option<legacy::File>)>, inline: &BTreeMap<BlobI
     edit
 }
 
-impl Migration {
-    async fn files_at(&self, repository: &Repository, commit: CommitId) -> Result<Files> {
-        let revision = commit.to_string();
-        let snapshot =
-            self.legacy.snapshot(&Credential::Operator, &repository.name, &revision).await?;
-        if repository.authority.legacy_id() != Some(&snapshot.repository.id) {
-            return Err(Error::Overtaken);
-        }
-        if snapshot.repository.commit != Some(commit) {
-            return Err(Error::BrokenHistory(commit));
-        }
-        Ok(snapshot.files)
-    }
+async fn legacy_files(
+    migration: &Migration,
+    repository: &Repository,
+    id: CommitId,
+) -> Result<Files> {
+    Ok(all_files(&*migration.legacy, &Credential::Operator, &repository.name, id).await?)
+}
+
+async fn stored_files(
+    migration: &Migration,
+    repository: &Repository,
+    tree: TreeId,
+) -> Result<Files> {
+    let files = migration.catalog.tree(repository.id, tree).files("", "", usize::MAX).await?;
+    Ok(files.into_iter().map(|(path, file)| (path, file.into())).collect())
 }

@@ -3,14 +3,17 @@
 //! Files are copied by SHA-256 and commits by id, so no copy can be stale, and what has been
 //! stored is the only checkpoint that is needed.
 //!
-//! Invariant (kept): a commit is stored only after its parent, and only once each of its files has
+//! Invariant (kept): a commit is stored only after its ancestors, and only once each of its files has
 //! a root, or a tombstone, or a place in a stored strand. A strand is removed only when each of its
 //! files has one of the first two, or a place in a shorter strand.
 
+mod ancestry;
+mod conventions;
 mod copy;
 mod history;
 mod refs;
 mod strand;
+mod tags;
 
 use std::collections::BTreeSet;
 
@@ -21,6 +24,7 @@ use tessera_legacy::{StoredObject, all_pages};
 use tessera_metadata::Transaction;
 use tessera_store::RepositoryId;
 
+pub(crate) use conventions::keep_conventions;
 pub(crate) use strand::{Course, Strand, StrandId, Wanted};
 
 use crate::work::Task;

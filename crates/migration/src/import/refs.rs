@@ -74,12 +74,7 @@ impl Migration {
         head: Head,
         commit: CommitId,
     ) -> Result<bool> {
-        let found = self.catalog.commit_by_id(repository, commit).await?;
-        let Some(steps) = found.and_then(|found| head.height.checked_sub(found.height)) else {
-            return Ok(false);
-        };
-        let history = self.catalog.history(repository, head.commit, steps as usize + 1).await?;
-        Ok(history.last().is_some_and(|(id, _)| *id == commit))
+        Ok(self.catalog.reaches(repository, head.commit, commit).await?)
     }
 
     /// Tells `verify` that this legacy commit needs no branch of its own.

@@ -5,13 +5,14 @@
 //! with the same tree, and every legacy file, unless it was purged, was read back with its hash,
 //! from the object store and not from a cache.
 //!
-//! Trees are listed by another route than the import uses, so that the two check each other.
+//! Each ref's history is listed whole here, whereas the import pieces it together from short
+//! listings, so that the two check each other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::{CommitId, File, RefName, Repository, RepositoryName};
-use tessera_legacy::{self as legacy, Credential, Object, all_pages};
+use tessera_catalog::{CommitId, File, RefName, Repository, RepositoryName, TagObject};
+use tessera_legacy::{self as legacy, Credential, Object, all_commits, all_files};
 
 use super::impostor::ADVICE;
 use super::read_back::Contents;
@@ -19,6 +20,7 @@ use super::verify::Verdict;
 use crate::{Error, Migration, Result};
 
 const TREES_AT_ONCE: usize = 8;
+const PAGE_COMMITS: usize = 1000;
 
 impl Migration {
     pub(super) async fn compare(&self, name: &RepositoryName, verdict: &mut Verdict) -> Result<()> {
@@ -64,29 +66,29 @@ impl Migration {
         refs: &[(RefName, CommitId)],
         verdict: &mut Verdict,
     ) -> Result<Contents> {
-        let (mut seen, mut commits) = (BTreeSet::new(), Vec::<(CommitId, Option<CommitId>)>::new());
-        for (_, tip) in refs {
-            if seen.contains(tip) {
+        let mut commits = BTreeSet::new();
+        for (name, id) in self.tips_to_list(ours, refs).await? {
+            if commits.contains(&id) {
                 continue;
             }
-            let (revision, first) = (tip.to_string(), commits.len());
-            let mut log = all_pages(|cursor| {
-                self.legacy.commits(&Credential::Operator, &ours.name, &revision, cursor)
-            });
-            while let Some(commit) = log.try_next().await? {
-                if let Some((_, parent)) = commits[first..].last_mut() {
-                    *parent = Some(commit.id);
+            let theirs =
+                all_commits(&*self.legacy, &Credential::Operator, &ours.name, id, 0, PAGE_COMMITS);
+            let theirs: Vec<_> = theirs.map_ok(|commit| commit.id).try_collect().await?;
+            let tip = *theirs.first().ok_or(Error::BrokenHistory(id))?;
+            if self.catalog.commit_by_id(ours.id, tip).await?.is_some() {
+                let (history, _) =
+                    self.catalog.history(ours.id, tip.into(), theirs.len() + 1).await?;
+                if !history.iter().map(|(id, _)| id).eq(&theirs) {
+                    verdict
+                        .problems
+                        .push(format!("the history of {name} differs from the legacy hub's"));
                 }
-                if !seen.insert(commit.id) {
-                    break;
-                }
-                commits.push((commit.id, None));
             }
+            commits.extend(theirs);
         }
 
-        let trees = stream::iter(commits).map(|(id, parent)| async move {
-            Ok::<_, Error>((id, self.matching_tree(ours, id, parent).await?))
-        });
+        let trees = stream::iter(commits)
+            .map(|id| async move { Ok::<_, Error>((id, self.matching_tree(ours, id).await?)) });
         let (mut trees, mut contents) = (trees.buffered(TREES_AT_ONCE).boxed(), Contents::new());
         while let Some((id, files)) = trees.try_next().await? {
             verdict.commits += 1;
@@ -99,24 +101,29 @@ impl Migration {
         Ok(contents)
     }
 
-    /// A commit's files, if we have it with this parent and with the legacy hub's tree.
+    /// The refs, with annotated tags peeled. Most need no listing, since another's history has them.
+    async fn tips_to_list<'a>(
+        &self,
+        ours: &Repository,
+        refs: &'a [(RefName, CommitId)],
+    ) -> Result<Vec<(&'a RefName, CommitId)>> {
+        let keys: Vec<_> = refs.iter().map(|(_, id)| TagObject::key(ours.id, *id)).collect();
+        let objects = refs.iter().zip(self.metadata.get_many(&keys).await?);
+        let peeled =
+            objects.map(|((name, id), object)| (name, object.map_or(*id, |it| it.value.commit)));
+        Ok(peeled.collect())
+    }
+
+    /// A commit's files, if we have it with the legacy hub's tree.
     async fn matching_tree(
         &self,
         ours: &Repository,
         id: CommitId,
-        parent: Option<CommitId>,
     ) -> Result<Option<Vec<(String, File)>>> {
-        let commit = self.catalog.commit_by_id(ours.id, id).await?;
-        let Some(commit) = commit.filter(|commit| commit.parent == parent) else { return Ok(None) };
+        let Some(commit) = self.catalog.commit_by_id(ours.id, id).await? else { return Ok(None) };
         let files = self.catalog.tree(ours.id, commit.tree).files("", "", usize::MAX).await?;
-        let entries: Vec<_> =
-            all_pages(|cursor| self.legacy.tree(&ours.name, id, cursor)).try_collect().await?;
-        let theirs: BTreeMap<_, _> =
-            entries.into_iter().filter_map(|entry| Some((entry.path, entry.file?))).collect();
-        let agrees = |(path, file): &(String, File)| {
-            let sha256 = file.lfs.then_some(file.sha256);
-            theirs.get(path) == Some(&legacy::File { blob: file.blob, size: file.size, sha256 })
-        };
-        Ok((files.len() == theirs.len() && files.iter().all(agrees)).then_some(files))
+        let theirs = all_files(&*self.legacy, &Credential::Operator, &ours.name, id).await?;
+        let listed = files.iter().map(|(path, file)| (path, legacy::File::from(*file)));
+        Ok(listed.eq(theirs.iter().map(|(path, file)| (path, *file))).then_some(files))
     }
 }

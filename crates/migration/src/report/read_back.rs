@@ -82,9 +82,8 @@ impl Migration {
             })
             .await;
         }
-        let same = root.size == file.size
-            && hasher.finish() == file.sha256
-            && (file.lfs || BlobId::of(&inline) == file.blob);
+        // The size is not compared: the hash covers it, and a pointer may state it wrongly.
+        let same = hasher.finish() == file.sha256 && (file.lfs || BlobId::of(&inline) == file.blob);
         Ok((!same).then(|| "it reads back differently: run `tessera check --read-data`".to_owned()))
     }
 }

@@ -14,8 +14,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use tessera_catalog::{CommitId, Kind as RepositoryKind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{
-    Absent, Body, Commit, Content, Credential, Cursor, Entry, Error, Identity, LegacyHub, Listed,
-    Object, OtherRefs, Page, Probe, Repository, Resolved, Result, Snapshot, StoredObject, Write,
+    Absent, Body, Commit, Content, Credential, Cursor, Entry, Error, Folder, Identity, LegacyHub,
+    Listed, Object, OtherRefs, Page, Probe, Repository, Resolved, Result, StoredObject, Write,
 };
 
 pub(crate) use self::estate::Estate;
@@ -57,6 +57,16 @@ impl Link {
         let name = name.clone();
         self.ask(Kind::Read(verb, b"legacy"), move |estate| question(&name, estate.open(&name)?))
             .await
+    }
+
+    async fn entries(&self, name: &RepositoryName, revision: String) -> Result<Vec<Entry>> {
+        self.read("tree", name, move |_, found| {
+            let files = found.version(&revision)?.files.iter();
+            Ok(files
+                .map(|(path, (file, _))| Entry { path: path.clone(), file: Some(*file) })
+                .collect())
+        })
+        .await
     }
 }
 
@@ -117,17 +127,15 @@ impl LegacyHub for Link {
         .await
     }
 
-    async fn snapshot(
+    async fn revision(
         &self,
         _: &Credential,
         name: &RepositoryName,
         revision: &str,
-    ) -> Result<Snapshot> {
-        let revision = revision.to_owned();
-        self.read("snapshot", name, move |name, found| {
-            let version = found.version(&revision)?;
-            let files = version.files.iter().map(|(path, (file, _))| (path.clone(), *file));
-            Ok(Snapshot { repository: found.describe(name, version), files: files.collect() })
+    ) -> Result<Repository> {
+        let revision = if revision.is_empty() { "main" } else { revision }.to_owned();
+        self.read("revision", name, move |name, found| {
+            Ok(found.describe(name, found.version(&revision)?))
         })
         .await
     }
@@ -160,25 +168,26 @@ impl LegacyHub for Link {
 
     async fn tree(
         &self,
+        _: &Credential,
         name: &RepositoryName,
         commit: CommitId,
+        folder: Folder<'_>,
         cursor: Option<Cursor>,
     ) -> Result<Page<Entry>> {
-        let files = self.snapshot(&Credential::Operator, name, &commit.to_string()).await?.files;
-        let entry = |(path, file): (String, _)| (path.clone(), Entry { path, file: Some(file) });
-        Ok(page(files.into_iter().map(entry), cursor))
+        assert_eq!(folder.path, "", "simulated repositories have no folders");
+        let entries = self.entries(name, commit.to_string()).await?.into_iter();
+        Ok(page(entries.map(|entry| (entry.path.clone(), entry)), cursor))
     }
 
     async fn paths(
         &self,
-        credential: &Credential,
+        _: &Credential,
         name: &RepositoryName,
         revision: &str,
         paths: &[String],
     ) -> Result<Vec<Entry>> {
-        let files = self.snapshot(credential, name, revision).await?.files.into_iter();
-        let asked = files.filter(|(path, _)| paths.contains(path));
-        Ok(asked.map(|(path, file)| Entry { path, file: Some(file) }).collect())
+        let entries = self.entries(name, revision.to_owned()).await?.into_iter();
+        Ok(entries.filter(|entry| paths.contains(&entry.path)).collect())
     }
 
     async fn objects(

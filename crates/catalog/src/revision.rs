@@ -1,0 +1,148 @@
+//! The less usual ways to name a commit, which a repository keeps from a hub that was real git:
+//! a default branch other than `main`, a tag that hides a branch, an annotated tag's own id, and the
+//! first digits of a commit's id.
+//!
+//! These records are written only by an import, so a read of a switched repository may take them
+//! in a later call than its refs. An ordinary branch, tag or commit id needs none of them.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Record};
+use tessera_store::RepositoryId;
+
+use crate::{Authority, Catalog, Commit, CommitId, Head, RefName, Repository, Result};
+
+/// The revision that means a repository's default branch, whatever that is called.
+pub const DEFAULT_BRANCH: &str = "";
+
+/// Git accepts no shorter abbreviation of an id.
+const FEWEST_DIGITS: usize = 4;
+
+/// How the legacy hub read revisions in one repository. Most have the default, and no record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conventions {
+    /// The default branch, unless it is `main`.
+    pub default_branch: Option<String>,
+    /// Whether a name that is both a tag and a branch means the tag.
+    pub tags_first: bool,
+}
+
+impl Record for Conventions {
+    const TABLE: &'static str = "conventions";
+}
+
+impl Conventions {
+    /// The branch that is meant where no revision is given.
+    pub fn default_branch(&self) -> RefName {
+        self.default_branch.clone().map_or_else(RefName::main, RefName::Branch)
+    }
+}
+
+/// An annotated tag's git object. The legacy hub listed its id in place of the commit's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TagObject {
+    /// The commit that it stands for.
+    pub commit: CommitId,
+    /// The tags that were listed with its id.
+    pub tags: Vec<RefName>,
+}
+
+impl Record for TagObject {
+    const TABLE: &'static str = "tag-object";
+}
+
+impl TagObject {
+    /// Where the record of the object with this id is.
+    pub fn key(repository: RepositoryId, id: CommitId) -> Key<Self> {
+        repository.key().with(id.0)
+    }
+}
+
+impl Catalog {
+    /// How revisions are read in this repository.
+    pub async fn conventions(&self, repository: RepositoryId) -> Result<Conventions> {
+        let found = self.metadata.get(&repository.key::<Conventions>()).await?;
+        Ok(found.map(|found| found.value).unwrap_or_default())
+    }
+
+    /// The same, for a repository whose record has just been read. They are final once it has
+    /// switched, and so can be cached.
+    pub(crate) async fn conventions_of(&self, repository: &Repository) -> Result<Conventions> {
+        match repository.authority {
+            Authority::Switched { legacy_id: Some(_) } => {
+                let read = self.conventions(repository.id);
+                self.memory.conventions.get_or_insert_async(&repository.id, read).await
+            }
+            // A duplicate is given its source's conventions after it has been made.
+            _ => self.conventions(repository.id).await,
+        }
+    }
+
+    /// Where the default branch stands in each of these repositories.
+    pub async fn default_heads(&self, repositories: &[RepositoryId]) -> Result<Vec<Option<Head>>> {
+        let conventions: Vec<_> = repositories.iter().map(|id| id.key::<Conventions>()).collect();
+        let mains: Vec<_> = repositories.iter().map(|id| RefName::main().key(*id)).collect();
+        let (conventions, mut refs) = tokio::try_join!(
+            biased;
+            self.metadata.get_many(&conventions),
+            self.metadata.get_many(&mains)
+        )?;
+        let (places, keys): (Vec<_>, Vec<_>) = (conventions.into_iter().enumerate())
+            .filter_map(|(at, found)| {
+                Some((at, found?.value.default_branch().key(repositories[at])))
+            })
+            .unzip();
+        for (at, found) in places.into_iter().zip(self.metadata.get_many(&keys).await?) {
+            refs[at] = found;
+        }
+        Ok(refs.into_iter().map(|found| found?.value.0).collect())
+    }
+
+    /// A repository's refs as clients are shown them: an annotated tag has its own object's id.
+    pub async fn listed_refs(&self, repository: RepositoryId) -> Result<Vec<(RefName, CommitId)>> {
+        let objects = self.metadata.scan_all(repository.key::<TagObject>()).err_into();
+        let (refs, objects): (_, Vec<_>) =
+            tokio::try_join!(biased; self.refs(repository), objects.try_collect())?;
+        let mut annotated = BTreeMap::new();
+        for (key, object) in objects {
+            let TagObject { commit, tags } = object.value;
+            annotated.extend(tags.into_iter().map(|tag| ((tag, commit), id_in(&key))));
+        }
+        let listed = refs.into_iter().map(|(name, head)| {
+            let id = annotated.get(&(name.clone(), head.commit)).copied();
+            (name, id.unwrap_or(head.commit))
+        });
+        Ok(listed.collect())
+    }
+
+    /// The commit that these hex digits stand for, if they begin the id of exactly one commit or
+    /// tag object.
+    pub(crate) async fn commit_by_digits(
+        &self,
+        repository: RepositoryId,
+        digits: &str,
+    ) -> Result<Option<CommitId>> {
+        let digits = digits.to_ascii_lowercase();
+        if !(FEWEST_DIGITS..=2 * size_of::<CommitId>()).contains(&digits.len())
+            || !digits.bytes().all(|digit| digit.is_ascii_hexdigit())
+        {
+            return Ok(None);
+        }
+        let bytes = hex::decode(&digits[..digits.len() / 2 * 2]).expect("they are hex digits");
+        let commits = self.metadata.scan_all(repository.key::<Commit>().with(&bytes));
+        let commits = commits.map_ok(|(key, _)| (id_in(&key), id_in(&key)));
+        let objects = self.metadata.scan_all(repository.key::<TagObject>().with(&bytes));
+        let objects = objects.map_ok(|(key, object)| (id_in(&key), object.value.commit));
+        let (mut found, objects): (Vec<_>, Vec<_>) =
+            tokio::try_join!(biased; commits.try_collect(), objects.try_collect())?;
+        found.extend(objects);
+        found.retain(|(id, _)| id.to_string().starts_with(&digits));
+        Ok(if let [(_, commit)] = found[..] { Some(commit) } else { None })
+    }
+}
+
+fn id_in<R: Record>(key: &Key<R>) -> CommitId {
+    CommitId(*key.suffix().last_chunk().expect("the key ends in an id"))
+}

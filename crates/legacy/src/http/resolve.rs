@@ -1,0 +1,85 @@
+//! Finds out what a path names, from the headers of the hub's `resolve` route.
+//!
+//! Invariant (exact): the `Content-Length` of a redirect is never taken for the size of a file. An
+//! inline file's size comes from the reply that would carry its bytes, however many redirects lead
+//! there. A large file's may come from its pointer, and is checked when the file is downloaded.
+
+use std::time::Duration;
+
+use reqwest::header::ACCEPT_ENCODING;
+use reqwest::{Response, Url};
+use tessera_catalog::RepositoryName;
+use tessera_chunking::Sha256;
+
+use super::redirect::{self, MAX_REDIRECTS};
+use super::transport::{self, header};
+use super::{HttpHub, blame_setting, download, wire};
+use crate::{Absent, Content, Credential, Error, Object, Resolved, Result};
+
+impl HttpHub {
+    pub(super) async fn resolve_once(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        mut url: Url,
+        silence: Duration,
+    ) -> Result<Resolved> {
+        // The first reply that states each of these is believed. Later ones may come from a cache
+        // or a bucket, which has ETags of its own.
+        let (mut commit, mut etag) = (None, None);
+        for _ in 0..=MAX_REDIRECTS {
+            let reply = self.head(credential, url, silence).await?;
+            commit = commit.or(header(&reply, "x-repo-commit").map(wire::parse).transpose()?);
+            let reply = match (transport::accept(reply, silence).await, commit) {
+                (Err(error), Some(commit)) if error.absent() == Some(Absent::Entry) => {
+                    return Ok(Resolved { commit, content: None });
+                }
+                // The hub has said that the file exists, so a refusal from further on is a fault.
+                (Err(error), _) if etag.is_some() => return Err(Error::unknown(error)),
+                (reply, _) => reply.map_err(|error| blame_setting(credential, error))?,
+            };
+            let reply = self.unless_moved(reply)?;
+            etag = etag.or_else(|| etag_of(&reply));
+            let sha256 = etag.as_deref().and_then(|etag| etag.parse::<Sha256>().ok());
+            let size_in_pointer = sha256.and(header(&reply, "x-linked-size")).map(wire::parse);
+            let size = download::file_size(&reply).or(size_in_pointer.transpose()?);
+            let target = redirect::target(&reply);
+            let Some(size) = size else {
+                url = target.ok_or_else(|| Error::unknown("it gave no size"))?;
+                continue;
+            };
+            let content = match sha256 {
+                Some(sha256) => {
+                    if let Some(url) = target.filter(|_| !redirect::is_relative(&reply)) {
+                        self.urls.insert((repository.clone(), sha256), url);
+                    }
+                    Content::Large(Object { sha256, size })
+                }
+                None => Content::Inline { blob: wire::parse(&etag.unwrap_or_default())?, size },
+            };
+            let commit = commit.ok_or_else(|| Error::unknown("it named no commit"))?;
+            return Ok(Resolved { commit, content: Some(content) });
+        }
+        Err(Error::unknown("it redirects without end"))
+    }
+
+    /// A token is sent only to the hub itself.
+    async fn head(&self, credential: &Credential, url: Url, silence: Duration) -> Result<Response> {
+        let is_the_hub = url.origin() == self.base.origin();
+        let credential = if is_the_hub { credential } else { &Credential::Anonymous };
+        let request = self.clients.reads.head(url).header(ACCEPT_ENCODING, "identity");
+        transport::exchange(self.sign(credential, request), silence).await
+    }
+}
+
+/// The file's ETag. The plain `ETag` of a redirect describes the redirect, unless it is a hash.
+fn etag_of(reply: &Response) -> Option<String> {
+    let etags = ["x-linked-etag", "etag"].into_iter().filter_map(|name| header(reply, name));
+    let is_hash = |etag: &&str| {
+        matches!(etag.len(), 40 | 64) && etag.bytes().all(|it| it.is_ascii_hexdigit())
+    };
+    etags
+        .map(|etag| etag.trim_start_matches("W/").trim_matches('"'))
+        .find(is_hash)
+        .map(str::to_owned)
+}
