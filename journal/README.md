@@ -21,6 +21,9 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [What a written byte costs](written-bytes.md) | That hashing two files at once would gain most. |
 | | [Clients' stale caches](stale-caches.md) | That nothing we send can make a client wait past its ten seconds. |
 | | [Requests that a deletion overtakes](overtaken.md) | That a 503 which blamed the switch had anything to do with a switch. |
+| | [Resumed downloads](resumed-downloads.md) | That every client resumes at the URL that it was sent to. |
+| | [Writes whose reply was lost](lost-replies.md) | That a step which is conditional is safe to repeat. |
+| | [Answers that mix two moments](one-moment.md) | That a second's cache of an absence is harmless. |
 | | [Slow disks](slow-disks.md) | That a test which failed once was merely unlucky. |
 | | [Access](access.md), [our own client](client.md) | |
 | | [The client and the user's disk](local-files.md) | That a file which was right when we checked it is right when we finish. |

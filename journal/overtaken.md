@@ -65,4 +65,5 @@ the loss of a commit. `switch.pml` has no branches to delete, so this too rests 
   switch saw.
 - Before `migrate start`, the files of an overtaken upload may land in the next repository of that
   name. The legacy hub takes them by name.
-- A duplicate whose source is deleted is refused, and leaves an empty repository.
+- A duplicate whose source is deleted is refused, and leaves an empty repository. (Since
+  [fixed](one-moment.md): it now leaves nothing.)

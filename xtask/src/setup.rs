@@ -16,6 +16,7 @@ pub(crate) fn fetch_tools() -> Result<()> {
             lab_tools::spin,
             lab_tools::git_lfs,
             lab_tools::downloaders,
+            lab_tools::aria2,
             lab_tools::saboteurs,
             lab_tools::etcd,
             lab_tools::ceph,

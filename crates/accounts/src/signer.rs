@@ -18,6 +18,7 @@ struct Secret([u8; 32]);
 
 impl Record for Secret {
     const TABLE: &'static str = "signing-secret";
+    const REPEATABLE: bool = true;
 }
 
 /// Signs values that any node of the same store can verify. It does not hide them.

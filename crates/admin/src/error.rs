@@ -37,7 +37,7 @@ impl std::error::Error for Error {}
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let status = match self.kind {
-            ErrorKind::Retry => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::Retry | ErrorKind::OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
             ErrorKind::Conflict => StatusCode::CONFLICT,
             ErrorKind::NotFound => StatusCode::NOT_FOUND,
             ErrorKind::Denied => StatusCode::UNAUTHORIZED,

@@ -34,6 +34,9 @@ async fn ready(State(admin): State<Admin>) -> Verdict {
     if admin.this_node().state == NodeState::Draining {
         return Err(refusal("this node is draining"));
     }
+    if let Some(problem) = admin.name_problem() {
+        return Err(refusal(problem));
+    }
     let partitions = admin.store.metadata().partitions().take(TRIED_PARTITIONS);
     let reads = partitions.map(|partition| Box::pin(admin.read_from(partition)));
     future::select_ok(reads).await.map(|_| "ready\n").map_err(refusal)
@@ -67,7 +70,7 @@ impl Admin {
         let reads = future::join_all(metadata.partitions().map(|each| self.read_from(each)));
         let (reads, cells) = tokio::join!(reads, timeout(PATIENCE, objects.confirm_owner()));
 
-        let mut problems = Vec::new();
+        let mut problems = Vec::from_iter(self.name_problem());
         let failures: Vec<_> = reads.iter().filter_map(|read| read.as_ref().err()).collect();
         if let Some(first) = failures.first() {
             problems.push(format!("{} of {} partitions: {first}", failures.len(), reads.len()));

@@ -1,7 +1,12 @@
 //! Heartbeats, by which any node can list the others.
 //!
 //! Operators read them, and gateways share their caches by them. Nothing waits on one.
+//!
+//! A node takes its name's record when it starts, since the last writer is usually its own earlier
+//! life. If it later finds there the heartbeat of a node that started before it, two running nodes
+//! have one name. The later one is not ready until those heartbeats stop.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -9,7 +14,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Partition, Record};
+use tessera_metadata::{Key, Partition, Record, Version};
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 
@@ -65,6 +70,7 @@ pub struct Node {
 
 impl Record for Node {
     const TABLE: &'static str = "presence";
+    const REPEATABLE: bool = true;
 }
 
 impl Node {
@@ -79,19 +85,29 @@ impl Node {
         self.state == NodeState::Live && self.roles.contains(&role)
     }
 
+    /// Orders the nodes that have one name. Any order would do, if they all agree on it.
+    fn seniority(&self) -> (Timestamp, Option<&str>) {
+        (self.started_at, self.url.as_deref())
+    }
+
     fn key(&self) -> Key<Self> {
         Key::new(PARTITION).with(&self.name)
     }
 }
 
 /// This node's own record.
-pub(crate) struct Presence(Mutex<Node>);
+pub(crate) struct Presence {
+    node: Mutex<Node>,
+    /// The version of this name's record when it was last read, and since when it has had it.
+    last_read: Mutex<Option<(Option<Version>, Instant)>>,
+    name_is_taken: AtomicBool,
+}
 
 impl Presence {
     pub(crate) fn new(node: Node, registry: &mut Registry) -> Self {
         let labels = vec![("name", node.name.clone()), ("version", node.version.clone())];
         registry.register("node", "This node's name and release", Info::new(labels));
-        Self(Mutex::new(node))
+        Self { node: Mutex::new(node), last_read: Mutex::default(), name_is_taken: false.into() }
     }
 }
 
@@ -105,7 +121,7 @@ impl Admin {
             ticks.tick().await;
             let (read_bytes, missed_bytes) = (self.store.read_bytes(), self.store.missed_bytes());
             let totals = Sample { read_bytes, missed_bytes, ..self.0.traffic.take_sample() };
-            self.0.presence.0.lock().traffic = Sample {
+            self.0.presence.node.lock().traffic = Sample {
                 seconds: std::mem::replace(&mut since, Instant::now()).elapsed().as_secs_f64(),
                 sent_bytes: totals.sent_bytes - before.sent_bytes,
                 received_bytes: totals.received_bytes - before.received_bytes,
@@ -128,17 +144,20 @@ impl Admin {
 
     /// Fails the readiness probe from now on.
     pub fn start_draining(&self) {
-        self.0.presence.0.lock().state = NodeState::Draining;
+        self.0.presence.node.lock().state = NodeState::Draining;
     }
 
     /// Takes this node off the list. If that fails, it shows as silent for an hour.
     pub async fn leave(&self) {
+        if self.name_problem().is_some() {
+            return;
+        }
         let key = self.this_node().key();
         let _ = timeout(Duration::from_secs(1), self.store.metadata().delete(&key)).await;
     }
 
     pub(crate) fn this_node(&self) -> Node {
-        Node { seen_at: Timestamp::now(), ..self.0.presence.0.lock().clone() }
+        Node { seen_at: Timestamp::now(), ..self.0.presence.node.lock().clone() }
     }
 
     /// The name and URL of each gateway that is at work and that others can reach, and how many
@@ -170,8 +189,36 @@ impl Admin {
         Ok(nodes)
     }
 
+    /// Says so if another running node has this one's name.
+    pub(crate) fn name_problem(&self) -> Option<String> {
+        self.0.presence.name_is_taken.load(Ordering::Relaxed).then(|| {
+            let name = self.this_node().name;
+            format!("another running node is called {name:?}; give this one its own `name`")
+        })
+    }
+
     async fn announce(&self) -> Result<()> {
-        let node = self.this_node();
-        Ok(self.store.metadata().put(&node.key(), &node).await?)
+        let (node, metadata) = (self.this_node(), self.store.metadata());
+        let found = metadata.get(&node.key()).await?;
+        let mut version = found.as_ref().map(|found| found.version);
+        let presence = &self.0.presence;
+        let last_read = *presence.last_read.lock();
+        let since = last_read.filter(|(last, _)| *last == version).map(|(_, since)| since);
+        let since = since.unwrap_or_else(Instant::now);
+        let is_taken = last_read.is_some()
+            && since.elapsed() < SILENT_AFTER
+            && found.is_some_and(|found| {
+                found.value.state == NodeState::Live && found.value.seniority() < node.seniority()
+            });
+        presence.name_is_taken.store(is_taken, Ordering::Relaxed);
+        if !is_taken {
+            let Some(written) = metadata.put_if(&node.key(), version, &node).await?.version()
+            else {
+                return Ok(());
+            };
+            version = Some(written);
+        }
+        *presence.last_read.lock() = Some((version, since));
+        Ok(())
     }
 }

@@ -53,8 +53,6 @@ pub enum Error {
     StaleParent(CommitId),
     #[error("too many writers are changing this repository at once: try again")]
     Contended,
-    #[error("the write may or may not have happened, so look before sending it again: {0}")]
-    OutcomeUnknown(#[source] MetadataError),
 
     #[error("a commit or tree node that history names is missing: run `tessera check`")]
     BrokenHistory,
@@ -83,18 +81,10 @@ impl Error {
             Self::RepositoryExists(_) | Self::RefExists(_) | Self::StaleParent(_) => {
                 ErrorKind::Conflict
             }
-            Self::Contended | Self::OutcomeUnknown(_) => ErrorKind::Retry,
+            Self::Contended => ErrorKind::Retry,
             Self::BrokenHistory => ErrorKind::Corrupt,
             Self::Metadata(error) => error.kind(),
             Self::Store(error) => error.kind(),
-        }
-    }
-
-    /// For a write that must not be repeated blindly, since it cannot recognise its own effect.
-    pub(crate) fn in_doubt(error: MetadataError) -> Self {
-        match error {
-            MetadataError::Unsettled => Self::OutcomeUnknown(error),
-            _ => Self::Metadata(error),
         }
     }
 }

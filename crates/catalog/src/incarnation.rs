@@ -28,12 +28,20 @@ impl Catalog {
         Ok(name.inspect(|name| self.memory.names.insert(id, name.clone())))
     }
 
-    /// Gives `to` every commit and tree that `from` had when the call began, but no refs or roots.
-    pub async fn copy_history(&self, from: RepositoryId, to: RepositoryId) -> Result<()> {
-        // A commit may be read by its id as soon as it is there, so its nodes go first. One made
-        // in between could arrive without its nodes, so only those seen beforehand are copied.
-        let commits = self.metadata.scan_all(from.key::<Commit>()).map_ok(|(key, _)| key);
-        let commits: Vec<_> = commits.try_collect().await?;
+    /// The keys of the commits that a repository has now, for [`Self::copy_history`].
+    pub async fn list_commits(&self, repository: RepositoryId) -> Result<Vec<Key<Commit>>> {
+        let commits = self.metadata.scan_all(repository.key::<Commit>()).map_ok(|(key, _)| key);
+        Ok(commits.try_collect().await?)
+    }
+
+    /// Gives the pending incarnation `to` these commits of `from` and their trees, but no refs or
+    /// roots. A commit that was made after they were listed could arrive without its tree.
+    pub async fn copy_history(
+        &self,
+        from: RepositoryId,
+        to: RepositoryId,
+        commits: &[Key<Commit>],
+    ) -> Result<()> {
         self.copy_table::<Conventions>(from, to, |_| true).await?;
         self.copy_table::<TagObject>(from, to, |_| true).await?;
         self.copy_table::<Node>(from, to, |_| true).await?;

@@ -18,6 +18,7 @@ struct Listed;
 
 impl Record for Listed {
     const TABLE: &'static str = "listed";
+    const REPEATABLE: bool = true;
 }
 
 impl Catalog {

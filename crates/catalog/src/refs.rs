@@ -5,7 +5,7 @@
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction};
+use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tessera_store::{RepositoryId, Retired};
 
@@ -83,29 +83,6 @@ impl Catalog {
         self.toggle_ref(repository, name, None).await
     }
 
-    /// Sets the refs of a repository that has just been made. Fails rather than overwrite a
-    /// commit that someone has made there since.
-    pub async fn seed_refs(&self, repository: &Repository, refs: &[(RefName, Head)]) -> Result<()> {
-        for batch in refs.chunks(MAX_OPERATIONS / 2) {
-            let keys: Vec<_> = batch.iter().map(|(name, _)| name.key(repository.id)).collect();
-            let seen = self.metadata.get_many(&keys).await?;
-            let mut transaction = Transaction::new(repository.id.partition());
-            self.store.require_alive(&mut transaction, repository.id);
-            for (((name, head), key), seen) in batch.iter().zip(&keys).zip(seen) {
-                let standing = seen.as_ref().and_then(|seen| seen.value.0);
-                if standing.is_some_and(|standing| standing.height > 0 && standing != *head) {
-                    return Err(Error::RefExists(name.clone()));
-                }
-                transaction.require(key, seen.map(|seen| seen.version));
-                name.put(&mut transaction, repository.id, Some(*head));
-            }
-            if !self.metadata.commit(transaction).await?.is_committed() {
-                return Err(Error::Contended);
-            }
-        }
-        Ok(())
-    }
-
     /// Creates a ref that is absent, or deletes one that is present.
     async fn toggle_ref(
         &self,
@@ -129,7 +106,7 @@ impl Catalog {
             self.store.require_alive(&mut transaction, repository.id);
             transaction.require(&key, seen.map(|seen| seen.version));
             name.put(&mut transaction, repository.id, head);
-            if self.metadata.commit(transaction).await.map_err(Error::in_doubt)?.is_committed() {
+            if self.metadata.commit(transaction).await?.is_committed() {
                 return Ok(());
             }
         }

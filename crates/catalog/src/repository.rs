@@ -6,9 +6,11 @@
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Outcome, Record, Transaction, Version, Versioned};
+use tessera_metadata::{
+    Error as MetadataError, Key, Outcome, Record, Transaction, Version, Versioned,
+};
 use tessera_runtime::Timestamp;
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Retired};
 
 use crate::incarnation::Incarnation;
 use crate::{
@@ -162,9 +164,38 @@ impl Catalog {
         private: bool,
         author: &str,
     ) -> Result<Repository> {
+        let add_first_commit = |transaction: &mut Transaction, date| {
+            let first = Commit {
+                parent: None,
+                height: 0,
+                tree: TreeId::default(),
+                title: "initial commit".to_owned(),
+                message: String::new(),
+                authors: vec![author.to_owned()],
+                date,
+                merge: None,
+            };
+            let head = first.put(transaction, id, CommitId::random());
+            RefName::main().put(transaction, id, Some(head));
+        };
+        self.create_with(name, id, private, add_first_commit).await
+    }
+
+    /// Makes `name` lead to the incarnation `id`, in one transaction with the writes of `also`.
+    pub(crate) async fn create_with(
+        &self,
+        name: &RepositoryName,
+        id: RepositoryId,
+        private: bool,
+        also: impl Fn(&mut Transaction, Timestamp),
+    ) -> Result<Repository> {
         for _ in 0..MAX_ATTEMPTS {
-            let seen = match self.lookup(name).await? {
+            let keys = (&self.name_key(name), &id.key::<Retired>());
+            let (seen, retired) = self.metadata.get_together(keys).await?;
+            let seen = match seen.map(|seen| Repository::read(name, seen)) {
                 Some(ours) if ours.id == id => return Ok(ours),
+                // An earlier attempt may have made it, and someone have deleted it and used the name.
+                _ if retired.is_some() => return Err(MetadataError::Unsettled.into()),
                 Some(other) if !other.deleted => {
                     return Err(Error::RepositoryExists(other.name));
                 }
@@ -176,19 +207,9 @@ impl Catalog {
             let record = RepositoryRecord { id, private, created_at, authority, deleted: false };
             let mut transaction = self.replacing(name, seen.as_ref(), &record);
             self.store.require_alive(&mut transaction, id);
-            let first = Commit {
-                parent: None,
-                height: 0,
-                tree: TreeId::default(),
-                title: "initial commit".to_owned(),
-                message: String::new(),
-                authors: vec![author.to_owned()],
-                date: created_at,
-                merge: None,
-            };
-            let head = first.put(&mut transaction, id, CommitId::random());
-            RefName::main().put(&mut transaction, id, Some(head));
-            if let Outcome::Committed(version) = self.metadata.commit(transaction).await? {
+            also(&mut transaction, created_at);
+            let outcome = self.metadata.commit(transaction).await;
+            if let Outcome::Committed(version) = outcome.map_err(MetadataError::repeatable)? {
                 return Ok(Repository { name: name.clone(), record, version });
             }
         }
@@ -200,7 +221,7 @@ impl Catalog {
         match self.change(repository, |record| record.deleted = true).await {
             Err(Error::RepositoryNotFound(_)) => Ok(()),
             // Deleting one incarnation twice does no harm, so the caller may simply try again.
-            Err(Error::OutcomeUnknown(error)) => Err(error.into()),
+            Err(Error::Metadata(error)) => Err(error.repeatable().into()),
             result => result,
         }
     }
@@ -222,7 +243,7 @@ impl Catalog {
             let mut record = seen.record.clone();
             change(&mut record);
             let transaction = self.replacing(&seen.name, Some(&seen), &record);
-            if self.metadata.commit(transaction).await.map_err(Error::in_doubt)?.is_committed() {
+            if self.metadata.commit(transaction).await?.is_committed() {
                 return Ok(());
             }
         }

@@ -41,10 +41,10 @@ impl Error {
     /// What the caller should do next.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::Metadata(error) => error.kind(),
+            Self::Metadata(error) => error.kind().if_decided_afresh(),
             Self::Objects(error) | Self::CellSkipped { cause: error, .. } => error.kind(),
-            Self::Store(error) => error.kind(),
-            Self::Catalog(error) => error.kind(),
+            Self::Store(error) => error.kind().if_decided_afresh(),
+            Self::Catalog(error) => error.kind().if_decided_afresh(),
             Self::UnreadableManifest { .. } => ErrorKind::Corrupt,
             Self::MarksLost { .. } | Self::Held => ErrorKind::Conflict,
         }

@@ -104,7 +104,7 @@ impl<'a> Run<'a> {
         collected?;
         if !self.options.dry_run {
             self.forget_missing_files().await?;
-            self.each_partition(|partition| self.drop_old_grants(partition)).await?;
+            self.each_partition(|partition| self.drop_expired_records(partition)).await?;
             patiently(self.settings, || self.remove_leftover_marks()).await?;
         }
         self.report_failed_cells()

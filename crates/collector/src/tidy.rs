@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use tessera_catalog::{LastDownload, Pending};
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
 use tessera_store::{
     Expected, FileHashAlias, Grant, Importing, Pin, Purged, Purges, Recent, RepositoryId, Retired,
@@ -32,6 +33,7 @@ impl Run<'_> {
     }
 
     pub(crate) async fn clear_deleted_repositories(&self, partition: Partition) -> Result<()> {
+        self.abandon_idle_duplicates(partition).await?;
         for (repository, retired) in self.uncleared(partition).await? {
             if !self.options.dry_run {
                 self.clear(repository, retired).await?;
@@ -80,15 +82,36 @@ impl Run<'_> {
         Ok(())
     }
 
-    pub(crate) async fn drop_old_grants(&self, partition: Partition) -> Result<()> {
-        let grants = self.metadata().scan_all(Key::<Grant>::new(partition)).err_into();
-        let drop_if_old = |(key, grant): (_, Versioned<Grant>)| async move {
-            if grant.value.renewed.age() >= Grant::LIFETIME {
-                self.delete_unchanged(&[(key, grant.version)]).await?;
+    /// Abandons every duplicate that has been left unfinished for too long.
+    async fn abandon_idle_duplicates(&self, partition: Partition) -> Result<()> {
+        let mut pending = self.metadata().scan_all(Key::<Pending>::new(partition));
+        while let Some((key, record)) = pending.try_next().await? {
+            if self.is_idle(record.value.since, Duration::MAX) && !self.options.dry_run {
+                self.collector.catalog.abandon_pending(repository_of(&key), record.version).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn drop_expired_records(&self, partition: Partition) -> Result<()> {
+        self.drop_if(partition, |grant: &Grant| grant.renewed.age() >= Grant::LIFETIME).await?;
+        let is_old = |last: &LastDownload| last.renewed.age() >= LastDownload::LIFETIME;
+        self.drop_if(partition, is_old).await
+    }
+
+    async fn drop_if<R: Record + Send + Sync + 'static>(
+        &self,
+        partition: Partition,
+        is_expired: fn(&R) -> bool,
+    ) -> Result<()> {
+        let records = self.metadata().scan_all(Key::<R>::new(partition)).err_into();
+        let drop_if_expired = |(key, record): (_, Versioned<R>)| async move {
+            if is_expired(&record.value) {
+                self.delete_unchanged(&[(key, record.version)]).await?;
             }
             Ok(())
         };
-        grants.try_for_each_concurrent(RECORDS_AT_ONCE, drop_if_old).await
+        records.try_for_each_concurrent(RECORDS_AT_ONCE, drop_if_expired).await
     }
 
     /// Deletes records of one partition, and gives up on finding one that has been written since.

@@ -50,7 +50,7 @@ impl Error {
     /// For any crate's error.
     pub(crate) fn of_kind(kind: ErrorKind, message: impl ToString) -> Self {
         let status = match kind {
-            ErrorKind::Retry => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::Retry | ErrorKind::OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
             ErrorKind::Conflict => StatusCode::CONFLICT,
             ErrorKind::NotFound => StatusCode::NOT_FOUND,
             ErrorKind::Denied => StatusCode::FORBIDDEN,

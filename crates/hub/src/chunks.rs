@@ -24,8 +24,6 @@ use crate::{ContentTicket, Error, Hub, Result, hold};
 const PURPOSE: &str = "chunk API";
 /// Long, because a renewed pass looks like a new upload, and leaves the old one's pins to expire.
 const PASS_LIFETIME: Duration = Duration::from_secs(6 * 3600);
-/// How often a file is secured again if a timer ends its upload meanwhile.
-const ATTEMPTS: usize = 3;
 
 /// Signed, it lets its holder use the chunk API in one repository, for as long as the token may.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -62,6 +60,7 @@ struct Epoch(u32);
 
 impl Record for Epoch {
     const TABLE: &'static str = "epoch";
+    const REPEATABLE: bool = true;
 }
 
 impl Hub {
@@ -119,7 +118,7 @@ impl Hub {
             self.reopen_to_download(pass.token, repository),
             self.served_sha256(repository, *hash)
         )?;
-        let size = match self.standing(repository, sha256).await? {
+        let mut size = match self.standing(repository, sha256).await? {
             Standing::Rooted(root) => Some(root.size),
             Standing::Deleted => None,
             Standing::Rootless { .. } => {
@@ -127,6 +126,12 @@ impl Hub {
                 hold(|| self.rootless_sizes(&open, &files)).await?[0]
             }
         };
+        if size.is_none() {
+            // The file may have got its root, and the repository have switched, since its standing
+            // was read. A refusal must rest on a read that came after the authority's.
+            let root = hold(|| self.check(FileId { repository, sha256 })).await?.root();
+            size = root.map(|root| root.size);
+        }
         let size = size.ok_or(Error::ObjectNotFound(Sha256::from(*hash)))?;
         Ok(ContentTicket::by_hash(repository, sha256, size))
     }
@@ -174,12 +179,7 @@ impl Hub {
             return Ok(());
         }
         let repository = self.reopen_to_store(pass.token, pass.repository).await?;
-        let mut accepted = Err(StoreError::UploadEnded);
-        for _ in 0..ATTEMPTS {
-            if matches!(accepted, Err(StoreError::UploadEnded)) {
-                accepted = self.store.accept(&upload, files).await;
-            }
-        }
+        let accepted = self.store.accept(&upload, files).await;
         match self.believe_refusal(&repository, accepted.map_err(Error::from)).await {
             Err(Error::Store(
                 error @ (StoreError::NotGranted { .. }

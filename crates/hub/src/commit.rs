@@ -157,13 +157,14 @@ impl Hub {
         let is_in_doubt = AtomicBool::new(false);
         let attempt = || async {
             match self.catalog.commit(&draft.repository, &draft.proposal).await {
+                // The next attempt looks for the commit's id first, so it cannot be made twice.
                 Err(CatalogError::Metadata(Unsettled)) => {
                     is_in_doubt.store(true, Ordering::Relaxed);
-                    Err(Unsettled.into())
+                    Err(Unsettled.repeatable().into())
                 }
                 // The sign that an earlier attempt landed would have been cleared with the rest.
                 Err(CatalogError::RepositoryNotFound(_)) if is_in_doubt.load(Ordering::Relaxed) => {
-                    Err(CatalogError::OutcomeUnknown(Unsettled))
+                    Err(Unsettled.into())
                 }
                 outcome => outcome,
             }

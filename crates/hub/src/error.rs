@@ -93,10 +93,4 @@ impl Error {
                 error => matches!(error, Self::Catalog(CatalogError::RevisionNotFound(_))),
             }
     }
-
-    /// Whether the same call may work later, and repeating it cannot do anything twice.
-    pub fn is_worth_holding(&self) -> bool {
-        self.kind() == ErrorKind::Retry
-            && !matches!(self, Self::Catalog(CatalogError::OutcomeUnknown(_)))
-    }
 }

@@ -6,20 +6,24 @@
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use tessera_runtime::patiently;
+use tessera_runtime::{ErrorKind, patiently};
 
 use crate::{Error, Result};
 
 /// Longer than an election or a restart, and shorter than a user's patience.
 const LONGEST_HOLD: Duration = Duration::from_secs(120);
 
-/// Repeats `attempt` while it fails in a way that [is worth holding](Error::is_worth_holding).
+/// Repeats `attempt` while it fails with [`ErrorKind::Retry`].
+///
+/// It may make at most one write that a client can see, and that must be its last step that can
+/// fail. Otherwise a failure after that write would make it again.
 pub async fn hold<T, E, F>(mut attempt: impl FnMut() -> F) -> Result<T>
 where
     F: Future<Output = Result<T, E>>,
     E: Into<Error>,
 {
-    patiently(LONGEST_HOLD, Error::is_worth_holding, move || attempt().err_into()).await
+    let may_pass = |error: &Error| error.kind() == ErrorKind::Retry;
+    patiently(LONGEST_HOLD, may_pass, move || attempt().err_into()).await
 }
 
 #[cfg(test)]
@@ -49,6 +53,6 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_write_that_may_have_happened_is_not_repeated() {
-        assert_eq!(tries(1, || CatalogError::OutcomeUnknown(Unsettled)).await, (1, false));
+        assert_eq!(tries(1, || Unsettled.into()).await, (1, false));
     }
 }

@@ -16,9 +16,9 @@ mod commit;
 mod content;
 mod copy;
 mod download;
+mod duplicate;
 mod error;
 mod forwarded;
-mod gateways;
 mod hold;
 mod objects;
 mod overtaken;
@@ -82,9 +82,15 @@ impl Hub {
             store,
             signer,
             settings,
-            served: Arc::default(),
+            served: Arc::new(served::Served::new(|| false)),
             forwarding: None,
         }
+    }
+
+    /// Lets deletions skip their wait for other gateways, whenever `is_alone` says that none runs.
+    #[must_use]
+    pub fn alone_when(self, is_alone: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { served: Arc::new(served::Served::new(is_alone)), ..self }
     }
 
     /// Names, refs and trees. It checks nobody's rights.

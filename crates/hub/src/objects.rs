@@ -60,9 +60,7 @@ impl Hub {
     ) -> Result<()> {
         let repository = self.open(caller, name, Access::Write).await?;
         self.store.purge(repository.id, files).await?;
-        self.served.forget(repository.id);
-        // Purges are rare, and may be of a leaked secret. So this one waits, and no download has to.
-        self.outwait_other_gateways().await;
+        self.served.forget_everywhere(repository.id).await;
         Ok(())
     }
 }

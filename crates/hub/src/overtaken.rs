@@ -42,6 +42,6 @@ impl Hub {
 
 /// Whether a write that failed in this way may have taken effect, and so must not be called refused.
 fn leaves_doubt(error: &Error) -> bool {
-    error.kind() == ErrorKind::Retry
+    matches!(error.kind(), ErrorKind::Retry | ErrorKind::OutcomeUnknown)
         && !matches!(error, Error::Store(StoreError::UploadEnded | StoreError::Gone { .. }))
 }

@@ -50,7 +50,7 @@ impl Hub {
         if let Some(repository) = self.write_there(caller, name, Write::Delete).await? {
             hold(|| self.catalog.delete(&repository)).await?;
         }
-        self.served.forget(id);
+        self.served.forget_everywhere(id).await;
         Ok(())
     }
 
@@ -63,7 +63,9 @@ impl Hub {
     ) -> Result<()> {
         let repository = self.open_switched(caller, name, Access::Write).await?;
         hold(|| self.catalog.set_private(&repository, private)).await?;
-        self.served.forget(repository.id);
+        if private {
+            self.served.forget_everywhere(repository.id).await;
+        }
         Ok(())
     }
 

@@ -1,7 +1,11 @@
 //! What downloads remember for a second, so that each step of one need not ask metadata again.
 //!
 //! A download has resolved its path with a linearizable read, and from then on names content, which
-//! never changes. So no promise rests on anything here: it is rechecked only to notice deletions.
+//! never changes. What is remembered here is read again only to notice deletions.
+//!
+//! Invariant: once a purge, a deletion or the hiding of a repository is acknowledged, no gateway
+//! starts to serve what it took away. A gateway trusts a read for [`DELETION_DELAY`] from the moment
+//! before it began, and those requests wait that long before they are answered.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,17 +16,14 @@ use tessera_accounts::TokenId;
 use tessera_catalog::{CommitId, Repository};
 use tessera_chunking::{Hash, Sha256};
 use tessera_migration::FailedHash;
+use tessera_runtime::fault;
 use tessera_store::{FileId, Purged, RepositoryId, Retired, Root};
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::{Hub, Result, hold};
 
-/// For how long a URL or a pass may go on working after another node has deleted or hidden a file.
-pub(crate) const DELETION_DELAY: Duration = Duration::from_secs(1);
-/// While metadata takes longer than this to answer, downloads go on with what they knew.
-const RECHECK_PATIENCE: Duration = Duration::from_millis(100);
-const MAX_SLOW_CHECKS: usize = 256;
+/// For how long a gateway trusts what it has read.
+const DELETION_DELAY: Duration = Duration::from_secs(1);
 const SERVED_FILES: usize = 50_000;
 
 /// Where a file's bytes are.
@@ -53,7 +54,7 @@ pub(crate) struct Served {
     /// A file hash means the same bytes for ever.
     aliases: Cache<(RepositoryId, Hash), Sha256>,
     deletions: AtomicU64,
-    slow_checks: Arc<Semaphore>,
+    is_only_gateway: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// The moment before a read of metadata began.
@@ -63,8 +64,8 @@ pub(crate) struct Sighting {
     deletions: u64,
 }
 
-impl Default for Served {
-    fn default() -> Self {
+impl Served {
+    pub(crate) fn new(is_only_gateway: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self {
             roots: Cache::new(SERVED_FILES),
             rootless: Cache::new(SERVED_FILES),
@@ -72,16 +73,23 @@ impl Default for Served {
             commits: Cache::new(SERVED_FILES),
             aliases: Cache::new(SERVED_FILES),
             deletions: AtomicU64::new(0),
-            slow_checks: Semaphore::new(MAX_SLOW_CHECKS).into(),
+            is_only_gateway: Box::new(is_only_gateway),
         }
     }
-}
 
-impl Served {
     /// Makes a deletion, or a change of visibility, through this node take effect here at once.
     pub(crate) fn forget(&self, repository: RepositoryId) {
         self.deletions.fetch_add(1, Ordering::SeqCst);
         self.roots.retain(|file, _| file.repository != repository);
+    }
+
+    /// Returns once no gateway trusts what it read before this call. Deletions are rare, so they
+    /// wait, and no download has to.
+    pub(crate) async fn forget_everywhere(&self, repository: RepositoryId) {
+        self.forget(repository);
+        if !(self.is_only_gateway)() {
+            sleep(DELETION_DELAY).await;
+        }
     }
 
     pub(crate) fn now(&self) -> Sighting {
@@ -198,25 +206,14 @@ impl Hub {
     async fn check_unless_rooted(&self, file: FileId) -> Result<Standing> {
         match self.served.roots.get(&file) {
             Some((root, sighting)) if self.served.is_recent(sighting) => Ok(Standing::Rooted(root)),
-            Some((root, _)) => {
-                let hub = self.clone();
-                let mut check = Box::pin(async move { hub.check(file).await });
-                let checked = timeout(RECHECK_PATIENCE, &mut check).await;
-                // A slow check goes on without us, or slow metadata would never end a purged file.
-                if checked.is_err()
-                    && let Ok(place) = self.served.slow_checks.clone().try_acquire_owned()
-                {
-                    tokio::spawn(async move { (check.await, place) });
-                }
-                Ok(checked.ok().and_then(Result::ok).unwrap_or(Standing::Rooted(root)))
-            }
-            None => hold(|| self.check(file)).await,
+            _ => hold(|| self.check(file)).await,
         }
     }
 
     /// A file's standing as it is now.
     pub(crate) async fn check(&self, file: FileId) -> Result<Standing, tessera_store::Error> {
         let (FileId { repository, sha256 }, sighting) = (file, self.served.now());
+        fault::gate("download-before-recheck").await;
         let keys = (
             &Root::key(repository, &sha256),
             &repository.key::<Retired>(),

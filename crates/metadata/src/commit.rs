@@ -5,12 +5,23 @@
 //!
 //! Invariant (kept): `Conflict` is reported only if no attempt can have been applied. After an
 //! unknown outcome, a conflict may be with our own earlier attempt, since overwritten.
+//!
+//! Invariant (saved): a write whose outcome is unknown is sent again only here, and with the same
+//! conditions. If that does not settle it, the caller gets an error that no retry loop repeats,
+//! unless every record that it writes is [repeatable](Record::REPEATABLE).
+
+use std::time::Duration;
+
+use tessera_runtime::{ErrorKind, patiently};
 
 use crate::engine::Verdict;
 use crate::{Error, Key, MAX_OPERATIONS, Metadata, Record, Result, Transaction, Version};
 
 /// How often a transaction is sent. An engine spends its own deadline on each attempt.
 const MAX_ATTEMPTS: usize = 8;
+/// How long to wait for an engine that cannot be reached, to learn the outcome of a write that the
+/// caller may not repeat.
+const SETTLING_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What became of a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,31 +51,46 @@ impl Outcome {
 impl Metadata {
     /// Applies all of a transaction or none of it.
     ///
-    /// After an error it may have been applied. Whatever the result, an attempt
-    /// that timed out may still be applied at any later time when its conditions hold. So a write
+    /// After an error it may have been applied. Whatever the result, an attempt that
+    /// timed out may still be applied at any later time when its conditions hold. So a write
     /// that must not come back to life requires a version, or its undoing leaves a tombstone.
     pub async fn commit(&self, transaction: Transaction) -> Result<Outcome> {
         transaction.check_limits()?;
         let partition = self.checked(transaction.partition());
-        let mut in_doubt = Vec::new();
-        for _ in 0..MAX_ATTEMPTS {
+        let version = Version::random();
+        match self.engine().commit(partition, transaction.attempt(version)).await? {
+            Verdict::Committed => Ok(Outcome::Committed(version)),
+            Verdict::Conflict => Ok(Outcome::Conflict),
+            Verdict::Unknown => match self.settle(&transaction, version).await {
+                Ok(Some(version)) => Ok(Outcome::Committed(version)),
+                _ if transaction.is_repeatable() => Err(Error::Unsettled.repeatable()),
+                _ => Err(Error::Unsettled),
+            },
+        }
+    }
+
+    /// After an attempt with an unknown outcome, looks for its effect and otherwise sends the same
+    /// transaction again. Returns the version of the attempt that took effect, if one is known to.
+    async fn settle(&self, transaction: &Transaction, first: Version) -> Result<Option<Version>> {
+        let patience = if transaction.is_repeatable() { Duration::ZERO } else { SETTLING_PATIENCE };
+        let may_pass = |error: &Error| error.kind() == ErrorKind::Retry;
+        let (mut attempts, mut may_send) = (vec![first], true);
+        loop {
+            let look = || self.find_applied(transaction, &attempts);
+            let applied = patiently(patience, may_pass, look).await?;
+            if applied.is_some() || !may_send || attempts.len() == MAX_ATTEMPTS {
+                return Ok(applied);
+            }
             let version = Version::random();
-            let verdict = self.engine().commit(partition, transaction.attempt(version)).await;
-            match verdict {
-                Ok(Verdict::Committed) => return Ok(Outcome::Committed(version)),
-                Ok(Verdict::Unknown) => in_doubt.push(version),
-                Ok(Verdict::Conflict) if in_doubt.is_empty() => return Ok(Outcome::Conflict),
-                Err(error) if in_doubt.is_empty() => return Err(error),
-                Ok(Verdict::Conflict) | Err(_) => {}
-            }
-            if let Some(version) = self.find_applied(&transaction, &in_doubt).await? {
-                return Ok(Outcome::Committed(version));
-            }
-            if !matches!(verdict, Ok(Verdict::Unknown)) {
-                break;
+            let send =
+                || self.engine().commit(transaction.partition(), transaction.attempt(version));
+            match patiently(patience, may_pass, send).await {
+                Ok(Verdict::Committed) => return Ok(Some(version)),
+                Ok(Verdict::Unknown) => attempts.push(version),
+                // An earlier attempt may have landed just before this one, so look once more.
+                Ok(Verdict::Conflict) | Err(_) => may_send = false,
             }
         }
-        Err(Error::Unsettled)
     }
 
     /// Deletes every record under `prefix`, unread and on no condition. Any of the deletes may land
@@ -95,8 +121,11 @@ impl Metadata {
         if keys.is_empty() {
             return Ok(None);
         }
-        let entries = self.engine().get_many(transaction.partition(), keys).await;
-        let entries = entries.map_err(|_| Error::Unsettled)?.into_iter().flatten();
-        Ok(entries.map(|entry| entry.version).find(|version| attempts.contains(version)))
+        let entries = self.engine().get_many(transaction.partition(), keys).await?;
+        Ok(entries
+            .into_iter()
+            .flatten()
+            .map(|entry| entry.version)
+            .find(|version| attempts.contains(version)))
     }
 }

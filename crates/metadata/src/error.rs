@@ -15,7 +15,9 @@ pub enum Error {
     Unavailable { cause: String },
     #[error("the metadata store has too many requests waiting; try again")]
     Overloaded,
-    #[error("the metadata store did not say whether a write took effect; try again")]
+    #[error(
+        "the metadata store did not say whether a write took effect; look before sending it again"
+    )]
     Unsettled,
     #[error("the metadata store is full; free some space or raise its quota")]
     Full,
@@ -51,7 +53,8 @@ impl Error {
     /// What the caller should do next.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::Unavailable { .. } | Self::Overloaded | Self::Unsettled => ErrorKind::Retry,
+            Self::Unavailable { .. } | Self::Overloaded => ErrorKind::Retry,
+            Self::Unsettled => ErrorKind::OutcomeUnknown,
             Self::Full => ErrorKind::Full,
             Self::TooLarge { .. } => ErrorKind::Invalid,
             Self::DamagedRecord { .. }
@@ -62,6 +65,16 @@ impl Error {
             | Self::PartitionCount { .. }
             | Self::ForeignPartition { .. }
             | Self::Misconfigured { .. } => ErrorKind::Internal,
+        }
+    }
+
+    /// Turns [`Self::Unsettled`] into an error that retry loops repeat. It is for a caller whose
+    /// next attempt recognises the effect of this one, or is harmless after it.
+    #[must_use]
+    pub fn repeatable(self) -> Self {
+        match self {
+            Self::Unsettled => Self::Unavailable { cause: "a write got no answer".into() },
+            error => error,
         }
     }
 }

@@ -33,6 +33,7 @@ pub(crate) struct Stamp(pub(crate) Identity);
 
 impl Record for Stamp {
     const TABLE: &'static str = "stamp";
+    const REPEATABLE: bool = true;
 }
 
 /// The one record, in the first partition, that says how far the store has come.
@@ -56,6 +57,7 @@ pub(crate) enum Phase {
 
 impl Record for Origin {
     const TABLE: &'static str = "origin";
+    const REPEATABLE: bool = true;
 }
 
 impl Origin {
@@ -92,7 +94,7 @@ impl Metadata {
                 }
             }
         }
-        Err(Error::Unsettled)
+        Err(Error::Unsettled.repeatable())
     }
 
     /// The date of the backup that this store was restored from, until an operator

@@ -22,6 +22,11 @@ pub trait Record: Serialize + DeserializeOwned {
     /// where it is missing it reads as zero, `false`, `None` or empty.
     const FORMAT: u8 = 1;
 
+    /// Whether a step that writes this record may be run again when its outcome is unknown. Say
+    /// yes only if a second write, however much later, cannot change what any client is told.
+    /// Otherwise the unknown outcome is [`Error::Unsettled`], which no retry loop repeats.
+    const REPEATABLE: bool = false;
+
     /// Reads the postcard `fields` that another release stored under another `format`. For a
     /// rolling upgrade, a format must be readable one release before it is first written.
     fn upgrade(format: u8, fields: &[u8]) -> Option<Self> {

@@ -15,12 +15,14 @@ pub struct Transaction {
     conditions: Vec<(Bytes, Option<Version>)>,
     writes: BTreeMap<Bytes, Option<Bytes>>,
     bytes: usize,
+    is_repeatable: bool,
 }
 
 impl Transaction {
     /// An empty transaction. Every key given to it must lie in `partition`.
     pub fn new(partition: Partition) -> Self {
-        Self { partition, conditions: Vec::new(), writes: BTreeMap::new(), bytes: 0 }
+        let (conditions, writes) = Default::default();
+        Self { partition, conditions, writes, bytes: 0, is_repeatable: true }
     }
 
     /// Demands that the record have this version, or with `None` that there be no record.
@@ -34,11 +36,13 @@ impl Transaction {
 
     /// Stores a record. Of several writes to one key, the last counts.
     pub fn put<R: Record>(&mut self, key: &Key<R>, value: &R) {
+        self.is_repeatable &= R::REPEATABLE;
         self.write(self.own(key), Some(record::encode(key, value)));
     }
 
     /// Removes a record, if there is one.
     pub fn delete<R: Record>(&mut self, key: &Key<R>) {
+        self.is_repeatable &= R::REPEATABLE;
         self.write(self.own(key), None);
     }
 
@@ -69,6 +73,11 @@ impl Transaction {
             return Err(Error::TooLarge { operations, bytes });
         }
         Ok(())
+    }
+
+    /// Whether every record that it writes is [repeatable](Record::REPEATABLE).
+    pub(crate) fn is_repeatable(&self) -> bool {
+        self.is_repeatable
     }
 
     pub(crate) fn attempt(&self, version: Version) -> Change {

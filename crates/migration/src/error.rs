@@ -64,10 +64,10 @@ impl Error {
             Self::Blocked(_) => ErrorKind::Conflict,
             Self::BadWaiver(_) => ErrorKind::Invalid,
             Self::Legacy(error) => error.kind(),
-            Self::Catalog(error) => error.kind(),
-            Self::Accounts(error) => error.kind(),
-            Self::Store(error) => error.kind(),
-            Self::Metadata(error) => error.kind(),
+            Self::Catalog(error) => error.kind().if_decided_afresh(),
+            Self::Accounts(error) => error.kind().if_decided_afresh(),
+            Self::Store(error) => error.kind().if_decided_afresh(),
+            Self::Metadata(error) => error.kind().if_decided_afresh(),
         }
     }
 

@@ -37,6 +37,7 @@ pub struct Hint {
 
 impl Record for Hint {
     const TABLE: &'static str = "hint";
+    const REPEATABLE: bool = true;
 }
 
 impl Hint {

@@ -32,6 +32,7 @@ pub struct PackRecord {
 
 impl Record for PackRecord {
     const TABLE: &'static str = "pack";
+    const REPEATABLE: bool = true;
 }
 
 impl PackRecord {

@@ -42,6 +42,7 @@ pub enum Pinned {
 
 impl Record for Pin {
     const TABLE: &'static str = "pin";
+    const REPEATABLE: bool = true;
 }
 
 impl Pin {

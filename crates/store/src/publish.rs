@@ -31,6 +31,7 @@ pub struct Intent {
 
 impl Record for Intent {
     const TABLE: &'static str = "intent";
+    const REPEATABLE: bool = true;
 }
 
 impl Intent {

@@ -31,6 +31,7 @@ pub struct Recent {
 
 impl Record for Recent {
     const TABLE: &'static str = "recent";
+    const REPEATABLE: bool = true;
 }
 
 impl Store {

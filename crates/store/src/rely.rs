@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::{ChunkSet, Pack};
 use tessera_metadata::{Key, Transaction, Version, Versioned};
-use tessera_runtime::{Timestamp, fault, random};
+use tessera_runtime::{ErrorKind, Timestamp, fault, random};
 
 use crate::manifest::Draft;
 use crate::{
@@ -181,18 +181,7 @@ impl Store {
         sha256: &Sha256,
         origin: Origin,
     ) -> Result<Root> {
-        let mut attempts = 0;
-        let made = self.patiently(|| {
-            attempts += 1;
-            self.try_make_root(&secured, sha256, origin)
-        });
-        let made = match made.await {
-            // An earlier attempt may have landed before the deletion, and have been seen.
-            Err(Error::Retired) if attempts > 1 && origin == Origin::User => {
-                Ok(secured.root.clone())
-            }
-            made => made,
-        };
+        let made = self.patiently(|| self.try_make_root(&secured, sha256, origin)).await;
         if made.is_err() {
             self.abandon(secured).await;
         }
@@ -208,9 +197,9 @@ impl Store {
         let repository = secured.repository;
         let (key, tombstone) = (Root::key(repository, sha256), Purged::key(repository, sha256));
         let retired = repository.key::<Retired>();
+        let look = || self.metadata().get_together((&key, &tombstone, &retired));
         loop {
-            let (earlier, purged, deleted) =
-                self.metadata().get_together((&key, &tombstone, &retired)).await?;
+            let (earlier, purged, deleted) = look().await?;
             if deleted.is_some() {
                 return Err(Error::Retired);
             }
@@ -233,8 +222,9 @@ impl Store {
 
             let mut transaction = Transaction::new(repository.partition());
             self.require_alive(&mut transaction, repository);
-            transaction.require(&key, earlier.map(|earlier| earlier.version));
-            transaction.require(&tombstone, purged.as_ref().map(|purged| purged.version));
+            let seen = (version_of(&earlier), version_of(&purged));
+            transaction.require(&key, seen.0);
+            transaction.require(&tombstone, seen.1);
             transaction.put(&key, &root);
             if let Some((pin, version)) = &secured.pin {
                 if !fault::planted("BUG_COMMIT_UNFENCED") {
@@ -253,8 +243,23 @@ impl Store {
                     transaction.put(&alias, &FileHashAlias { sha256: *sha256 });
                 }
             }
-            if self.commit(transaction).await?.is_some() {
-                return Ok(root);
+            match self.commit(transaction).await {
+                Ok(Some(_)) => return Ok(root),
+                Ok(None) => {}
+                // Whether or not ours landed, the upload can be ordered just before an upload, a
+                // purge or a deletion that has happened since. Writing again would undo that purge.
+                Err(error) if error.kind() == ErrorKind::OutcomeUnknown => {
+                    let Ok((now, purged, deleted)) = look().await else { return Err(error) };
+                    if deleted.is_none() && (version_of(&now), version_of(&purged)) == seen {
+                        return Err(error);
+                    }
+                    return match (now.filter(|_| deleted.is_none()), origin) {
+                        (Some(now), _) if root.inline || !now.value.inline => Ok(now.value),
+                        (None, Origin::User) => Ok(root),
+                        _ => Err(error),
+                    };
+                }
+                Err(error) => return Err(error),
             }
             if let Some((pin, version)) = &secured.pin
                 && let (now, None) = self.metadata().get_together((pin, &retired)).await?
@@ -291,6 +296,10 @@ impl Store {
         };
         self.make_root(secured, sha256, Origin::User).await
     }
+}
+
+fn version_of<R>(record: &Option<Versioned<R>>) -> Option<Version> {
+    record.as_ref().map(|record| record.version)
 }
 
 enum Rescue {

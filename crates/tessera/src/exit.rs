@@ -40,6 +40,6 @@ pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
         ErrorKind::Conflict => 5,
         ErrorKind::Corrupt => 6,
         ErrorKind::Full => 7,
-        ErrorKind::Retry => 8,
+        ErrorKind::Retry | ErrorKind::OutcomeUnknown => 8,
     })
 }

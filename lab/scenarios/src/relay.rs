@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 /// Which way bytes flow.
@@ -39,6 +40,7 @@ struct State {
     counts: [u64; 2],
     planned: Option<(Fault, Direction, u64)>,
     has_struck: bool,
+    cuts: Arc<Notify>,
 }
 
 impl State {
@@ -105,6 +107,11 @@ impl Relay {
     pub fn heal(&self) {
         self.state.lock().planned = None;
     }
+
+    /// Closes the connections that have stalled.
+    pub fn cut_stalled(&self) {
+        self.state.lock().cuts.notify_waiters();
+    }
 }
 
 async fn connect(
@@ -129,18 +136,22 @@ async fn forward(
     direction: Direction,
     state: &Mutex<State>,
 ) -> Result<()> {
-    let mut buffer = vec![0; 128 * 1024];
+    let (mut buffer, cuts) = (vec![0; 128 * 1024], state.lock().cuts.clone());
     loop {
         let length = from.read(&mut buffer).await?;
         if length == 0 {
             return Ok(to.shutdown().await?);
         }
+        let cut = cuts.notified();
         let fault = state.lock().pass(direction, length);
         match fault {
             None => {}
             Some((Fault::Corrupt, offset)) => buffer[offset] ^= 0x10,
             Some((Fault::Cut, _)) => anyhow::bail!("cut as planned"),
-            Some((Fault::Stall | Fault::StallAll, _)) => std::future::pending().await,
+            Some((Fault::Stall | Fault::StallAll, _)) => {
+                cut.await;
+                anyhow::bail!("cut after a stall")
+            }
         }
         to.write_all(&buffer[..length]).await?;
     }

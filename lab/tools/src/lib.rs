@@ -21,6 +21,11 @@ pub fn downloaders() -> anyhow::Result<Debian> {
     debian("downloaders", &["curl", "wget"])
 }
 
+/// The downloader `aria2c`.
+pub fn aria2() -> anyhow::Result<Debian> {
+    debian("aria2", &["aria2"])
+}
+
 /// The deduplicating archivers that stored bytes are compared with.
 pub fn archivers() -> anyhow::Result<Debian> {
     debian("archivers", &["restic", "borgbackup"])

@@ -28,6 +28,7 @@ pub(crate) enum Node {
 
 impl Record for Node {
     const TABLE: &'static str = "node";
+    const REPEATABLE: bool = true;
 }
 
 impl Node {

@@ -3,7 +3,6 @@
 use futures::FutureExt;
 use futures::future::try_join_all;
 use tessera_catalog::{Change, Error, File, Proposal};
-use tessera_runtime::ErrorKind;
 
 use crate::watched::Mishap;
 use crate::{World, proposal, put};
@@ -51,10 +50,7 @@ async fn a_commit_whose_reply_was_lost_is_not_applied_again_over_a_later_one() {
     let (old, new) = (world.upload("old").await, world.upload("new").await);
     let first = proposal([put("file", old)]);
     world.engine.plan(Mishap::ReplyLost);
-    assert_eq!(
-        world.catalog.commit(&world.repository, &first).await.unwrap_err().kind(),
-        ErrorKind::Retry
-    );
+    assert_eq!(world.catalog.commit(&world.repository, &first).await.unwrap().commit, first.id);
     let later =
         world.other_node().commit(&world.repository, &proposal([put("file", new)])).await.unwrap();
 

@@ -10,6 +10,7 @@ mod paging;
 mod refs;
 mod repositories;
 mod resolve;
+mod resume;
 mod stale;
 
 use axum::Router;

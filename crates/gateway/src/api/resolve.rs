@@ -1,10 +1,11 @@
 //! `resolve`: from a path to a URL that names the content.
 //!
 //! Invariant (fresh): HEAD and GET alike are redirected, inline files too. A client that resumes or
-//! fetches ranges does so at the signed URL, and so can never mix two versions.
+//! fetches ranges does so at the signed URL, and so can never mix two versions. `resume.rs` deals
+//! with the clients that come back here instead.
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessera_hub::{Resolved, hold};
 
@@ -16,10 +17,16 @@ pub(super) async fn resolve(
     State(gateway): State<Shared>,
     Asking(caller): Asking,
     base: BaseUrl,
-    Target { name, revision, path }: Target,
+    target: Target,
+    method: Method,
+    headers: HeaderMap,
 ) -> Result<Response> {
-    let Resolved { commit, file, ticket } =
-        hold(|| gateway.hub.resolve(&caller, &name, &revision, &path)).await?;
+    let Target { name, revision, path } = &target;
+    let resolved = hold(|| gateway.hub.resolve(&caller, name, revision, path)).await?;
+    let cookie =
+        super::resume::check(&gateway.hub, (&method, &headers), &target, &resolved).await?;
+    let cookie = cookie.map(|cookie| [("set-cookie", cookie)]);
+    let Resolved { commit, file, ticket } = resolved;
     let always = [
         ("location", base.content(&ticket)),
         ("x-repo-commit", commit.to_string()),
@@ -31,5 +38,5 @@ pub(super) async fn resolve(
         [("x-xet-hash", hash.to_string()), ("link", format!("<{token_url}>; rel=\"xet-auth\""))]
     });
     let fixed = [("cache-control", "no-store"), ("accept-ranges", "bytes")];
-    Ok((StatusCode::FOUND, always, chunked, fixed, ()).into_response())
+    Ok((StatusCode::FOUND, always, chunked, cookie, fixed, ()).into_response())
 }

@@ -22,6 +22,7 @@ use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_legacy::{Absent, Credential, LegacyHub};
 use tessera_migration::Migration;
+use tessera_runtime::ErrorKind;
 use tessera_store::FileId;
 
 use crate::access::hidden;
@@ -141,6 +142,8 @@ impl From<tessera_migration::Error> for Error {
     fn from(error: tessera_migration::Error) -> Self {
         match error {
             tessera_migration::Error::Legacy(error) => Self::Legacy(error),
+            // Migration's own writes may be tried again whatever became of them, and its kind says so.
+            error if error.kind() == ErrorKind::Retry => Self::Migration(error),
             tessera_migration::Error::Catalog(error) => Self::Catalog(error),
             tessera_migration::Error::Accounts(error) => Self::Accounts(error),
             tessera_migration::Error::Store(error) => Self::Store(error),

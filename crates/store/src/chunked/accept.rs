@@ -17,6 +17,8 @@ use crate::manifest::Draft;
 use crate::rely::Secured;
 use crate::{Claim, Error, FileId, Origin, Result, Root, Store};
 
+/// How often a file is secured if a timer keeps ending its upload.
+const MAX_ATTEMPTS: usize = 3;
 const TABLES_AT_ONCE: usize = 32;
 const CHUNKS_PER_DIGEST_STEP: usize = 32;
 
@@ -78,21 +80,39 @@ impl Store {
             return Err(error);
         }
         let committing =
-            verified.into_iter().map(|Verified { secured, sha256, samples }| async move {
-                let (file, size) =
-                    (FileId { repository: upload.repository, sha256 }, secured.root.size);
-                let (root, ()) = futures::join!(
-                    self.make_root(secured, &sha256, Origin::User),
-                    self.advertise(file, size, samples)
-                );
-                self.0.metrics.written_bytes.inc_by(size);
-                match root {
-                    Err(Error::Retired) => Ok(None),
-                    root => root.map(|root| Some((sha256, root))),
-                }
-            });
+            files.iter().zip(verified).map(|(file, it)| self.commit_file(upload, file, it));
         let rooted = stream::iter(committing.collect::<Vec<_>>()).buffered(FILES_AT_ONCE);
         Ok(rooted.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Makes one file's root. If a timer has ended the upload meanwhile, only this file is secured
+    /// again: another of the same shard may have had its root, and have been purged since.
+    async fn commit_file(
+        &self,
+        upload: &Upload,
+        file: &StatedFile,
+        mut verified: Verified,
+    ) -> Result<Option<(Sha256, Root)>> {
+        for attempt in 1.. {
+            let Verified { secured, sha256, samples } = verified;
+            let (id, size) = (FileId { repository: upload.repository, sha256 }, secured.root.size);
+            let (root, ()) = futures::join!(
+                self.make_root(secured, &sha256, Origin::User),
+                self.advertise(id, size, samples)
+            );
+            verified = match root {
+                Ok(root) => {
+                    self.0.metrics.written_bytes.inc_by(size);
+                    return Ok(Some((sha256, root)));
+                }
+                Err(Error::Retired) => break,
+                Err(Error::UploadEnded) if attempt < MAX_ATTEMPTS => {
+                    self.verify(upload, file).await?
+                }
+                Err(error) => return Err(error),
+            };
+        }
+        Ok(None)
     }
 
     async fn verify(&self, upload: &Upload, file: &StatedFile) -> Result<Verified> {

@@ -27,6 +27,7 @@ pub struct Expected {
 
 impl Record for Expected {
     const TABLE: &'static str = "expected";
+    const REPEATABLE: bool = true;
 }
 
 impl Store {

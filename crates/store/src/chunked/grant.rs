@@ -35,6 +35,7 @@ pub struct Grant {
 
 impl Record for Grant {
     const TABLE: &'static str = "grant";
+    const REPEATABLE: bool = true;
 }
 
 impl Grant {

@@ -36,6 +36,7 @@ pub struct Importing {
 
 impl Record for Importing {
     const TABLE: &'static str = "importing";
+    const REPEATABLE: bool = true;
 }
 
 impl Importing {

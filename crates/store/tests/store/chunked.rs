@@ -14,6 +14,7 @@ use crate::fixture::{
     MIB, assert_reads, claim, edited, noise, records, repository, store, store_with, write,
     write_as,
 };
+use crate::lost_replies::LosesAReply;
 
 fn upload(repository: RepositoryId, user: u8) -> Upload {
     Upload { repository, id: UploadId::random(), grantee: Grantee([user; 16]) }
@@ -206,4 +207,27 @@ async fn each_question_is_answered_with_more_of_a_long_predecessor() {
         assert!(offered_share(&store, &upload, part, false).await > 0.7);
     }
     assert_eq!(offered_share(&store, &upload, &old[4 * MIB..], false).await, 0.0);
+}
+
+#[tokio::test]
+async fn a_shard_whose_upload_is_ended_does_not_bring_back_its_purged_first_file() {
+    let ((engine, store), upload) = (LosesAReply::store(), upload(repository("a"), 1));
+    let mut files = Vec::new();
+    // More files than are committed at once, so that the last are still pinned when the timer fires.
+    for seed in 0..20 {
+        let chunks = chunks(&noise(seed, 100_000));
+        let pack = tree(&chunks).pack_hash();
+        send(&store, &upload, pack, &chunks).await.unwrap();
+        files.push(stated(pack, 0, &chunks));
+    }
+    let (other_node, first) = (store.clone(), files[0].sha256.unwrap());
+    engine.plan(async move {
+        other_node.purge(upload.repository, &[first]).await.unwrap();
+        other_node.metadata().delete_all(Pin::prefix(upload.repository, upload.id)).await.unwrap();
+    });
+
+    store.accept(&upload, &files).await.unwrap();
+    let roots = store.list_roots(upload.repository, None, 100).await.unwrap();
+    assert_eq!(roots.len(), 19);
+    assert!(roots.iter().all(|(sha256, _)| *sha256 != first));
 }

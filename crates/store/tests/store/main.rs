@@ -6,5 +6,6 @@ mod damage;
 mod deduplication;
 mod fixture;
 mod glances;
+mod lost_replies;
 mod ranges;
 mod refusals;

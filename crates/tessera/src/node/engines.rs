@@ -46,6 +46,11 @@ impl Engines {
         })
     }
 
+    /// Whether the metadata is in the data directory, so that every node runs on this machine.
+    pub(crate) fn is_embedded(&self) -> bool {
+        self.etcd.is_none()
+    }
+
     /// Whether objects are far enough away to be worth caching as they are stored.
     pub(crate) fn has_cells(&self) -> bool {
         !self.cells.is_empty()

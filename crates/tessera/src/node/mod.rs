@@ -3,6 +3,7 @@
 mod engines;
 mod legacy;
 mod listener;
+mod only_gateway;
 mod peers;
 mod process;
 mod services;

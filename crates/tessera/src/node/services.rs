@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 
 use super::Engines;
 use super::legacy::Legacy;
+use super::only_gateway::GatewayLocks;
 use crate::settings::{Settings, secret};
 
 pub(super) struct Assembly {
@@ -44,6 +45,11 @@ impl Assembly {
             signer,
             tessera_hub::Settings { url_lifetime: settings.network.url_lifetime },
         );
+        if engines.is_embedded() && settings.roles.contains(&Role::Gateway) {
+            let locks =
+                GatewayLocks::take(&settings.data).context("cannot lock the data directory")?;
+            hub = hub.alone_when(move || locks.is_alone());
+        }
         if let Some(legacy) = legacy {
             hub = hub.with_legacy(legacy.hub, legacy.settings);
         }
@@ -70,7 +76,6 @@ impl Assembly {
             }
         }
         let gateway = if settings.roles.contains(&Role::Gateway) {
-            hub.enlist(&node.name).await?;
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
             tessera_gateway::router(hub.clone(), tessera_gateway::Settings { public_url })

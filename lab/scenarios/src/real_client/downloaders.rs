@@ -1,4 +1,4 @@
-//! curl and wget.
+//! curl, wget and aria2.
 
 use std::ops::Range;
 use std::path::Path;
@@ -60,6 +60,20 @@ impl RealClient {
             file.set_len(file.metadata()?.len().min(range.len() as u64))?;
         }
         Ok(())
+    }
+
+    pub(super) async fn get_with_aria2(
+        &self,
+        repository: &str,
+        path: &str,
+        output: &Path,
+    ) -> Result<()> {
+        let mut command = lab_tools::aria2()?.command("aria2c");
+        command.arg(format!("--header=Authorization: Bearer {}", self.user.token));
+        // `--out` is relative to `--dir`.
+        command.args(["--dir=/", "--out"]).arg(output);
+        command.arg(self.user.file_url(repository, path)?.as_str());
+        self.run(&command, self.home.path()).await.map(drop)
     }
 
     fn downloader(&self) -> Result<Command> {

@@ -35,6 +35,8 @@ pub enum Kind {
     Curl,
     /// wget. Its paths are committed for it.
     Wget,
+    /// aria2. It only downloads whole files.
+    Aria2,
 }
 
 impl Kind {
@@ -62,7 +64,7 @@ impl Kind {
             Self::Python(release)
             | Self::PythonWithTransfer(release)
             | Self::PythonWithoutXet(release) => Some(release),
-            Self::GitLfs | Self::Curl | Self::Wget => None,
+            Self::GitLfs | Self::Curl | Self::Wget | Self::Aria2 => None,
         }
     }
 
@@ -83,6 +85,7 @@ impl fmt::Display for Kind {
             Self::GitLfs => formatter.write_str("git-lfs"),
             Self::Curl => formatter.write_str("curl"),
             Self::Wget => formatter.write_str("wget"),
+            Self::Aria2 => formatter.write_str("aria2"),
         }
     }
 }
@@ -135,6 +138,7 @@ impl RealClient {
             match self.kind {
                 Kind::GitLfs => self.smudge(repository, path, &[], &file).await?,
                 Kind::Curl | Kind::Wget => self.get(repository, path, None, &file).await?,
+                Kind::Aria2 => self.get_with_aria2(repository, path, &file).await?,
                 _ => {}
             }
         }

@@ -2,6 +2,7 @@
 
 mod damage;
 mod denials;
+mod moments;
 mod oddities;
 mod operating;
 mod remade;

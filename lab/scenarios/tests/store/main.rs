@@ -5,6 +5,8 @@ mod attacks;
 mod bad_input;
 mod crashes;
 mod damage;
+mod deletions;
+mod duplicates;
 mod full_disk;
 
 use std::fmt::Debug;

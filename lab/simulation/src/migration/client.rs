@@ -54,7 +54,7 @@ impl Plot {
         node.note(format_args!("{what}: {outcome:?}"));
         match outcome.as_ref().map_err(|error| (error.kind(), error)) {
             Ok(()) => world.trace.count(what, 1),
-            Err((ErrorKind::Retry | ErrorKind::Conflict, _)) => {}
+            Err((ErrorKind::Retry | ErrorKind::OutcomeUnknown | ErrorKind::Conflict, _)) => {}
             Err(_) if !must_exist || ledger.era() != era => {}
             // Until the switch, a client may hear what the legacy hub says.
             Err((ErrorKind::NotFound | ErrorKind::Denied, _))

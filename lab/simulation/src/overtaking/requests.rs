@@ -62,9 +62,10 @@ impl Request {
             Err(Error::Legacy(error)) if error.absent() == Some(Absent::Repository) => Answer::Gone,
             Err(error) => match error.kind() {
                 ErrorKind::NotFound if is_download => Answer::Gone,
-                ErrorKind::Retry | ErrorKind::Corrupt | ErrorKind::Internal => {
-                    Answer::Unknown(error.to_string())
-                }
+                ErrorKind::Retry
+                | ErrorKind::OutcomeUnknown
+                | ErrorKind::Corrupt
+                | ErrorKind::Internal => Answer::Unknown(error.to_string()),
                 // The two hubs word their refusals differently.
                 kind => Answer::Refused(format!("{kind:?}")),
             },

@@ -83,5 +83,6 @@ impl Saved {
 }
 
 pub(crate) fn is_unavailable(error: &Error) -> bool {
-    matches!(error, Error::Metadata(_) | Error::Objects(_)) && error.kind() == ErrorKind::Retry
+    matches!(error, Error::Metadata(_) | Error::Objects(_))
+        && matches!(error.kind(), ErrorKind::Retry | ErrorKind::OutcomeUnknown)
 }

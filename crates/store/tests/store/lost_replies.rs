@@ -1,0 +1,87 @@
+//! A write takes effect, its reply is lost, and someone else acts before its sender can look.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tessera_chunking::Sha256;
+use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
+use tessera_metadata::{MemoryEngine, Metadata, Partition, Result};
+use tessera_objects::Objects;
+use tessera_runtime::ErrorKind;
+use tessera_store::{Settings, Store, WriteOptions};
+
+use crate::fixture::{MIB, claim, cold, noise, repository, write, write_as};
+
+/// Loses the reply to the next commit that writes a root or removes one, after running `meanwhile`.
+#[derive(Default)]
+pub(crate) struct LosesAReply {
+    engine: MemoryEngine,
+    meanwhile: Mutex<Option<BoxFuture<'static, ()>>>,
+}
+
+#[async_trait]
+impl Engine for LosesAReply {
+    async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
+        self.engine.get_many(partition, keys).await
+    }
+
+    async fn scan(
+        &self,
+        partition: Partition,
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Entry)>> {
+        self.engine.scan(partition, range, limit).await
+    }
+
+    async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
+        let changes_a_root = change.writes.iter().any(|(key, _)| key.starts_with(b"root/"));
+        let verdict = self.engine.commit(partition, change).await?;
+        let meanwhile = self.meanwhile.lock().take_if(|_| changes_a_root);
+        let Some(meanwhile) = meanwhile else { return Ok(verdict) };
+        meanwhile.await;
+        Ok(Verdict::Unknown)
+    }
+}
+
+impl LosesAReply {
+    pub(crate) fn store() -> (Arc<Self>, Store) {
+        let engine = Arc::new(Self::default());
+        let metadata = Metadata::new(engine.clone(), 4);
+        (engine, Store::new(metadata, Objects::in_memory(), Settings::default()))
+    }
+
+    pub(crate) fn plan(&self, meanwhile: impl Future<Output = ()> + Send + 'static) {
+        *self.meanwhile.lock() = Some(meanwhile.boxed());
+    }
+}
+
+#[tokio::test]
+async fn a_purge_is_not_repeated_over_a_later_upload() {
+    let ((engine, store), id, file) = (LosesAReply::store(), repository("a"), noise(1, MIB));
+    write(&store, id, &file).await;
+    let (other_node, sha256) = (cold(&store), Sha256::of(&file));
+    engine.plan(async move { drop(write(&other_node, id, &file).await) });
+
+    let outcome = store.purge(id, &[sha256]).await;
+    assert!(store.root(id, &sha256).await.unwrap().is_some());
+    assert_eq!(outcome.unwrap_err().kind(), ErrorKind::OutcomeUnknown);
+}
+
+#[tokio::test]
+async fn an_upload_is_not_repeated_over_a_later_purge() {
+    // The small file lies in its root, and so has no pin that could stop a second attempt.
+    for size in [100, MIB] {
+        let ((engine, store), id, file) = (LosesAReply::store(), repository("a"), noise(1, size));
+        let (other_node, sha256) = (cold(&store), Sha256::of(&file));
+        engine.plan(async move { other_node.purge(id, &[sha256]).await.unwrap() });
+
+        write_as(&store, id, claim(&file), WriteOptions::default(), &file).await.unwrap();
+        assert!(store.root(id, &sha256).await.unwrap().is_none());
+    }
+}

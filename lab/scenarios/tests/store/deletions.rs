@@ -1,0 +1,65 @@
+//! Once a purge or a deletion is acknowledged, the file's old URLs have ended on every gateway.
+
+use anyhow::Result;
+use lab_cluster::Node;
+use lab_driver::{Client, Protocol, Repository, Resolved};
+use lab_scenarios::eventually;
+use lab_scenarios::files::{MIB, noise};
+use reqwest::Method;
+
+use crate::{Scene, assert_refused};
+
+/// A second gateway, which has just served a file and so remembers its root.
+async fn served_elsewhere(scene: &Scene, other: &Node) -> Result<(Repository, Resolved)> {
+    scene.model.push(Protocol::WholeFile, "main", "secret", noise(1, MIB)).await?;
+    let there = scene.model.at(&other.url);
+    let file = there.resolve("main", "secret").await?;
+    there.read(Protocol::WholeFile, &file, 0..1).await?;
+    Ok((there, file))
+}
+
+#[tokio::test]
+async fn a_url_ends_with_its_repository_on_every_gateway() -> Result<()> {
+    let scene = Scene::start().await?;
+    let other = Node::options().beside(&scene.node).start().await?;
+    let (there, file) = served_elsewhere(&scene, &other).await?;
+    scene.model.delete().await?;
+    assert_refused(there.read(Protocol::WholeFile, &file, 0..1).await, 404, "");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_gateway_whose_metadata_is_slow_does_not_serve_a_purged_file() -> Result<()> {
+    let scene = Scene::start().await?;
+    let other = Node::options().beside(&scene.node).start().await?;
+    let (there, file) = served_elsewhere(&scene, &other).await?;
+    scene.model.purge(&file.etag).await?;
+    let gate = other.gates.close("download-before-recheck")?;
+    let slow_metadata = async {
+        gate.reached().await?;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        gate.open();
+        anyhow::Ok(())
+    };
+    let (read, slowed) = tokio::join!(there.read(Protocol::WholeFile, &file, 0..1), slow_metadata);
+    assert_refused(read, 404, "");
+    slowed
+}
+
+#[tokio::test]
+async fn of_two_nodes_with_one_name_the_later_is_not_ready_and_serves_no_purged_file() -> Result<()>
+{
+    let named = Node::options().args(&["--name=hub"]);
+    let mut scene = Scene::on(named.clone().start().await?).await?;
+    let twin = named.beside(&scene.node).start().await?;
+    let (there, file) = served_elsewhere(&scene, &twin).await?;
+    scene.model.purge(&file.etag).await?;
+    assert_refused(there.read(Protocol::WholeFile, &file, 0..1).await, 404, "");
+
+    let readiness =
+        |node: &Node| Scene::status(Client::new(&node.url).request(Method::GET, "/health/ready"));
+    eventually("the twin is not ready", async || Ok(readiness(&twin).await? == 503)).await?;
+    assert_eq!(readiness(&scene.node).await?, 200);
+    scene.node.process.kill();
+    eventually("the twin has the name", async || Ok(readiness(&twin).await? == 200)).await
+}

@@ -1,0 +1,86 @@
+//! A duplicate appears whole or not at all, whatever happens while it is filled.
+
+use anyhow::Result;
+use lab_driver::{Protocol, Repository};
+use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{ensure_file, overtake};
+use reqwest::Method;
+use serde_json::json;
+
+use crate::{Scene, assert_refused};
+
+async fn duplicate(scene: &Scene) -> Result<u16> {
+    let request = scene.ada.request(Method::POST, &scene.model.api("duplicate"));
+    Scene::status(request.json(&json!({ "repository": "ada/copy" }))).await
+}
+
+async fn start() -> Result<(Scene, Repository)> {
+    let scene = Scene::start().await?;
+    scene.model.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?;
+    let copy = scene.ada.model("ada/copy");
+    Ok((scene, copy))
+}
+
+#[tokio::test]
+async fn a_commit_made_in_the_source_meanwhile_is_not_copied_without_its_file() -> Result<()> {
+    let (scene, copy) = start().await?;
+    let gate = scene.node.gates.close("duplicate-after-roots")?;
+    let push = async { Ok(scene.model.push(Protocol::Xet, "main", "later", noise(2, MIB)).await?) };
+    let (status, later) = overtake(gate, duplicate(&scene), push).await?;
+    assert_eq!(status?, 200);
+    assert_refused(copy.commits(&later.commit).await, 404, "RevisionNotFound");
+    ensure_file(&copy, "main", "weights", &noise(1, MIB)).await
+}
+
+#[tokio::test]
+async fn what_the_source_purged_is_not_purged_from_a_repository_made_meanwhile() -> Result<()> {
+    let (scene, copy) = start().await?;
+    let leaked = scene.model.push(Protocol::Xet, "main", "leaked", noise(2, MIB)).await?.pointer;
+    scene.model.purge(&leaked.sha256).await?;
+    let gate = scene.node.gates.close("duplicate-after-roots")?;
+    let take_the_name = async {
+        copy.create(true).await?;
+        Ok(copy.push(Protocol::WholeFile, "main", "mine", noise(2, MIB)).await?)
+    };
+    let (status, _) = overtake(gate, duplicate(&scene), take_the_name).await?;
+    assert_eq!(status?, 409);
+    ensure_file(&copy, "main", "mine", &noise(2, MIB)).await
+}
+
+#[tokio::test]
+async fn a_file_purged_and_uploaded_again_meanwhile_is_copied() -> Result<()> {
+    let (scene, copy) = start().await?;
+    scene.model.purge(&scene.model.resolve("main", "weights").await?.etag).await?;
+    let gate = scene.node.gates.close("duplicate-after-roots")?;
+    let push = async { Ok(scene.model.push(Protocol::Xet, "main", "again", noise(1, MIB)).await?) };
+    assert_eq!(overtake(gate, duplicate(&scene), push).await?.0?, 200);
+    ensure_file(&copy, "main", "weights", &noise(1, MIB)).await
+}
+
+#[tokio::test]
+async fn a_source_that_is_deleted_meanwhile_leaves_no_repository() -> Result<()> {
+    let (scene, copy) = start().await?;
+    let gate = scene.node.gates.close("duplicate-after-roots")?;
+    let deletion = async { Ok(scene.model.delete().await?) };
+    assert_eq!(overtake(gate, duplicate(&scene), deletion).await?.0?, 404);
+    assert_refused(copy.refs().await, 404, "RepoNotFound");
+    scene.node.operator.run(&["gc", "run", "--grace=0s"]).await?;
+    assert_eq!(scene.node.objects()?, []);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_collector_frees_a_duplicate_that_was_never_finished() -> Result<()> {
+    let (scene, copy) = start().await?;
+    let gate = scene.node.gates.close("duplicate-before-naming")?;
+    let collect = async {
+        scene.model.delete().await?;
+        scene.node.operator.run(&["gc", "run", "--grace=0s"]).await?;
+        assert_ne!(scene.node.objects()?, [], "a duplicate that is under way keeps its files");
+        scene.node.operator.run(&["gc", "run", "--grace=0s", "--upload-timeout=0s"]).await
+    };
+    assert_eq!(overtake(gate, duplicate(&scene), collect).await?.0?, 503);
+    assert_refused(copy.refs().await, 404, "RepoNotFound");
+    assert_eq!(scene.node.objects()?, []);
+    Ok(())
+}
