@@ -66,6 +66,7 @@ macro_rules! convert {
 convert! {
     tessera_metadata::Error,
     tessera_objects::Error,
+    tessera_ownership::Error,
     tessera_store::Error,
     tessera_accounts::Error,
     tessera_catalog::Error,

@@ -22,6 +22,9 @@ impl Record for Listed {
 }
 
 impl Catalog {
+    /// The table of the index. A backup copies it after the repositories, so that it lists them all.
+    pub const NAME_INDEX: &str = Listed::TABLE;
+
     /// Puts a name in its owner's index.
     pub async fn list_name(&self, name: &RepositoryName) -> Result<()> {
         let key = self.index(name.kind(), name.owner()).with(name.name());

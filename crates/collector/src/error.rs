@@ -53,13 +53,16 @@ impl Error {
     /// The object store's error, if it says only that a cell is down, full or refuses requests.
     /// Any other, such as that a cell belongs to another store, casts doubt on the whole run.
     pub(crate) fn as_failure_of_cell(&self) -> Option<&tessera_objects::Error> {
-        use tessera_objects::Error::{Full, Misconfigured, NotFound, Unavailable};
+        use tessera_objects::Error::{Full, Misconfigured, NotFound, Unavailable, Unclaimed};
         let error = match self {
             Self::Objects(error) => error,
             Self::Store(tessera_store::Error::Objects(error)) => &**error,
             _ => return None,
         };
-        matches!(error, Unavailable { .. } | Misconfigured { .. } | NotFound { .. } | Full)
-            .then_some(error)
+        matches!(
+            error,
+            Unavailable { .. } | Unclaimed { .. } | Misconfigured { .. } | NotFound { .. } | Full
+        )
+        .then_some(error)
     }
 }

@@ -19,6 +19,7 @@ mod hints;
 mod manifest;
 mod marks;
 mod metrics;
+mod missing;
 mod protocol;
 mod references;
 mod relink;
@@ -39,7 +40,7 @@ use tessera_store::Store;
 
 pub use check::{CheckReport, Damage, DamagedFile, Depth};
 pub use error::{Error, Result};
-pub use relink::relink;
+pub use relink::{Relinked, relink};
 pub use report::{MarkCost, Report};
 pub use schedule::LastRun;
 pub use settings::{DeletionCap, Options, Settings};

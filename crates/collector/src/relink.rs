@@ -1,73 +1,186 @@
-//! Points a restored store's pack records at the objects that hold those packs now.
+//! Compares the pack records of a store that has taken the cells over with what the cells hold.
 //!
-//! Compaction since the backup has moved chunks that are still wanted to objects that the backup
-//! never heard of. But an object's name gives its pack, and its table says which chunks it has.
+//! The records may be older than the cells, because another store has compacted and swept since.
+//!
+//! Invariant (saved): when the store opens, each pack record names an object that was seen to exist
+//! and that is not in the deletion log, or else it is marked as damaged. So no upload reuses chunks
+//! that are gone, or that a node of the replaced store may still delete.
 //!
 //! This is the one place where a record comes to name an object without consuming an intent. That
-//! is safe only because no node can open the store yet, and the store it replaces has been stopped.
+//! is safe because no node can open the store yet, and older nodes can announce no more deletions.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use futures::TryStreamExt;
-use futures::stream::TryChunksError;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tessera_chunking::Hash;
 use tessera_formats::Table;
-use tessera_metadata::{MAX_OPERATIONS, Metadata};
-use tessera_objects::{ObjectKey, Objects};
-use tessera_store::{Intent, PackRecord};
+use tessera_metadata::{Key, Metadata, Versioned};
+use tessera_objects::{Error as ObjectsError, ObjectKey};
+use tessera_runtime::{fault, random};
+use tessera_store::{Intent, PackRecord, Store, Trashed};
 
 use crate::Result;
 use crate::run::RECORDS_AT_ONCE;
-use crate::steps::{each, or_nothing};
+use crate::steps::pack_of;
 
-/// Goes through every object once, and returns how many records it changed. It deletes nothing.
-pub async fn relink(metadata: &Metadata, objects: &Objects) -> Result<u64> {
-    let changed = AtomicU64::new(0);
-    for cell in objects.cells() {
-        let mut pages = objects.list(cell, "").try_chunks(MAX_OPERATIONS);
-        while let Some(page) = pages.try_next().await.map_err(|TryChunksError(_, error)| error)? {
-            let ours = |(object, bytes)| Some((Intent::pack_of(&object)?, object, bytes));
-            let consider = |(pack, object, bytes)| {
-                let changed = &changed;
-                async move {
-                    changed.fetch_add(
-                        adopt(metadata, objects, pack, object, bytes).await?.into(),
-                        Relaxed,
-                    );
-                    Ok(())
-                }
-            };
-            each(page.into_iter().filter_map(ours).collect::<Vec<_>>(), RECORDS_AT_ONCE, consider)
-                .await?;
-        }
-    }
-    Ok(changed.into_inner())
+/// What became of the packs whose records did not name a standing object.
+#[derive(Debug, Default)]
+pub struct Relinked {
+    /// How many were found in another object, which their records now name.
+    pub moved: u64,
+    /// How many the deletion log shows to have been swept. Their records have been removed.
+    pub swept: u64,
+    /// Those that were not found, and whose absence nothing explains. Their records are unchanged.
+    pub missing: BTreeSet<Hash>,
 }
 
-/// Takes `object` for the pack if the record's own is gone, or has only some of its chunks.
-async fn adopt(
-    metadata: &Metadata,
-    objects: &Objects,
-    pack: Hash,
-    object: ObjectKey,
-    bytes: u64,
-) -> Result<bool> {
-    let key = PackRecord::key(metadata, &pack);
-    while let Some(record) =
-        metadata.get(&key).await?.filter(|record| record.value.object != object)
-    {
-        let front = or_nothing(objects.get(&object, 0..bytes.min(Table::MAX_BYTES.into())).await)?;
-        let Some(table) = Table::of_pack(pack, &front) else { break };
-        let (present, known) = (table.present(), &record.value.present);
-        let has_more = present.contains_all(known) && !known.contains_all(&present);
-        if !has_more && !or_nothing(objects.get(&record.value.object, 0..1).await)?.is_empty() {
-            break;
-        }
+struct Relinking<'a> {
+    store: &'a Store,
+    /// Each object in the deletion log, and the object that took its place.
+    logged: HashMap<ObjectKey, Option<ObjectKey>>,
+    /// The packs whose records are known to be right. Eight bytes of each hash are kept, so that
+    /// 200 million of them fit in a few gigabytes.
+    settled: Mutex<HashSet<u64>>,
+    report: Mutex<Relinked>,
+}
 
-        let relinked = PackRecord::new(object.clone(), &table);
-        if metadata.put_if(&key, Some(record.version), &relinked).await?.is_committed() {
-            return Ok(true);
-        }
+/// Lists every cell once and reads every pack record once. It deletes no object.
+pub async fn relink(store: &Store) -> Result<Relinked> {
+    // The log comes first. An object that is not in it now will never be deleted by an older node.
+    let logged = store.objects().logged_deletions().map_ok(|it| (it.object, it.successor));
+    let logged = logged.try_collect().await?;
+    let relinking =
+        &Relinking { store, logged, settled: Mutex::default(), report: Mutex::default() };
+
+    let objects =
+        stream::iter(store.objects().cells()).flat_map(|cell| store.objects().list(cell, ""));
+    let consider = |(object, bytes)| relinking.consider(object, bytes);
+    objects.err_into().try_for_each_concurrent(RECORDS_AT_ONCE, consider).await?;
+
+    let metadata = store.metadata();
+    let records = stream::iter(metadata.partitions())
+        .flat_map(|partition| metadata.scan_all(Key::<PackRecord>::new(partition)));
+    let account_for = |(key, record)| relinking.account_for(key, record);
+    records.err_into().try_for_each_concurrent(RECORDS_AT_ONCE, account_for).await?;
+    Ok(std::mem::take(&mut relinking.report.lock()))
+}
+
+impl Relinking<'_> {
+    fn metadata(&self) -> &Metadata {
+        self.store.metadata()
     }
-    Ok(false)
+
+    fn is_logged(&self, object: &ObjectKey) -> bool {
+        self.logged.contains_key(object) && !fault::planted("BUG_IGNORE_DELETION_LOG")
+    }
+
+    /// Points a pack's record at `object` if the record's own object is gone or is in the deletion
+    /// log, or if `object` holds more of the pack.
+    async fn consider(&self, object: ObjectKey, bytes: u64) -> Result<()> {
+        let Some(pack) = Intent::pack_of(&object) else { return Ok(()) };
+        let key = PackRecord::key(self.metadata(), &pack);
+        while let Some(Versioned { value: record, version }) = self.metadata().get(&key).await? {
+            if record.object == object && !self.is_logged(&object) {
+                self.settled.lock().insert(fingerprint(&pack));
+                break;
+            }
+            let front = self.store.objects().get(&object, 0..bytes.min(Table::MAX_BYTES.into()));
+            let table = unless_gone(front.await)?.and_then(|front| Table::of_pack(pack, &front));
+            let Some(table) = table.filter(|table| table.object_bytes() == bytes) else { break };
+            if self.stands(&record.object).await?
+                && !self.is_fuller(&object, &table, &record).await?
+            {
+                break;
+            }
+            let Some(kept) = self.keep(&pack, &object, bytes).await? else { break };
+            let relinked = PackRecord::new(kept, &table);
+            if self.metadata().put_if(&key, Some(version), &relinked).await?.is_committed() {
+                self.report.lock().moved +=
+                    u64::from(self.settled.lock().insert(fingerprint(&pack)));
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn stands(&self, object: &ObjectKey) -> Result<bool> {
+        if self.is_logged(object) {
+            return Ok(false);
+        }
+        Ok(self.store.objects().exists(object).await?)
+    }
+
+    /// An object that this store had itself put in the trash is not taken back for being fuller.
+    /// It was replaced on purpose, perhaps because it was damaged.
+    async fn is_fuller(
+        &self,
+        object: &ObjectKey,
+        table: &Table,
+        record: &PackRecord,
+    ) -> Result<bool> {
+        let (present, known) = (table.present(), &record.present);
+        if !present.contains_all(known) || known.contains_all(&present) {
+            return Ok(false);
+        }
+        let pack = Intent::pack_of(object).expect("only packs' objects are considered");
+        let entry = Trashed::stray(pack, object.clone(), table.object_bytes());
+        Ok(self.metadata().get(&entry.key(self.metadata())).await?.is_none())
+    }
+
+    /// A key under which the object's bytes will stay. A `DELETE` for an object in the log may
+    /// arrive at any time, so such an object is copied. `None` if the `DELETE` came first.
+    async fn keep(&self, pack: &Hash, object: &ObjectKey, bytes: u64) -> Result<Option<ObjectKey>> {
+        if !self.is_logged(object) {
+            return Ok(Some(object.clone()));
+        }
+        let objects = self.store.objects();
+        let Some(content) = unless_gone(objects.get(object, 0..bytes).await)? else {
+            return Ok(None);
+        };
+        let name = format!("{}{:032x}", Intent::prefix_of(pack), random::<u128>());
+        let copy = ObjectKey { cell: object.cell, name };
+        objects.put(&copy, content.into()).await?;
+        Ok(Some(copy))
+    }
+
+    /// Finds out what became of a pack that no listing showed. A listing may be late, so the
+    /// deletion log is followed to the pack's last known object, and that is asked for by name.
+    async fn account_for(&self, key: Key<PackRecord>, record: Versioned<PackRecord>) -> Result<()> {
+        let pack = pack_of(&key);
+        let is_settled = || self.settled.lock().contains(&fingerprint(&pack));
+        if is_settled() || self.stands(&record.value.object).await? {
+            return Ok(());
+        }
+        let (mut object, mut visited) = (&record.value.object, HashSet::new());
+        while visited.insert(object) {
+            if let Some(content) = unless_gone(self.store.objects().get_whole(object).await)? {
+                self.consider(object.clone(), content.len() as u64).await?;
+            }
+            match self.logged.get(object) {
+                _ if is_settled() => return Ok(()),
+                Some(Some(successor)) => object = successor,
+                Some(None)
+                    if self.metadata().delete_if(&key, record.version).await?.is_committed() =>
+                {
+                    self.report.lock().swept += 1;
+                    return Ok(());
+                }
+                _ => break,
+            }
+        }
+        self.report.lock().missing.insert(pack);
+        Ok(())
+    }
+}
+
+fn unless_gone<T>(read: tessera_objects::Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(ObjectsError::NotFound { .. }) => Ok(None),
+        read => Ok(Some(read?)),
+    }
+}
+
+fn fingerprint(pack: &Hash) -> u64 {
+    u64::from_le_bytes(*pack.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Metadata, Partition};
@@ -33,6 +33,10 @@ const UNPROFITABLE_BYTES: u64 = 4 << 30;
 /// The default cap is one part in this many of the store, but never less than `LEAST_CAP_BYTES`.
 const CAPPED_PART: u64 = 20;
 const LEAST_CAP_BYTES: u64 = 256 << 30;
+
+/// How long the deletion log is kept. A restore of an older backup cannot tell which packs were
+/// swept on purpose, and asks the operator to give them up.
+const DELETION_LOG_AGE: Duration = Duration::from_secs(90 * 24 * 3600);
 
 pub(crate) struct Run<'a> {
     pub(crate) collector: &'a Collector,
@@ -106,6 +110,10 @@ impl<'a> Run<'a> {
             self.forget_missing_files().await?;
             self.each_partition(|partition| self.drop_expired_records(partition)).await?;
             patiently(self.settings, || self.remove_leftover_marks()).await?;
+            for cell in self.store.objects().cells() {
+                let trim = || self.store.objects().trim_deletion_log(cell, DELETION_LOG_AGE);
+                self.in_cell(cell, || trim().err_into()).await?;
+            }
         }
         self.report_failed_cells()
     }

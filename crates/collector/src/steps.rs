@@ -1,6 +1,5 @@
 //! How the steps of a long walk over the store are repeated, overlapped and paid for.
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::Hash;
 use tessera_metadata::Key;
@@ -33,16 +32,6 @@ where
     F: Future<Output = Result<()>>,
 {
     stream::iter(items).map(Ok).try_for_each_concurrent(at_once, work).await
-}
-
-/// An object that is missing or short is a finding, and not a failure. It reads as empty.
-pub(crate) fn or_nothing(read: tessera_objects::Result<Bytes>) -> Result<Bytes> {
-    match read {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
-            Ok(Bytes::new())
-        }
-        read => Ok(read?),
-    }
 }
 
 /// The inverse of [`PackRecord::key`].

@@ -21,7 +21,8 @@ const MAX_STEPS: usize = 8;
 pub struct Identity {
     /// Drawn at random when the store was created, and kept by a restore.
     pub store: u128,
-    /// Zero at creation, and greater after each restore.
+    /// Zero at creation. Each takeover of the cells, such as a restore, chooses one that is
+    /// greater than any that the cells record.
     pub epoch: u64,
     /// Fixed at creation.
     pub partitions: u16,
@@ -53,6 +54,9 @@ pub(crate) enum Phase {
     Restoring(Timestamp),
     /// In use, but restored from a backup of this date, so nothing may be collected.
     Held(Timestamp),
+    /// The records are all there, as of this date, but the takeover of the cells has not ended.
+    /// No node may use the store, and some partitions may bear the stamp of an earlier epoch.
+    TakingOver(Timestamp),
 }
 
 impl Record for Origin {
@@ -85,6 +89,11 @@ impl Metadata {
                         Phase::Restoring(_) => {
                             let cause = "a restore into it has not finished".into();
                             return Err(Error::Misconfigured { cause });
+                        }
+                        Phase::TakingOver(_) => {
+                            let cause = "a restore or a takeover has not finished; run that \
+                                         command again";
+                            return Err(Error::Misconfigured { cause: cause.into() });
                         }
                         Phase::Open | Phase::Held(_) => {
                             metadata.check_stamps(Some(identity)).await?;

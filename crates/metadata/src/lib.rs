@@ -37,6 +37,7 @@ mod memory;
 mod record;
 mod single;
 mod sqlite;
+mod takeover;
 mod transaction;
 
 pub mod backup;
@@ -56,4 +57,5 @@ pub use key::Key;
 pub use memory::MemoryEngine;
 pub use record::{Record, Versioned};
 pub use sqlite::SqliteEngine;
+pub use takeover::{Candidate, TakingOver};
 pub use transaction::Transaction;

@@ -78,14 +78,19 @@ async fn backup_of(records: u32) -> Vec<u8> {
     for number in 0..records {
         put(&metadata, 1, number, Reference).await;
     }
-    backup::create::<Target>(engine, &mut file).await.unwrap();
+    backup::create(engine, &[Target::TABLE], &mut file).await.unwrap();
     file
+}
+
+async fn restore(engine: Arc<MemoryEngine>, file: &[u8]) {
+    let candidate = backup::restore(engine, file).await.unwrap();
+    candidate.enter_epoch(1).await.unwrap().finish().await.unwrap();
 }
 
 #[tokio::test]
 async fn a_backup_under_writes_has_the_target_of_every_reference() {
     let (file, engine) = (backup_of(1200).await, Arc::new(MemoryEngine::default()));
-    backup::restore(engine.clone(), &file[..]).await.unwrap().finish().await.unwrap();
+    restore(engine.clone(), &file).await;
 
     let (restored, identity) = Metadata::open(engine, PARTITIONS).await.unwrap();
     assert_eq!(count::<Reference>(&restored, 1).await, 1200);
@@ -106,7 +111,7 @@ async fn an_interrupted_restore_keeps_nodes_out_until_it_is_done_again() {
     assert!(Metadata::open(engine.clone(), PARTITIONS).await.is_err());
     assert!(backup::restore(engine.clone(), &backup_of(1).await[..]).await.is_err());
 
-    backup::restore(engine.clone(), &file[..]).await.unwrap().finish().await.unwrap();
+    restore(engine.clone(), &file).await;
     let (restored, _) = Metadata::open(engine.clone(), PARTITIONS).await.unwrap();
     assert_eq!(count::<Reference>(&restored, 1).await, 1200);
     assert!(backup::restore(engine, &file[..]).await.is_err(), "it overwrote a store in use");
@@ -126,5 +131,5 @@ async fn a_backup_that_is_cut_short_or_changed_is_refused() {
 
 #[tokio::test]
 async fn an_empty_engine_is_not_mistaken_for_a_store_to_back_up() {
-    assert!(backup::create::<Target>(Arc::new(MemoryEngine::default()), Vec::new()).await.is_err());
+    assert!(backup::create(Arc::new(MemoryEngine::default()), &[], Vec::new()).await.is_err());
 }

@@ -84,7 +84,7 @@ async fn no_flipped_bit_hides_or_changes_a_record_and_whatever_fails_a_read_fail
         if read_everything(&metadata, &notes).await.is_err() {
             failed_reads += 1;
             assert!(check(&metadata).await.is_err(), "byte {place}");
-            assert!(backup::create::<Note>(engine, Vec::new()).await.is_err(), "byte {place}");
+            assert!(backup::create(engine, &[], Vec::new()).await.is_err(), "byte {place}");
         }
     }
     assert!(failed_reads > 100, "only {failed_reads} flips hit anything");

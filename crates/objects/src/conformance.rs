@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{Bucket, Cell, Error, ObjectKey, Objects, Owner};
+use crate::{Bucket, Cell, Claim, Error, ObjectKey, Objects, Owner};
 
 /// Checks the contract, and panics where it is broken. `one` and `other` are two clients of the
 /// same empty bucket, as two nodes would have.
@@ -30,19 +30,31 @@ async fn listed(bucket: &dyn Bucket, prefix: &str) -> Vec<(String, u64)> {
 }
 
 async fn only_the_owner_may_list_or_change_the_bucket(bucket: &Arc<dyn Bucket>) {
-    let store = |store, epoch| Objects::new(Owner { store, epoch }, vec![bucket.clone()]);
+    let store = |store, epoch| {
+        let objects = Objects::new(Owner { store, epoch }, vec![bucket.clone()]).checking_claims();
+        objects.expect_bucket(Cell(0), None).map(|()| objects).unwrap()
+    };
+    let claim = async |objects: &Objects| {
+        let claim = Claim::Epoch(objects.owner().epoch);
+        objects.cell_bucket(Cell(0)).unwrap().write(claim).await.unwrap();
+    };
     let list = async |objects: &Objects| objects.list(Cell(0), "").try_collect::<Vec<_>>().await;
     let (owner, stranger, restored) = (store(1, 0), store(2, 0), store(1, 1));
     let key = ObjectKey { cell: Cell(0), name: "owned".into() };
 
+    assert!(matches!(owner.put(&key, content(1).into()).await, Err(Error::Unclaimed { .. })));
+    assert!(matches!(owner.get_whole(&key).await, Err(Error::Unclaimed { .. })));
+    claim(&owner).await;
     owner.put(&key, content(3).into()).await.unwrap();
     assert!(matches!(list(&stranger).await, Err(Error::NotOurs { .. })));
     assert!(matches!(stranger.delete(&key).await, Err(Error::NotOurs { .. })));
     assert!(matches!(stranger.put(&key, content(1).into()).await, Err(Error::NotOurs { .. })));
     assert_eq!(list(&owner).await.unwrap(), [(key.clone(), 3)]);
 
+    assert!(matches!(list(&restored).await, Err(Error::EarlierEpoch { .. })));
+    claim(&restored).await;
     assert_eq!(list(&restored).await.unwrap(), [(key, 3)]);
-    assert!(matches!(list(&owner).await, Err(Error::NotOurs { .. })));
+    assert!(matches!(list(&owner).await, Err(Error::TakenOver { .. })));
 }
 
 async fn any_range_reads_back(writer: &dyn Bucket, reader: &dyn Bucket) {

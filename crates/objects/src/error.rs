@@ -26,6 +26,23 @@ pub enum Error {
          buckets in the right order"
     )]
     NotOurs { cell: u16, problem: &'static str },
+    #[error(
+        "cell {cell} is empty or has lost its claim, although this store has used it; check that \
+         this node names the right bucket, or that the directory is mounted"
+    )]
+    Unclaimed { cell: u16 },
+    #[error(
+        "cell {cell} has been taken over by a store that was restored or moved; give this node \
+         that store's settings and start it again, or see `tessera backup take-over --help`"
+    )]
+    TakenOver { cell: u16 },
+    #[error(
+        "cell {cell} was not claimed when this store was last restored; check that the bucket is \
+         not an old copy, and then see `tessera backup take-over --help`"
+    )]
+    EarlierEpoch { cell: u16 },
+    #[error("the entry {name} of the deletion log cannot be read; try again, or remove it")]
+    DamagedLog { name: String },
     #[error("the object store cannot be used as configured: {cause}")]
     Misconfigured { cause: String },
 }
@@ -35,13 +52,16 @@ impl Error {
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::NotFound { .. } => ErrorKind::NotFound,
-            Self::Unavailable { .. } => ErrorKind::Retry,
+            // A disk that is mounted again, or a bucket that is repaired, has its claim again.
+            Self::Unavailable { .. } | Self::Unclaimed { .. } => ErrorKind::Retry,
             Self::BadName { .. } => ErrorKind::Invalid,
             Self::Full => ErrorKind::Full,
-            Self::Truncated { .. } => ErrorKind::Corrupt,
-            Self::UnknownCell { .. } | Self::NotOurs { .. } | Self::Misconfigured { .. } => {
-                ErrorKind::Internal
-            }
+            Self::Truncated { .. } | Self::DamagedLog { .. } => ErrorKind::Corrupt,
+            Self::UnknownCell { .. }
+            | Self::TakenOver { .. }
+            | Self::EarlierEpoch { .. }
+            | Self::NotOurs { .. }
+            | Self::Misconfigured { .. } => ErrorKind::Internal,
         }
     }
 }

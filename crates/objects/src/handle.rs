@@ -11,14 +11,15 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
+use crate::deletions::DELETIONS;
 use crate::health::{Health, Slowest};
 use crate::markers::MARKERS;
 use crate::metrics::Metrics;
 use crate::owner::CLAIMS;
-use crate::{Bucket, Error, MemoryBucket, Owner, Payload, Result};
+use crate::standing::Standing;
+use crate::{Bucket, BucketId, CellBucket, Error, MemoryBucket, Owner, Payload, Result};
 
 /// Longer than it takes for a cell to count as stalled, so that a second try goes elsewhere.
 const OUTRUN_AFTER: Duration = Duration::from_secs(4);
@@ -57,6 +58,8 @@ pub enum NoDeleting {}
 pub struct Objects<Rights = MayDelete> {
     rights: PhantomData<Rights>,
     owner: Owner,
+    /// Whether the buckets are asked who owns them.
+    checks_claims: bool,
     cells: Arc<[CellState]>,
     /// The cells that take new objects.
     writable: Arc<[Cell]>,
@@ -65,24 +68,26 @@ pub struct Objects<Rights = MayDelete> {
 
 struct CellState {
     bucket: Arc<dyn Bucket>,
-    claimed: OnceCell<()>,
+    standing: Standing,
     health: Health,
 }
 
 impl Objects {
-    /// Numbers `buckets` as cells, from zero. Each is claimed for `owner` before its first change.
+    /// Numbers `buckets` as cells, from zero. It takes on trust that `owner` owns them, as a
+    /// simulation may. A node gets its handle from the crate `ownership`.
     pub fn new(owner: Owner, buckets: Vec<Arc<dyn Bucket>>) -> Self {
         assert!(!buckets.is_empty(), "a store has at least one cell");
         let count = u16::try_from(buckets.len()).expect("cells are numbered in 16 bits");
         let slowest = Slowest::default();
         let cell = |bucket| CellState {
             bucket,
-            claimed: OnceCell::new(),
+            standing: Standing::default(),
             health: Health::new(slowest.clone()),
         };
         Self {
             rights: PhantomData,
             owner,
+            checks_claims: false,
             cells: buckets.into_iter().map(cell).collect(),
             writable: (0..count).map(Cell).collect(),
             metrics: Arc::new(Metrics::new()),
@@ -92,6 +97,13 @@ impl Objects {
     /// One empty cell that forgets everything when dropped.
     pub fn in_memory() -> Self {
         Self::new(Owner::default(), vec![Arc::new(MemoryBucket::default())])
+    }
+
+    /// Uses a cell only once it has been [registered](Self::expect_bucket), and its bucket has
+    /// confirmed our claim.
+    #[must_use]
+    pub fn checking_claims(self) -> Self {
+        Self { checks_claims: true, ..self }
     }
 
     /// Sends new objects to these cells only. The others are full, or so new that some nodes
@@ -104,10 +116,12 @@ impl Objects {
         Ok(Self { writable: cells.into(), ..self })
     }
 
-    /// Removes an object, if there is one. Only `Store::delete` in the store calls this.
+    /// Removes an object, if there is one. Only `Store::delete` in the store calls this, and it
+    /// first [announces](Self::announce) every object that holds a pack.
     pub async fn delete(&self, key: &ObjectKey) -> Result<()> {
         let (state, began) = (self.state(key.cell)?, Instant::now());
-        let result = self.claim_once(key.cell).and_then(|()| state.bucket.delete(&key.name)).await;
+        let result =
+            self.confirm_once(key.cell).and_then(|()| state.bucket.delete(&key.name)).await;
         self.metrics.record(
             key.cell,
             "delete",
@@ -121,8 +135,28 @@ impl Objects {
 impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// A handle to the same cells that cannot delete.
     pub fn without_deleting(&self) -> Objects<NoDeleting> {
-        let Self { rights: _, owner, cells, writable, metrics } = self.clone();
-        Objects { rights: PhantomData, owner, cells, writable, metrics }
+        let Self { rights: _, owner, checks_claims, cells, writable, metrics } = self.clone();
+        Objects { rights: PhantomData, owner, checks_claims, cells, writable, metrics }
+    }
+
+    /// Says that the metadata lists `cell`, with this id for its bucket.
+    pub fn expect_bucket(&self, cell: Cell, id: Option<BucketId>) -> Result<()> {
+        self.state(cell).map(|state| state.standing.expect(id))
+    }
+
+    /// Whether this handle has been told that the metadata lists `cell`.
+    pub fn expects(&self, cell: Cell) -> bool {
+        self.state(cell).is_ok_and(|state| state.standing.is_expected())
+    }
+
+    /// The store on whose behalf this handle acts.
+    pub fn owner(&self) -> Owner {
+        self.owner
+    }
+
+    /// A cell's bucket, whoever owns it, in order to read and write claims.
+    pub fn cell_bucket(&self, cell: Cell) -> Result<CellBucket> {
+        Ok(CellBucket { store: self.owner.store, cell, bucket: self.state(cell)?.bucket.clone() })
     }
 
     /// Whether new objects may be sent to `cell`.
@@ -170,13 +204,29 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         self.state(cell).is_ok_and(|state| state.health.is_stalled())
     }
 
-    /// Asks every bucket whether it still belongs to our metadata store. A node does this as it
-    /// starts, and the collector before each run.
+    /// Asks every bucket whether it still belongs to our store and epoch.
     pub async fn confirm_owner(&self) -> Result<()> {
-        let answers = future::join_all(self.cells().map(|cell| self.claim(cell))).await;
+        let answers = future::join_all(self.cells().map(|cell| self.confirm_cell(cell))).await;
         // A refusal matters more than a cell that happens to be down.
         let errors = answers.into_iter().filter_map(Result::err);
         errors.max_by_key(|error| !matches!(error, Error::Unavailable { .. })).map_or(Ok(()), Err)
+    }
+
+    /// Asks one bucket, in a request that begins now.
+    pub async fn confirm_cell(&self, cell: Cell) -> Result<()> {
+        let (state, bucket) = (self.state(cell)?, self.cell_bucket(cell)?);
+        if self.checks_claims {
+            state.standing.confirm(&bucket, self.owner.epoch).await?;
+        }
+        self.check_not_taken_over()
+    }
+
+    /// Fails if this node has seen a later epoch in any cell. It sends no request.
+    pub fn check_not_taken_over(&self) -> Result<()> {
+        match self.cells.iter().position(|state| state.standing.is_taken_over()) {
+            Some(cell) => Err(Error::TakenOver { cell: cell as u16 }),
+            None => Ok(()),
+        }
     }
 
     /// Stores an object, durably by the time that it returns.
@@ -186,7 +236,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
             (self.state(key.cell)?, Instant::now(), payload.content_length());
         let watched = state.health.watch_write();
         let result =
-            self.claim_once(key.cell).and_then(|()| state.bucket.put(&key.name, payload)).await;
+            self.confirm_once(key.cell).and_then(|()| state.bucket.put(&key.name, payload)).await;
         watched.finish(result.is_ok());
         self.metrics.record(
             key.cell,
@@ -214,12 +264,20 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         self.get_up_to(key, 0..u64::MAX).await
     }
 
+    /// Whether there is such an object.
+    pub async fn exists(&self, key: &ObjectKey) -> Result<bool> {
+        match self.get_up_to(key, 0..1).await {
+            Err(Error::NotFound { .. }) => Ok(false),
+            read => read.map(|_| true),
+        }
+    }
+
     /// The key and size of every object in a cell whose name starts with `prefix`, in no promised
     /// order. It confirms the cell's owner first, because what it lists may be taken for strays.
     pub fn list(&self, cell: Cell, prefix: &str) -> BoxStream<'static, Result<(ObjectKey, u64)>> {
         let (objects, prefix) = (self.clone(), prefix.to_owned());
         let listing = async move {
-            objects.claim(cell).await?;
+            objects.confirm_cell(cell).await?;
             Ok(objects.state(cell)?.bucket.list(&prefix))
         };
         listing
@@ -236,7 +294,11 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
 
     async fn get_up_to(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
         let began = Instant::now();
-        let result = self.state(key.cell)?.bucket.get(&key.name, range).await;
+        let mut result = self.state(key.cell)?.bucket.get(&key.name, range).await;
+        if let Err(Error::NotFound { .. }) = result {
+            // That a wrong bucket lacks the object says nothing about the right one.
+            result = self.confirm_once(key.cell).await.and(result);
+        }
         self.metrics.record(
             key.cell,
             "get",
@@ -246,22 +308,17 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         result
     }
 
-    pub(crate) fn owner(&self) -> Owner {
-        self.owner
-    }
-
     /// A cell's bucket, once it has been found to be ours.
     pub(crate) async fn owned_bucket(&self, cell: Cell) -> Result<&dyn Bucket> {
-        self.claim_once(cell).await?;
+        self.confirm_once(cell).await?;
         Ok(&*self.state(cell)?.bucket)
     }
 
-    async fn claim(&self, cell: Cell) -> Result<()> {
-        self.owner.claim(cell, &*self.state(cell)?.bucket).await
-    }
-
-    async fn claim_once(&self, cell: Cell) -> Result<()> {
-        self.state(cell)?.claimed.get_or_try_init(|| self.claim(cell)).await.copied()
+    async fn confirm_once(&self, cell: Cell) -> Result<()> {
+        if self.state(cell)?.standing.is_confirmed() {
+            return self.check_not_taken_over();
+        }
+        self.confirm_cell(cell).await
     }
 
     fn state(&self, cell: Cell) -> Result<&CellState> {
@@ -270,7 +327,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
 }
 
 fn is_reserved(name: &str) -> bool {
-    [CLAIMS, MARKERS].iter().any(|folder| name.starts_with(folder))
+    [CLAIMS, DELETIONS, MARKERS].iter().any(|folder| name.starts_with(folder))
 }
 
 impl<Rights> fmt::Debug for Objects<Rights> {

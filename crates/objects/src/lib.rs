@@ -5,6 +5,7 @@
 
 mod bucket;
 mod checksum;
+mod deletions;
 mod direct;
 mod directory;
 mod disk;
@@ -17,15 +18,17 @@ mod memory;
 mod metrics;
 mod owner;
 mod s3;
+mod standing;
 
 pub mod conformance;
 
 pub use bucket::{Bucket, Payload};
 pub use checksum::Checksum;
+pub use deletions::Deletion;
 pub use directory::DirectoryBucket;
 pub use error::{Error, Result};
 pub use handle::{Cell, MayDelete, NoDeleting, ObjectKey, Objects};
 pub use markers::Markers;
 pub use memory::MemoryBucket;
-pub use owner::Owner;
+pub use owner::{BucketId, CellBucket, Claim, Claims, Owner};
 pub use s3::{S3Bucket, S3Settings};

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use futures::TryStreamExt;
 
-use crate::{Cell, Error, Objects, Result};
+use crate::{Cell, Error, NoDeleting, Objects, Result};
 
 /// No caller's object has a name that starts like this.
 pub(crate) const MARKERS: &str = "markers/";
@@ -18,16 +18,16 @@ pub(crate) const MARKERS: &str = "markers/";
 /// a marker whose content changes should get a new name each time.
 #[derive(Clone, Debug)]
 pub struct Markers {
-    objects: Objects,
+    objects: Objects<NoDeleting>,
     cell: Cell,
     folder: String,
 }
 
-impl Objects {
+impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// The markers about `topic` that this store has written to `cell` in its present epoch.
     pub fn markers(&self, cell: Cell, topic: &str) -> Markers {
         let folder = format!("{MARKERS}{topic}/{:020}/", self.owner().epoch);
-        Markers { objects: self.clone(), cell, folder }
+        Markers { objects: self.without_deleting(), cell, folder }
     }
 }
 

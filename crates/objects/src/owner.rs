@@ -1,13 +1,13 @@
-//! Binds a bucket to one metadata store.
+//! The claims in a bucket, which say which store owns it and at which epoch.
 //!
-//! Invariant (reachable): nobody lists, writes or deletes in a bucket that another store owns. To
-//! a node pointed at an empty or a wrong metadata store, every object would look like a stray.
-//!
-//! A claim is an empty object whose name says it all. A claimant writes first and then looks, so
-//! of two stores that race for a new bucket at least one sees the other. A restored store claims
-//! with a later generation, which dispossesses the store that it replaces.
+//! A claim is an empty object under `owner/`, so one listing reads them all. Claims are only ever
+//! added. This file reads and writes them; the crate `ownership` decides when one may be written.
 
-use futures::{StreamExt, TryStreamExt};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{TryStreamExt, future};
+use serde::{Deserialize, Serialize};
 
 use crate::{Bucket, Cell, Error, Payload, Result};
 
@@ -19,44 +19,136 @@ pub(crate) const CLAIMS: &str = "owner/";
 pub struct Owner {
     /// The store's random id.
     pub store: u128,
-    /// Greater after each restore.
+    /// Greater after each takeover of the cells.
     pub epoch: u64,
 }
 
-impl Owner {
-    /// Confirms that `bucket` is ours to use as `cell`, claiming it if it is empty.
-    pub(crate) async fn claim(self, cell: Cell, bucket: &dyn Bucket) -> Result<()> {
-        let refuse = |problem| Err(Error::NotOurs { cell: cell.0, problem });
-        let store = format!("{CLAIMS}{:032x}-", self.store);
-        let place = format!("{store}cell-{}-", cell.0);
-        let ours = format!("{place}generation-{:020}", self.epoch);
-        for _ in 0..2 {
-            // An owner claims before it writes, so a claim is listed after any of its objects.
-            let mut claims = claims_in(bucket).await?;
-            if claims.is_empty() && bucket.list("").next().await.transpose()?.is_some() {
-                claims = claims_in(bucket).await?;
-                if claims.is_empty() {
-                    return refuse("holds objects, but names no owner");
-                }
+/// Drawn at random when an empty bucket is claimed, to tell it from other buckets that were given
+/// the same cell number by mistake. A copy of the whole bucket keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BucketId(pub u64);
+
+/// One statement that a store has written in a bucket.
+#[derive(Clone, Copy, Debug)]
+pub enum Claim {
+    /// The bucket has this id.
+    Id(BucketId),
+    /// The store has at least this many cells.
+    CellCount(u16),
+    /// The store took the bucket at this epoch.
+    Epoch(u64),
+}
+
+/// All that one store has stated in a bucket.
+#[derive(Clone, Debug, Default)]
+pub struct Claims {
+    /// There are several if several nodes found the bucket empty at once.
+    pub ids: BTreeSet<BucketId>,
+    /// The greatest that was stated, or zero.
+    pub cell_count: u16,
+    /// The highest epoch, which is the owner's. `None` if the bucket was never claimed.
+    pub epoch: Option<u64>,
+}
+
+/// A bucket that is to be one cell of one store, whether or not its claims agree.
+#[derive(Clone)]
+pub struct CellBucket {
+    /// The store's id.
+    pub store: u128,
+    /// The cell's number.
+    pub cell: Cell,
+    /// The bucket.
+    pub bucket: Arc<dyn Bucket>,
+}
+
+impl CellBucket {
+    /// Reads the claims. It fails if any is another store's, or is for another cell number.
+    pub async fn claims(&self) -> Result<Claims> {
+        let (mut claims, prefix) = (Claims::default(), self.prefix());
+        let mut names = self.bucket.list(CLAIMS);
+        while let Some((name, _)) = names.try_next().await? {
+            if !name.starts_with(&format!("{CLAIMS}{:032x}-", self.store)) {
+                return Err(self.refusal("belongs to another metadata store"));
             }
-            for claim in &claims {
-                if !claim.starts_with(&store) {
-                    return refuse("belongs to another metadata store");
-                } else if !claim.starts_with(&place) {
-                    return refuse("was first used under another number");
-                } else if *claim > ours {
-                    return refuse("has passed to a store that was restored from a backup");
-                }
+            let Some(statement) = name.strip_prefix(&prefix) else {
+                return Err(self.refusal("was first used under another number"));
+            };
+            match Claim::parse(statement) {
+                Some(Claim::Id(id)) => drop(claims.ids.insert(id)),
+                Some(Claim::CellCount(count)) => claims.cell_count = claims.cell_count.max(count),
+                Some(Claim::Epoch(epoch)) => claims.epoch = claims.epoch.max(Some(epoch)),
+                None => return Err(self.refusal("holds a claim that this release cannot read")),
             }
-            if claims.contains(&ours) {
-                return Ok(());
-            }
-            bucket.put(&ours, Payload::new()).await?;
         }
-        refuse("does not list what was just written to it")
+        Ok(claims)
+    }
+
+    /// Like [`Self::claims`], but it also fails if the bucket has no owner and is not empty.
+    pub async fn claims_unless_foreign(&self) -> Result<Claims> {
+        let claims = self.claims().await?;
+        let objects = self.bucket.list("");
+        let mut objects = objects.try_filter(|(name, _)| future::ready(!name.starts_with(CLAIMS)));
+        if claims.epoch.is_some() || objects.try_next().await?.is_none() {
+            return Ok(claims);
+        }
+        // An owner claims a bucket before it writes to it, so one that has just begun shows now.
+        let claims = self.claims().await?;
+        claims.epoch.map(|_| claims).ok_or(self.refusal("holds objects, but names no owner"))
+    }
+
+    /// Adds a claim.
+    pub async fn write(&self, claim: Claim) -> Result<()> {
+        self.bucket.put(&format!("{}{}", self.prefix(), claim.text()), Payload::new()).await
+    }
+
+    /// Reads the claims, and fails unless the bucket is owned at exactly `epoch` and has the id
+    /// `expected`. Buckets that version 0.1 claimed have no id.
+    pub async fn confirm(&self, epoch: u64, expected: Option<BucketId>) -> Result<Claims> {
+        let (claims, cell) = (self.claims().await?, self.cell.0);
+        match claims.epoch {
+            None => Err(Error::Unclaimed { cell }),
+            Some(found) if found > epoch => Err(Error::TakenOver { cell }),
+            Some(found) if found < epoch => Err(Error::EarlierEpoch { cell }),
+            Some(_) => self.check_id(&claims, expected).map(|()| claims),
+        }
+    }
+
+    /// Fails unless `claims` are those of the bucket with the id `expected`.
+    pub fn check_id(&self, claims: &Claims, expected: Option<BucketId>) -> Result<()> {
+        match expected {
+            Some(id) if !claims.ids.contains(&id) => {
+                Err(self.refusal("is not the bucket that this store keeps under that number"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn prefix(&self) -> String {
+        format!("{CLAIMS}{:032x}-cell-{}-", self.store, self.cell.0)
+    }
+
+    fn refusal(&self, problem: &'static str) -> Error {
+        Error::NotOurs { cell: self.cell.0, problem }
     }
 }
 
-async fn claims_in(bucket: &dyn Bucket) -> Result<Vec<String>> {
-    bucket.list(CLAIMS).map_ok(|(name, _)| name).try_collect().await
+impl Claim {
+    /// Version 0.1 calls an epoch a generation, and refuses a bucket that has a claim which sorts
+    /// after its own. The other two words sort before "generation", so its nodes pass over them.
+    fn text(self) -> String {
+        match self {
+            Self::Id(id) => format!("bucket-{:020}", id.0),
+            Self::CellCount(count) => format!("cells-{count}"),
+            Self::Epoch(epoch) => format!("generation-{epoch:020}"),
+        }
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        match text.split_once('-')? {
+            ("bucket", id) => Some(Self::Id(BucketId(id.parse().ok()?))),
+            ("cells", count) => Some(Self::CellCount(count.parse().ok()?)),
+            ("generation", epoch) => Some(Self::Epoch(epoch.parse().ok()?)),
+            _ => None,
+        }
+    }
 }

@@ -82,16 +82,6 @@ async fn a_new_cell_is_readable_before_it_is_written_to() {
 }
 
 #[tokio::test]
-async fn buckets_in_the_wrong_order_or_with_unclaimed_objects_are_refused() {
-    let (first, second, foreign) = (Arc::default(), Arc::default(), Arc::<Stalling>::default());
-    over(&[&first, &second]).confirm_owner().await.unwrap();
-    foreign.put("holiday.jpg", "photo".into()).await.unwrap();
-    for wrong in [[&second, &first], [&first, &first], [&first, &foreign]] {
-        assert!(matches!(over(&wrong).confirm_owner().await, Err(Error::NotOurs { .. })));
-    }
-}
-
-#[tokio::test]
 async fn an_object_that_ends_too_soon_is_damaged() {
     let objects = Objects::in_memory();
     objects.put(&key(0, "short"), "abc".into()).await.unwrap();

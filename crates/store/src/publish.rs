@@ -41,7 +41,7 @@ impl Intent {
     }
 
     /// How the names of all of a pack's objects start.
-    pub(crate) fn prefix_of(pack: &Hash) -> String {
+    pub fn prefix_of(pack: &Hash) -> String {
         let text = pack.to_string();
         format!("{}/{text}-", &text[..2])
     }

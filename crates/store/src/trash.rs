@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version};
-use tessera_objects::{MayDelete, ObjectKey, Objects};
+use tessera_objects::{Deletion, MayDelete, ObjectKey, Objects};
 use tessera_runtime::{Timestamp, fault};
 
 use crate::{Error, Intent, PackRecord, Result, Staged, Store};
@@ -117,6 +117,8 @@ impl Deleter {
 /// An object that has passed every test, and is about to be deleted.
 struct Approved {
     object: ObjectKey,
+    /// The object that its pack's record names instead, for the deletion log.
+    successor: Option<ObjectKey>,
     /// Its entry in the trash, and that entry's version.
     entry: Option<(Trashed, Version)>,
 }
@@ -133,12 +135,13 @@ impl Store {
             return Ok(Vec::new());
         }
 
-        // Conditions on the whole store belong here: after the records were read, before any DELETE.
+        // These conditions are on the whole store, so they come after the records were read.
         if approved.iter().any(|approved| approved.entry.is_some()) {
             self.metadata().confirm_current().await?;
         }
+        self.announce(&approved).await?;
 
-        let deletions = approved.into_iter().map(|Approved { object, entry }| async move {
+        let deletions = approved.into_iter().map(|Approved { object, entry, .. }| async move {
             self.0.deleter.0.delete(&object).await?;
             let Some((entry, version)) = entry else { return Ok::<_, Error>(None) };
             // After a conflict, another collector has deleted it too, and counts it.
@@ -173,6 +176,15 @@ impl Store {
         }
     }
 
+    /// Makes sure that no other store has taken the cells over, and that one which does so later will
+    /// not rely on these objects. It might on an unpublished one too, since it finds packs by listing.
+    async fn announce(&self, approved: &[Approved]) -> Result<()> {
+        let of_packs = approved.iter().filter(|it| Intent::pack_of(&it.object).is_some());
+        let logged = of_packs
+            .map(|it| Deletion { object: it.object.clone(), successor: it.successor.clone() });
+        Ok(self.objects().announce(&logged.collect::<Vec<_>>()).await?)
+    }
+
     async fn approve(&self, garbage: Garbage) -> Result<Option<Approved>> {
         match garbage {
             Garbage::Trashed { entry, grace, needed } => {
@@ -182,12 +194,13 @@ impl Store {
                 // Publishing consumes the intent. So if it still stands, that never happened.
                 let intent = Intent::key(self.metadata(), &staged.pack, &staged.record.object);
                 let cancelled = self.metadata().delete_if(&intent, staged.intent).await?;
-                let approved = Approved { object: staged.record.object, entry: None };
+                let approved =
+                    Approved { object: staged.record.object, successor: None, entry: None };
                 Ok(cancelled.is_committed().then_some(approved))
             }
             Garbage::Temporary(object) => {
                 assert!(Intent::pack_of(&object).is_none(), "{object} may hold a pack");
-                Ok(Some(Approved { object, entry: None }))
+                Ok(Some(Approved { object, successor: None, entry: None }))
             }
         }
     }
@@ -204,6 +217,7 @@ impl Store {
         let Some(entry) = entry.filter(|entry| entry.value.since.age() >= grace) else {
             return Ok(None);
         };
+        let successor = record.as_ref().map(|record| record.value.object.clone());
         let may_go = match record.map(|record| record.value) {
             None => needed.is_empty(),
             Some(record) if record.object == *object => {
@@ -218,8 +232,11 @@ impl Store {
                     && self.unreadable_chunks(pack, &record).await.is_ok_and(|it| it.is_empty())
             }
         };
-        let approved =
-            Approved { object: object.clone(), entry: Some((entry.value, entry.version)) };
+        let approved = Approved {
+            object: object.clone(),
+            successor,
+            entry: Some((entry.value, entry.version)),
+        };
         Ok(may_go.then_some(approved))
     }
 }

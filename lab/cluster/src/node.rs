@@ -32,6 +32,11 @@ impl NodeOptions {
         Self { data: Some(node.data.clone()), ..self }
     }
 
+    /// Keeps its data in `folder`, which may hold a store already.
+    pub fn data(self, folder: Arc<TempDir>) -> Self {
+        Self { data: Some(folder), ..self }
+    }
+
     /// Plants one of the bugs that `models/` names.
     pub fn plant(self, bug: &str) -> Self {
         self.env("TESSERA_PLANT", bug)

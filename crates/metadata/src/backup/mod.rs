@@ -3,25 +3,26 @@
 //! Invariant (saved): a backup holds every record that stood from its start to its end. Each
 //! partition is copied as of one instant, so no transaction is ever half in it.
 //!
-//! Invariant (reachable): a restored store is [held](Metadata::hold), and has a later epoch
-//! than the store that it came from, so that neither can collect what only the other knows of.
+//! Invariant (reachable): a restore yields a [`Candidate`], which no node can open until it has
+//! taken the cells over at a new epoch.
 
 mod frames;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_runtime::Timestamp;
+use tessera_runtime::{Timestamp, fault};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use self::frames::{Frame, FrameReader, FrameWriter};
 use crate::engine::{Change, Engine, Verdict};
 use crate::identity::{Origin, Phase, Stamp};
 use crate::{
-    Error, Identity, MAX_BYTES, MAX_OPERATIONS, Metadata, Partition, Record, Result, Version,
-    record,
+    Candidate, Error, Identity, MAX_BYTES, MAX_OPERATIONS, Metadata, Partition, Record, Result,
+    Version, Versioned, record,
 };
 
 const PARTITIONS_AT_ONCE: usize = 4;
@@ -48,10 +49,15 @@ pub struct Contents {
 
 /// Writes a backup of the store in `engine`, which may be in use.
 ///
-/// Records in other partitions refer to those of table `R`, which are always written first. So
-/// `R` is copied last, and the backup never holds a reference that is newer than its target.
-pub async fn create<R: Record>(
+/// Partitions are copied at different instants. `targets` are the tables whose records are written
+/// before records in other partitions come to rely on them. They are copied after all the rest, in
+/// the order given, so the backup never holds a record without its target.
+///
+/// The first partition is copied before any other. So what it says of work that has been finished
+/// in the others, such as a listing of the legacy hub, is true of them in the backup too.
+pub async fn create(
     engine: Arc<dyn Engine>,
+    targets: &[&str],
     file: impl AsyncWrite + Unpin,
 ) -> Result<Contents> {
     let identity = match Metadata::new(engine.clone(), 1).get(&Origin::key()).await? {
@@ -63,15 +69,18 @@ pub async fn create<R: Record>(
     let mut writer = FrameWriter::new(file, label).await?;
     let mut records = 0;
     let everything = Bytes::new()..Bytes::from_static(&[u8::MAX]);
-    let last_table = crate::Key::<R>::new(Partition(0)).range(None);
-    for (range, left_out) in
-        [(everything, &[Origin::TABLE, Stamp::TABLE, R::TABLE][..]), (last_table, &[])]
-    {
+    let set_apart = [&[Origin::TABLE, Stamp::TABLE], targets].concat();
+    let mut passes = vec![
+        (0..1, everything.clone(), &set_apart[..]),
+        (1..identity.partitions, everything, &set_apart),
+    ];
+    passes.extend(targets.iter().map(|table| (0..identity.partitions, range_of(table), &[][..])));
+    for (partitions, range, left_out) in passes {
         let scan = |partition| {
             let entries = engine.scan(partition, range.clone(), usize::MAX);
             async move { Result::Ok((partition, entries.await?)) }
         };
-        let scans = (0..identity.partitions).map(Partition).map(scan);
+        let scans = partitions.map(Partition).map(scan);
         let mut partitions = stream::iter(scans).buffered(PARTITIONS_AT_ONCE);
         while let Some((partition, mut entries)) = partitions.try_next().await? {
             for (key, entry) in &entries {
@@ -83,6 +92,7 @@ pub async fn create<R: Record>(
                 writer.write(&Frame::Entries(partition, entries)).await?;
             }
         }
+        fault::gate("backup-after-pass").await;
     }
     writer.finish().await?;
     Ok(Contents { label, records })
@@ -102,57 +112,35 @@ pub async fn verify(file: impl AsyncRead + Unpin) -> Result<Contents> {
     Ok(Contents { label, records })
 }
 
-/// A store whose records are all back, but which no node will open before [`Self::finish`].
-#[must_use]
-pub struct Restoring {
-    /// The store.
-    pub metadata: Metadata,
-    /// Its new identity.
-    pub identity: Identity,
-}
-
 /// Loads a backup into an empty engine. If it is interrupted, do the same again.
-pub async fn restore(engine: Arc<dyn Engine>, file: impl AsyncRead + Unpin) -> Result<Restoring> {
+pub async fn restore(engine: Arc<dyn Engine>, file: impl AsyncRead + Unpin) -> Result<Candidate> {
     let (reader, label) = FrameReader::new(file).await?;
     let metadata = Metadata::new(engine.clone(), label.identity.partitions);
-    let identity = begin(&metadata, label).await?;
-    let frames = stream::try_unfold(reader, |mut reader| async {
-        Ok(reader.next_entries().await?.map(|entries| (entries, reader)))
-    });
-    let write = |(partition, entries)| put_all(&*engine, partition, entries);
-    frames.try_for_each_concurrent(WRITES_AT_ONCE, write).await?;
-    Ok(Restoring { metadata, identity })
-}
-
-impl Restoring {
-    /// Opens the store to nodes, with collection on hold.
-    pub async fn finish(self) -> Result<()> {
-        let origin = self.metadata.get(&Origin::key()).await?.ok_or(Error::Unsettled)?;
-        match origin.value.phase {
-            Phase::Restoring(date) => self.metadata.advance(origin, Phase::Held(date)).await,
-            _ => Ok(()),
-        }
+    let origin = begin(&metadata, label).await?;
+    // Once the takeover has begun, the records are all there and some may have been corrected.
+    if let Phase::Restoring(_) = origin.value.phase {
+        metadata.stamp_partitions(origin.value.identity).await?;
+        let frames = stream::try_unfold(reader, |mut reader| async {
+            Ok(reader.next_entries().await?.map(|entries| (entries, reader)))
+        });
+        let write = |(partition, entries)| put_all(&*engine, partition, entries);
+        frames.try_for_each_concurrent(WRITES_AT_ONCE, write).await?;
     }
+    Ok(Candidate { metadata, origin })
 }
 
-async fn begin(metadata: &Metadata, label: Label) -> Result<Identity> {
+async fn begin(metadata: &Metadata, Label { identity, date }: Label) -> Result<Versioned<Origin>> {
     if metadata.get(&Origin::key()).await?.is_none() {
         metadata.check_stamps(None).await?;
-        // The clock orders two restores of one backup. If it is wrong, the buckets refuse us.
-        let epoch = Timestamp::now().0.max(label.identity.epoch + 1);
-        let identity = Identity { epoch, ..label.identity };
-        metadata
-            .put_if_absent(Origin::key(), Origin { identity, phase: Phase::Restoring(label.date) })
-            .await?;
+        let origin = Origin { identity, phase: Phase::Restoring(date) };
+        metadata.put_if_absent(Origin::key(), origin).await?;
     }
-    match metadata.get(&Origin::key()).await?.map(|origin| origin.value) {
-        Some(Origin { identity, phase })
-            if phase == Phase::Restoring(label.date) && identity.store == label.identity.store =>
-        {
-            metadata.stamp_partitions(identity).await.map(|()| identity)
-        }
-        _ => Err(Error::Misconfigured { cause: "it is not empty; restore into a new one".into() }),
-    }
+    let is_of_this_backup = |origin: &Versioned<Origin>| {
+        [Phase::Restoring(date), Phase::TakingOver(date)].contains(&origin.value.phase)
+            && origin.value.identity.store == identity.store
+    };
+    let occupied = Error::Misconfigured { cause: "it is not empty; restore into a new one".into() };
+    metadata.get(&Origin::key()).await?.filter(is_of_this_backup).ok_or(occupied)
 }
 
 /// The first key must be absent, so that an attempt which lands late does not undo later writes. A
@@ -171,6 +159,11 @@ async fn put_all(
         }
     }
     Err(Error::Unsettled)
+}
+
+/// The keys of a table. The digit zero is the byte after the slash.
+fn range_of(table: &str) -> Range<Bytes> {
+    format!("{table}/").into()..format!("{table}0").into()
 }
 
 fn is_in(table: &str, key: &[u8]) -> bool {

@@ -4,23 +4,32 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use tessera_accounts::Account;
 use tessera_admin::Error as AdminError;
+use tessera_catalog::Catalog;
 use tessera_metadata::backup::{self, Contents};
+use tessera_metadata::{Candidate, Record};
 use tessera_runtime::ErrorKind;
 use tessera_store::PackRecord;
 use tokio::fs::File;
 
+use super::take_over;
 use crate::exit::failure;
 use crate::node::Engines;
 use crate::output::Output;
 use crate::settings::Settings;
 use crate::units;
 
+/// The tables whose records are written before a record in another partition relies on them: a
+/// pack before a root, a name in its owner's index before the repository, and a user before a token.
+const WRITTEN_FIRST: [&str; 3] = [PackRecord::TABLE, Catalog::NAME_INDEX, Account::TABLE];
+
 const EXAMPLES: &str = "\
 Examples:
   tessera backup create monday.backup --config /etc/tessera.toml
   tessera backup verify monday.backup
   tessera backup restore monday.backup --config /etc/tessera.toml
+  tessera backup take-over --config /etc/tessera.toml
   tessera backup release --config /etc/tessera.toml";
 
 /// Back up the metadata while the store runs, and restore it
@@ -50,11 +59,26 @@ enum Verb {
     /// Load a backup into an empty metadata store, and hand the objects over to that store
     ///
     /// Stop every node first: the old metadata store loses the use of the objects. Whatever was
-    /// written after the backup is forgotten, but its objects are kept until `release`.
+    /// written after the backup is forgotten, but its objects are kept until `release`. It fails if
+    /// a file needs a pack that it cannot find.
     #[command(after_help = EXAMPLES)]
     Restore {
         /// The backup
         file: PathBuf,
+        #[command(flatten)]
+        options: take_over::Options,
+        #[command(flatten)]
+        store: StoreSettings,
+    },
+    /// Hand the objects to the metadata store that is already there, as a restore would
+    ///
+    /// Use it to go back to the old store after a restore, or after moving an embedded store's
+    /// metadata to another disk. Stop every node first. Whatever another store has written
+    /// meanwhile is forgotten, but its objects are kept until `release`.
+    #[command(after_help = EXAMPLES)]
+    TakeOver {
+        #[command(flatten)]
+        options: take_over::Options,
         #[command(flatten)]
         store: StoreSettings,
     },
@@ -79,13 +103,26 @@ struct StoreSettings {
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    let mut value = json!({});
     let (done, Contents { label, records }) = match args.verb {
         Verb::Create { file, store } => {
             ("Saved", create(&file, &Engines::configured(&store.settings)?).await?)
         }
         Verb::Verify { file } => ("It holds", verify(&file).await?),
-        Verb::Restore { file, store } => {
-            ("Restored", restore(&file, &Engines::configured(&store.settings)?, output).await?)
+        Verb::Restore { file, options, store } => {
+            let engines = Engines::configured(&store.settings)?;
+            let (contents, candidate) = load(&file, &engines).await?;
+            output.note("The records are back.");
+            value = take_over::run(candidate, &engines, options, output).await?;
+            ("Restored", contents)
+        }
+        Verb::TakeOver { options, store } => {
+            let engines = Engines::configured(&store.settings)?;
+            let candidate = Candidate::existing(engines.metadata_engine().await?).await;
+            let candidate = candidate.map_err(AdminError::from)?;
+            let value = take_over::run(candidate, &engines, options, output).await?;
+            output.result(&value, "This store now owns the cells.");
+            return Ok(());
         }
         Verb::Release { store } => {
             let (metadata, _) = Engines::configured(&store.settings)?.open().await?;
@@ -97,8 +134,8 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         }
     };
     let (store, partitions) = (format!("{:032x}", label.identity.store), label.identity.partitions);
-    let value =
-        json!({ "store": store, "partitions": partitions, "date": label.date, "records": records });
+    (value["store"], value["partitions"]) = (json!(store), json!(partitions));
+    (value["date"], value["records"]) = (json!(label.date), json!(records));
     output.result(
         &value,
         format!("{done} {records} records of store {store}, as of {}.", units::date(label.date)),
@@ -114,7 +151,7 @@ async fn create(path: &Path, engines: &Engines) -> Result<Contents> {
     let draft = tempfile::NamedTempFile::new_in(folder).with_context(cannot_write)?;
     let (engine, mut file) = (engines.metadata_engine().await?, File::from_std(draft.reopen()?));
     let contents =
-        backup::create::<PackRecord>(engine, &mut file).await.map_err(AdminError::from)?;
+        backup::create(engine, &WRITTEN_FIRST, &mut file).await.map_err(AdminError::from)?;
     file.sync_all().await.with_context(cannot_write)?;
     draft.persist(&path).with_context(cannot_write)?;
     File::open(folder).await?.sync_all().await?;
@@ -125,7 +162,7 @@ async fn verify(path: &Path) -> Result<Contents> {
     Ok(backup::verify(open(path).await?).await.map_err(AdminError::from)?)
 }
 
-async fn restore(path: &Path, engines: &Engines, output: Output) -> Result<Contents> {
+async fn load(path: &Path, engines: &Engines) -> Result<(Contents, Candidate)> {
     let contents = verify(path).await?;
     let partitions = contents.label.identity.partitions;
     if partitions != engines.partitions {
@@ -133,21 +170,8 @@ async fn restore(path: &Path, engines: &Engines, output: Output) -> Result<Conte
             format!("the backup has {partitions} partitions; set `partitions = {partitions}`");
         return Err(failure(ErrorKind::Invalid, fix));
     }
-    let file = open(path).await?;
-    let restore = async {
-        let restoring = backup::restore(engines.metadata_engine().await?, file).await?;
-        output.note("The records are back. Looking for packs that have moved since.");
-        let moved =
-            tessera_collector::relink(&restoring.metadata, &engines.objects(restoring.identity)?)
-                .await;
-        let moved = moved.map_err(|error| AdminError::new(error.kind(), error))?;
-        restoring.finish().await?;
-        Ok::<_, AdminError>(moved)
-    };
-    let moved = restore.await?;
-    output.note(format!("{moved} had moved. Start the nodes and run `tessera check`."));
-    output.note("Collection is on hold until `tessera backup release`.");
-    Ok(contents)
+    let candidate = backup::restore(engines.metadata_engine().await?, open(path).await?).await;
+    Ok((contents, candidate.map_err(AdminError::from)?))
 }
 
 async fn open(path: &Path) -> Result<File> {

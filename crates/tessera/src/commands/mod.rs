@@ -17,6 +17,7 @@ mod push;
 mod scrub;
 mod serve;
 mod status;
+mod take_over;
 mod token;
 
 use anyhow::Result;

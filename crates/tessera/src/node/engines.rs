@@ -8,13 +8,16 @@ use std::time::Duration;
 use anyhow::Result;
 use tessera_admin::Error as AdminError;
 use tessera_metadata::engine::Engine;
-use tessera_metadata::{EtcdEngine, EtcdSettings, Identity, Metadata, SqliteEngine};
+use tessera_metadata::{EtcdEngine, EtcdSettings, Metadata, SqliteEngine};
 use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner, S3Bucket, S3Settings};
+use tessera_ownership::{Location, join};
 use tessera_runtime::ErrorKind;
 
 use crate::exit::failure;
 use crate::settings::{Settings, file};
 
+const METADATA: &str = "metadata.sqlite";
+const OBJECTS: &str = "objects";
 const EMBEDDED_PARTITIONS: u16 = 16;
 const CLUSTER_PARTITIONS: u16 = 4096;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -60,50 +63,62 @@ impl Engines {
     pub(crate) async fn metadata_engine(&self) -> Result<Arc<dyn Engine>, AdminError> {
         Ok(match &self.etcd {
             Some(etcd) => EtcdEngine::connect(etcd.clone()).await?,
-            None => Arc::new(SqliteEngine::open(self.data.join("metadata.sqlite"))?),
+            None => Arc::new(SqliteEngine::open(self.data.join(METADATA))?),
         })
     }
 
-    /// The object store, on behalf of the metadata store `identity`.
-    pub(crate) fn objects(&self, identity: Identity) -> Result<Objects, AdminError> {
+    /// The cells' buckets, in order, whoever owns them.
+    pub(crate) fn buckets(&self) -> Result<Vec<Arc<dyn Bucket>>, AdminError> {
         let mut buckets: Vec<Arc<dyn Bucket>> = Vec::new();
         for cell in &self.cells {
             buckets.push(Arc::new(S3Bucket::new(cell.clone())?));
         }
         if buckets.is_empty() {
-            buckets.push(Arc::new(DirectoryBucket::open(self.data.join("objects"))?));
+            buckets.push(Arc::new(DirectoryBucket::open(self.data.join(OBJECTS))?));
         }
+        Ok(buckets)
+    }
+
+    /// Where an embedded store is kept. Both engines must have been opened.
+    pub(crate) fn location(&self) -> Result<Option<Location>, AdminError> {
+        let objects = self.cells.is_empty().then(|| self.data.join(OBJECTS));
+        let location = || Location::of(&self.data.join(METADATA), objects.as_deref());
+        let failed = |error| format!("cannot look at {}: {error}", self.data.display());
+        let location = self.etcd.is_none().then(location).transpose();
+        location.map_err(|error| AdminError::new(ErrorKind::Internal, failed(error)))
+    }
+
+    /// Opens the store, and proves that it owns its cells. It waits for as long as either engine
+    /// leaves that in doubt.
+    pub(crate) async fn open(&self) -> Result<(Metadata, Objects), AdminError> {
+        let (metadata, identity) = until_answered(|| async {
+            Ok(Metadata::open(self.metadata_engine().await?, self.partitions).await?)
+        })
+        .await?;
         let owner = Owner { store: identity.store, epoch: identity.epoch };
-        let mut objects = Objects::new(owner, buckets);
+        let mut objects = Objects::new(owner, self.buckets()?);
         if !self.write_cells.is_empty() {
             objects = objects.writing_to(self.write_cells.clone())?;
         }
-        Ok(objects)
-    }
-
-    /// Opens the store, waiting for as long as the metadata engine is unavailable.
-    pub(crate) async fn open(&self) -> Result<(Metadata, Objects), AdminError> {
-        let (metadata, identity) = loop {
-            let open =
-                async { Ok(Metadata::open(self.metadata_engine().await?, self.partitions).await?) };
-            match open.await {
-                Err(AdminError { kind: ErrorKind::Retry, message }) => {
-                    tracing::warn!("waiting: {message}")
-                }
-                outcome => break outcome?,
-            }
-            tokio::time::sleep(RETRY_PAUSE).await;
-        };
-
-        let objects = self.objects(identity)?;
-        // A cell that is down must not keep the others from serving. It is checked on first use.
-        match tokio::time::timeout(10 * RETRY_PAUSE, objects.confirm_owner()).await {
-            Ok(Ok(())) => {}
-            Ok(Err(error)) if error.kind() != ErrorKind::Retry => return Err(error.into()),
-            Ok(Err(error)) => tracing::warn!(%error, "starting without a cell"),
-            Err(_) => tracing::warn!("starting without a cell that does not answer"),
-        }
+        let location = self.location()?;
+        let join = || async { Ok(join(&metadata, objects.clone(), location).await?) };
+        let objects = until_answered(join).await?;
         Ok((metadata, objects))
+    }
+}
+
+async fn until_answered<T, F>(ask: impl Fn() -> F) -> Result<T, AdminError>
+where
+    F: Future<Output = Result<T, AdminError>>,
+{
+    loop {
+        match ask().await {
+            Err(AdminError { kind: ErrorKind::Retry, message }) => {
+                tracing::warn!("waiting: {message}")
+            }
+            outcome => return outcome,
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
     }
 }
 
@@ -115,7 +130,7 @@ impl fmt::Display for Engines {
         }
         write!(formatter, " with {} partitions, and ", self.partitions)?;
         match self.cells.len() {
-            0 => write!(formatter, "the directory {}", self.data.join("objects").display()),
+            0 => write!(formatter, "the directory {}", self.data.join(OBJECTS).display()),
             cells => write!(formatter, "{cells} S3 cell(s)"),
         }
     }

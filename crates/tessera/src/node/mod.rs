@@ -6,6 +6,7 @@ mod listener;
 mod only_gateway;
 mod peers;
 mod process;
+mod replaced;
 mod services;
 mod tls;
 
@@ -13,7 +14,7 @@ use std::io::Write;
 
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
-use tessera_admin::{Node, Role};
+use tessera_admin::{Error as AdminError, Node, Role};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -21,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use self::engines::Engines;
 use self::listener::Listener;
 pub(crate) use self::process::{StopSignals, raise_file_limit, start_logging};
+use self::replaced::refuse_once_replaced;
 use self::services::Assembly;
 use self::tls::Tls;
 use crate::output::Output;
@@ -50,16 +52,21 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let name = settings.name.clone().unwrap_or_else(default_name);
     let gateway_url = settings.roles.contains(&Role::Gateway).then(|| node_url(settings, &clients));
     let node = Node::starting(name.clone(), settings.roles.clone(), gateway_url);
-    let Assembly { gateway, admin, mut workers } =
+    let Assembly { gateway, admin, mut workers, watch } =
         Assembly::new(settings, node, &admin_token).await?;
+
+    let gateway = refuse_once_replaced(gateway, &watch);
+    let for_operators = refuse_once_replaced(admin.router(), &watch);
 
     let mut signals = StopSignals::new()?;
     let stop = CancellationToken::new();
     let most_connections = settings.limits.max_connections;
     let mut background = JoinSet::new();
-    background.spawn(admin.clone().beat());
+    let beating = background.spawn(admin.clone().beat());
+    // It is a task of its own, because it must go on while the node drains.
+    let taken_over = tokio::spawn(async move { watch.until_taken_over().await });
     // Operators can watch a node until it has drained, so their address is not told to stop.
-    background.spawn(operators.serve(admin.router(), most_connections, CancellationToken::new()));
+    background.spawn(operators.serve(for_operators, most_connections, CancellationToken::new()));
     let serving = tokio::spawn(clients.serve(gateway, most_connections, stop.clone()));
 
     tracing::info!(name, url, admin_url, "ready");
@@ -70,6 +77,13 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let outcome = tokio::select! {
         () = signals.next() => Ok(()),
         Some(Err(panic)) = workers.join_next() => Err(anyhow!("a worker stopped: {panic}")),
+        Ok(error) = taken_over => {
+            tracing::error!(%error, "this node refuses every request from now on");
+            workers.abort_all();
+            beating.abort();
+            signals.next().await;
+            Err(AdminError::from(error).into())
+        }
     };
 
     tracing::info!("draining; a second signal stops at once");

@@ -8,6 +8,7 @@ use tessera_admin::{Admin, Error as AdminError, Node, Role, Services};
 use tessera_cache::DiskCache;
 use tessera_collector::Collector;
 use tessera_hub::Hub;
+use tessera_ownership::Watch;
 use tessera_peers::Peers;
 use tessera_store::Store;
 use tokio::task::JoinSet;
@@ -23,6 +24,8 @@ pub(super) struct Assembly {
     pub(super) admin: Admin,
     /// Background work, which is aborted when the node stops.
     pub(super) workers: JoinSet<()>,
+    /// Says when another store has taken the cells over.
+    pub(super) watch: Watch,
 }
 
 impl Assembly {
@@ -98,7 +101,7 @@ impl Assembly {
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
         workers.spawn(super::peers::follow(admin.clone(), peers, migration));
         let gateway = admin.observe(gateway).merge(for_peers);
-        Ok(Self { gateway, admin, workers })
+        Ok(Self { gateway, admin, workers, watch: Watch::new(metadata, objects) })
     }
 }
 

@@ -99,13 +99,13 @@ pub(super) async fn run(Args { records, bucketed, seconds, etcd_flags }: Args) -
     table.add("the leader killed", "seconds to restart it", began.elapsed().as_secs_f64());
 
     let (file, began) = (tempfile::NamedTempFile::new()?, Instant::now());
-    backup::create::<PackRecord>(engine, File::create(&file).await?).await?;
+    backup::create(engine, &[PackRecord::TABLE], File::create(&file).await?).await?;
     table.add("backup", "seconds to make", began.elapsed().as_secs_f64());
     table.add("backup", "GiB", file.as_file().metadata()?.len() as f64 / GIB);
     drop(cluster);
     let (empty, began) = (Cluster::temporary(shape, options).await?, Instant::now());
     let engine = EtcdEngine::connect(empty.etcd_config()).await?;
-    backup::restore(engine, File::open(&file).await?).await?.finish().await?;
+    backup::restore(engine, File::open(&file).await?).await?.enter_epoch(1).await?.finish().await?;
     table.add("backup", "seconds to restore", began.elapsed().as_secs_f64());
     Ok(table)
 }

@@ -1,0 +1,100 @@
+//! The metadata's side of a takeover: closing the store to nodes, giving it a new epoch, and
+//! opening it again with collection on hold.
+//!
+//! Invariant (reachable): a store whose records may be older than its cells is opened only at a new
+//! epoch, and [held](Metadata::hold). The types carry the order: only [`TakingOver`] can open it.
+
+use std::sync::Arc;
+
+use futures::future;
+use tessera_runtime::Timestamp;
+
+use crate::engine::Engine;
+use crate::identity::{Origin, Phase, Stamp};
+use crate::{Error, Identity, Key, Metadata, Partition, Result, Versioned};
+
+/// A store that has all its records, and is about to take the cells over.
+#[must_use]
+pub struct Candidate {
+    /// The store.
+    pub metadata: Metadata,
+    pub(crate) origin: Versioned<Origin>,
+}
+
+/// A store at a new epoch, which no node will open before [`Self::finish`].
+#[must_use]
+pub struct TakingOver {
+    metadata: Metadata,
+    origin: Versioned<Origin>,
+}
+
+impl Candidate {
+    /// The store that `engine` already holds. Nothing in it is changed yet.
+    pub async fn existing(engine: Arc<dyn Engine>) -> Result<Self> {
+        let refuse = |cause: &str| Err(Error::Misconfigured { cause: cause.into() });
+        let Some(origin) = Metadata::new(engine.clone(), 1).get(&Origin::key()).await? else {
+            return refuse("it is empty");
+        };
+        let metadata = Metadata::new(engine, origin.value.identity.partitions);
+        match origin.value.phase {
+            Phase::Creating => return refuse("it is empty"),
+            Phase::Restoring(_) => return refuse("a restore into it has not finished"),
+            Phase::Open | Phase::Held(_) => {
+                metadata.check_stamps(Some(origin.value.identity)).await?
+            }
+            Phase::TakingOver(_) => {}
+        }
+        Ok(Self { metadata, origin })
+    }
+
+    /// Its identity before the takeover.
+    pub fn identity(&self) -> Identity {
+        self.origin.value.identity
+    }
+
+    /// Closes the store to nodes that start from now on, and stamps it with `epoch`.
+    pub async fn enter_epoch(self, epoch: u64) -> Result<TakingOver> {
+        assert!(epoch > self.identity().epoch, "epochs only rise");
+        let date = match self.origin.value.phase {
+            Phase::Restoring(date) | Phase::TakingOver(date) | Phase::Held(date) => date,
+            Phase::Creating | Phase::Open => Timestamp::now(),
+        };
+        let identity = Identity { epoch, ..self.identity() };
+        let (metadata, value) =
+            (self.metadata, Origin { identity, phase: Phase::TakingOver(date) });
+        let outcome = metadata.put_if(&Origin::key(), Some(self.origin.version), &value).await?;
+        let version = outcome.version().ok_or_else(overtaken)?;
+        let stamps = metadata.partitions().map(|each| raise_stamp(&metadata, each, identity));
+        future::try_join_all(stamps).await?;
+        Ok(TakingOver { metadata, origin: Versioned { value, version } })
+    }
+}
+
+impl TakingOver {
+    /// Opens the store to nodes, with collection on hold.
+    pub async fn finish(self) -> Result<()> {
+        let Versioned { value, version } = self.origin;
+        let Phase::TakingOver(date) = value.phase else { unreachable!("set by enter_epoch") };
+        let held = Origin { phase: Phase::Held(date), ..value };
+        let outcome = self.metadata.put_if(&Origin::key(), Some(version), &held).await?;
+        outcome.version().map(drop).ok_or_else(overtaken)
+    }
+}
+
+async fn raise_stamp(metadata: &Metadata, partition: Partition, identity: Identity) -> Result<()> {
+    let key = Key::<Stamp>::new(partition);
+    loop {
+        let seen = metadata.get(&key).await?.filter(|seen| seen.value.0.store == identity.store);
+        let seen = seen.ok_or(Error::ForeignPartition { partition: partition.0 })?;
+        if seen.value.0.epoch > identity.epoch {
+            return Err(overtaken());
+        }
+        if metadata.put_if(&key, Some(seen.version), &Stamp(identity)).await?.is_committed() {
+            return Ok(());
+        }
+    }
+}
+
+fn overtaken() -> Error {
+    Error::Misconfigured { cause: "another command is changing its epoch or its hold".into() }
+}

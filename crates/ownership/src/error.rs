@@ -1,0 +1,51 @@
+//! Why a store may not use its cells.
+
+use tessera_runtime::ErrorKind;
+
+/// The result of joining or of taking over.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A refusal, or a failure of either engine. Only [`ErrorKind::Retry`] is worth waiting out.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its variant and fields mean")]
+pub enum Error {
+    #[error(transparent)]
+    Metadata(#[from] tessera_metadata::Error),
+    #[error(transparent)]
+    Objects(#[from] tessera_objects::Error),
+    #[error(
+        "this metadata file is a copy, or was moved from another disk, and the original may still \
+         be using the same objects; if the original is gone for good, run `tessera backup take-over`"
+    )]
+    Copied,
+    #[error(
+        "the store has {used} cells, but the settings name only {configured}; add the others to \
+         [[cells]], in their order"
+    )]
+    CellsLeftOut { used: u16, configured: u16 },
+    #[error(
+        "cell {cell} is empty, although the store has used it; name the bucket that holds its \
+         objects, or give --copy-objects-from DIR to copy them there, or --lost-cell {cell} if \
+         they are gone for good"
+    )]
+    EmptyCell { cell: u16 },
+    #[error("the directory to copy from holds no objects of this store; name DATA/objects")]
+    NothingToCopy,
+}
+
+impl Error {
+    /// What the caller should do next.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            // A running node waits for a claim to come back. One that is starting has more likely
+            // been given the wrong bucket, and should say so.
+            Self::Objects(tessera_objects::Error::Unclaimed { .. }) => ErrorKind::Internal,
+            Self::Metadata(error) => error.kind(),
+            Self::Objects(error) => error.kind(),
+            Self::Copied => ErrorKind::Conflict,
+            Self::CellsLeftOut { .. } | Self::EmptyCell { .. } | Self::NothingToCopy => {
+                ErrorKind::Invalid
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What a node proves about its cells before it serves.
+//!
+//! Invariant (fresh): a node serves only after a cell on its store's list has confirmed the store
+//! and its epoch, and no cell has denied them.
+//!
+//! One cell is enough, because a takeover claims every cell before the new store opens. So a cell
+//! that is down does not keep a cluster from restarting. It is asked again before it is used.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tessera_metadata::{Metadata, Versioned};
+use tessera_objects::Objects;
+use tessera_runtime::ErrorKind;
+use tokio::time::timeout;
+
+use crate::register::Register;
+use crate::{Error, Location, Result};
+
+/// How long the other cells are given once one has confirmed. It only lets a node with a wrong
+/// setting fail as it starts, where the mistake is easiest to see.
+const STRAGGLERS: Duration = Duration::from_secs(5);
+
+/// Proves that the store in `metadata` owns the cells of `objects`, claims any that are new, and
+/// returns the handle to use. An error of the kind `Retry` means that it cannot tell yet.
+pub async fn join(
+    metadata: &Metadata,
+    objects: Objects,
+    location: Option<Location>,
+) -> Result<Objects> {
+    let objects = objects.checking_claims();
+    let register = Register::open(metadata, &objects).await?;
+    let recorded = register.value.location;
+    if location.zip(recorded).is_some_and(|(location, recorded)| location.is_rival_of(recorded)) {
+        return Err(Error::Copied);
+    }
+    confirm_cells(metadata, &objects, &register.value).await?;
+    if location != recorded {
+        record_location(metadata, &objects, location).await?;
+    }
+    Ok(objects)
+}
+
+async fn confirm_cells(metadata: &Metadata, objects: &Objects, register: &Register) -> Result<()> {
+    let confirm = |cell| async move {
+        if !register.cells.contains_key(&cell) {
+            Register::add(metadata, objects, cell).await?;
+        }
+        Ok::<_, Error>(objects.confirm_cell(cell).await?)
+    };
+    let mut answers: FuturesUnordered<_> = objects.cells().map(confirm).collect();
+    loop {
+        match answers.next().await.expect("a store has at least one cell") {
+            Ok(()) => break,
+            Err(error) if error.kind() != ErrorKind::Retry || answers.is_empty() => {
+                return Err(error);
+            }
+            Err(error) => tracing::warn!(%error, "a cell does not answer"),
+        }
+    }
+    let others = async {
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Err(error) if error.kind() != ErrorKind::Retry => return Err(error),
+                Err(error) => tracing::warn!(%error, "starting without a cell"),
+                Ok(()) => {}
+            }
+        }
+        Ok(())
+    };
+    timeout(STRAGGLERS, others).await.unwrap_or_else(|_| {
+        tracing::warn!("starting without a cell that does not answer");
+        Ok(())
+    })
+}
+
+async fn record_location(
+    metadata: &Metadata,
+    objects: &Objects,
+    location: Option<Location>,
+) -> Result<()> {
+    loop {
+        let Versioned { value, version } = Register::open(metadata, objects).await?;
+        let register = Register { location, ..value };
+        if metadata.put_if(&Register::key(), Some(version), &register).await?.is_committed() {
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! One metadata store owns the cells, at an epoch that both record (`models/ownership.pml`).
+//!
+//! To a store that is empty, old or a copy, the objects of the real one look like garbage, and the
+//! real one's writes are invisible. So such a store must neither serve nor delete.
+//!
+//! | To follow | Start at |
+//! |---|---|
+//! | what a node proves before it serves | `join.rs` |
+//! | when an empty bucket may be claimed | `register.rs` |
+//! | how a copied data directory is noticed | `location.rs` |
+//! | how a running node learns that it has been replaced | `watch.rs` |
+//! | how a restored or moved store takes the cells | `takeover.rs` |
+//! | why a node that missed that deletes nothing of value | `deletions.rs` in the crate `objects` |
+
+mod copy;
+mod error;
+mod join;
+mod location;
+mod register;
+mod takeover;
+mod watch;
+
+pub use error::{Error, Result};
+pub use join::join;
+pub use location::Location;
+pub use takeover::Takeover;
+pub use watch::Watch;

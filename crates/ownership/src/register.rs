@@ -1,0 +1,140 @@
+//! The metadata's list of the cells that the store has used, and how a cell gets onto it.
+//!
+//! Invariant (saved): a node writes objects only to a cell that is on the list, and claims an empty
+//! bucket only for a cell that is not. So an empty bucket never stands in for one that has objects.
+//!
+//! The list has each bucket's id. If two nodes are given different empty buckets for one new cell,
+//! both claim theirs, but only one id gets onto the list, and the other node is refused.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Metadata, Partition, Record, Versioned};
+use tessera_objects::{BucketId, Cell, CellBucket, Claim, Claims, Error as ObjectsError, Objects};
+use tessera_runtime::random;
+use tessera_store::PackRecord;
+
+use crate::{Location, Result};
+
+const PARTITIONS_AT_ONCE: usize = 32;
+
+/// The cells that the store may have written to, and where the store itself is kept.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Register {
+    /// A bucket that version 0.1 claimed has no id.
+    pub(crate) cells: BTreeMap<Cell, Option<BucketId>>,
+    /// `None` on etcd.
+    pub(crate) location: Option<Location>,
+}
+
+impl Record for Register {
+    const TABLE: &'static str = "cells";
+}
+
+impl Register {
+    pub(crate) fn key() -> Key<Self> {
+        Key::new(Partition(0))
+    }
+
+    /// Reads the list, or makes it if the store is new or was written by version 0.1.
+    pub(crate) async fn open(metadata: &Metadata, objects: &Objects) -> Result<Versioned<Self>> {
+        let mut made = Ok(());
+        loop {
+            // A failure does not count if another node has made the list meanwhile, because that
+            // node's first uploads can make a bucket that we saw empty look as if it had been used.
+            if let Some(register) = metadata.get(&Self::key()).await? {
+                register.value.tell(objects);
+                return Ok(register);
+            }
+            made?;
+            made = Self::make(metadata, objects).await;
+        }
+    }
+
+    /// Every cell must answer before any is claimed. Otherwise an empty metadata store that was
+    /// started by mistake could claim one new bucket while the others are down, and then serve.
+    async fn make(metadata: &Metadata, objects: &Objects) -> Result<()> {
+        let look = |cell| async move {
+            let bucket = objects.cell_bucket(cell)?;
+            let claims = bucket.claims_unless_foreign().await?;
+            if claims.epoch.is_some() {
+                bucket.confirm(objects.owner().epoch, None).await?;
+            } else if has_packs_in(metadata, cell).await? {
+                return Err(ObjectsError::Unclaimed { cell: cell.0 }.into());
+            }
+            Ok::<_, crate::Error>((bucket, claims))
+        };
+        let mut register = Self::default();
+        for (bucket, claims) in future::try_join_all(objects.cells().map(look)).await? {
+            let id = claim_if_empty(&bucket, &claims, objects.owner().epoch).await?;
+            register.cells.insert(bucket.cell, id);
+        }
+        Ok(metadata.put_if(&Self::key(), None, &register).await.map(drop)?)
+    }
+
+    /// Puts `cell` on the list, unless it is there. Some cell that is on it must be ours.
+    pub(crate) async fn add(metadata: &Metadata, objects: &Objects, cell: Cell) -> Result<()> {
+        loop {
+            let Versioned { value: mut register, version } = Self::open(metadata, objects).await?;
+            if register.cells.contains_key(&cell) {
+                return Ok(());
+            }
+            let bucket = objects.cell_bucket(cell)?;
+            let claims = bucket.claims_unless_foreign().await?;
+            register.mention(objects, cell).await?;
+            register
+                .cells
+                .insert(cell, claim_if_empty(&bucket, &claims, objects.owner().epoch).await?);
+            let _read_again = metadata.put_if(&Self::key(), Some(version), &register).await?;
+        }
+    }
+
+    /// Writes in one of the listed cells that there is now another, and then confirms that cell.
+    /// A takeover writes its claims and then reads the count. So either it learns of the new cell,
+    /// even from a backup that is older, or we learn of the takeover and do not use the cell.
+    async fn mention(&self, objects: &Objects, new: Cell) -> Result<()> {
+        let mention_in = |cell| async move {
+            objects.confirm_cell(cell).await?;
+            match objects.cell_bucket(cell)?.write(Claim::CellCount(new.0 + 1)).await {
+                // Cells are often added because the others take no more writes. A restore that then
+                // leaves the new cell out is still stopped, by the packs that it cannot find.
+                Err(ObjectsError::Full | ObjectsError::Misconfigured { .. }) => {}
+                written => written?,
+            }
+            objects.confirm_cell(cell).await
+        };
+        let listed = objects.cells().filter(|cell| self.cells.contains_key(cell));
+        Ok(future::select_ok(listed.map(|cell| Box::pin(mention_in(cell)))).await.map(drop)?)
+    }
+
+    /// Lets the handle use the listed cells. A node may not have been told of the newest yet.
+    pub(crate) fn tell(&self, objects: &Objects) {
+        for (&cell, &id) in &self.cells {
+            objects.expect_bucket(cell, id).ok();
+        }
+    }
+}
+
+/// Returns the bucket's id. A claimant writes first and then looks, so of two stores that race for
+/// one empty bucket, at least one sees the other.
+async fn claim_if_empty(
+    bucket: &CellBucket,
+    seen: &Claims,
+    epoch: u64,
+) -> Result<Option<BucketId>> {
+    if seen.epoch.is_none() {
+        bucket.write(Claim::Id(BucketId(random()))).await?;
+        bucket.write(Claim::Epoch(epoch)).await?;
+    }
+    Ok(bucket.confirm(epoch, None).await?.ids.first().copied())
+}
+
+/// Whether any pack record names `cell`. It stands in for the list where there is none yet. Packs
+/// are spread over the cells, so in a large store it stops at one of the first few records.
+pub(crate) async fn has_packs_in(metadata: &Metadata, cell: Cell) -> Result<bool> {
+    let scans = metadata.partitions().map(|each| metadata.scan_all(Key::<PackRecord>::new(each)));
+    let records = stream::iter(scans.collect::<Vec<_>>()).flatten_unordered(PARTITIONS_AT_ONCE);
+    let records = records.map_ok(move |(_, record)| record.value.object.cell == cell).boxed();
+    Ok(records.try_any(std::future::ready).await?)
+}

@@ -1,0 +1,95 @@
+//! Keeps asking the cells who owns them, so that a node which has been replaced stops serving.
+//!
+//! This rests on timers, so no object depends on it: the deletion log keeps those safe. It only
+//! shortens the time for which a node that the operator forgot to stop answers from old metadata.
+
+use std::time::Duration;
+
+use futures::future;
+use tessera_metadata::Metadata;
+use tessera_objects::{Cell, Objects};
+use tessera_runtime::ErrorKind;
+use tokio::sync::watch::Sender;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Result;
+use crate::register::Register;
+
+/// A node asks one cell this often, and each in turn. A takeover shows in all of them.
+const INTERVAL: Duration = Duration::from_secs(2);
+
+/// How long a takeover waits after its claims, so that running nodes have seen them before the new
+/// store opens. A node that has been paused for longer than this asks before it answers anyone.
+pub(crate) const NOTICE: Duration = Duration::from_secs(3);
+
+/// How often a node notes that it is running.
+const TICK: Duration = Duration::from_millis(250);
+
+/// A running node's watch on its cells. Clones share it.
+#[derive(Clone)]
+pub struct Watch {
+    metadata: Metadata,
+    objects: Objects,
+    /// When the node was last known to be running, and to have asked after any pause.
+    awake_at: Sender<Instant>,
+}
+
+impl Watch {
+    /// `objects` is the handle that [`join`](crate::join) returned.
+    pub fn new(metadata: Metadata, objects: Objects) -> Self {
+        Self { metadata, objects, awake_at: Sender::new(Instant::now()) }
+    }
+
+    /// Asks the cells until one shows that the store has been replaced, and returns that error.
+    pub async fn until_taken_over(&self) -> crate::Error {
+        let asking = future::join_all(self.objects.cells().map(|cell| self.keep_asking(cell)));
+        tokio::select! {
+            _ = asking => unreachable!("it asks for ever"),
+            error = self.keep_ticking() => error,
+        }
+    }
+
+    /// Fails if the store has been replaced. Call it before work for a client, and again before
+    /// the answer. It waits only in a node that has just woken from a pause.
+    pub async fn check(&self) -> Result<()> {
+        if self.was_paused() {
+            let mut awake_at = self.awake_at.subscribe();
+            timeout(NOTICE, awake_at.wait_for(|at| at.elapsed() < NOTICE)).await.ok();
+        }
+        Ok(self.objects.check_not_taken_over()?)
+    }
+
+    fn was_paused(&self) -> bool {
+        self.awake_at.borrow().elapsed() >= NOTICE
+    }
+
+    async fn keep_ticking(&self) -> crate::Error {
+        loop {
+            if self.was_paused() {
+                let answers = self.objects.cells().map(|cell| self.objects.confirm_cell(cell));
+                timeout(INTERVAL, future::select_ok(answers.map(Box::pin))).await.ok();
+            }
+            self.awake_at.send_replace(Instant::now());
+            if let Err(error) = self.objects.check_not_taken_over() {
+                return error.into();
+            }
+            sleep(TICK).await;
+        }
+    }
+
+    /// Each cell has a loop of its own, so one that hangs does not keep the others from being asked.
+    async fn keep_asking(&self, cell: Cell) {
+        sleep(INTERVAL * (u32::from(cell.0) + 1)).await;
+        loop {
+            let mut answer = self.objects.confirm_cell(cell).await.map_err(crate::Error::from);
+            if !self.objects.expects(cell) {
+                // The cell is new, and was down when this node started.
+                answer = Register::add(&self.metadata, &self.objects, cell).await;
+            }
+            if let Some(error) = answer.err().filter(|error| error.kind() != ErrorKind::Retry) {
+                tracing::error!(%error, "a cell cannot be used");
+            }
+            sleep(INTERVAL * self.objects.cells().len() as u32).await;
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Which buckets a store may claim, with nodes that race and stores that version 0.1 wrote.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use tessera_metadata::{Candidate, MemoryEngine, Metadata};
+use tessera_objects::{
+    Bucket, Cell, Deletion, Error as ObjectsError, MemoryBucket, ObjectKey, Objects, Owner, Payload,
+};
+use tessera_ownership::{Error, Result, Takeover, join};
+use tessera_store::PackRecord;
+
+type Buckets<'a> = &'a [&'a Arc<dyn Bucket>];
+
+fn bucket() -> Arc<dyn Bucket> {
+    Arc::new(MemoryBucket::default())
+}
+
+fn key(name: &str) -> ObjectKey {
+    ObjectKey { cell: Cell(0), name: name.into() }
+}
+
+#[derive(Default)]
+struct Site(Arc<MemoryEngine>);
+
+impl Site {
+    async fn open(&self) -> (Metadata, Owner) {
+        let (metadata, identity) = Metadata::open(self.0.clone(), 4).await.unwrap();
+        (metadata, Owner { store: identity.store, epoch: identity.epoch })
+    }
+
+    async fn join(&self, buckets: Buckets<'_>) -> Result<Objects> {
+        let (metadata, owner) = self.open().await;
+        join(&metadata, Objects::new(owner, buckets.iter().copied().cloned().collect()), None).await
+    }
+
+    async fn take_over(&self, buckets: Buckets<'_>) -> Result<()> {
+        let buckets = buckets.iter().copied().cloned().collect();
+        let takeover = Takeover { buckets, location: None, copy_from: None, lost_cells: vec![] };
+        let (taking_over, _) = takeover.run(Candidate::existing(self.0.clone()).await?).await?;
+        Ok(taking_over.finish().await?)
+    }
+
+    /// The name of the claim that version 0.1 writes, and compares all others with.
+    async fn old_claim(&self) -> String {
+        format!("owner/{:032x}-cell-0-generation-{:020}", self.open().await.1.store, 0)
+    }
+}
+
+#[tokio::test]
+async fn buckets_in_the_wrong_order_or_with_unclaimed_objects_are_refused() {
+    let (site, first, second, foreign) = (Site::default(), bucket(), bucket(), bucket());
+    site.join(&[&first, &second]).await.unwrap();
+    foreign.put("holiday.jpg", "photo".into()).await.unwrap();
+    for wrong in [&[&second, &first][..], &[&first, &first], &[&first, &second, &foreign]] {
+        let refusal = site.join(wrong).await;
+        assert!(
+            matches!(refusal, Err(Error::Objects(ObjectsError::NotOurs { .. }))),
+            "{refusal:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_bucket_that_lost_the_race_for_a_new_cell_is_refused() {
+    let (site, right, wrong) = (Site::default(), bucket(), bucket());
+    // A node has claimed the wrong bucket, and another has put the right one on the list first.
+    let claim = site.old_claim().await;
+    wrong.put(&claim.replace("generation", "bucket"), Payload::new()).await.unwrap();
+    wrong.put(&claim, Payload::new()).await.unwrap();
+    site.join(&[&right]).await.unwrap();
+    let refusal = site.join(&[&wrong]).await;
+    assert!(matches!(refusal, Err(Error::Objects(ObjectsError::NotOurs { .. }))), "{refusal:?}");
+}
+
+#[tokio::test]
+async fn a_wrong_store_claims_no_new_bucket() {
+    let (used, new) = (bucket(), bucket());
+    Site::default().join(&[&used]).await.unwrap();
+    assert!(Site::default().join(&[&used, &new]).await.is_err());
+    assert_eq!(new.list("").count().await, 0);
+}
+
+#[tokio::test]
+async fn a_store_of_version_0_1_keeps_its_bucket_and_refuses_an_empty_one() {
+    let (site, used) = (Site::default(), bucket());
+    let (metadata, claim) = (site.open().await.0, site.old_claim().await);
+    used.put(&claim, Payload::new()).await.unwrap();
+    let record = PackRecord {
+        object: key("pack"),
+        object_bytes: 1,
+        table_bytes: 1,
+        plain_bytes: 1,
+        present: Default::default(),
+        condemned: Default::default(),
+        condemned_at: Default::default(),
+        damaged: false,
+    };
+    let pack = tessera_chunking::Hash::of_chunk(b"pack");
+    metadata.put(&PackRecord::key(&metadata, &pack), &record).await.unwrap();
+
+    let refusal = site.join(&[&bucket()]).await;
+    assert!(matches!(refusal, Err(Error::Objects(ObjectsError::Unclaimed { .. }))), "{refusal:?}");
+    site.join(&[&used, &bucket()]).await.unwrap();
+}
+
+#[tokio::test]
+async fn nodes_of_version_0_1_would_accept_the_claims_that_this_release_adds() {
+    let (site, first) = (Site::default(), bucket());
+    site.join(&[&first]).await.unwrap();
+    site.join(&[&first, &bucket()]).await.unwrap();
+    let (theirs, claims) = (site.old_claim().await, first.list("owner/").try_collect::<Vec<_>>());
+    let claims = claims.await.unwrap();
+    assert_eq!(claims.len(), 3);
+    assert_eq!(claims.iter().map(|(name, _)| name).max(), Some(&theirs));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_missed_a_takeover_can_announce_no_deletion_and_add_no_cell() {
+    let (site, cell) = (Site::default(), bucket());
+    let stale = site.join(&[&cell]).await.unwrap();
+    let deletion = |name| Deletion { object: key(name), successor: Some(key("successor")) };
+    stale.announce(&[deletion("before")]).await.unwrap();
+    let (metadata, old_owner) = site.open().await;
+
+    site.take_over(&[&cell]).await.unwrap();
+    let refusal = stale.announce(&[deletion("after")]).await;
+    assert!(matches!(refusal, Err(ObjectsError::TakenOver { .. })), "{refusal:?}");
+    let current = site.join(&[&cell]).await.unwrap();
+    assert_eq!(
+        current.logged_deletions().try_collect::<Vec<_>>().await.unwrap(),
+        [deletion("before")]
+    );
+
+    let new = bucket();
+    assert!(join(&metadata, Objects::new(old_owner, vec![cell, new.clone()]), None).await.is_err());
+    assert_eq!(new.list("").count().await, 0);
+}
+
+#[tokio::test]
+async fn the_deletion_log_keeps_an_entry_while_its_object_remains() {
+    let cell = bucket();
+    let objects = Site::default().join(&[&cell]).await.unwrap();
+    objects.put(&key("remains"), "bytes".into()).await.unwrap();
+    let deletion = |name| Deletion { object: key(name), successor: None };
+    for name in ["gone", "remains"] {
+        objects.announce(&[deletion(name)]).await.unwrap();
+    }
+    let after_trimming = async |seconds| {
+        objects.trim_deletion_log(Cell(0), std::time::Duration::from_secs(seconds)).await.unwrap();
+        objects.logged_deletions().try_collect::<Vec<_>>().await.unwrap()
+    };
+    assert_eq!(after_trimming(3600).await.len(), 2);
+    assert_eq!(after_trimming(0).await, [deletion("remains")]);
+}

@@ -1,0 +1,108 @@
+//! What `tessera backup restore` and `tessera backup take-over` share: claim the cells, compare the
+//! pack records with them, and open the store unless files would be lost.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+use tessera_admin::{Error, Result};
+use tessera_catalog::Catalog;
+use tessera_chunking::{Hash, Sha256};
+use tessera_collector::{Collector, DamagedFile, relink};
+use tessera_metadata::Candidate;
+use tessera_objects::{Bucket, Cell, DirectoryBucket};
+use tessera_ownership::Takeover;
+use tessera_runtime::ErrorKind;
+use tessera_store::Store;
+
+use crate::node::Engines;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(super) struct Options {
+    /// Copy the objects of an embedded store, which are in DATA/objects, into the first cell
+    #[arg(long, value_name = "DIR")]
+    copy_objects_from: Option<PathBuf>,
+    /// Accept an empty bucket for this cell, whose objects are gone for good. It may be repeated
+    #[arg(long, value_name = "NUMBER")]
+    lost_cell: Vec<u16>,
+    /// Go on without the files that an earlier attempt listed. That attempt printed the code
+    #[arg(long, value_name = "CODE")]
+    give_up: Option<String>,
+}
+
+/// Returns what was found, for `--json`.
+pub(super) async fn run(
+    candidate: Candidate,
+    engines: &Engines,
+    options: Options,
+    output: Output,
+) -> Result<Value> {
+    let takeover = Takeover {
+        buckets: engines.buckets()?,
+        location: engines.location()?,
+        copy_from: options.copy_objects_from.map(open_source).transpose()?,
+        lost_cells: options.lost_cell.into_iter().map(Cell).collect(),
+    };
+    let metadata = candidate.metadata.clone();
+    let (taking_over, objects) = takeover.run(candidate).await?;
+    let epoch = objects.owner().epoch;
+    output.note(format!("The cells are claimed at epoch {epoch}. Looking for every pack."));
+
+    let store = Store::new(metadata, objects, Default::default());
+    let found = relink(&store).await?;
+    let collector = Collector::new(store.clone(), Catalog::new(store), Default::default());
+    let (lost, code) = (collector.files_needing(&found.missing).await?, code_of(&found.missing));
+    if !lost.is_empty() && options.give_up.as_ref() != Some(&code) {
+        return Err(refusal(&lost, &code));
+    }
+    collector.give_up(&found.missing).await?;
+    taking_over.finish().await?;
+
+    output.note(format!(
+        "{} pack(s) had moved, and {} file(s) were given up.",
+        found.moved,
+        lost.len()
+    ));
+    if found.swept > 0 {
+        output.note(format!(
+            "{} pack(s) had been swept since, after their files were purged or deleted.",
+            found.swept
+        ));
+    }
+    output.note("Start the nodes, and run `tessera check`.");
+    output.note("Collection is on hold until `tessera backup release`.");
+    Ok(
+        json!({ "epoch": epoch, "moved_packs": found.moved, "swept_packs": found.swept, "given_up": lost }),
+    )
+}
+
+fn open_source(directory: PathBuf) -> Result<Arc<dyn Bucket>> {
+    if !directory.is_dir() {
+        let problem = format!("{} is not a directory", directory.display());
+        return Err(Error::new(ErrorKind::NotFound, problem));
+    }
+    Ok(Arc::new(DirectoryBucket::open(directory)?))
+}
+
+/// The code depends on which packs are missing, so it cannot give up more than was listed with it.
+fn code_of(missing: &BTreeSet<Hash>) -> String {
+    let hashes: Vec<u8> = missing.iter().flat_map(|pack| *pack.as_bytes()).collect();
+    hex::encode(&Sha256::of(&hashes).as_bytes()[..6])
+}
+
+fn refusal(lost: &[DamagedFile], code: &str) -> Error {
+    let line = |file: &DamagedFile| {
+        let path = file.path.as_deref().unwrap_or("(not committed)");
+        format!("  {} {path} {}: {}\n", file.repository, file.sha256, file.problem)
+    };
+    let message = format!(
+        "{} file(s) need packs that are in none of the cells:\n{}No node can open the store yet, \
+         and no object was deleted. Check that [[cells]] names every bucket, and run this again. \
+         If the packs are gone for good, run it again with --give-up {code}",
+        lost.len(),
+        lost.iter().map(line).collect::<String>(),
+    );
+    Error::new(ErrorKind::Corrupt, message)
+}

@@ -1,0 +1,30 @@
+//! Makes a node refuse every request once another store has taken its cells over.
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use tessera_admin::Error as AdminError;
+use tessera_ownership::Watch;
+use tessera_runtime::ErrorKind;
+
+/// These still answer, so that the node is looked at and not merely restarted.
+const ALWAYS_ANSWERED: [&str; 2] = ["/health/live", "/metrics"];
+
+/// Wraps all that one address serves.
+pub(super) fn refuse_once_replaced(router: Router, watch: &Watch) -> Router {
+    router.layer(middleware::from_fn_with_state(watch.clone(), answer))
+}
+
+/// The second look keeps a write that was under way from being acknowledged.
+async fn answer(State(watch): State<Watch>, request: Request, next: Next) -> Response {
+    if ALWAYS_ANSWERED.contains(&request.uri().path()) {
+        return next.run(request).await;
+    }
+    let checked = async {
+        watch.check().await?;
+        let response = next.run(request).await;
+        watch.check().await.map(|()| response)
+    };
+    checked.await.unwrap_or_else(|error| AdminError::new(ErrorKind::Retry, error).into_response())
+}

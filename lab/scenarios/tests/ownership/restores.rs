@@ -1,0 +1,122 @@
+//! What a restore must find, refuse and remember.
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{ADMIN_TOKEN, Gates};
+use lab_driver::Client;
+use lab_s3::{Fault, S3, Verb};
+use lab_scenarios::files::{MIB, noise};
+use tessera_metadata::{Metadata, Partition};
+
+use crate::{COLLECT, Site, ensure_file, model_at, overlapping_files, push, refused, succeed};
+
+#[tokio::test]
+async fn a_pack_that_moved_into_a_newer_cell_is_found_even_if_that_cell_lists_late() -> Result<()> {
+    let (older, newer) = tokio::try_join!(S3::start(), S3::start())?;
+    let (old, new) = (Site::new(&[&older])?, Site::new(&[&older])?);
+    let (first, second) = overlapping_files();
+    let node = old.start().await?;
+    let purged = push(&node, "first.bin", &first).await?;
+    push(&node, "second.bin", &second).await?;
+    model_at(&node).purge(&purged).await?;
+    let backup = old.back_up().await?;
+    drop(node);
+    old.configure("write_cells = [1]", &[&older, &newer])?;
+    old.start().await?.operator.run(COLLECT).await?;
+    ensure!(!newer.packs().is_empty(), "the pack should have moved");
+
+    refused(new.run(&["restore", &backup]).await, "the store has 2 cells")?;
+    // A restore that was refused for its settings has taken nothing from the old store.
+    old.start().await?;
+
+    new.configure("", &[&older, &newer])?;
+    newer.misbehave(|it| {
+        (it.verb == Verb::List && it.key.is_empty()).then_some(Fault::Unlisted(""))
+    });
+    new.run(&["restore", &backup]).await?;
+    ensure!(newer.faults() > 0, "the listing was not late");
+    newer.behave();
+    new.run(&["release"]).await?;
+    let node = new.start().await?;
+    node.operator.run(COLLECT).await?;
+    ensure_file(&node, "second.bin", &second).await
+}
+
+#[tokio::test]
+async fn an_upload_after_a_restore_does_not_reuse_packs_that_were_swept_since() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new, swept) = (Site::new(&[&cell])?, Site::new(&[&cell])?, noise(1, 2 * MIB));
+    let node = old.start().await?;
+    let purged = push(&node, "swept.bin", &swept).await?;
+    let backup = old.back_up().await?;
+    model_at(&node).purge(&purged).await?;
+    node.operator.run(COLLECT).await?;
+    ensure!(cell.packs().is_empty(), "the file should have been swept");
+    drop(node);
+
+    new.run(&["restore", &backup]).await?;
+    let (node, similar) = (new.start().await?, [&swept[..], b"a little more"].concat());
+    push(&node, "similar.bin", &similar).await?;
+    ensure_file(&node, "similar.bin", &similar).await?;
+    push(&node, "swept.bin", &swept).await?;
+    ensure_file(&node, "swept.bin", &swept).await
+}
+
+#[tokio::test]
+async fn each_restore_outranks_the_last_whatever_the_clock_says() -> Result<()> {
+    let cell = S3::start().await?;
+    let [old, abandoned, live] = [(); 3].map(|()| Site::new(&[&cell]));
+    let (old, abandoned, live) = (old?, abandoned?, live?);
+    push(&old.start().await?, "a.bin", &noise(1, MIB)).await?;
+    let backup = old.back_up().await?;
+    // Version 0.1 took the epoch from the clock, and wrote this on a machine a century ahead.
+    cell.edit(|objects| {
+        let claim = objects.keys().find(|key| key.contains("generation-")).context("no claim")?;
+        let stem = claim.trim_end_matches('0').to_owned();
+        anyhow::Ok(objects.insert(format!("{stem}{:020}", 5_000_000_000_000_u64), "".into()))
+    })?;
+
+    abandoned.run(&["restore", &backup]).await?;
+    live.run(&["restore", &backup]).await?;
+    abandoned.refuses_to_start("taken over").await?;
+    live.start().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_repository_and_a_user_made_during_a_backup_are_restored_whole() -> Result<()> {
+    // The first partition is copied first. It has the account, and its list of repositories.
+    let is_first =
+        |name: &str| Metadata::in_memory(16).partition_of(name.as_bytes()) == Partition(0);
+    let owner = (0..).map(|number| format!("user{number}")).find(|name| is_first(name));
+    let owner = owner.context("no name")?;
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (node, backup) = (old.start().await?, old.path("backup").display().to_string());
+
+    let gates = Gates::new(old.path("gates"))?;
+    let gate = gates.close("backup-after-pass")?;
+    let mut create = old.command(&["create", &backup])?;
+    let meanwhile = async {
+        gate.reached().await?;
+        for number in 0..8 {
+            let token = node.operator.create_token(&owner).await?;
+            Client::new(&node.url)
+                .token(&token)
+                .model(&format!("{owner}/m{number}"))
+                .create(false)
+                .await?;
+        }
+        gate.open();
+        anyhow::Ok(())
+    };
+    tokio::try_join!(meanwhile, succeed(create.env("TESSERA_GATES", gates.folder())))?;
+    drop(node);
+
+    new.run(&["restore", &backup]).await?;
+    let node = new.start().await?;
+    let client = Client::new(&node.url).token(ADMIN_TOKEN);
+    let restored = client.list("/api/models").await?.len();
+    let listed = client.list(&format!("/api/models?author={owner}")).await?.len();
+    ensure!(restored > 0 && listed == restored, "{listed} of {restored} are listed");
+    // If the user's tokens had been restored without the user, the name would be free.
+    refused(node.operator.run(&["org", "add", &owner, "someone"]).await, "is a user").map(drop)
+}
