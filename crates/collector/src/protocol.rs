@@ -65,6 +65,7 @@ impl Run<'_> {
             let marked = &marks.load(self.store.objects(), partition).await?;
             let records = self.metadata().scan_all(Key::<PackRecord>::new(partition)).err_into();
             let condemn = |(key, record): (_, Versioned<PackRecord>)| async move {
+                self.note_if_damaged(pack_of(&key), &record.value);
                 let unmarked = marked.unmarked(&pack_of(&key), &record.value.present);
                 self.condemn_chunks(key, record, unmarked).await
             };

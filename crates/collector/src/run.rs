@@ -1,15 +1,16 @@
 //! One collection from start to end: its order of work, its allowances and its counts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Metadata, Partition};
 use tessera_objects::Cell;
-use tessera_runtime::{Throttle, Timestamp, random};
+use tessera_runtime::{Reserve, Throttle, Timestamp, random};
 use tessera_store::{PackRecord, Store};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -49,6 +50,8 @@ pub(crate) struct Run<'a> {
     pub(crate) compactions: Semaphore,
     /// The cells in which this run has stopped working, and why.
     pub(crate) failed_cells: Mutex<BTreeMap<Cell, tessera_objects::Error>>,
+    /// Some of the packs whose records say that they are damaged.
+    pub(crate) suspects: Mutex<BTreeSet<Hash>>,
     may_delete: Allowance,
     may_waste: Allowance,
 }
@@ -65,13 +68,13 @@ impl Collector {
     pub async fn collect(&self, options: &Options, throttle: &Throttle) -> Result<Report> {
         let began = Instant::now();
         let run = Run::new(self, options, throttle);
-        let outcome = run.collect().await;
+        let outcome = Reserve::open_to(run.collect()).await;
         let mut report = run.report.into_inner();
         report.seconds = began.elapsed().as_secs_f64();
         report.freed_bytes = report.deleted_bytes.saturating_sub(report.rewritten_bytes);
         if !options.dry_run {
             self.metrics.count_run(&report, outcome.is_ok());
-            self.record_run(&report, outcome.as_ref().err()).await;
+            Reserve::open_to(self.record_run(&report, outcome.as_ref().err())).await;
         }
         outcome.map(|()| report)
     }
@@ -93,6 +96,7 @@ impl<'a> Run<'a> {
             report: Mutex::new(Report { dry_run: options.dry_run, ..Report::default() }),
             compactions: Semaphore::new(COMPACTIONS_AT_ONCE),
             failed_cells: Mutex::default(),
+            suspects: Mutex::default(),
             may_delete: Allowance(0.into()),
             may_waste: Allowance(UNPROFITABLE_BYTES.into()),
         }
@@ -114,6 +118,7 @@ impl<'a> Run<'a> {
                 let trim = || self.store.objects().trim_deletion_log(cell, DELETION_LOG_AGE);
                 self.in_cell(cell, || trim().err_into()).await?;
             }
+            self.check_suspects().await?;
         }
         self.report_failed_cells()
     }

@@ -9,7 +9,7 @@ use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Partition};
 use tessera_objects::Cell;
 use tessera_runtime::fault;
-use tessera_store::{Garbage, Reason, Trashed};
+use tessera_store::{Garbage, PackRecord, Reason, Trashed};
 
 use crate::marks::Marks;
 use crate::run::Run;
@@ -30,7 +30,8 @@ impl Run<'_> {
             entry.since.age() >= self.options.grace
                 && (entry.reason != Reason::Stray || self.may_delete(entry.bytes))
         };
-        let due: Vec<_> = entries.into_iter().filter(is_due).collect();
+        let due =
+            self.without_failed_successors(entries.into_iter().filter(is_due).collect()).await?;
         if !due.is_empty() {
             let marked = marks.load(self.store.objects(), partition).await?;
             let due = due.into_iter().map(|entry| (marked.of(&entry.pack), entry)).collect();
@@ -38,6 +39,22 @@ impl Run<'_> {
         }
         self.report.lock().trash_bytes += left_bytes;
         Ok(())
+    }
+
+    /// Leaves out the entries whose packs now lie in a cell that has failed. None of them could be
+    /// deleted, and finding that out would cost a long wait for each.
+    async fn without_failed_successors(&self, entries: Vec<Trashed>) -> Result<Vec<Trashed>> {
+        if self.failed_cells.lock().is_empty() {
+            return Ok(entries);
+        }
+        let key = |entry: &Trashed| PackRecord::key(self.metadata(), &entry.pack);
+        let records =
+            self.metadata().get_many(&entries.iter().map(key).collect::<Vec<_>>()).await?;
+        let failed = self.failed_cells.lock();
+        let readable = entries.into_iter().zip(records).filter(|(_, record)| {
+            record.as_ref().is_none_or(|record| !failed.contains_key(&record.value.object.cell))
+        });
+        Ok(readable.map(|(entry, _)| entry).collect())
     }
 
     /// Deletes objects from the trash, given the chunks of each one's pack that are in use.

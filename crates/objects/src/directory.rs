@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tessera_runtime::{Buffer, Turn, compute, fault, random};
+use tessera_runtime::{Buffer, Reserve, Turn, compute, fault, random};
 
 use crate::bucket::check_name;
 use crate::disk::Disk;
@@ -37,6 +37,7 @@ struct Directory {
     /// Folders known to be durable. That one exists is not enough: its maker may not have synced.
     durable_folders: Mutex<HashSet<PathBuf>>,
     disk: Disk,
+    reserve: Reserve,
 }
 
 impl DirectoryBucket {
@@ -66,6 +67,8 @@ impl DirectoryBucket {
 #[async_trait]
 impl Bucket for DirectoryBucket {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
+        let admitted = self.0.reserve.admit(payload.content_length() as u64);
+        admitted.map_err(|error| failure(name, &error))?;
         let turn = self.0.disk.turn_to_write(payload.content_length()).await;
         self.with_file(name, move |directory, path| directory.put(path, &payload, turn)).await
     }
@@ -101,6 +104,7 @@ impl Directory {
         let root = std::path::absolute(root)?;
         let all_staging = root.join(STAGING);
         fs::create_dir_all(&all_staging)?;
+        let reserve = Reserve::of(&root)?;
         root.ancestors().take(3).try_for_each(sync_folder)?;
 
         // Taking turns keeps others from clearing our folder before we have locked it.
@@ -117,7 +121,7 @@ impl Directory {
         let lock = File::open(&staging)?;
         lock.lock()?;
         let durable_folders = Mutex::new(HashSet::from([root.clone()]));
-        Ok(Self { root, staging, _staging_lock: lock, durable_folders, disk: Disk::new() })
+        Ok(Self { root, staging, _staging_lock: lock, durable_folders, disk: Disk::new(), reserve })
     }
 
     fn put(&self, path: &Path, payload: &Payload, turn: Option<Turn>) -> io::Result<()> {
@@ -130,6 +134,10 @@ impl Directory {
             drop(turn);
             if durably {
                 file.sync_data()?;
+            }
+            // Nothing lies between us and the disk that could verify a checksum, but this is cheap.
+            if file.metadata()?.len() != payload.content_length() as u64 {
+                return Err(io::Error::other("the file is not as long as what was written"));
             }
             fs::rename(&aside, path)?;
             if durably { sync_folder(folder) } else { Ok(()) }

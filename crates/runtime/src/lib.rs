@@ -9,6 +9,7 @@ mod error;
 mod gate;
 mod patience;
 mod pool;
+mod reserve;
 mod threads;
 mod throttle;
 
@@ -21,6 +22,7 @@ pub use error::ErrorKind;
 pub use gate::{Gate, Turn};
 pub use patience::patiently;
 pub use pool::{Pool, Share};
+pub use reserve::Reserve;
 pub use threads::{background, background_threads, compute, set_background_niceness};
 pub use throttle::Throttle;
 

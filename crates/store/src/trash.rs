@@ -57,6 +57,7 @@ pub enum Reason {
 
 impl Record for Trashed {
     const TABLE: &'static str = "trash";
+    const REPEATABLE: bool = true;
 }
 
 impl Trashed {

@@ -7,7 +7,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use serde_json::Value;
 use tessera_accounts::Caller;
-use tessera_runtime::{ErrorKind, Timestamp};
+use tessera_runtime::{ErrorKind, Reserve, Timestamp};
 
 use crate::{Admin, AuditEntry, Error, Result};
 
@@ -78,7 +78,9 @@ async fn run_audited(
         status: None,
     };
     let action = next.run(Request::from_parts(head, Body::from(body)));
-    Ok(admin.audited(entry, action, |response| response.status().as_u16()).await)
+    let audited = admin.audited(entry, action, |response| response.status().as_u16());
+    // An operator's commands, purges and deletions are how a full disk gets room again.
+    Ok(Reserve::open_to(audited).await)
 }
 
 /// The fields of a JSON body that say something, apart from any that may hold a secret.

@@ -15,6 +15,7 @@ mod metadata;
 mod packs;
 mod roots;
 mod scrub;
+mod suspects;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 

@@ -23,6 +23,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE as KEEP_LOG;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior, params};
+use tessera_runtime::Reserve;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use self::tally::Tally;
@@ -50,6 +51,7 @@ pub struct SqliteEngine {
     _writer: Writer,
     readers: Arc<Readers>,
     reader_slots: Arc<Semaphore>,
+    reserve: Reserve,
 }
 
 /// Waits for the writer to close. A process that exited first would leave commits in the log,
@@ -79,6 +81,7 @@ impl SqliteEngine {
         let path = std::path::absolute(path).map_err(io_error)?;
         let folder = path.parent().unwrap_or(&path);
         fs::create_dir_all(folder).map_err(io_error)?;
+        let reserve = Reserve::keep_in(folder).map_err(io_error)?;
         // SQLite does not wait its turn to change the journal mode, so we do.
         let turn = File::create(path.with_extension("lock")).map_err(io_error)?;
         turn.lock().map_err(io_error)?;
@@ -95,17 +98,17 @@ impl SqliteEngine {
         for folder in folder.ancestors().take(2) {
             File::open(folder).and_then(|folder| folder.sync_all()).map_err(io_error)?;
         }
-        Self::start(path, writer, tally)
+        Self::start(path, writer, tally, reserve)
     }
 
-    fn start(path: PathBuf, writer: Connection, tally: Tally) -> Result<Self> {
+    fn start(path: PathBuf, writer: Connection, tally: Tally, reserve: Reserve) -> Result<Self> {
         let (changes, waiting) = mpsc::channel(MAX_WAITING_CHANGES);
         let thread = std::thread::Builder::new().name("sqlite-writer".into());
         let thread =
             thread.spawn(move || write_until_closed(writer, &tally, waiting)).map_err(io_error)?;
         let readers = Arc::new(Readers { path, idle: Mutex::default() });
         let reader_slots = Arc::new(Semaphore::new(MAX_READERS));
-        Ok(Self { changes, _writer: Writer(Some(thread)), readers, reader_slots })
+        Ok(Self { changes, _writer: Writer(Some(thread)), readers, reader_slots, reserve })
     }
 
     /// Runs `read` against one snapshot, off the async threads.
@@ -175,6 +178,10 @@ impl Engine for SqliteEngine {
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
+        // A change that only deletes is always let through, so that a refused upload can unpin.
+        if change.writes.iter().any(|(_, value)| value.is_some()) {
+            self.reserve.admit(0).map_err(io_error)?;
+        }
         let (reply, verdict) = oneshot::channel();
         let sent = self.changes.send(WaitingChange { partition, change, reply }).await;
         sent.map_err(|_| Error::Unavailable { cause: "the writer has stopped".into() })?;
@@ -333,9 +340,13 @@ mod tests {
         let writer = connect(&path).unwrap();
         prepare(&writer, 0).unwrap();
         writer.execute_batch("PRAGMA max_page_count = 20").unwrap();
-        let engine =
-            SqliteEngine::start(path, writer, Tally::open(&folder.path().join("tally")).unwrap())
-                .unwrap();
+        let engine = SqliteEngine::start(
+            path,
+            writer,
+            Tally::open(&folder.path().join("tally")).unwrap(),
+            Reserve::of(folder.path()).unwrap(),
+        )
+        .unwrap();
         let put = |key: &'static str, bytes| {
             let writes = vec![(key.into(), Some(vec![1; bytes].into()))];
             engine.commit(
@@ -386,7 +397,8 @@ mod tests {
         let tally = Tally::syncing_with(&cached, move |_| fs::copy(&from, &to).map(drop)).unwrap();
         let writer = connect(&path).unwrap();
         prepare(&writer, 0).unwrap();
-        let engine = SqliteEngine::start(path, writer, tally).unwrap();
+        let engine =
+            SqliteEngine::start(path, writer, tally, Reserve::of(folder.path()).unwrap()).unwrap();
         for commits in 1..100 {
             let writes = vec![("key".into(), Some("value".into()))];
             let change = Change { version: Version::random(), conditions: vec![], writes };

@@ -15,6 +15,7 @@ use std::io::Write;
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
 use tessera_admin::{Error as AdminError, Node, Role};
+use tessera_runtime::Reserve;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -52,8 +53,9 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let name = settings.name.clone().unwrap_or_else(default_name);
     let gateway_url = settings.roles.contains(&Role::Gateway).then(|| node_url(settings, &clients));
     let node = Node::starting(name.clone(), settings.roles.clone(), gateway_url);
+    // A node must start on a full disk too, so that it can serve reads and be collected.
     let Assembly { gateway, admin, mut workers, watch } =
-        Assembly::new(settings, node, &admin_token).await?;
+        Reserve::open_to(Assembly::new(settings, node, &admin_token)).await?;
 
     let gateway = refuse_once_replaced(gateway, &watch);
     let for_operators = refuse_once_replaced(admin.router(), &watch);

@@ -11,10 +11,10 @@ use serde_json::Value;
 
 use crate::{PATH, Site, flip_bit, push_scattered};
 
-const DAMAGED: Option<i32> = Some(6);
+pub(crate) const DAMAGED: Option<i32> = Some(6);
 
 /// The files that a check, which must fail, names.
-async fn damaged_files(site: &Site, flags: &[&str]) -> Result<Vec<String>> {
+pub(crate) async fn damaged_files(site: &Site, flags: &[&str]) -> Result<Vec<String>> {
     let output =
         site.node.operator.command(&[&["check", "--json"], flags].concat())?.output().await?;
     assert_eq!(output.status.code(), DAMAGED, "{output:?}");

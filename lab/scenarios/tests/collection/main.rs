@@ -1,11 +1,14 @@
 //! Collection with no grace, check and scrub, on real processes.
 
+mod cells;
 mod damage;
 mod load;
 mod metadata;
 mod races;
 mod reclaiming;
+mod runbooks;
 mod small_files;
+mod trash;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -14,6 +17,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use lab_cluster::{Node, NodeOptions};
 use lab_driver::{Client, Edit, Pointer, Protocol, Repository};
+use lab_s3::{Config, S3};
 use lab_scenarios::files::noise;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -36,6 +40,18 @@ impl Site {
         let node = options.env("TESSERA_CACHE_MEMORY", "0").start().await?;
         let token = node.operator.create_token("ada").await?;
         Ok(Self { client: Client::new(&node.url).token(&token), node, token })
+    }
+
+    /// A node whose objects are in these cells. It caches nothing, and gives up on them quickly.
+    async fn on_cells(cells: &[&S3]) -> Result<(Self, Config)> {
+        let config = Config::new("", cells)?;
+        let options = Node::options().args(&config.arguments());
+        Ok((Self::with(options.env("TESSERA_PATIENCE", "1s")).await?, config))
+    }
+
+    /// The exit code of an operator's command.
+    async fn exit_code(&self, arguments: &[&str]) -> Result<Option<i32>> {
+        Ok(self.node.operator.command(arguments)?.output().await?.status.code())
     }
 
     /// Another node of the same store, with gates and a life of its own.

@@ -4,12 +4,15 @@ use std::ffi::OsString;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::PathBuf;
+use std::process::Stdio;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use lab_cluster::Node;
 use lab_driver::{Edit, Protocol};
 use lab_scenarios::ensure_file;
 use lab_scenarios::files::{MIB, noise};
+use tokio::io::AsyncReadExt;
+use tokio::process::{Child, Command};
 
 use crate::{Scene, assert_refused};
 
@@ -72,4 +75,86 @@ async fn with_no_byte_left_reads_go_on_and_writes_resume_when_there_is_room() ->
     fs::remove_file(ballast)?;
     scene.model.push(Protocol::Xet, "main", "weights", new.clone()).await?;
     ensure_file(&scene.model, "main", "weights", &new).await
+}
+
+/// A scene on a small disk that outlives its node, the process that keeps that disk mounted, and
+/// the path by which this process can put a file on it.
+async fn on_lasting_small_disk() -> Result<(Scene, Child, PathBuf)> {
+    let mut node = Node::start().await?;
+    let data = node.data().display().to_string();
+    let script = format!("mount -t tmpfs -o size={DISK_BYTES} tmpfs '{data}' && echo && exec cat");
+    let mut mounter = Command::new("unshare");
+    mounter.args(["--map-root-user", "--mount", "sh", "-c", &script]).kill_on_drop(true);
+    let mut mounter = mounter.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    mounter.stdout.take().context("no pipe")?.read_u8().await?;
+    let pid = mounter.id().context("it has ended")?.to_string();
+
+    let launch = &mut node.process.launch;
+    let program = std::mem::replace(&mut launch.program, "nsenter".into());
+    let wrapper = ["--target", &pid, "--user", "--mount", "--preserve-credentials"];
+    launch.arguments.splice(..0, wrapper.map(OsString::from).into_iter().chain([program.into()]));
+    node.process.restart().await?;
+    Ok((Scene::on(node).await?, mounter, format!("/proc/{pid}/root{data}/ballast").into()))
+}
+
+/// Pushes ever smaller files, and then commits, until not even the smallest is accepted.
+async fn fill_with_pushes(scene: &Scene) {
+    let mut number = 100;
+    for size in [4 * MIB, 300_000, 20_000, 1000] {
+        let refused = loop {
+            number += 1;
+            let (path, bytes) = (number.to_string(), noise(number, size));
+            let pushed = scene.model.push(Protocol::WholeFile, "main", &path, bytes).await;
+            if pushed.is_err() {
+                break pushed;
+            }
+        };
+        assert_refused(refused, 507, "full");
+    }
+}
+
+/// Runbook: TesseraStoreFull
+#[tokio::test]
+async fn on_a_full_disk_a_node_restarts_serves_purges_and_collects() -> Result<()> {
+    for by_another_program in [false, true] {
+        let (mut scene, _mounter, ballast) = on_lasting_small_disk().await?;
+        let (kept, junk) = (noise(1, 2 * MIB), noise(2, 20 * MIB));
+        scene.model.push(Protocol::WholeFile, "main", "kept", kept.clone()).await?;
+        let junk = scene.model.push(Protocol::WholeFile, "main", "junk", junk).await?.pointer;
+        if by_another_program {
+            // A clean stop gives back the space of SQLite's log, which the next start then needs.
+            scene.node.process.terminate().await?;
+            fs::write(&ballast, vec![1; DISK_BYTES]).unwrap_err();
+        } else {
+            fill_with_pushes(&scene).await;
+        }
+        scene.node.process.restart().await?;
+
+        let push = || scene.model.push(Protocol::WholeFile, "main", "new", noise(3, 4 * MIB));
+        assert_refused(push().await, 507, "full");
+        ensure_file(&scene.model, "main", "kept", &kept).await?;
+        scene.model.purge(&junk.sha256).await?;
+        let operator = &scene.node.operator;
+        let foretold = operator.json(&["gc", "run", "--dry-run", "--grace", "0s"]).await?;
+        assert!(foretold["freed_bytes"].as_u64() > Some(junk.size), "{foretold}");
+        operator.run(&["gc", "run", "--grace", "0s"]).await?;
+        push().await?;
+        operator.run(&["check", "--read-data"]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_full_disk_has_room_to_compact_a_pack_that_is_partly_garbage() -> Result<()> {
+    let (scene, _mounter, _) = on_lasting_small_disk().await?;
+    let bytes = noise(1, 20 * MIB);
+    let whole = scene.model.push(Protocol::WholeFile, "main", "whole", &bytes[..]).await?.pointer;
+    scene.model.push(Protocol::WholeFile, "main", "part", &bytes[..MIB]).await?;
+    scene.model.purge(&whole.sha256).await?;
+    fill_with_pushes(&scene).await;
+
+    let report = scene.node.operator.json(&["gc", "run", "--grace", "0s"]).await?;
+    assert_eq!(report["compacted_packs"], 1);
+    scene.model.push(Protocol::WholeFile, "main", "new", noise(3, 4 * MIB)).await?;
+    ensure_file(&scene.model, "main", "part", &bytes[..MIB]).await
 }

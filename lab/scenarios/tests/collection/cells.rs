@@ -1,0 +1,220 @@
+//! Cells that answer wrongly, damage what they are sent, or refuse writes. No file is lost to them.
+
+use anyhow::{Context, Result, ensure};
+use lab_driver::{Protocol, Repository};
+use lab_s3::{Fault, S3, Verb};
+use lab_scenarios::ensure_file;
+use lab_scenarios::files::{MIB, noise};
+
+use crate::damage::{DAMAGED, damaged_files};
+use crate::{PATH, Site, push_scattered};
+
+/// Two files in two repositories, which use the two ends of one pack and nothing else of it.
+struct Neighbours {
+    key: String,
+    front: (Repository, Vec<u8>),
+    back: (Repository, Vec<u8>),
+}
+
+impl Neighbours {
+    async fn on(site: &Site, cell: &S3) -> Result<Self> {
+        let shared = noise(1, 6 * MIB);
+        let (first, pointer) = site.model_with("first", &shared).await?;
+        let key = cell.packs().into_keys().next().context("no pack")?;
+        let front = [&shared[..2 * MIB], &noise(2, MIB)].concat();
+        let back = [&noise(3, MIB), &shared[3 * MIB..]].concat();
+        let front = (site.model_with("front", &front).await?.0, front);
+        let back = (site.model_with("back", &back).await?.0, back);
+        first.purge(&pointer.sha256).await?;
+        Ok(Self { key, front, back })
+    }
+
+    async fn ensure_whole(&self) -> Result<()> {
+        ensure_file(&self.front.0, "main", PATH, &self.front.1).await?;
+        ensure_file(&self.back.0, "main", PATH, &self.back.1).await
+    }
+}
+
+#[tokio::test]
+async fn healing_one_file_never_costs_its_neighbour_whatever_the_cell_answers() -> Result<()> {
+    let lasting = [Fault::NotFound, Fault::Empty, Fault::Short, Fault::Denied];
+    let passing = [Fault::NotFound, Fault::Short, Fault::FlipBit];
+    for (fault, mut times) in
+        lasting.map(|it| (it, 99)).into_iter().chain(passing.map(|it| (it, 1)))
+    {
+        let cell = S3::start().await?;
+        let (mut site, _config) = Site::on_cells(&[&cell]).await?;
+        let files = Neighbours::on(&site, &cell).await?;
+        cell.rot(&files.key, MIB);
+        assert_eq!(damaged_files(&site, &["--read-data"]).await?, ["models/ada/front weights.bin"]);
+
+        let key = files.key.clone();
+        cell.misbehave(move |request| {
+            let is_struck = request.key == key && !request.is_ranged && times > 0;
+            times -= u32::from(is_struck);
+            is_struck.then_some(fault)
+        });
+        files.front.0.push(Protocol::WholeFile, "main", PATH, &files.front.1[..]).await?;
+        ensure!(cell.faults() > 0, "nothing tried to heal the pack");
+        cell.behave();
+
+        // No check has run, so the trash has had no chance to make up for a mistake.
+        site.node.process.restart().await?;
+        files.ensure_whole().await.context(format!("{fault:?}"))?;
+        site.collect().await?;
+        site.check().await?;
+    }
+    Ok(())
+}
+
+/// Runbook: TesseraDataDamaged
+#[tokio::test]
+async fn a_cell_that_finds_nothing_for_a_while_loses_nothing_and_its_damage_ends() -> Result<()> {
+    for operator_checks_again in [true, false] {
+        let cell = S3::start().await?;
+        let (mut site, _config) = Site::on_cells(&[&cell]).await?;
+        let files = Neighbours::on(&site, &cell).await?;
+        let scattered = site.model("scattered").await?;
+        let (_, scattered_bytes) = push_scattered(&scattered, 1).await?;
+        let before = cell.packs();
+
+        cell.misbehave(|request| request.is_for_pack(Verb::Get).then_some(Fault::NotFound));
+        assert_eq!(damaged_files(&site, &["--read-data"]).await?.len(), 3);
+        // An operator who believes the check uploads a file again, and then tries to free space.
+        files.front.0.push(Protocol::WholeFile, "main", PATH, &files.front.1[..]).await.ok();
+        assert_eq!(site.exit_code(&["gc", "run", "--grace", "0s"]).await?, DAMAGED);
+        ensure!(before.keys().all(|key| cell.packs().contains_key(key)), "an object was deleted");
+
+        cell.behave();
+        let command: &[_] = if operator_checks_again { &["check"] } else { &["gc", "run"] };
+        site.node.operator.run(command).await?;
+        assert_eq!(site.node.operator.status().await?["damaged_packs"], 0);
+        assert_eq!(site.node.operator.json(&["scrub", "status"]).await?["damage"]["count"], 0);
+        site.collect().await?;
+        site.node.process.restart().await?;
+        files.ensure_whole().await?;
+        ensure_file(&scattered, "main", PATH, &scattered_bytes).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn one_bad_answer_is_not_taken_for_damage_by_a_check_or_a_mark() -> Result<()> {
+    let cell = S3::start().await?;
+    let (site, _config) = Site::on_cells(&[&cell]).await?;
+    Neighbours::on(&site, &cell).await?;
+    push_scattered(&site.model("scattered").await?, 1).await?;
+    for fault in [Fault::NotFound, Fault::Empty, Fault::Short, Fault::FlipBit] {
+        for command in [&["check", "--read-data"][..], &["gc", "run", "--grace", "0s"]] {
+            let mut struck = std::collections::BTreeSet::new();
+            cell.misbehave(move |request| {
+                (request.is_for_pack(Verb::Get) && struck.insert(request.key.clone()))
+                    .then_some(fault)
+            });
+            site.node.operator.run(command).await?;
+            assert_eq!(site.node.operator.status().await?["damaged_packs"], 0, "{fault:?}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_upload_that_is_damaged_on_its_way_to_the_cell_is_sent_again() -> Result<()> {
+    let cell = S3::start().await?;
+    let (site, _config) = Site::on_cells(&[&cell]).await?;
+    let mut fault = Some(Fault::FlipBit);
+    cell.misbehave(move |request| fault.take_if(|_| request.is_for_pack(Verb::Put)));
+    site.model_with("model", &noise(1, MIB)).await?;
+    assert_eq!(cell.faults(), 1);
+    site.check().await?;
+    let puts = cell.requests().into_iter().filter(|(request, _)| request.verb == Verb::Put);
+    ensure!(puts.into_iter().all(|(request, _)| request.has_signed_md5), "a PUT had no checksum");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_compaction_that_the_cell_damages_or_drops_does_not_replace_the_good_object() -> Result<()>
+{
+    for fault in [Fault::FlipBit, Fault::StoreFlipped, Fault::Ignore] {
+        let cell = S3::start().await?;
+        let (mut site, _config) = Site::on_cells(&[&cell]).await?;
+        let files = Neighbours::on(&site, &cell).await?;
+        cell.misbehave(move |request| request.is_for_pack(Verb::Put).then_some(fault));
+        site.exit_code(&["gc", "run", "--grace", "0s"]).await?;
+        ensure!(cell.faults() > 0, "nothing was compacted");
+        cell.behave();
+        site.node.process.restart().await?;
+        files.ensure_whole().await.context(format!("{fault:?}"))?;
+
+        assert_eq!(site.collect().await?["compacted_packs"], 1);
+        ensure!(!cell.packs().contains_key(&files.key), "the old object was kept");
+        site.check().await?;
+    }
+    Ok(())
+}
+
+/// Runbook: TesseraCellFailing
+#[tokio::test]
+async fn a_cell_that_refuses_writes_or_everything_does_not_stop_collection_in_another() -> Result<()>
+{
+    for refuses_reads in [false, true] {
+        let (failing, sound) = (S3::start().await?, S3::start().await?);
+        let (mut site, config) = Site::on_cells(&[&failing, &sound]).await?;
+        let (garbage, kept) = (site.model("garbage").await?, site.model("kept").await?);
+        for seed in 1.. {
+            garbage.push(Protocol::WholeFile, "main", PATH, noise(seed, 100_000)).await?;
+            if failing.packs().len().min(sound.packs().len()) >= 20 {
+                break;
+            }
+        }
+        garbage.delete().await?;
+        let left = failing.packs();
+
+        failing.misbehave(move |request| match request.verb {
+            Verb::Put | Verb::Delete => Some(Fault::Denied),
+            Verb::Get | Verb::List => refuses_reads.then_some(Fault::Denied),
+        });
+        let bytes = noise(0, MIB);
+        kept.push(Protocol::WholeFile, "main", PATH, &bytes[..]).await?;
+        // While the settings say that the cell is writable, its failure fails the run, at the end.
+        assert_ne!(site.exit_code(&["gc", "run", "--grace", "0s"]).await?, Some(0));
+        assert_eq!(sound.packs().len(), 1);
+        let status = site.node.operator.json(&["gc", "status"]).await?;
+        ensure!(status["last_run"]["error"].to_string().contains("cell 0 was skipped"), "{status}");
+
+        if !refuses_reads {
+            config.rewrite("write_cells = [1]", &[&failing, &sound])?;
+            site.node.process.restart().await?;
+            assert_eq!(site.collect().await?["skipped_cells"], serde_json::json!([0]));
+            ensure_file(&kept, "main", PATH, &bytes).await?;
+        }
+        assert_eq!(failing.packs(), left);
+        failing.behave();
+        assert_eq!(site.collect().await?["trash_bytes"], 0);
+        assert_eq!(failing.packs().len(), 0);
+        site.node.operator.run(&["check"]).await?;
+    }
+    Ok(())
+}
+
+/// Runbook: TesseraStoreFull
+#[tokio::test]
+async fn pushes_to_a_full_cell_resume_when_another_is_appended() -> Result<()> {
+    let (full, appended) = (S3::start().await?, S3::start().await?);
+    let (mut site, config) = Site::on_cells(&[&full]).await?;
+    let (old, new) = (noise(1, MIB), noise(2, MIB));
+    let (model, _) = site.model_with("model", &old).await?;
+    full.misbehave(|request| request.is_for_pack(Verb::Put).then_some(Fault::Full));
+    let refused = model.push(Protocol::WholeFile, "main", "new.bin", &new[..]).await;
+    ensure!(refused.is_err_and(|error| error.status() == Some(507)));
+    ensure_file(&model, "main", PATH, &old).await?;
+
+    // The configuration guide's two steps: first every node can read the cell, and then write to it.
+    for settings in ["write_cells = [0]", ""] {
+        config.rewrite(settings, &[&full, &appended])?;
+        site.node.process.restart().await?;
+    }
+    model.push(Protocol::WholeFile, "main", "new.bin", &new[..]).await?;
+    ensure_file(&model, "main", "new.bin", &new).await?;
+    ensure_file(&model, "main", PATH, &old).await
+}
