@@ -77,7 +77,8 @@ had new seeds, a quarter for each story, while the write path and migration were
 One failure was the story's own. Its first draft let a seal's patience be 1,000 s, and then gave the
 migration 120 s to finish behind a dead worker's seal. The patience is now 10 s at most.
 
-It does not cover HTTP, the engines themselves, peers, clock jumps, damage and healing, or large
+Damage, healing, false answers and restores [came later](missed.md).
+It does not cover HTTP, the engines themselves, peers, clock jumps, or large
 files, and so neither packs that fill on disk nor imports that wait for each other. Those are left to
 scenarios and the torture test.
 

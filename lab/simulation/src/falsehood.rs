@@ -19,6 +19,8 @@ pub(crate) enum Falsehood {
     ObjectShort,
     /// A bit of an object flips on its way from the bucket.
     ObjectDamaged,
+    /// A bit of a record flips on its way from the metadata store.
+    RecordDamaged,
     /// The legacy hub says that a repository does not exist.
     Denial,
     /// It lists a repository's refs as they were some writes ago.
@@ -37,6 +39,8 @@ impl Falsehood {
     pub(crate) const OF_BUCKETS: &[Self] =
         &[Self::ObjectAbsent, Self::ObjectShort, Self::ObjectDamaged];
 
+    pub(crate) const OF_METADATA: &[Self] = &[Self::RecordDamaged];
+
     pub(crate) const OF_THE_LEGACY_HUB: &[Self] = &[
         Self::Denial,
         Self::StaleRefs,
@@ -51,6 +55,7 @@ impl Falsehood {
             Self::ObjectAbsent => "objects falsely absent",
             Self::ObjectShort => "objects cut short",
             Self::ObjectDamaged => "objects damaged in transit",
+            Self::RecordDamaged => "records damaged in transit",
             Self::Denial => "repositories denied",
             Self::StaleRefs => "stale refs",
             Self::EmptyRefs => "empty refs",

@@ -53,7 +53,7 @@ pub enum Story {
     /// Pushes, purges, duplicates and reads through the hub, while nodes are also cut off for so
     /// long that they cannot learn what became of a write.
     Outages,
-    /// The same, while the bucket answers falsely and stored chunks rot.
+    /// The same, while both engines answer falsely and stored chunks rot.
     Damage,
     /// The same as `Outages`, while the repositories are switched.
     FilesAtSwitch,

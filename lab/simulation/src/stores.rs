@@ -1,4 +1,7 @@
 //! The metadata store and the object store, as a node sees them through its [`Link`].
+//!
+//! A write that is damaged on its way needs no fault of its own here. An S3 bucket refuses it for its
+//! checksum, below the interface that is simulated, so a node sees it as a refused call.
 
 use std::ops::Range;
 
@@ -25,7 +28,12 @@ impl Engine for Link {
         let describe = || format!("get {}", show_all(keys.iter().map(|key| show(key))));
         let effect = async move { engine.get_many(partition, asked).await };
         let kind = Kind::Read("get", keys.first().map_or(&[], |key| table(key)));
-        self.call(kind, describe, effect).await.map_err(no_metadata)?
+        let is_damaged = self.falsehood(kind, Falsehood::OF_METADATA).is_some();
+        let mut entries = self.call(kind, describe, effect).await.map_err(no_metadata)??;
+        if is_damaged {
+            damage_one_of(entries.iter_mut().flatten().collect());
+        }
+        Ok(entries)
     }
 
     async fn scan(
@@ -37,7 +45,13 @@ impl Engine for Link {
         let (engine, start) = (self.world.engine.clone(), range.start.clone());
         let describe = || format!("scan {} in {}", show(&start), partition.0);
         let effect = async move { engine.scan(partition, range, limit).await };
-        self.call(Kind::Read("scan", table(&start)), describe, effect).await.map_err(no_metadata)?
+        let kind = Kind::Read("scan", table(&start));
+        let is_damaged = self.falsehood(kind, Falsehood::OF_METADATA).is_some();
+        let mut entries = self.call(kind, describe, effect).await.map_err(no_metadata)??;
+        if is_damaged {
+            damage_one_of(entries.iter_mut().map(|(_, entry)| entry).collect());
+        }
+        Ok(entries)
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> metadata::Result<Verdict> {
@@ -113,6 +127,13 @@ impl Bucket for Link {
 
 fn shorter_than(length: usize) -> usize {
     if chance(0.3) { 0 } else { below(length.max(1)) }
+}
+
+fn damage_one_of(mut entries: Vec<&mut Entry>) {
+    let chosen = below(entries.len().max(1));
+    if let Some(entry) = entries.get_mut(chosen) {
+        entry.value = with_a_flipped_bit(&entry.value);
+    }
 }
 
 fn with_a_flipped_bit(bytes: &[u8]) -> Bytes {

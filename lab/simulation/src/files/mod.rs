@@ -37,7 +37,7 @@ use crate::world::World;
 pub(crate) enum Trouble {
     /// Nothing.
     Outages,
-    /// The bucket answers falsely, and stored chunks rot, so that healing runs.
+    /// Both engines answer falsely, and stored chunks rot, so that healing runs.
     Damage,
     /// The repositories begin on a legacy hub, and workers switch them.
     Switch,
@@ -56,7 +56,10 @@ pub(crate) async fn tell(world: &Arc<World>, trouble: Trouble) {
     world.inspect_reused_chunks(chance(0.5));
     match trouble {
         Trouble::Outages => {}
-        Trouble::Damage => world.falsehoods.allow_some_of(Falsehood::OF_BUCKETS),
+        Trouble::Damage => {
+            world.falsehoods.allow_some_of(Falsehood::OF_BUCKETS);
+            world.falsehoods.allow_some_of(Falsehood::OF_METADATA);
+        }
         Trouble::Switch => world.put_in_front_of_legacy_hub(Settings::default()),
     }
     let gateway = |number| Node::start(world, &format!("gateway-{number}"));
