@@ -123,7 +123,10 @@ impl History {
 
 /// Whether a client is left not knowing the outcome, as it is by a 5xx.
 pub(super) fn is_failure(error: &Error) -> bool {
-    matches!(error.kind(), ErrorKind::Retry | ErrorKind::Corrupt | ErrorKind::Internal)
+    matches!(
+        error.kind(),
+        ErrorKind::Retry | ErrorKind::OutcomeUnknown | ErrorKind::Corrupt | ErrorKind::Internal
+    )
 }
 
 impl fmt::Display for Place<'_> {

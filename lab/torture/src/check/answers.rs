@@ -5,9 +5,6 @@ use super::excuses::{CLOCK_SLACK_US, Circumstances};
 use super::{Promise, Repository, UPLOAD_TIMEOUT, Violation, overlaps};
 use crate::history::{Answer, Call, Fault, Id, Operation, Protocol};
 
-/// A node that waits this long for its metadata may go on serving a URL of a file that it knew.
-const METADATA_PATIENCE_US: u64 = 100_000;
-
 pub(super) fn check(repository: &Repository<'_>, faults: &[Fault]) -> Vec<Violation> {
     let judge = |&operation| {
         let (promise, summary) = judge(repository, faults, operation)?;
@@ -53,9 +50,8 @@ fn judge(
         (Call::Probe { .. }, _) => None,
         (Call::Revisit { .. }, _) if refused => None,
         (&Call::Revisit { content }, Answer::Done) => {
-            (outlived_a_purge(repository, operation, content)
-                && !circumstances.excuse_stale_metadata())
-            .then_some((Promise::Deleted, "a download URL still serves a purged file"))
+            outlived_a_purge(repository, operation, content)
+                .then_some((Promise::Deleted, "a download URL still serves a purged file"))
         }
         (Call::Fetch { .. }, _) if operation.audit && *answer != Answer::Done => {
             Some((Promise::Reachable, "a file cannot be read, although every fault is healed"))
@@ -134,6 +130,5 @@ fn outlived_a_purge(repository: &Repository<'_>, revisit: &Operation, content: I
             && purge.end_us <= revisit.start_us
             && !overlaps(&writes, &(purge.start_us..revisit.end_us))
     };
-    let prompt = revisit.end_us - revisit.start_us < METADATA_PATIENCE_US;
-    prompt && repository.operations.iter().any(binds)
+    repository.operations.iter().any(binds)
 }

@@ -79,13 +79,6 @@ impl<'a> Circumstances<'a> {
         })
     }
 
-    /// Whether the gateway may have been out of touch with its metadata.
-    pub(super) fn excuse_stale_metadata(&self) -> bool {
-        self.faults.iter().any(|fault| {
-            ["all", "etcd"].contains(&&*fault.role) || self.was_sent_to_the_victim_of(fault)
-        })
-    }
-
     fn was_sent_to_the_victim_of(&self, fault: &Fault) -> bool {
         let Operation { server, second_server, .. } = self.operation;
         fault

@@ -192,7 +192,8 @@ fn a_copy_is_saved_and_a_purge_ends_download_urls() {
         |steps: &[Step]| broken_under(None, &[&[upload(1), purge(1)], steps].concat());
     assert_eq!(after_purge(&[refused(403, revisit.clone())]), []);
     assert_eq!(after_purge(&[upload(1), revisit.clone()]), []);
-    assert_eq!(after_purge(&[revisit]), [Promise::Deleted]);
+    assert_eq!(after_purge(std::slice::from_ref(&revisit)), [Promise::Deleted]);
+    assert_eq!(broken(&[upload(1), purge(1), revisit]), [Promise::Deleted]);
 }
 
 #[test]
