@@ -72,6 +72,38 @@ fn races_for_a_switch_keep_every_promise() {
     assert_keeps_every_promise(Story::SwitchRace, &["commits", "reads", "late arrivals noted"]);
 }
 
+const USES_OF_FILES: &[&str] = &[
+    "nodes cut off",
+    "uploads of chunks",
+    "uploads of whole files",
+    "uploads of absent files",
+    "inline commits",
+    "copies",
+    "duplicates",
+    "purges",
+    "reads",
+    "reads of chunks",
+    "packs swept",
+];
+
+#[test]
+fn no_write_is_made_twice_or_lost_when_nodes_are_cut_off() {
+    assert_keeps_every_promise(Story::Outages, &[USES_OF_FILES, &["packs compacted"]].concat());
+}
+
+#[test]
+fn false_answers_and_repairs_destroy_nothing() {
+    let damage = [
+        "objects falsely absent",
+        "objects cut short",
+        "objects damaged in transit",
+        "records damaged in transit",
+        "chunks rotted",
+        "packs compacted",
+    ];
+    assert_keeps_every_promise(Story::Damage, &[USES_OF_FILES, &damage].concat());
+}
+
 /// The first run is on a thread that has run other seeds, as in a search. The replay is not.
 #[test]
 fn a_seed_decides_every_call_and_its_time() {
