@@ -7,7 +7,8 @@ use tessera_store::{RepositoryId, Retired};
 
 use crate::tree::{Node, is_half_full};
 use crate::{
-    AppliedAnew, Catalog, Commit, Conventions, ImportedRef, Ref, RepositoryName, Result, TagObject,
+    AppliedAnew, Catalog, Commit, Conventions, ImportedRef, PointerLength, Ref, RepositoryName,
+    Result, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -44,6 +45,7 @@ impl Catalog {
     ) -> Result<()> {
         self.copy_table::<Conventions>(from, to, |_| true).await?;
         self.copy_table::<TagObject>(from, to, |_| true).await?;
+        self.copy_table::<PointerLength>(from, to, |_| true).await?;
         self.copy_table::<Node>(from, to, |_| true).await?;
         self.copy_table::<Commit>(from, to, |key| commits.binary_search(key).is_ok()).await
     }
@@ -59,6 +61,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<AppliedAnew>()).await?;
         self.metadata.delete_all(id.key::<Conventions>()).await?;
         self.metadata.delete_all(id.key::<TagObject>()).await?;
+        self.metadata.delete_all(id.key::<PointerLength>()).await?;
         self.metadata.delete_all(id.key::<Commit>()).await?;
         self.metadata.delete_all(id.key::<Node>()).await?;
         Ok(self.metadata.delete_all(id.key::<Incarnation>()).await?)

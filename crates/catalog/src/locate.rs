@@ -163,6 +163,9 @@ fn meanings(revision: &str) -> (Option<CommitId>, [RefName; 2]) {
         (None, [branch(name), branch(name)])
     } else if let Some(name) = revision.strip_prefix("refs/tags/") {
         (None, [tag(name), tag(name)])
+    } else if let Some(other) = RefName::other(revision) {
+        // Version 0.1 let a branch have such a name.
+        (None, [other, branch(revision)])
     } else {
         (revision.parse().ok(), [branch(revision), tag(revision)])
     }

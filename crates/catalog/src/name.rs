@@ -113,6 +113,9 @@ pub enum RefName {
     Branch(String),
     /// Stays where it was put.
     Tag(String),
+    /// A pull request or a converted copy that was imported from a legacy hub, by its full name:
+    /// `refs/pr/1` or `refs/convert/parquet`. It can be read, but not made, moved or deleted.
+    Other(String),
 }
 
 impl RefName {
@@ -121,9 +124,16 @@ impl RefName {
         Self::Branch("main".to_owned())
     }
 
-    /// The name without its kind.
+    /// The ref with this full name, if it is a pull request or a converted copy.
+    pub fn other(full_name: &str) -> Option<Self> {
+        let is_other =
+            ["refs/pr/", "refs/convert/"].iter().any(|start| full_name.starts_with(start));
+        is_other.then(|| Self::Other(full_name.to_owned()))
+    }
+
+    /// The shortest revision that names it.
     pub fn short(&self) -> &str {
-        let (Self::Branch(name) | Self::Tag(name)) = self;
+        let (Self::Branch(name) | Self::Tag(name) | Self::Other(name)) = self;
         name
     }
 
@@ -137,6 +147,7 @@ impl RefName {
             && !name.contains("..")
             && !name.starts_with("refs/heads/")
             && !name.starts_with("refs/tags/")
+            && Self::other(name).is_none()
             && name.parse::<crate::CommitId>().is_err();
         if allowed { Ok(()) } else { Err(Error::InvalidRef(name.to_owned())) }
     }
@@ -151,6 +162,7 @@ impl fmt::Display for RefName {
         match self {
             Self::Branch(name) => write!(formatter, "refs/heads/{name}"),
             Self::Tag(name) => write!(formatter, "refs/tags/{name}"),
+            Self::Other(full_name) => formatter.write_str(full_name),
         }
     }
 }

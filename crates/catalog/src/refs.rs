@@ -35,7 +35,11 @@ impl Record for Ref {
 impl RefName {
     /// Where its record is.
     pub fn key(&self, repository: RepositoryId) -> Key<Ref> {
-        let kind = if matches!(self, Self::Branch(_)) { "b" } else { "t" };
+        let kind = match self {
+            Self::Branch(_) => "b",
+            Self::Tag(_) => "t",
+            Self::Other(_) => "x",
+        };
         repository.key().with(kind).with(self.short())
     }
 
@@ -47,12 +51,16 @@ impl RefName {
     fn in_key(key: &Key<Ref>) -> Self {
         let (kind, name) = key.suffix()[size_of::<RepositoryId>()..].split_at(1);
         let name = String::from_utf8_lossy(name).into_owned();
-        if kind == b"b" { Self::Branch(name) } else { Self::Tag(name) }
+        match kind {
+            b"b" => Self::Branch(name),
+            b"x" => Self::Other(name),
+            _ => Self::Tag(name),
+        }
     }
 }
 
 impl Catalog {
-    /// A repository's branches and then its tags, each by name.
+    /// A repository's branches, then its tags and then its other refs, each by name.
     pub async fn refs(&self, repository: RepositoryId) -> Result<Vec<(RefName, Head)>> {
         let records = self.metadata.scan_all(repository.key::<Ref>());
         let live = records.try_filter_map(|(key, record)| {

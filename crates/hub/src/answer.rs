@@ -50,12 +50,20 @@ pub struct FileInfo {
     pub lfs: Option<Sha256>,
     /// The name by which the chunk API knows it, unless it is inline.
     pub xet_hash: Option<Hash>,
+    /// The length of its pointer, if that may not be the usual one. Only listings give it.
+    pub pointer_bytes: Option<u64>,
 }
 
 impl FileInfo {
     pub(crate) fn new(file: File, file_hash: Option<Hash>) -> Self {
         let File { size, blob, sha256, lfs } = file;
-        Self { size, blob, lfs: lfs.then_some(sha256), xet_hash: file_hash.filter(|_| lfs) }
+        Self {
+            size,
+            blob,
+            lfs: lfs.then_some(sha256),
+            xet_hash: file_hash.filter(|_| lfs),
+            pointer_bytes: None,
+        }
     }
 
     /// What clients name their cached copy after, without quotes.

@@ -1,9 +1,12 @@
 //! Looking at a revision's files. A purged file is left out of every answer.
 
+use std::collections::BTreeMap;
+
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
     BlobId, CommitId, Entry, Error as CatalogError, File, Repository, RepositoryName, Snapshot,
 };
+use tessera_chunking::Hash;
 
 use crate::forwarded::There;
 use crate::repositories::summarise;
@@ -42,8 +45,12 @@ impl Hub {
             let mut hashes = self.catalog.file_hashes(&snapshot, &contents).await?.into_iter();
             files.retain(|_| hashes.next().flatten().is_some());
         }
-        let files =
-            files.into_iter().map(|(path, file)| (path, FileInfo::new(file, None))).collect();
+        let listed = files.iter().map(|(_, file)| *file);
+        let pointers = self.catalog.pointer_lengths(snapshot.repository, listed).await?;
+        let files = files
+            .into_iter()
+            .map(|(path, file)| (path, as_listed(file, None, &pointers)))
+            .collect();
         Ok(Info { summary: summarise(&repository, Some(snapshot.head)), files })
     }
 
@@ -126,9 +133,11 @@ impl Hub {
         let contents: Vec<_> =
             entries.iter().filter_map(|entry| Some(entry.file?.sha256)).collect();
         let mut hashes = self.catalog.file_hashes(snapshot, &contents).await?.into_iter();
+        let files = entries.iter().filter_map(|entry| entry.file);
+        let pointers = self.catalog.pointer_lengths(snapshot.repository, files).await?;
         let described = entries.into_iter().filter_map(|Entry { path, file }| {
             let item = match file {
-                Some(file) => Item::File(FileInfo::new(file, Some(hashes.next()??))),
+                Some(file) => Item::File(as_listed(file, Some(hashes.next()??), &pointers)),
                 None => {
                     Item::Folder(BlobId::of(format!("{}:{path}", snapshot.head.commit).as_bytes()))
                 }
@@ -137,4 +146,8 @@ impl Hub {
         });
         Ok(described.collect())
     }
+}
+
+fn as_listed(file: File, file_hash: Option<Hash>, pointers: &BTreeMap<BlobId, u64>) -> FileInfo {
+    FileInfo { pointer_bytes: pointers.get(&file.blob).copied(), ..FileInfo::new(file, file_hash) }
 }

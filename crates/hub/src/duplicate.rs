@@ -9,7 +9,7 @@
 
 use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Error as CatalogError, Pending, Repository, RepositoryName};
+use tessera_catalog::{Error as CatalogError, Pending, RefName, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::{ErrorKind, fault};
 use tessera_store::{Purged, Purges, RepositoryId};
@@ -52,7 +52,8 @@ impl Duplicate<'_> {
     async fn make(&self, private: bool) -> Result<()> {
         let catalog = &self.hub.catalog;
         let filled = async {
-            let refs = hold(|| catalog.refs(self.source.id)).await?;
+            let mut refs = hold(|| catalog.refs(self.source.id)).await?;
+            refs.retain(|(name, _)| !matches!(name, RefName::Other(_)));
             let commits = hold(|| catalog.list_commits(self.source.id)).await?;
             repeat(|| self.copy_files()).await?;
             repeat(|| async {

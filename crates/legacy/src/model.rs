@@ -122,7 +122,7 @@ pub struct StoredObject {
 }
 
 /// A file in a tree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Eq)]
 pub struct File {
     /// Git's id for the content, or for the pointer of a large file.
     pub blob: BlobId,
@@ -131,12 +131,26 @@ pub struct File {
     pub size: u64,
     /// `None` for an inline file, whose SHA-256 the hub does not list.
     pub sha256: Option<Sha256>,
+    /// The length of a large file's pointer, if the hub gave it.
+    pub pointer_bytes: Option<u64>,
+}
+
+/// The length of the pointer is not compared: `blob` settles it, and it is not always known.
+impl PartialEq for File {
+    fn eq(&self, other: &Self) -> bool {
+        (self.blob, self.size, self.sha256) == (other.blob, other.size, other.sha256)
+    }
 }
 
 /// How the hub would list a file that has been imported.
 impl From<tessera_catalog::File> for File {
     fn from(file: tessera_catalog::File) -> Self {
-        Self { blob: file.blob, size: file.size, sha256: file.lfs.then_some(file.sha256) }
+        Self {
+            blob: file.blob,
+            size: file.size,
+            sha256: file.lfs.then_some(file.sha256),
+            pointer_bytes: None,
+        }
     }
 }
 

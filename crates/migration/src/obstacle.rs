@@ -79,10 +79,10 @@ impl Reason {
         match self {
             Self::Gated => ("gated", AnyRepositories, "the repository becomes private"),
             Self::PullRequests => {
-                ("pull-requests", AnyRepositories, "its pull requests are left behind")
+                ("pull-requests", AnyRepositories, "its pull requests can only be read")
             }
             Self::ConvertRefs => {
-                ("convert-refs", AnyRepositories, "its converted copies are left behind")
+                ("convert-refs", AnyRepositories, "its converted copies stay as they are")
             }
             Self::RefName => {
                 ("ref-name", OneRepository, "such refs can be read only by their commit ids")

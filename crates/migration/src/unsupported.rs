@@ -24,8 +24,8 @@ pub(crate) fn unsupported(
         Obstacle::new(Reason::Gated, "only approved users may read it, and Tessera has no gates")
     });
     let of_refs = [
-        (Reason::PullRequests, "Tessera does not import", &other_refs.pull_requests),
-        (Reason::ConvertRefs, "Tessera does not import", &other_refs.converts),
+        (Reason::PullRequests, "nobody could discuss, change or merge", &other_refs.pull_requests),
+        (Reason::ConvertRefs, "nothing would refresh", &other_refs.converts),
         (Reason::RefName, "Tessera cannot serve the name", &unservable),
     ];
     let of_refs = (of_refs.into_iter().filter(|(.., names)| !names.is_empty()))

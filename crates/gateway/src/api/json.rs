@@ -88,7 +88,7 @@ struct Lfs {
     #[serde(flatten)]
     hash: LfsHash,
     size: u64,
-    pointer_size: usize,
+    pointer_size: u64,
 }
 
 /// Siblings and trees call the same thing by different names.
@@ -102,7 +102,12 @@ enum LfsHash {
 impl Lfs {
     fn new(file: &FileInfo, label: fn(Sha256) -> LfsHash) -> Option<Self> {
         let (sha256, size) = (file.lfs?, file.size);
-        Some(Self { hash: label(sha256), size, pointer_size: lfs_pointer(sha256, size).len() })
+        let usual = || lfs_pointer(sha256, size).len() as u64;
+        Some(Self {
+            hash: label(sha256),
+            size,
+            pointer_size: file.pointer_bytes.unwrap_or_else(usual),
+        })
     }
 }
 

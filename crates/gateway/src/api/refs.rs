@@ -13,19 +13,29 @@ use super::paging::Paging;
 use crate::Shared;
 use crate::body::JsonBody;
 use crate::error::Result;
-use crate::request::{Asking, Target};
+use crate::request::{Asking, Query, Target};
 
 pub(super) async fn list(
     State(gateway): State<Shared>,
     Asking(caller): Asking,
     target: Target,
+    query: Query,
 ) -> Result<Json<Value>> {
-    let (mut branches, mut tags) = (Vec::new(), Vec::new());
-    for (name, commit) in hold(|| gateway.hub.refs(&caller, &target.name)).await? {
-        let list = if matches!(name, RefName::Branch(_)) { &mut branches } else { &mut tags };
-        list.push(json!({ "name": name.short(), "ref": name.to_string(), "targetCommit": commit.to_string() }));
-    }
-    Ok(Json(json!({ "branches": branches, "tags": tags, "converts": [], "pullRequests": [] })))
+    let refs = hold(|| gateway.hub.refs(&caller, &target.name)).await?;
+    let under = |folder: &str| -> Value {
+        let listed = refs.iter().filter_map(|(name, commit)| {
+            let full_name = name.to_string();
+            let name = full_name.strip_prefix(folder)?;
+            Some(json!({ "name": name, "ref": full_name, "targetCommit": commit.to_string() }))
+        });
+        listed.collect()
+    };
+    Ok(Json(json!({
+        "branches": under("refs/heads/"),
+        "tags": under("refs/tags/"),
+        "converts": under("refs/convert/"),
+        "pullRequests": if query.is_set("include_prs") { under("refs/pr/") } else { json!([]) },
+    })))
 }
 
 pub(super) async fn history(

@@ -42,7 +42,9 @@ impl Hub {
         let Named { repository, resolved: legacy::Resolved { commit, content } } = named?;
         let missing = || Error::EntryNotFound { path: path.chars().take(1024).collect(), commit };
         let file = match content.ok_or_else(missing)? {
-            Content::Inline { blob, size } => FileInfo { size, blob, lfs: None, xet_hash: None },
+            Content::Inline { blob, size } => {
+                FileInfo { size, blob, lfs: None, xet_hash: None, pointer_bytes: None }
+            }
             Content::Large(legacy::Object { sha256, size }) => {
                 let file = FileId { repository: repository.id, sha256 };
                 let xet_hash = self.expect_legacy_download(file, sighting).await?;
@@ -281,8 +283,9 @@ impl There<'_> {
     }
 }
 
-fn describe(legacy::File { blob, size, sha256 }: legacy::File, xet_hash: Option<Hash>) -> FileInfo {
-    FileInfo { size, blob, lfs: sha256, xet_hash }
+fn describe(file: legacy::File, xet_hash: Option<Hash>) -> FileInfo {
+    let legacy::File { blob, size, sha256, pointer_bytes } = file;
+    FileInfo { size, blob, lfs: sha256, xet_hash, pointer_bytes }
 }
 
 pub(super) fn summarise(theirs: legacy::Repository) -> Summary {

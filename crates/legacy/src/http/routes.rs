@@ -99,7 +99,9 @@ impl LegacyHub for HttpHub {
         credential: &Credential,
         repository: &RepositoryName,
     ) -> Result<Vec<(RefName, CommitId)>> {
-        self.get::<wire::Refs>(credential, self.api(repository, &["refs"])).await?.sorted()
+        let mut url = self.api(repository, &["refs"]);
+        url.set_query(Some("include_prs=1"));
+        self.get::<wire::Refs>(credential, url).await?.sorted()
     }
 
     async fn other_refs(&self, repository: &RepositoryName) -> Result<OtherRefs> {
@@ -274,6 +276,10 @@ impl HttpHub {
             }
             Write::DeleteRef(RefName::Branch(name)) => client.delete(api("branch", name)?),
             Write::DeleteRef(RefName::Tag(name)) => client.delete(api("tag", name)?),
+            Write::CreateRef { name: RefName::Other(_), .. }
+            | Write::DeleteRef(RefName::Other(_)) => {
+                unreachable!("a request can make or delete only a branch or a tag")
+            }
             Write::Commit(commit) => (client.post(api("commit", &commit.branch)?))
                 .header(CONTENT_TYPE, "application/x-ndjson")
                 .body(wire::commit_lines(commit)),

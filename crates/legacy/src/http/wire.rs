@@ -76,18 +76,22 @@ impl Repository {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub(super) struct Lfs {
     sha256: Option<Sha256>,
     oid: Option<Sha256>,
     size: u64,
+    pointer_size: Option<u64>,
 }
 
 fn file(blob: &str, size: u64, lfs: Option<Lfs>) -> Result<model::File> {
     let blob = parse(blob)?;
-    let Some(lfs) = lfs else { return Ok(model::File { blob, size, sha256: None }) };
+    let Some(lfs) = lfs else {
+        return Ok(model::File { blob, size, sha256: None, pointer_bytes: None });
+    };
     let sha256 =
         lfs.sha256.or(lfs.oid).ok_or_else(|| Error::unknown("a large file has no hash"))?;
-    Ok(model::File { blob, size: lfs.size, sha256: Some(sha256) })
+    Ok(model::File { blob, size: lfs.size, sha256: Some(sha256), pointer_bytes: lfs.pointer_size })
 }
 
 #[derive(Deserialize)]
@@ -111,9 +115,12 @@ impl TryFrom<Entry> for model::Entry {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub(super) struct Refs {
     branches: Vec<Ref>,
     tags: Vec<Ref>,
+    pull_requests: Option<Vec<Value>>,
+    converts: Option<Vec<Value>>,
 }
 
 #[derive(Deserialize)]
@@ -128,7 +135,13 @@ impl Refs {
         let branches =
             self.branches.into_iter().map(|it| (RefName::Branch(it.name), it.target_commit));
         let tags = self.tags.into_iter().map(|it| (RefName::Tag(it.name), it.target_commit));
-        let refs = branches.chain(tags).map(|(name, target)| Ok((name, parse(&target)?)));
+        // One that cannot be understood is left out here. `OtherRefs` names it to the operator.
+        let others = self.pull_requests.iter().chain(&self.converts).flatten().filter_map(|it| {
+            let target = it["targetCommit"].as_str()?.parse::<tessera_catalog::CommitId>().ok()?;
+            Some((RefName::other(it["ref"].as_str()?)?, target.to_string()))
+        });
+        let refs =
+            branches.chain(tags).chain(others).map(|(name, target)| Ok((name, parse(&target)?)));
         let mut refs: Vec<_> = refs.collect::<Result<_>>()?;
         refs.sort_unstable();
         Ok(refs)

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{
-    BlobId, Commit, CommitId, Edit, File, Head, RefName, Repository, Run, TagObject, TreeId,
+    BlobId, Commit, CommitId, Edit, File, Head, PointerLength, RefName, Repository, Run, TagObject,
+    TreeId,
 };
 use tessera_legacy::{self as legacy, Credential, Object, all_files};
 use tessera_metadata::{Transaction, Version};
@@ -125,7 +126,7 @@ impl Import<'_> {
         Ok(Imported { heads: heads.collect(), new_commits })
     }
 
-    /// Finds every commit that the refs reach: `main`'s first, then other branches', then tags'.
+    /// Finds every commit that the refs reach: `main`'s first, then other branches', then the rest.
     async fn find_commits(
         &self,
         refs: &[(RefName, CommitId)],
@@ -179,6 +180,7 @@ impl Import<'_> {
         }
         self.secure_wanted().await?;
         let inline = self.copy_inline_files(&batch).await?;
+        self.store_pointer_lengths(&batch, stored).await?;
         let mut batch = batch.into_iter().peekable();
         while let Some(first) = batch.next() {
             let (mut bytes, mut together) = (first.message_bytes(), vec![first]);
@@ -193,6 +195,23 @@ impl Import<'_> {
         // What was stored survives the break, but there is no point in going on.
         if self.occasion == Occasion::Sealed && stored.version != self.repository.version {
             return Err(Error::Overtaken);
+        }
+        Ok(())
+    }
+
+    async fn store_pointer_lengths(&self, batch: &[Pending], stored: &mut Stored) -> Result<()> {
+        let unusual = batch.iter().flat_map(|pending| &pending.changes).filter_map(|(_, file)| {
+            let legacy::File { blob, size, sha256, pointer_bytes } = (*file)?;
+            let is_unusual = File { sha256: sha256?, size, blob, lfs: true }.has_unusual_pointer();
+            is_unusual.then_some((blob, PointerLength(pointer_bytes?)))
+        });
+        let unusual = Vec::from_iter(BTreeMap::from_iter(unusual));
+        for lengths in unusual.chunks(COMMITS_TOGETHER) {
+            let mut writes = Transaction::new(self.repository.id.partition());
+            for (blob, length) in lengths {
+                writes.put(&PointerLength::key(self.repository.id, *blob), length);
+            }
+            self.store(writes, stored).await?;
         }
         Ok(())
     }
@@ -272,7 +291,7 @@ fn edit_of(changes: Vec<(String, Option<legacy::File>)>, inline: &BTreeMap<BlobI
     for (path, file) in changes {
         match file {
             None => edit.delete(path),
-            Some(legacy::File { blob, size, sha256: Some(sha256) }) => {
+            Some(legacy::File { blob, size, sha256: Some(sha256), .. }) => {
                 edit.put(path, File { sha256, size, blob, lfs: true });
             }
             Some(file) => edit.put(path, inline[&file.blob]),

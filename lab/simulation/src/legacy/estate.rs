@@ -131,7 +131,10 @@ impl Incarnation {
                 Change::DeleteFile { .. } | Change::DeleteFolder { .. } => return refuse(400),
             };
             let sha256 = file.lfs.then_some(file.sha256);
-            files.insert(path, (File { blob: file.blob, size: file.size, sha256 }, bytes));
+            files.insert(
+                path,
+                (File { blob: file.blob, size: file.size, sha256, pointer_bytes: None }, bytes),
+            );
         }
         Ok(self.advance(branch, new.title, files))
     }
