@@ -264,6 +264,23 @@ paths:
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
+  /api/migration/set-aside:
+    get:
+      summary: List the repositories that the legacy hub had and now denies
+      responses:
+        "200":
+          description: Each of them
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/SetAside" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration/drop:
+    post:
+      summary: Give up our copy of a repository that is set aside
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Dropped" } } }
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
   /api/migration/verifications:
     post:
       summary: Begin a round of verification, and give its number
@@ -726,6 +743,22 @@ components:
         repository: { type: string }
         reason: { type: string }
         withdraw: { type: boolean }
+    SetAside:
+      description: A repository that the legacy hub denies, and whose copy is kept.
+      type: object
+      required: [repository, legacy_id, since, cause]
+      properties:
+        repository: { type: string }
+        legacy_id: { type: string }
+        since: { type: string, format: date-time }
+        cause: { type: string, enum: [unconfirmed_deletion, before_the_start, unexplained] }
+    Dropped:
+      description: A repository that is set aside, by its name and its id on the legacy hub.
+      type: object
+      required: [repository, legacy_id]
+      properties:
+        repository: { type: string }
+        legacy_id: { type: string }
     ImportedTokens:
       description: Tokens of the legacy hub that should go on working.
       type: object

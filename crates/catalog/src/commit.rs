@@ -1,13 +1,15 @@
 //! Making a commit: the one write that changes what a path names.
 //!
 //! Invariant (saved): the branch moves only if every file that the commit adds had a root, and
-//! nothing has been purged since.
+//! nothing has been purged since. The exception is [`Proposal::stored_afterwards`].
 //!
 //! Invariant (fresh): a proposal takes effect at most once. Its id is stored in the transaction
 //! that moves the branch, and every attempt first looks for it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tessera_chunking::Sha256;
 use tessera_metadata::Version;
 use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::{RepositoryId, Retired, Witness};
@@ -56,6 +58,9 @@ pub struct Proposal {
     pub author: String,
     /// What to change.
     pub changes: Vec<Change>,
+    /// Inline files that have been purged, and that the caller will store again once the commit is
+    /// made. They need no roots yet. Until then the commit hides them, as it would any purged file.
+    pub stored_afterwards: BTreeSet<Sha256>,
 }
 
 impl Catalog {
@@ -71,7 +76,7 @@ impl Catalog {
             let drafted = async {
                 let (tree, edit) =
                     self.draft_tree(repository.id, parent, &proposal.changes).await?;
-                Ok((tree, self.witness(repository.id, &edit).await?))
+                Ok((tree, self.witness(repository.id, &edit, proposal).await?))
             };
             let (tree, witness) = match drafted.await {
                 Ok(drafted) => drafted,
@@ -197,8 +202,16 @@ impl Catalog {
 
     /// Sees a root for every file that the edit adds. The first witness speaks for them all: if
     /// nothing was purged since it looked, nothing was purged since the others did.
-    async fn witness(&self, repository: RepositoryId, edit: &Edit) -> Result<Option<Witness>> {
-        let added: Vec<(&str, File)> = edit.puts("").collect();
+    async fn witness(
+        &self,
+        repository: RepositoryId,
+        edit: &Edit,
+        proposal: &Proposal,
+    ) -> Result<Option<Witness>> {
+        let needs_root = |(_, file): &(&str, File)| {
+            file.lfs || !proposal.stored_afterwards.contains(&file.sha256)
+        };
+        let added: Vec<(&str, File)> = edit.puts("").filter(needs_root).collect();
         let mut first = None;
         for batch in added.chunks(ROOTS_AT_ONCE) {
             let files: Vec<_> = batch.iter().map(|(_, file)| file.sha256).collect();

@@ -108,6 +108,11 @@ impl Commit {
         repository.key().with(id.0)
     }
 
+    /// The id of the commit that has this key.
+    pub fn id_in(key: &Key<Self>) -> CommitId {
+        CommitId(*key.suffix().last_chunk().expect("a commit's key ends with its id"))
+    }
+
     /// What a ref to this commit holds.
     pub fn head(&self, id: CommitId) -> Head {
         Head { commit: id, height: self.height, tree: self.tree, date: self.date }

@@ -2,14 +2,17 @@
 //! is cleared with the rest.
 
 use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
 use tessera_store::RepositoryId;
 
 use crate::{CommitId, Head, RefName};
 
 /// A copy of a ref that only workers write. The switch freezes it, while the ref itself moves on.
+///
+/// The number is how many forwarded deletions of the ref had ended before it was listed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ImportedRef(pub RefName, pub Head);
+pub struct ImportedRef(pub RefName, pub Head, pub u64);
 
 impl Record for ImportedRef {
     const TABLE: &'static str = "imported-ref";
@@ -34,5 +37,61 @@ impl AppliedAnew {
     /// Where its record is.
     pub fn key(repository: RepositoryId, commit: CommitId) -> Key<Self> {
         repository.key().with(commit.0)
+    }
+}
+
+/// A commit that a gateway has seen a legacy ref reach, and that no worker has accounted for yet.
+/// It must be imported, even if the ref is deleted first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Acknowledged {
+    /// The ref.
+    pub name: RefName,
+    /// The commit.
+    pub commit: CommitId,
+    /// How many forwarded deletions of the ref had ended before then. `None` if the ref need not
+    /// reach the commit any more: it was about to be deleted, or direct writes were still allowed.
+    pub deletions_ended: Option<u64>,
+}
+
+impl Record for Acknowledged {
+    const TABLE: &'static str = "acknowledged";
+}
+
+/// The creation or deletion of a ref, which a gateway has forwarded to the legacy hub.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefChange {
+    /// The ref.
+    pub name: RefName,
+    /// Whether it is a creation.
+    pub creates: bool,
+    /// Whether the legacy hub has confirmed it. Until then it may take effect at any time.
+    pub ended: bool,
+    /// For a deletion after `migrate start`, how many creations of the ref had ended before it.
+    pub creations_ended: Option<u64>,
+}
+
+impl Record for RefChange {
+    const TABLE: &'static str = "ref-change";
+}
+
+impl RefChange {
+    /// What the keys of one ref's changes start with.
+    pub fn prefix(repository: RepositoryId, name: &RefName) -> Key<Self> {
+        repository.key().with(Sha256::of(name.to_string().as_bytes()).as_bytes())
+    }
+}
+
+/// Where the legacy hub's refs stood when a file was purged, if that was before `migrate start`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EarlyPurge(pub Vec<CommitId>);
+
+impl Record for EarlyPurge {
+    const TABLE: &'static str = "early-purge";
+}
+
+impl EarlyPurge {
+    /// Where its record is.
+    pub fn key(repository: RepositoryId, sha256: &Sha256) -> Key<Self> {
+        repository.key().with(sha256.as_bytes())
     }
 }

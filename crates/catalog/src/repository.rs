@@ -69,6 +69,9 @@ pub struct RepositoryRecord {
     pub authority: Authority,
     /// Whether this is a tombstone.
     pub deleted: bool,
+    /// Whether the legacy hub has shown this incarnation since `migrate start`. From then on, only
+    /// a deletion through a gateway can rightly end it.
+    pub seen_since_start: bool,
 }
 
 impl Record for RepositoryRecord {
@@ -95,7 +98,8 @@ impl Deref for Repository {
 }
 
 impl Repository {
-    pub(crate) fn read(name: &RepositoryName, found: Versioned<RepositoryRecord>) -> Self {
+    /// A record that was read under this name.
+    pub fn read(name: &RepositoryName, found: Versioned<RepositoryRecord>) -> Self {
         Self { name: name.clone(), record: found.value, version: found.version }
     }
 
@@ -155,6 +159,17 @@ impl Catalog {
         transaction
     }
 
+    /// A transaction that puts a tombstone in the place of `seen`, but does not retire it. All its
+    /// records stay, and [`Self::replacing`] can later give it the name again.
+    pub fn setting_aside(&self, seen: &Repository, tombstone: &RepositoryRecord) -> Transaction {
+        assert!(tombstone.deleted && !seen.authority.is_switched(), "only a copy is set aside");
+        let key = self.name_key(&seen.name);
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, Some(seen.version));
+        transaction.put(&key, tombstone);
+        transaction
+    }
+
     /// Makes a switched repository whose `main` has one empty commit. Safe to repeat with the same
     /// `id`, which comes from [`Self::new_id`].
     pub async fn create(
@@ -204,7 +219,14 @@ impl Catalog {
             self.list_name(name).await?;
             let created_at = Timestamp::now();
             let authority = Authority::Switched { legacy_id: None };
-            let record = RepositoryRecord { id, private, created_at, authority, deleted: false };
+            let record = RepositoryRecord {
+                id,
+                private,
+                created_at,
+                authority,
+                deleted: false,
+                seen_since_start: false,
+            };
             let mut transaction = self.replacing(name, seen.as_ref(), &record);
             self.store.require_alive(&mut transaction, id);
             also(&mut transaction, created_at);

@@ -3,7 +3,7 @@
 //! Inline files wait in memory until the commit is known to be sound, so a refused commit leaves
 //! nothing behind. Only one with more than [`BUFFER_BYTES`] of them must store some earlier.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -16,7 +16,7 @@ use tessera_catalog::{
 use tessera_chunking::Sha256;
 use tessera_metadata::Error::Unsettled;
 use tessera_runtime::background;
-use tessera_store::{Claim, Origin, WriteOptions};
+use tessera_store::{Claim, Error as StoreError, Origin, RepositoryId, WriteOptions};
 
 use crate::{Error, Hub, Result, hold};
 
@@ -27,6 +27,7 @@ const MAX_OPERATIONS: usize = 100_000;
 const MAX_MESSAGE_BYTES: usize = 128 << 10;
 const MAX_PATHS_BYTES: usize = 16 << 20;
 const BUFFER_BYTES: usize = 16 << 20;
+const MAX_PURGED_BYTES: usize = 64 << 20;
 const WRITES_AT_ONCE: usize = 32;
 const ROOTS_AT_ONCE: usize = 1000;
 
@@ -62,6 +63,9 @@ pub struct Draft {
     /// The changes whose size the client left out. It is 0 until it has been looked up.
     pub(crate) copies: Vec<usize>,
     pub(crate) unstored: BTreeMap<Sha256, Bytes>,
+    /// Inline files that have been purged. Each is stored only once the commit has been made, so
+    /// that a commit which is refused brings none of them back.
+    pub(crate) purged: BTreeMap<Sha256, Bytes>,
     unstored_bytes: usize,
     paths_bytes: usize,
 }
@@ -95,6 +99,7 @@ impl Hub {
             message,
             author: caller.name().to_owned(),
             changes: Vec::new(),
+            stored_afterwards: BTreeSet::new(),
         };
         Ok(Draft {
             caller: caller.clone(),
@@ -102,6 +107,7 @@ impl Hub {
             proposal,
             copies: Vec::new(),
             unstored: BTreeMap::new(),
+            purged: BTreeMap::new(),
             unstored_bytes: 0,
             paths_bytes: 0,
         })
@@ -154,6 +160,7 @@ impl Hub {
             hold(|| self.catalog.rehearse(&draft.repository, &draft.proposal)).await?;
             self.store_inline(&mut draft).await?;
         }
+        draft.proposal.stored_afterwards = draft.purged.keys().copied().collect();
         let is_in_doubt = AtomicBool::new(false);
         let attempt = || async {
             match self.catalog.commit(&draft.repository, &draft.proposal).await {
@@ -169,7 +176,9 @@ impl Hub {
                 outcome => outcome,
             }
         };
-        Ok(hold(attempt).await?.commit)
+        let commit = hold(attempt).await?.commit;
+        self.bring_back_purged(&draft).await?;
+        Ok(commit)
     }
 
     async fn keep_inline(&self, draft: &mut Draft, content: Bytes) -> Result<File> {
@@ -185,19 +194,49 @@ impl Hub {
         Ok(file)
     }
 
-    pub(crate) async fn store_inline(&self, draft: &mut Draft) -> Result<()> {
-        let repository = draft.repository.id;
+    async fn store_inline(&self, draft: &mut Draft) -> Result<()> {
         draft.unstored_bytes = 0;
-        let writes = std::mem::take(&mut draft.unstored).into_iter().map(|(sha256, content)| {
-            hold(move || {
+        let files = std::mem::take(&mut draft.unstored);
+        draft.purged.extend(self.write_inline(draft.repository.id, files, Origin::Draft).await?);
+        if draft.purged.values().map(Bytes::len).sum::<usize>() > MAX_PURGED_BYTES {
+            return Err(too_large(
+                "a commit",
+                "64 MiB of inline files that were purged",
+                "split it",
+            ));
+        }
+        Ok(())
+    }
+
+    /// To commit a purged file inline is to upload it again. Call this once the commit is made.
+    pub(crate) async fn bring_back_purged(&self, draft: &Draft) -> Result<()> {
+        match self.write_inline(draft.repository.id, draft.purged.clone(), Origin::User).await {
+            // The repository has been deleted since the commit, which still took effect.
+            Ok(_) | Err(Error::Store(StoreError::Retired)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the files that were not stored because they have been purged.
+    async fn write_inline(
+        &self,
+        repository: RepositoryId,
+        files: BTreeMap<Sha256, Bytes>,
+        origin: Origin,
+    ) -> Result<Vec<(Sha256, Bytes)>> {
+        let writes = files.into_iter().map(|(sha256, content)| async move {
+            let write = || {
                 let claim = Claim { size: content.len() as u64, sha256: Some(sha256) };
-                let options = WriteOptions { like: Vec::new(), origin: Origin::User, inline: true };
+                let options = WriteOptions { like: Vec::new(), origin, inline: true };
                 let body = stream::iter([Ok::<_, Infallible>(content.clone())]);
                 self.store.write(repository, claim, options, body)
-            })
+            };
+            match hold(write).await {
+                Err(Error::Store(StoreError::Purged { .. })) => Ok(vec![(sha256, content)]),
+                written => written.map(|_| Vec::new()),
+            }
         });
-        let written = stream::iter(writes).buffered(WRITES_AT_ONCE).boxed();
-        written.try_for_each(|_| std::future::ready(Ok(()))).await
+        stream::iter(writes).buffered(WRITES_AT_ONCE).boxed().try_concat().await
     }
 
     /// Checks the uploaded files against their roots, which give copies their sizes.

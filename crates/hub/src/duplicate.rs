@@ -11,10 +11,12 @@ use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Error as CatalogError, Pending, RefName, Repository, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_legacy::Credential;
 use tessera_runtime::{ErrorKind, fault};
 use tessera_store::{Purged, Purges, RepositoryId};
 
 use crate::access::admit_writer;
+use crate::forwarded::credential_of;
 use crate::{Error, Hub, Result, hold};
 
 const ROOTS_AT_ONCE: usize = 500;
@@ -30,7 +32,13 @@ impl Hub {
     ) -> Result<()> {
         let source = self.open_switched(caller, from, Access::Read).await?;
         admit_writer(caller, to)?;
-        let copy = Duplicate { hub: self, source, name: to, id: self.catalog.new_id(to) };
+        let copy = Duplicate {
+            hub: self,
+            source,
+            creator: credential_of(caller),
+            name: to,
+            id: self.catalog.new_id(to),
+        };
         copy.require_free_name().await?;
         let made = copy.make(private.unwrap_or(copy.source.private)).await;
         if made.is_err() {
@@ -44,6 +52,7 @@ impl Hub {
 struct Duplicate<'a> {
     hub: &'a Hub,
     source: Repository,
+    creator: Credential,
     name: &'a RepositoryName,
     id: RepositoryId,
 }
@@ -105,7 +114,9 @@ impl Duplicate<'_> {
     /// The legacy hub cannot duplicate, so the name must be one that it has no say over.
     async fn require_free_name(&self) -> Result<()> {
         let is_the_legacy_hubs = match self.hub.migration() {
-            Some(migration) => hold(|| migration.prepare_to_create(self.name)).await?,
+            Some(migration) => {
+                hold(|| migration.prepare_to_create(&self.creator, self.name)).await?.is_some()
+            }
             None => false,
         };
         match hold(|| self.hub.catalog.lookup(self.name)).await? {

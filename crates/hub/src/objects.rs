@@ -6,7 +6,7 @@ use tessera_chunking::Sha256;
 use tessera_store::RepositoryId;
 
 use crate::forwarded::There;
-use crate::{Hub, LfsFile, Page, Result};
+use crate::{Hub, LfsFile, Page, Result, hold};
 
 impl Hub {
     /// Objects in order of hash, committed or not. A cursor is the last hash that was read.
@@ -59,7 +59,17 @@ impl Hub {
         files: &[Sha256],
     ) -> Result<()> {
         let repository = self.open(caller, name, Access::Write).await?;
+        let migration = self.forwarding_for(Some(&repository))?.map(|it| &it.migration);
+        if let Some(migration) = migration {
+            hold(|| migration.prepare_to_purge(&repository, files)).await?;
+        }
         self.store.purge(repository.id, files).await?;
+        if let Some(migration) = migration {
+            for copy in hold(|| migration.prepare_other_copies(&repository, files)).await? {
+                self.store.purge(copy, files).await?;
+                self.served.forget(copy);
+            }
+        }
         self.served.forget_everywhere(repository.id).await;
         Ok(())
     }

@@ -1,8 +1,8 @@
 //! Keeps the record under a name in step with the legacy hub's repository of that name.
 //!
-//! Invariant (kept): a record is replaced only on the strength of an answer that was asked for
-//! after that record was read. So an old answer can neither revive a deleted repository nor retire
-//! its successor.
+//! Invariant (kept): nothing here retires an incarnation. One that the legacy hub denies is set
+//! aside (`set_aside.rs`), and gets its name back if the hub shows it again. One that was deleted
+//! through a gateway is never adopted again, whatever the hub shows.
 //!
 //! Invariant (kept): no request is answered for a legacy repository that has no record, and a
 //! record comes with a job. So the migration cannot end without one that anybody has been told of.
@@ -10,23 +10,24 @@
 use std::time::Duration;
 
 use tessera_catalog::{Authority, Repository, RepositoryName, RepositoryRecord};
-use tessera_legacy::{self as legacy, Absent};
+use tessera_legacy::{self as legacy, Absent, Credential};
+use tessera_metadata::Transaction;
 use tessera_runtime::Timestamp;
 use tokio::time::timeout;
 
 use crate::authority::{is_legacy, is_switched};
 use crate::work::Task;
-use crate::{Error, MAX_ATTEMPTS, Migration, Result};
+use crate::{Cause, Error, MAX_ATTEMPTS, Migration, Result};
 
 /// How long the legacy hub gets to claim a name that its complete listing did not hold.
-const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Migration {
     /// A name's record, which may be a tombstone, with its incarnation and visibility confirmed.
     /// `seen` is what a read since the request began has found.
     ///
     /// Until the start, a repository may be deleted and made again behind our back, so this costs
-    /// a round trip. After it, that is paid once on each node.
+    /// a round trip. After it, that is paid once.
     pub async fn confirm(
         &self,
         name: &RepositoryName,
@@ -36,8 +37,8 @@ impl Migration {
             return Ok(seen);
         }
         if let Some(repository) = seen.as_ref().filter(|seen| is_legacy(seen)) {
-            let vouched_for = self.vouched_for.get(&repository.id).is_some();
-            return if vouched_for { Ok(seen) } else { self.reconcile_from(name, seen).await };
+            let is_current = repository.seen_since_start;
+            return if is_current { Ok(seen) } else { self.reconcile_from(name, seen).await };
         }
         let control = self.recent_control().await?;
         if control.verified.is_some() {
@@ -53,13 +54,17 @@ impl Migration {
         }
     }
 
-    /// Whether a repository of this name should be made on the legacy hub. If not, it is to be born
-    /// switched, and any that the legacy hub has is now in the catalog, to be collided with.
-    pub async fn prepare_to_create(&self, name: &RepositoryName) -> Result<bool> {
+    /// The name's record, if the repository should be made on the legacy hub. If not, it is to be
+    /// born switched, and any that the legacy hub has is now in the catalog, to be collided with.
+    pub async fn prepare_to_create(
+        &self,
+        creator: &Credential,
+        name: &RepositoryName,
+    ) -> Result<Option<Repository>> {
         let started = self.current_control().await?.started.is_some();
         let mut seen = self.catalog.lookup(name).await?;
         if is_switched(&seen) {
-            return Ok(false);
+            return Ok(None);
         }
         if started {
             if seen.as_ref().is_some_and(is_legacy) {
@@ -69,24 +74,46 @@ impl Migration {
             if seen.as_ref().is_some_and(|seen| seen.deleted) {
                 self.await_noted_writes(name).await?;
             }
-            self.confirm(name, seen).await?;
-            return Ok(false);
+            let now = match self.confirm(name, seen).await {
+                Err(Error::OtherIncarnation(name)) => return Err(Error::NameSetAside(name)),
+                now => now?,
+            };
+            if now.is_none_or(|now| now.deleted && !now.authority.is_switched()) {
+                self.require_vacant(creator, name).await?;
+            }
+            return Ok(None);
         }
         if seen.is_none() {
             // The record goes first. It is a tombstone until the legacy hub has the repository.
             let authority = Authority::Legacy { legacy_id: String::new(), breaks: 0 };
             let (id, created_at) = (self.catalog.new_id(name), Timestamp::now());
-            let record =
-                RepositoryRecord { id, private: true, created_at, authority, deleted: true };
-            self.replace(name, None, record).await?;
+            let record = RepositoryRecord {
+                id,
+                private: true,
+                created_at,
+                authority,
+                deleted: true,
+                seen_since_start: false,
+            };
+            seen = match self.replace(name, None, record).await? {
+                None => self.catalog.lookup(name).await?,
+                written => written,
+            };
         }
-        Ok(true)
+        Ok(seen)
     }
 
     /// Whether an incarnation has switched or been deleted, if only on the legacy hub until now.
     pub async fn has_left(&self, repository: &Repository) -> Result<bool> {
         let now = self.reconcile(&repository.name).await?;
         Ok(now.is_none_or(|now| !is_legacy(&now) || now.id != repository.id))
+    }
+
+    /// Whether an incarnation still has its name, on whichever side has authority.
+    pub async fn has_its_name(&self, repository: &Repository) -> Result<bool> {
+        let seen = self.catalog.lookup(&repository.name).await?;
+        let now = self.confirm(&repository.name, seen).await?;
+        Ok(now.is_some_and(|now| now.id == repository.id && !now.deleted))
     }
 
     /// Asks the legacy hub about a name that is not switched, and makes the record agree.
@@ -108,37 +135,82 @@ impl Migration {
             let version = seen.as_ref().map(|seen| seen.version);
             let agreed = match (ours, self.incarnation_there(name).await?) {
                 (None, None) => return Ok(seen),
+                (None, Some(theirs)) => self.adopt(seen.as_ref(), &theirs, started).await?,
                 (Some(ours), Some(theirs)) if ours.authority.legacy_id() == Some(&theirs.id) => {
-                    if ours.private == theirs.private {
-                        seen
-                    } else {
-                        let record = RepositoryRecord { id: ours.id, ..self.record_for(&theirs) };
-                        self.replace(name, seen.as_ref(), record).await?
-                    }
+                    self.refresh(ours, &theirs, started).await?
                 }
-                (_, Some(theirs)) => {
-                    self.replace(name, seen.as_ref(), self.record_for(&theirs)).await?
-                }
-                (Some(ours), None) => {
-                    let legacy_id = ours.authority.legacy_id().unwrap_or_default().to_owned();
-                    let authority = Authority::Legacy { legacy_id, breaks: 0 };
-                    let tombstone =
-                        RepositoryRecord { authority, deleted: true, ..ours.record.clone() };
-                    self.replace(name, seen.as_ref(), tombstone).await?
-                }
+                // The next round asks the hub again, so one false answer is put right at once.
+                (Some(ours), _) => self.put_aside(ours).await.map(|_| None)?,
             };
             if let Some(agreed) = agreed {
                 if !agreed.deleted && Some(agreed.version) != version {
                     self.announce([self.partition_of(name)].into()).await?;
-                }
-                if started {
-                    self.vouched_for.insert(agreed.id, ());
                 }
                 return Ok(Some(agreed));
             }
             seen = self.catalog.lookup(name).await?;
         }
         Err(Error::Contended)
+    }
+
+    /// Brings the record of the incarnation that the hub shows up to date. `None` if it had changed.
+    /// `started` says whether the migration had started before the hub was asked.
+    pub(crate) async fn refresh(
+        &self,
+        ours: &Repository,
+        theirs: &legacy::Repository,
+        started: bool,
+    ) -> Result<Option<Repository>> {
+        let started = started || ours.seen_since_start;
+        if (ours.private, ours.seen_since_start) == (theirs.private, started) {
+            return Ok(Some(ours.clone()));
+        }
+        let record = RepositoryRecord { id: ours.id, ..self.record_for(theirs, started) };
+        if ours.private != theirs.private {
+            return self.replace(&ours.name, Some(ours), record).await;
+        }
+        // The job is not queued afresh, which would take it from the worker that may be asking.
+        let transaction = self.catalog.replacing(&ours.name, Some(ours), &record);
+        let version = self.metadata.commit(transaction).await?.version();
+        Ok(version.map(|version| Repository { name: ours.name.clone(), record, version }))
+    }
+
+    /// Gives a name that has a tombstone, or no record, to the incarnation that the hub shows.
+    /// Returns the name's record afterwards, or `None` if it had changed.
+    pub(crate) async fn adopt(
+        &self,
+        tombstone: Option<&Repository>,
+        theirs: &legacy::Repository,
+        started: bool,
+    ) -> Result<Option<Repository>> {
+        let (name, mut record) = (&theirs.name, self.record_for(theirs, started));
+        let Some(tombstone) = tombstone else { return self.replace(name, None, record).await };
+        let formers = self.formers(name).await?;
+        let same = formers.iter().find(|former| former.value.legacy_id() == theirs.id);
+        if same.is_some_and(|same| same.value.deleted) {
+            return Ok(Some(tombstone.clone()));
+        }
+        // A repository that vanished after the start keeps its name reserved. Otherwise another
+        // could switch under that name, and it could never return.
+        if !same.is_some_and(|same| same.value.record.seen_since_start)
+            && !self.denials(name, &[Cause::Unexplained]).await?.is_empty()
+        {
+            return Err(Error::OtherIncarnation(name.clone()));
+        }
+        if let Some(same) = same {
+            record.id = same.value.record.id;
+            record.seen_since_start |= same.value.record.seen_since_start;
+        }
+        let mut transaction = self.catalog.replacing(name, Some(tombstone), &record);
+        let key = self.former_key(name, &theirs.id);
+        transaction.require(&key, same.map(|same| same.version));
+        transaction.delete(&key);
+        let newest =
+            formers.iter().map(|it| &it.value).max_by_key(|it| it.record.id == tombstone.id);
+        if let Some(aside) = newest.filter(|newest| same.is_none() && !newest.deleted) {
+            self.inherit_purges(aside, (record.id, theirs), &mut transaction).await?;
+        }
+        self.commit_record(name, transaction, record).await
     }
 
     /// `None` only if the legacy hub denies the name in so many words.
@@ -152,39 +224,44 @@ impl Migration {
         }
     }
 
-    pub(crate) fn record_for(&self, theirs: &legacy::Repository) -> RepositoryRecord {
+    fn record_for(&self, theirs: &legacy::Repository, started: bool) -> RepositoryRecord {
         RepositoryRecord {
             id: self.catalog.new_id(&theirs.name),
             private: theirs.private,
             created_at: theirs.created,
             authority: Authority::Legacy { legacy_id: theirs.id.clone(), breaks: 0 },
             deleted: false,
+            seen_since_start: started,
         }
     }
 
-    /// Replaces a record, and queues a job unless it is a tombstone. `None` if it had changed.
-    pub(crate) async fn replace(
+    /// Writes a name's first record, or a new one for the same incarnation.
+    async fn replace(
         &self,
         name: &RepositoryName,
         seen: Option<&Repository>,
         record: RepositoryRecord,
     ) -> Result<Option<Repository>> {
-        if seen.is_none() {
-            self.catalog.list_name(name).await?;
+        match seen {
+            None => self.catalog.list_name(name).await?,
+            Some(seen) => assert!(seen.id == record.id && !record.deleted, "this would retire it"),
         }
-        let mut transaction = self.catalog.replacing(name, seen, &record);
+        self.commit_record(name, self.catalog.replacing(name, seen, &record), record).await
+    }
+
+    /// Commits a transaction that gives a name this record, and queues a job unless that is a
+    /// tombstone. The job lists the repository's objects again. `None` if the transaction conflicts.
+    pub(crate) async fn commit_record(
+        &self,
+        name: &RepositoryName,
+        mut transaction: Transaction,
+        record: RepositoryRecord,
+    ) -> Result<Option<Repository>> {
         transaction.delete(&self.progress_key(name));
         if !record.deleted {
             self.enqueue(&mut transaction, Task::Repository(name.clone()));
         }
-        let Some(version) = self.metadata.commit(transaction).await?.version() else {
-            return Ok(None);
-        };
-        if let Some(gone) = seen.filter(|seen| record.deleted || record.id != seen.id) {
-            self.forget_failed_hashes(gone.id).await;
-            // Its blocked strands would otherwise take minutes to notice.
-            self.retry_strands(name).await.ok();
-        }
-        Ok(Some(Repository { name: name.clone(), record, version }))
+        let version = self.metadata.commit(transaction).await?.version();
+        Ok(version.map(|version| Repository { name: name.clone(), record, version }))
     }
 }

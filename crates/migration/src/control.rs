@@ -169,6 +169,12 @@ impl Migration {
         Ok(self.recent_control().await?.verified.is_some())
     }
 
+    /// Whether `migrate start` has been given by now. Once it has, this reads nothing.
+    pub(crate) async fn is_started(&self) -> Result<bool> {
+        let is_known = self.control.lock().as_ref().is_some_and(|it| it.0.started.is_some());
+        Ok(is_known || self.current_control().await?.started.is_some())
+    }
+
     /// The orders as they were a moment ago.
     pub(crate) async fn recent_control(&self) -> Result<Arc<Control>> {
         let (cached, lifetime) =

@@ -1,5 +1,6 @@
 //! What can go wrong in forwarding and migrating.
 
+use tessera_catalog::RepositoryName;
 use tessera_legacy::Absent;
 use tessera_runtime::ErrorKind;
 
@@ -22,6 +23,16 @@ pub enum Error {
     BadWaiver(String),
     #[error("the repository was sealed, switched or deleted while this worker was busy with it")]
     Overtaken,
+    #[error(
+        "the legacy hub shows another repository as {0}, although nobody deleted the first through a gateway: try again later"
+    )]
+    OtherIncarnation(RepositoryName),
+    #[error(
+        "the legacy hub had a repository named {0}, and may have it again: choose another name, or ask the operator to run `tessera migrate set-aside`"
+    )]
+    NameSetAside(RepositoryName),
+    #[error("{name} ({legacy_id}) is not set aside: see `tessera migrate set-aside`")]
+    NotSetAside { name: RepositoryName, legacy_id: String },
     #[error("the job has been given to another worker")]
     LeaseLost,
     #[error("the legacy hub's history of {0} contradicts itself")]
@@ -63,6 +74,9 @@ impl Error {
             Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
             Self::Blocked(_) => ErrorKind::Conflict,
             Self::BadWaiver(_) => ErrorKind::Invalid,
+            Self::OtherIncarnation(_) => ErrorKind::Retry,
+            Self::NameSetAside(_) => ErrorKind::Conflict,
+            Self::NotSetAside { .. } => ErrorKind::NotFound,
             Self::Legacy(error) => error.kind(),
             Self::Catalog(error) => error.kind().if_decided_afresh(),
             Self::Accounts(error) => error.kind().if_decided_afresh(),

@@ -1,23 +1,30 @@
 //! The forwarding rule: ask the legacy hub, and *then* see who has authority.
 //!
 //! Invariant (kept): a forwarded write is acknowledged only if one of these holds.
-//! - Any switch has yet to list it: after it landed, the repository was unsealed or its note stood.
+//! - Any switch has yet to list it: after it landed and was recorded (`write_log.rs`), the
+//!   repository was unsealed or its note stood.
 //! - The refs as they stood at the switch show its effect.
-//! - The incarnation that it was sent to has been deleted since, and so owes nothing. So has its
-//!   branch, if the legacy hub and the refs at the switch agree on what is left.
+//! - The incarnation that it was sent to has been deleted since, and so owes nothing, and the write
+//!   cannot have conflicted with one that was made here after a switch.
+//! - It is a commit whose branch was deleted before the switch, and it has been imported by its id.
 //!
 //! Invariant (fresh): the legacy hub's answer to a read is used only if the repository was unsealed
 //! after it. Authority is never cached, and a write whose outcome is unknown is never sent again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use tessera_catalog::{CommitId, Error as CatalogError, RefName, Repository, RepositoryName};
-use tessera_legacy::{self as legacy, Credential, Write, all_pages};
+use tessera_legacy::{self as legacy, Absent, Credential, Write, all_pages};
+use tessera_metadata::Transaction;
 use tessera_runtime::{ErrorKind, fault};
 use tokio::time::{Instant, sleep};
 
-use crate::authority::{is_legacy, is_switched};
+use crate::authority::{is_legacy, is_sealed, is_switched};
+use crate::import::Occasion;
+use crate::under_way::Note;
+use crate::write_log::LogEntry;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result};
 
 /// How long a read waits for the legacy hub before it checks that it need do so.
@@ -37,6 +44,15 @@ pub enum Forwarded {
     /// This commit landed after the switch had looked. Apply it anew, and then
     /// [say so](Migration::note_applied_anew).
     Missed(CommitId),
+}
+
+/// A write that the legacy hub has made or refused.
+struct Sent {
+    /// The name's record just before the write was sent.
+    to: Repository,
+    entry: LogEntry,
+    note: Option<Note>,
+    answer: legacy::Result<Option<CommitId>>,
 }
 
 impl Migration {
@@ -110,59 +126,40 @@ impl Migration {
         }
     }
 
-    /// Sends an authorised write to the legacy hub, unless the name is switched.
+    /// Sends an authorised write to the legacy hub, unless the name is switched. `to` is the record
+    /// that it was authorised against. It is never sent to a later incarnation of that name.
     ///
     /// A new ref must start at a commit id, or its effect could not be recognised.
     pub async fn write(
         &self,
         credential: &Credential,
-        name: &RepositoryName,
+        to: &Repository,
         write: &Write,
     ) -> Result<Forwarded> {
-        let (began, creates) = (Instant::now(), matches!(write, Write::Create { .. }));
-        let (sent_to, note, answer) = loop {
-            let seen = patiently(|| self.settled(name)).await?;
-            if is_switched(&seen) {
-                return Ok(Forwarded::Ours);
-            }
-            let seen = seen.filter(|seen| creates || !seen.deleted);
-            let seen = seen.ok_or_else(|| CatalogError::RepositoryNotFound(name.clone()))?;
-            let mut note = None;
-            if !matches!(write, Write::Commit(_)) {
-                note = patiently(|| self.note_write(&seen)).await?;
-                if note.is_none() {
-                    continue;
-                }
-            }
-            if creates && patiently(|| self.current_control()).await?.started.is_some() {
-                self.drop_note(note).await;
-                return Ok(Forwarded::Ours);
-            }
-            fault::gate("write-before-forward").await;
-            match self.legacy.write(credential, name, write).await {
-                answer @ (Ok(_) | Err(legacy::Error::Refused(_))) => break (seen.id, note, answer),
-                Err(error) => {
-                    self.drop_note(note).await;
-                    // Old clients never retry a write, so it is held while the hub restarts.
-                    let is_unsent = matches!(error, legacy::Error::NotSent { .. });
-                    if !is_unsent || began.elapsed() >= self.settings.hold {
-                        return Err(error.into());
-                    }
-                    sleep(RETRY_PAUSE).await;
-                }
-            }
+        let Some(Sent { to, entry, note, answer }) = self.send(credential, to, write).await? else {
+            return Ok(Forwarded::Ours);
         };
         self.metrics.forwarded_writes.inc();
         fault::gate("write-after-forward").await;
-        let after = if creates || matches!(write, Write::Delete) {
-            // These need not await a seal: a switch confirms the incarnation that this has recorded.
-            let reconciled = patiently(|| self.reconcile(name)).await;
-            self.drop_note(note).await;
-            reconciled?
-        } else if self.drop_note(note).await {
-            return Ok(Forwarded::Done(answer?));
-        } else {
-            patiently(|| self.authority_after_a_write(name)).await?
+        let after = match (write, &answer) {
+            // These need not await a seal: a switch confirms the incarnation that they record.
+            (Write::Create { .. } | Write::Delete, _) => {
+                let recorded = self.record_incarnation(&to, write, &entry, answer.is_ok()).await;
+                self.drop_note(note).await;
+                recorded?
+            }
+            (_, Ok(commit)) => self.record_landing(&to, &entry, note, *commit).await?,
+            (_, Err(_)) => {
+                self.withdraw(&entry).await;
+                let nothing = Transaction::new(to.id.partition());
+                if let Some(note) = note
+                    && self.commit_under_note(nothing, note).await
+                {
+                    None
+                } else {
+                    patiently(|| self.authority_after_a_write(&to.name)).await?
+                }
+            }
         };
 
         let Some(switched) = after.filter(|after| after.authority.is_switched()) else {
@@ -170,15 +167,26 @@ impl Migration {
         };
         // A refusal changed nothing, but may rest on a state that no longer counts.
         let Ok(commit) = answer else { return Ok(Forwarded::Ours) };
-        let saw = patiently(|| self.switch_saw(&switched, write, commit)).await;
+        let creates = matches!(write, Write::Create { .. });
+        let listed = if creates { &switched } else { &to };
+        let saw = patiently(|| self.switch_saw(listed, write, commit)).await;
         // This comes second, because a deletion clears away what the switch saw.
-        let is_deleted = patiently(|| async { Ok(self.catalog.find(sent_to).await?.is_none()) });
-        if !creates && is_deleted.await? || saw? {
+        let is_deleted = patiently(|| async { Ok(self.catalog.find(to.id).await?.is_none()) });
+        if !creates && is_deleted.await? {
+            let may_stand = saw.unwrap_or(false)
+                || patiently(|| self.deletion_hides_no_conflict(&to, write)).await?;
+            return if may_stand {
+                Ok(Forwarded::Done(commit))
+            } else {
+                Err(Error::CrossedTheSwitch)
+            };
+        }
+        if saw? {
             return Ok(Forwarded::Done(commit));
         }
         if let (Write::Commit(new), Some(commit)) = (write, commit) {
             let branch = RefName::Branch(new.branch.clone());
-            match patiently(|| self.went_with_its_branch(&switched, &branch, commit)).await {
+            match patiently(|| self.keep_deleted_commit(&switched, &entry, &branch, commit)).await {
                 Ok(true) => return Ok(Forwarded::Done(Some(commit))),
                 Err(error) if error.kind() == ErrorKind::Retry => return Err(error),
                 // The legacy hub no longer has the repository, so only applying it anew can keep it.
@@ -187,6 +195,147 @@ impl Migration {
         }
         self.metrics.missed_writes.inc();
         commit.map(Forwarded::Missed).ok_or(Error::CrossedTheSwitch)
+    }
+
+    /// Sends a write until the legacy hub has answered it. `None` if it is to be made here instead.
+    async fn send(
+        &self,
+        credential: &Credential,
+        to: &Repository,
+        write: &Write,
+    ) -> Result<Option<Sent>> {
+        let (began, creates) = (Instant::now(), matches!(write, Write::Create { .. }));
+        let name = &to.name;
+        loop {
+            let (seen, mut entry) = tokio::try_join!(biased;
+                patiently(|| self.settled(name)),
+                patiently(|| self.log_entry(to, write)),
+            )?;
+            if is_switched(&seen) {
+                return Ok(None);
+            }
+            let seen = seen.filter(|seen| creates || !seen.deleted && seen.id == to.id);
+            let seen = seen.ok_or_else(|| CatalogError::RepositoryNotFound(name.clone()))?;
+            if let Write::DeleteRef(deleted) = write {
+                match self.legacy_refs(name).await {
+                    Ok(refs) => entry.keep(refs.iter().find(|it| it.0 == *deleted).map(|it| it.1)),
+                    Err(_) if self.has_left_by_now(&seen).await => continue,
+                    Err(error) if error.kind() != ErrorKind::Retry => return Err(error),
+                    Err(error) => {
+                        self.pause_before_sending_again(began, error).await?;
+                        continue;
+                    }
+                }
+            }
+            let mut note = None;
+            if !matches!(write, Write::Commit(_)) {
+                note = patiently(|| self.note_write(&seen, &entry)).await?;
+                if note.is_none() {
+                    continue;
+                }
+            }
+            if creates && patiently(|| self.is_started()).await? {
+                self.drop_note(note).await;
+                return Ok(None);
+            }
+            fault::gate("write-before-forward").await;
+            match self.legacy.write(credential, name, write).await {
+                answer @ (Ok(_) | Err(legacy::Error::Refused(_))) => {
+                    return Ok(Some(Sent { to: seen, entry, note, answer }));
+                }
+                Err(error) => {
+                    if !matches!(error, legacy::Error::Unknown { .. }) {
+                        self.withdraw(&entry).await;
+                    }
+                    self.drop_note(note).await;
+                    if !matches!(error, legacy::Error::NotSent { .. }) {
+                        return Err(error.into());
+                    }
+                    self.pause_before_sending_again(began, error.into()).await?;
+                }
+            }
+        }
+    }
+
+    async fn has_left_by_now(&self, seen: &Repository) -> bool {
+        self.catalog.lookup(&seen.name).await.is_ok_and(|now| !now.is_some_and(|it| is_legacy(&it)))
+    }
+
+    /// Old clients never retry a write, so it is held while the hub restarts.
+    async fn pause_before_sending_again(&self, began: Instant, error: Error) -> Result<()> {
+        if began.elapsed() >= self.settings.hold {
+            return Err(error);
+        }
+        sleep(RETRY_PAUSE).await;
+        Ok(())
+    }
+
+    /// Makes the name's record follow a creation or a deletion, and returns that record.
+    async fn record_incarnation(
+        &self,
+        to: &Repository,
+        write: &Write,
+        entry: &LogEntry,
+        has_landed: bool,
+    ) -> Result<Option<Repository>> {
+        let deleted = has_landed && matches!(write, Write::Delete);
+        // If ours had gone already, this deleted a later one. Its record stays, to explain that.
+        let struck_another = deleted && patiently(|| self.give_up(to)).await?;
+        if !struck_another {
+            self.withdraw(entry).await;
+        }
+        match deleted && !struck_another {
+            true => patiently(|| async { Ok(self.catalog.lookup(&to.name).await?) }).await,
+            false => patiently(|| self.reconcile(&to.name)).await,
+        }
+    }
+
+    /// Records a write to a ref that has landed, and then reads who has authority. `None` means
+    /// that any switch has yet to list the refs, and will find this record.
+    async fn record_landing(
+        &self,
+        to: &Repository,
+        entry: &LogEntry,
+        note: Option<Note>,
+        commit: Option<CommitId>,
+    ) -> Result<Option<Repository>> {
+        let mut records = entry.after_landing(commit);
+        self.store.require_alive(&mut records, to.id);
+        // Usually one transaction does both, by requiring that nothing has changed.
+        let is_done = match note {
+            Some(note) => self.commit_under_note(records.clone(), note).await,
+            None if is_sealed(to) => false,
+            None => {
+                let mut transaction = records.clone();
+                transaction.require(&self.catalog.name_key(&to.name), Some(to.version));
+                self.metadata.commit(transaction).await.is_ok_and(|it| it.is_committed())
+            }
+        };
+        if is_done {
+            return Ok(None);
+        }
+        let record = || async { Ok(self.metadata.commit(records.clone()).await?) };
+        let _deleted_if_it_conflicts = patiently(record).await?;
+        patiently(|| self.authority_after_a_write(&to.name)).await
+    }
+
+    /// Whether a write may be acknowledged although the incarnation has been deleted, and no switch
+    /// is known to have seen it.
+    ///
+    /// If the legacy hub had authority to the end, its answer stands. Otherwise the write may have
+    /// missed the switch, and its condition was then judged against refs that no longer counted: a
+    /// commit made here may have been acknowledged with the same parent.
+    async fn deletion_hides_no_conflict(&self, to: &Repository, write: &Write) -> Result<bool> {
+        let has_condition = match write {
+            Write::Commit(new) => new.parent.is_some(),
+            Write::Delete => false,
+            Write::Create { .. } | Write::CreateRef { .. } | Write::DeleteRef(_) => true,
+        };
+        let key = self.former_key(&to.name, to.authority.legacy_id().unwrap_or_default());
+        Ok(match self.metadata.get(&key).await? {
+            Some(former) => former.value.deleted || matches!(write, Write::Delete),
+            None => !has_condition,
+        })
     }
 
     async fn authority_after_a_write(&self, name: &RepositoryName) -> Result<Option<Repository>> {
@@ -230,9 +379,21 @@ impl Migration {
         })
     }
 
-    /// Whether a commit that the switch did not see had landed, and was then deleted with its
-    /// branch. It may have been read meanwhile, so it must be neither refused nor made again.
-    ///
+    /// Imports a commit that the switch did not see, if it was deleted with its branch before that.
+    /// It may have been read meanwhile, so it must be neither refused nor made again.
+    async fn keep_deleted_commit(
+        &self,
+        switched: &Repository,
+        entry: &LogEntry,
+        branch: &RefName,
+        commit: CommitId,
+    ) -> Result<bool> {
+        Ok(*branch != RefName::main()
+            && self.branch_may_have_gone(entry).await?
+            && self.went_with_its_branch(switched, branch, commit).await?
+            && self.import_by_id(switched, Occasion::Late, commit).await?)
+    }
+
     /// Only a deletion takes a commit off a legacy branch. But one that came after the listing has
     /// had no effect here, so a branch that the switch saw must still be there.
     async fn went_with_its_branch(
@@ -242,18 +403,41 @@ impl Migration {
         commit: CommitId,
     ) -> Result<bool> {
         let imported = self.imported_ref(switched.id, branch).await?.map(|head| head.commit);
-        let refs = self.legacy_refs(&switched.name).await?;
-        if let Some((_, head)) = refs.into_iter().find(|(name, _)| name == branch) {
-            let (name, head) = (&switched.name, head.to_string());
-            let mut log =
-                all_pages(|at| self.legacy.commits(&Credential::Operator, name, &head, at));
-            while let Some(found) = log.try_next().await? {
-                if found.id == commit || Some(found.id) == imported {
-                    return Ok(found.id != commit);
-                }
+        let mut heads = self.legacy_refs(&switched.name).await?;
+        heads.retain(|(name, _)| name == branch);
+        // The branch is looked up by two routes, so that one stale answer cannot lose the commit.
+        let listed = heads.first().map(|(_, head)| head.to_string());
+        for revision in [listed, Some(branch.short().to_owned())] {
+            let log = match &revision {
+                Some(revision) => self.log_down_to(&switched.name, revision, commit).await?,
+                None => BTreeSet::new(),
+            };
+            if log.contains(&commit) || imported.is_some_and(|imported| !log.contains(&imported)) {
+                return Ok(false);
             }
         }
-        Ok(imported.is_none())
+        Ok(true)
+    }
+
+    /// The commits that a legacy revision reaches, up to `last`. None if there is no such revision.
+    async fn log_down_to(
+        &self,
+        name: &RepositoryName,
+        revision: &str,
+        last: CommitId,
+    ) -> Result<BTreeSet<CommitId>> {
+        let mut log =
+            all_pages(|at| self.legacy.commits(&Credential::Operator, name, revision, at));
+        let mut found = BTreeSet::new();
+        while !found.contains(&last) {
+            match log.try_next().await {
+                Ok(Some(commit)) => found.insert(commit.id),
+                Ok(None) => break,
+                Err(error) if error.absent() == Some(Absent::Revision) => break,
+                Err(error) => return Err(error.into()),
+            };
+        }
+        Ok(found)
     }
 }
 

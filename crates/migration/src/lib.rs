@@ -9,6 +9,8 @@
 //! | when a forwarded request may be answered | `forward.rs` |
 //! | the switch | `switch.rs` |
 //! | which legacy repository a name stands for | `adopt.rs` |
+//! | what happens when the legacy hub denies a repository | `set_aside.rs`, `vacancy.rs` |
+//! | why a false list of refs does no harm | `backwards.rs`, `write_log.rs` |
 //! | what blocks a switch, and how it is waived | `obstacle.rs` |
 //! | copying files and history | `import/mod.rs` |
 //! | jobs, fairness, demand and the rate limit | `work/mod.rs` |
@@ -19,6 +21,7 @@
 mod absence;
 mod adopt;
 mod authority;
+mod backwards;
 mod control;
 mod error;
 mod failed_hash;
@@ -27,13 +30,17 @@ mod import;
 mod metrics;
 mod obstacle;
 mod progress;
+mod purges;
 mod report;
+mod set_aside;
 mod switch;
 mod tokens;
 mod under_way;
 mod unsupported;
+mod vacancy;
 mod waiver;
 mod work;
+mod write_log;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -44,9 +51,10 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Accounts, TokenId};
 use tessera_catalog::{Catalog, Repository, RepositoryName};
+use tessera_chunking::Sha256;
 use tessera_legacy::LegacyHub;
-use tessera_metadata::{Metadata, Partition};
-use tessera_store::{RepositoryId, Store};
+use tessera_metadata::{Key, Metadata, Partition, Record};
+use tessera_store::Store;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -59,6 +67,7 @@ pub use report::{
     AccountStatus, Blocked, Finding, Phase, Plan, Remaining, RepositoryStatus, Stage, Status,
     Tally, Verification,
 };
+pub use set_aside::{Cause, SetAside};
 pub use switch::Left;
 
 /// How often a read-then-write is tried while others keep getting in between.
@@ -109,8 +118,6 @@ pub struct Shared {
     metrics: metrics::Metrics,
     /// The operator's orders, and when the reading of them began.
     control: Mutex<Option<(Arc<control::Control>, Instant)>>,
-    /// Incarnations that the legacy hub has vouched for since the start.
-    vouched_for: Cache<RepositoryId, ()>,
     /// Whether this node has seen that no repository is left to switch.
     all_switched: tokio::sync::Mutex<bool>,
     /// Never a reason to answer: see [`Migration::likely_legacy`].
@@ -158,7 +165,6 @@ impl Migration {
             legacy,
             metrics: metrics::Metrics::default(),
             control: Mutex::new(None),
-            vouched_for: Cache::new(CACHED_ITEMS),
             all_switched: tokio::sync::Mutex::default(),
             lately_forwarded: Cache::new(CACHED_ITEMS),
             tokens_asked: Cache::new(CACHED_ITEMS),
@@ -192,5 +198,10 @@ impl Migration {
 
     fn partition_of(&self, name: &RepositoryName) -> Partition {
         self.catalog.name_key(name).partition()
+    }
+
+    /// What the keys of a name's records start with. The hash keeps one name from beginning another.
+    fn by_name<R: Record>(&self, name: &RepositoryName) -> Key<R> {
+        Key::new(self.partition_of(name)).with(Sha256::of(name.to_string().as_bytes()).as_bytes())
     }
 }

@@ -17,6 +17,7 @@ pub(crate) struct Metrics {
     pub(crate) forwarded_reads: Counter,
     pub(crate) forwarded_writes: Counter,
     pub(crate) missed_writes: Counter,
+    pub(crate) set_aside: Counter,
     pub(crate) seal_wait_seconds: Histogram,
 }
 
@@ -33,6 +34,7 @@ impl Default for Metrics {
             forwarded_reads: Counter::default(),
             forwarded_writes: Counter::default(),
             missed_writes: Counter::default(),
+            set_aside: Counter::default(),
             seal_wait_seconds: Histogram::new(exponential_buckets(1.0 / 256.0, 2.0, 13)),
         }
     }
@@ -53,6 +55,7 @@ impl Migration {
             ("forwarded_reads", "Reads answered by the legacy hub", &metrics.forwarded_reads),
             ("forwarded_writes", "Writes sent to the legacy hub", &metrics.forwarded_writes),
             ("missed_writes", "Forwarded writes that a switch did not see", &metrics.missed_writes),
+            ("set_aside", "Times that the legacy hub denied a repository", &metrics.set_aside),
         ] {
             registry.register(name, help, counter.clone());
         }

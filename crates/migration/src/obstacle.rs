@@ -33,6 +33,8 @@ pub enum Reason {
     NotFound,
     /// A ref vanished or moved back, and no write through a gateway explains it.
     WentBackwards,
+    /// A file was purged through a gateway, and then pushed to the legacy hub directly.
+    PushedAfterPurge,
 }
 
 /// How much one waiver can cover.
@@ -58,6 +60,7 @@ impl Reason {
         Self::Denied,
         Self::NotFound,
         Self::WentBackwards,
+        Self::PushedAfterPurge,
     ];
 
     /// How commands and reports spell it. Waivers are stored under this, so it never changes.
@@ -98,6 +101,7 @@ impl Reason {
             Self::WentBackwards => {
                 ("went-backwards", AsShown, "the legacy hub's present refs are believed")
             }
+            Self::PushedAfterPurge => ("pushed-after-purge", AsShown, "the file stays purged"),
         }
     }
 }

@@ -1,17 +1,19 @@
 //! Takes one repository to its goal: import until little is left, seal, import the rest, switch.
 //!
 //! Invariant (kept): the refs that a switch makes final were listed after its seal was made, belong
-//! to the incarnation that was sealed, and reach only files that have a root or were purged.
+//! to the incarnation that was sealed, and reach only files that have a root or were purged. They
+//! have also lost nothing that was imported or acknowledged before (`backwards.rs`).
 
 use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
 use tessera_legacy::Credential;
 use tessera_runtime::fault;
 
-use crate::authority::{Seal, is_legacy, is_sealed};
+use crate::authority::{Seal, is_legacy, is_sealed, is_switched};
+use crate::backwards::Listing;
 use crate::import::{Import, Occasion, keep_conventions};
 use crate::progress::Progress;
 use crate::unsupported::unsupported;
-use crate::{Error, Goal, Migration, Result};
+use crate::{Cause, Error, Goal, Migration, Result};
 
 /// A pass that found no more commits than this leaves little for the seal.
 const FEW_COMMITS: usize = 4;
@@ -36,14 +38,28 @@ impl Migration {
         // Another worker's seal gets the same patience from us as from anyone.
         self.settled(name).await?;
         fault::gate("worker-after-settling").await;
-        let Some(seen) = self.reconcile(name).await?.filter(is_legacy) else {
+        let seen = match self.reconcile(name).await {
+            Err(Error::OtherIncarnation(_)) => None,
+            seen => seen?,
+        };
+        if is_switched(&seen) {
             return Ok(Left::Finished);
+        }
+        let Some(seen) = seen.filter(is_legacy) else {
+            // The job stays, so that `wait` does not succeed and the hub is asked again.
+            let denials = self.denials(name, &[Cause::Unexplained]).await?;
+            return if denials.is_empty() {
+                Ok(Left::Finished)
+            } else {
+                Err(Error::Blocked(denials))
+            };
         };
         // With the version of that seal, we could move refs that its maker has already checked.
         if is_sealed(&seen) {
             return Err(Error::Overtaken);
         }
         if self.has_strands(seen.id).await? {
+            self.resume_strands(&seen).await?;
             return Ok(Left::Copying);
         }
         let progress = self.catch_up(&seen).await?;
@@ -60,6 +76,8 @@ impl Migration {
             self.note_progress(&seen, &Progress { parked: true, ..progress }).await?;
             return Ok(Left::Finished);
         }
+        let started = control.started.ok_or(Error::NotStarted)?;
+        self.require_waived(name, self.pushed_after_purge(seen.id, started).await?).await?;
         self.switch(seen).await
     }
 
@@ -96,10 +114,12 @@ impl Migration {
     /// Imports all that the legacy refs reach now, and returns how many commits were new.
     async fn pass(&self, import: Import<'_>, seen: &Repository) -> Result<usize> {
         fault::gate("worker-before-listing").await;
-        let refs = self.legacy_refs(&seen.name).await?;
-        let imported = import.history(&refs).await?;
+        let listing = self.list_refs(seen).await?;
+        let imported = import.history(&listing.refs).await?;
+        self.check_listing(seen, Occasion::CatchUp, &listing, &imported.heads).await?;
         fault::gate("worker-before-refs").await;
-        self.write_refs(seen, imported.heads).await?;
+        self.write_refs(seen, &listing, imported.heads).await?;
+        self.forget_acknowledged(&listing).await?;
         Ok(imported.new_commits)
     }
 
@@ -108,7 +128,7 @@ impl Migration {
     async fn switch(&self, mut seen: Repository) -> Result<Left> {
         for _ in 0..MAX_PASSES {
             let early = match fault::planted("BUG_LIST_BEFORE_SEAL") {
-                true => Some(self.legacy_refs(&seen.name).await?),
+                true => Some(self.list_refs(&seen).await?),
                 false => None,
             };
             fault::gate("worker-sealing").await;
@@ -130,37 +150,41 @@ impl Migration {
         Err(Error::Overtaken)
     }
 
-    async fn switch_under(
-        &self,
-        seal: &Seal,
-        early: Option<Vec<(RefName, CommitId)>>,
-    ) -> Result<Left> {
+    async fn switch_under(&self, seal: &Seal, early: Option<Listing>) -> Result<Left> {
         let sealed = seal.repository();
         fault::gate("worker-after-seal").await;
-        if !fault::planted("BUG_NOTES_IGNORED") {
-            self.await_noted_writes(&sealed.name).await?;
-        }
-        let refs = match early {
-            Some(refs) => refs,
-            None => self.legacy_refs(&sealed.name).await?,
+        let noted_writes = async {
+            match fault::planted("BUG_NOTES_IGNORED") {
+                true => Ok(()),
+                false => self.await_noted_writes(&sealed.name).await,
+            }
         };
+        let (before, ()) =
+            tokio::try_join!(biased; self.incarnation_there(&sealed.name), noted_writes)?;
+        let (listing, described) = match early {
+            Some(listing) => (listing, None),
+            None => (self.list_refs(sealed).await?, before.and_then(|before| before.commit)),
+        };
+        let refs = &listing.refs;
         // An id is never reused. If the name still has it after the listing, it had it throughout.
         let import = Import::new(self, sealed, Occasion::Sealed);
         let (there, other_refs, imported) = tokio::join!(biased;
             self.incarnation_there(&sealed.name),
             self.legacy.other_refs(&sealed.name),
-            import.history(&refs),
+            import.history(refs),
         );
         let there = there?.filter(|there| sealed.authority.legacy_id() == Some(&there.id));
         let there = there.ok_or(Error::Overtaken)?;
-        self.require_waived(&sealed.name, unsupported(&there, &refs, &other_refs?)).await?;
+        self.require_waived(&sealed.name, unsupported(&there, refs, &other_refs?)).await?;
         let heads = imported?.heads;
+        self.check_listing(sealed, Occasion::Sealed, &listing, &heads).await?;
+        self.check_described_head(sealed, described).await?;
         // A commit is stored only once each of its files has a root, a tombstone or a strand.
         if self.has_strands(sealed.id).await? {
             return Ok(Left::Copying);
         }
         keep_conventions(self, sealed, &there, &heads).await?;
-        self.write_refs(sealed, heads).await?;
+        self.write_refs(sealed, &listing, heads).await?;
         fault::gate("worker-before-switch").await;
         self.take_authority(seal, there.private || there.gated).await?;
         Ok(Left::Finished)

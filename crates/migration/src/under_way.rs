@@ -12,12 +12,12 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Repository, RepositoryName};
-use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction, Version};
 use tessera_runtime::{Timestamp, random};
 use tokio::time::{Instant, sleep};
 
 use crate::authority::is_sealed;
+use crate::write_log::LogEntry;
 use crate::{Migration, Result};
 
 /// After this, a note is taken to be of a gateway that has died.
@@ -39,21 +39,33 @@ pub(crate) struct Note(Key<UnderWay>, Version);
 
 impl Migration {
     /// `None` if the record is sealed or no longer as `seen`, so that a worker might miss the note.
-    pub(crate) async fn note_write(&self, seen: &Repository) -> Result<Option<Note>> {
+    pub(crate) async fn note_write(
+        &self,
+        seen: &Repository,
+        entry: &LogEntry,
+    ) -> Result<Option<Note>> {
         if is_sealed(seen) {
             return Ok(None);
         }
-        let key = self.notes_of(&seen.name).with(random::<u64>().to_be_bytes());
+        let key = self.by_name(&seen.name).with(random::<u64>().to_be_bytes());
         let mut transaction = Transaction::new(key.partition());
         transaction.require(&self.catalog.name_key(&seen.name), Some(seen.version));
         transaction.put(&key, &UnderWay { until: Timestamp::now() + LIFETIME });
+        entry.before_sending(&mut transaction);
         Ok(self.metadata.commit(transaction).await?.version().map(|version| Note(key, version)))
     }
 
-    /// Whether the note is known to have stood until now. One that is left behind expires.
-    pub(crate) async fn drop_note(&self, note: Option<Note>) -> bool {
-        let Some(Note(key, version)) = note else { return false };
-        let mut transaction = Transaction::new(key.partition());
+    /// Deletes a note. One that is left behind expires.
+    pub(crate) async fn drop_note(&self, note: Option<Note>) {
+        if let Some(note) = note {
+            self.commit_under_note(Transaction::new(note.0.partition()), note).await;
+        }
+    }
+
+    /// Commits `transaction` and deletes the note, if the note has stood until now. Returns whether
+    /// that is known to have happened.
+    pub(crate) async fn commit_under_note(&self, mut transaction: Transaction, note: Note) -> bool {
+        let Note(key, version) = note;
         transaction.require(&key, Some(version));
         transaction.delete(&key);
         self.metadata.commit(transaction).await.is_ok_and(|outcome| outcome.is_committed())
@@ -62,7 +74,8 @@ impl Migration {
     /// Waits for the writes that have been noted until now.
     pub(crate) async fn await_noted_writes(&self, name: &RepositoryName) -> Result<()> {
         let began = Instant::now();
-        let notes: Vec<_> = self.metadata.scan_all(self.notes_of(name)).try_collect().await?;
+        let notes: Vec<_> =
+            self.metadata.scan_all(self.by_name::<UnderWay>(name)).try_collect().await?;
         for (key, note) in notes {
             while self.metadata.get(&key).await?.is_some() {
                 if Timestamp::now() < note.value.until && began.elapsed() < LIFETIME {
@@ -73,10 +86,5 @@ impl Migration {
             }
         }
         Ok(())
-    }
-
-    /// Notes go by name, as the writes themselves do. The hash keeps one name from beginning another.
-    fn notes_of(&self, name: &RepositoryName) -> Key<UnderWay> {
-        Key::new(self.partition_of(name)).with(Sha256::of(name.to_string().as_bytes()).as_bytes())
     }
 }

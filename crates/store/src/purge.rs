@@ -39,6 +39,11 @@ impl Purged {
     pub fn key(repository: RepositoryId, sha256: &Sha256) -> Key<Self> {
         repository.key().with(sha256.as_bytes())
     }
+
+    /// The file whose tombstone has this key.
+    pub fn file_in(key: &Key<Self>) -> Sha256 {
+        Sha256::from_bytes(*key.suffix().last_chunk().expect("the key ends with a hash"))
+    }
 }
 
 /// Roots as someone saw them, and the means to insist that they are still there.

@@ -30,7 +30,9 @@ pub enum Origin {
     /// A user, who may bring a purged file back.
     #[default]
     User,
-    /// Migration, which must not.
+    /// A user whose commit has not been made yet, and may be refused. It must not.
+    Draft,
+    /// Migration, which must not either.
     Import,
 }
 
@@ -203,12 +205,12 @@ impl Store {
             if deleted.is_some() {
                 return Err(Error::Retired);
             }
-            if purged.is_some() && origin == Origin::Import {
+            if purged.is_some() && origin != Origin::User {
                 return Err(Error::Purged { sha256: *sha256 });
             }
             let mut root = secured.root.clone();
             if let Some(Versioned { value: earlier, .. }) = &earlier {
-                if origin == Origin::User && earlier.manifest != root.manifest {
+                if origin != Origin::Import && earlier.manifest != root.manifest {
                     self.inspect_file(earlier).await?;
                 }
                 if self.heal(earlier, &secured.root).await? {
@@ -255,7 +257,7 @@ impl Store {
                     }
                     return match (now.filter(|_| deleted.is_none()), origin) {
                         (Some(now), _) if root.inline || !now.value.inline => Ok(now.value),
-                        (None, Origin::User) => Ok(root),
+                        (None, Origin::User | Origin::Draft) => Ok(root),
                         _ => Err(error),
                     };
                 }

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::Access;
 use tessera_chunking::Sha256;
 use tessera_migration::{
-    Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Selection, Status, Verification,
+    Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Selection, SetAside, Status,
+    Verification,
 };
 use tessera_runtime::ErrorKind;
 
@@ -74,6 +75,16 @@ pub struct Waiver {
     /// Whether an earlier waiver is taken back instead.
     #[serde(default)]
     pub withdraw: bool,
+}
+
+/// A repository that is set aside, and that the operator gives up.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Dropped {
+    /// Its name.
+    pub repository: String,
+    /// Its `_id` on the legacy hub, since several of one name may be set aside.
+    pub legacy_id: String,
 }
 
 /// Which part of the status is wanted.
@@ -147,6 +158,8 @@ pub(super) fn routes() -> Router<Admin> {
         .route("/api/migration/resume", post(|admin| set_paused(admin, false)))
         .route("/api/migration/rate", post(set_rate))
         .route("/api/migration/waivers", post(waive))
+        .route("/api/migration/set-aside", get(set_aside))
+        .route("/api/migration/drop", post(drop_set_aside))
         .route("/api/migration/verifications", post(begin_verification))
         .route("/api/migration/verifications/{round}", get(verification))
         .route("/api/migration/tokens", post(import_tokens))
@@ -199,6 +212,14 @@ async fn waive(State(admin): State<Admin>, Json(waiver): Json<Waiver>) -> Result
         false => migration.waive(&repository, reason).await?,
     }
     Ok(Json(()))
+}
+
+async fn set_aside(State(admin): State<Admin>) -> Result<Json<Vec<SetAside>>> {
+    Ok(Json(admin.migrating()?.set_aside().await?))
+}
+
+async fn drop_set_aside(State(admin): State<Admin>, Json(it): Json<Dropped>) -> Result<Json<()>> {
+    Ok(Json(admin.migrating()?.drop_set_aside(&it.repository.parse()?, &it.legacy_id).await?))
 }
 
 async fn begin_verification(

@@ -25,6 +25,8 @@ use tessera_migration::Migration;
 use tessera_runtime::ErrorKind;
 use tessera_store::FileId;
 
+pub(crate) use writes::credential_of;
+
 use crate::access::hidden;
 use crate::{Error, Hub, Result, hold};
 

@@ -14,7 +14,7 @@ use futures::channel::mpsc;
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use tessera_catalog::Repository;
 use tessera_chunking::Sha256;
-use tessera_legacy as legacy;
+use tessera_legacy::{self as legacy, Body};
 use tessera_runtime::fault;
 use tessera_store::{Claim, RepositoryId, Root, WriteOptions};
 
@@ -24,6 +24,32 @@ use crate::{Error, Hub, Object, Result, hold};
 /// How far the store may run ahead of the legacy hub, in pieces of a body.
 const QUEUED_PIECES: usize = 16;
 const COPIES_AT_ONCE: usize = 8;
+
+impl Forwarding {
+    /// Uploads a file to the legacy hub, but only into this incarnation.
+    ///
+    /// The hub is asked for an upload URL by name, and reads the body only after that. So the last
+    /// piece is held back until the name is seen to stand for this incarnation still. An id is never
+    /// reused, so the name also stood for it when the URL was made.
+    async fn upload(&self, to: &Repository, object: Object, body: Body) -> legacy::Result<()> {
+        let (migration, incarnation, mut left) = (self.migration.clone(), to.clone(), object.size);
+        let body = body.and_then(move |piece| {
+            left = left.saturating_sub(piece.len() as u64);
+            let check = (left == 0).then(|| (migration.clone(), incarnation.clone()));
+            async move {
+                let Some((migration, to)) = check else { return Ok(piece) };
+                let reason = match migration.has_its_name(&to).await {
+                    Ok(true) => return Ok(piece),
+                    Ok(false) => format!("{} has been deleted", to.name),
+                    Err(error) => error.to_string(),
+                };
+                Err(legacy::Error::NotSent { reason })
+            }
+        });
+        fault::gate("upload-before-legacy").await;
+        self.migration.legacy().upload(&to.name, object, body.boxed()).await
+    }
+}
 
 impl Hub {
     /// Streams a body to the store and to the legacy hub at once, since git-lfs allows only 30 s
@@ -40,11 +66,7 @@ impl Hub {
     {
         let (sender, receiver) = mpsc::channel(QUEUED_PIECES);
         let Object { sha256, size } = object;
-        let there = forwarding.migration.legacy().upload(
-            &repository.name,
-            object,
-            receiver.map(Ok).boxed(),
-        );
+        let there = forwarding.upload(repository, object, receiver.map(Ok).boxed());
         let here = async {
             let mut tee = Tee { sender, held: None };
             let body = pin!(body);
@@ -126,7 +148,7 @@ impl Hub {
             .store
             .read(&root, 0..root.size)
             .map_err(|error| legacy::Error::NotSent { reason: error.to_string() });
-        Ok(forwarding.migration.legacy().upload(&repository.name, object, body.boxed()).await?)
+        Ok(forwarding.upload(repository, object, body.boxed()).await?)
     }
 
     /// For each object, whether the legacy hub has it too, or need not.

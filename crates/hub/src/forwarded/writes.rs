@@ -15,20 +15,19 @@ use crate::{Draft, Error, Hub, Result, hold};
 const MAX_INLINE_BYTES: u64 = 256 << 20;
 
 impl Forwarding {
-    /// The caller must have been admitted already. One who has a legacy token stays the author.
-    async fn write(
-        &self,
-        caller: &Caller,
-        name: &RepositoryName,
-        write: &Write,
-    ) -> Result<Forwarded> {
-        let is_adopted = caller.token().is_some_and(|token| token.adoption.is_some());
-        let credential = match caller.secret().filter(|_| is_adopted) {
-            Some(secret) => Credential::User(secret.to_owned()),
-            None => Credential::Operator,
-        };
-        let outcome = self.migration.write(&credential, name, write).await;
-        outcome.map_err(|error| conceal(caller, name, error.into()))
+    /// The caller must have been admitted to `to` already.
+    async fn write(&self, caller: &Caller, to: &Repository, write: &Write) -> Result<Forwarded> {
+        let outcome = self.migration.write(&credential_of(caller), to, write).await;
+        outcome.map_err(|error| conceal(caller, &to.name, error.into()))
+    }
+}
+
+/// A caller who has a legacy token acts with it, and so stays the author.
+pub(crate) fn credential_of(caller: &Caller) -> Credential {
+    let is_adopted = caller.token().is_some_and(|token| token.adoption.is_some());
+    match caller.secret().filter(|_| is_adopted) {
+        Some(secret) => Credential::User(secret.to_owned()),
+        None => Credential::Operator,
     }
 }
 
@@ -42,8 +41,10 @@ impl Hub {
     ) -> Result<Option<Repository>> {
         let Some(forwarding) = &self.forwarding else { return Ok(None) };
         // At most twice: a creation is sent back only once the name is ours to give.
-        while hold(|| forwarding.migration.prepare_to_create(name)).await? {
-            match forwarding.write(caller, name, &Write::Create { private }).await {
+        let creator = credential_of(caller);
+        while let Some(to) = hold(|| forwarding.migration.prepare_to_create(&creator, name)).await?
+        {
+            match forwarding.write(caller, &to, &Write::Create { private }).await {
                 Ok(Forwarded::Done(_)) => return hold(|| self.catalog.lookup(name)).await,
                 Ok(_) => {}
                 Err(error) if error.kind() == ErrorKind::Conflict => {
@@ -66,7 +67,7 @@ impl Hub {
         let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
             return Ok(Some(repository));
         };
-        match forwarding.write(caller, name, &write).await? {
+        match forwarding.write(caller, &repository, &write).await? {
             Forwarded::Done(_) => Ok(None),
             Forwarded::Ours | Forwarded::Missed(_) => {
                 self.open(caller, name, Access::Write).await.map(Some)
@@ -82,17 +83,20 @@ impl Hub {
         let (caller, name, id) =
             (draft.caller.clone(), draft.repository.name.clone(), draft.repository.id);
         let write = Write::Commit(self.spell_commit(&mut draft).await?);
-        let mut outcome = forwarding.write(&caller, &name, &write).await;
+        let mut outcome = forwarding.write(&caller, &draft.repository, &write).await;
         if matches!(&outcome, Err(Error::Legacy(refusal)) if refusal.status() == Some(400)) {
             // A gateway may have died between the two stores, unknown to a client that had seen the root.
             let large: Vec<_> =
                 puts(&draft).filter(|(_, file)| file.lfs).map(|(_, file)| file.sha256).collect();
             if self.mirror(id, &large).await? {
-                outcome = forwarding.write(&caller, &name, &write).await;
+                outcome = forwarding.write(&caller, &draft.repository, &write).await;
             }
         }
         let missed = match outcome? {
-            Forwarded::Done(commit) => return Ok(commit.expect("a commit that landed has an id")),
+            Forwarded::Done(commit) => {
+                self.bring_back_purged(&draft).await?;
+                return Ok(commit.expect("a commit that landed has an id"));
+            }
             Forwarded::Missed(commit) => Some(commit),
             Forwarded::Ours => None,
         };
@@ -128,9 +132,8 @@ impl Hub {
         {
             return Err(not_uploaded(path));
         }
-        if purged.contains(&true) {
-            // To commit a purged file inline is to upload it again, which lifts its tombstone.
-            self.store_inline(draft).await?;
+        for (sha256, _) in hashes.iter().zip(purged).filter(|(_, purged)| *purged) {
+            draft.purged.extend(draft.unstored.get(sha256).map(|bytes| (*sha256, bytes.clone())));
         }
 
         let mut changes = Vec::new();
@@ -162,7 +165,7 @@ impl Hub {
     }
 
     async fn inline_content(&self, draft: &Draft, path: &str, file: &File) -> Result<Bytes> {
-        if let Some(content) = draft.unstored.get(&file.sha256) {
+        if let Some(content) = draft.unstored.get(&file.sha256).or(draft.purged.get(&file.sha256)) {
             return Ok(content.clone());
         }
         let root = self

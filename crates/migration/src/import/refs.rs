@@ -12,23 +12,32 @@ use tessera_metadata::{MAX_OPERATIONS, Transaction};
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 
+use crate::backwards::Listing;
 use crate::{Error, Migration, Result};
 
 impl Migration {
-    /// Makes these the repository's only refs. `seen` must have been read before they were listed.
+    /// Makes these the repository's only refs. `seen` must have been read before they were listed,
+    /// and the listing must have been [checked](Self::check_listing).
     pub(crate) async fn write_refs(
         &self,
         seen: &Repository,
+        listing: &Listing,
         heads: Vec<(RefName, Head)>,
     ) -> Result<()> {
         assert!(!seen.authority.is_switched(), "a switched repository's refs are its users'");
-        let mut old = self.imported_refs(seen.id).await?;
-        let moved = heads.into_iter().filter(|(name, head)| old.remove(name) != Some(*head));
-        let mut changes: Vec<_> = moved.map(|(name, head)| (name, Some(head))).collect();
-        changes.extend(old.into_keys().map(|name| (name, None)));
+        let (mut old, deletions_ended) = (listing.imported.clone(), listing.deletions_ended());
+        let mut changes = Vec::new();
+        for (name, head) in heads {
+            let ended = deletions_ended.get(&name).copied().unwrap_or(0);
+            let (old, new) = (old.remove(&name), ImportedRef(name.clone(), head, ended));
+            if old.as_ref().is_none_or(|old| (old.value.1, old.value.2) != (head, ended)) {
+                changes.push((name, old.map(|old| old.version), Some(new)));
+            }
+        }
+        changes.extend(old.into_iter().map(|(name, old)| (name, Some(old.version), None)));
 
-        let mut version = seen.version;
-        if fault::planted("BUG_REFS_UNFENCED") {
+        let (mut version, is_unfenced) = (seen.version, fault::planted("BUG_REFS_UNFENCED"));
+        if is_unfenced {
             let now = self.catalog.lookup(&seen.name).await?;
             version =
                 now.filter(|now| !now.authority.is_switched()).map_or(version, |now| now.version);
@@ -36,12 +45,16 @@ impl Migration {
         for batch in changes.chunks(MAX_OPERATIONS / 2) {
             let mut transaction = Transaction::new(seen.id.partition());
             transaction.require(&self.catalog.name_key(&seen.name), Some(version));
-            for (name, head) in batch {
-                name.put(&mut transaction, seen.id, *head);
-                match head {
-                    Some(head) => transaction
-                        .put(&ImportedRef::key(seen.id, name), &ImportedRef(name.clone(), *head)),
-                    None => transaction.delete(&ImportedRef::key(seen.id, name)),
+            for (name, checked_against, new) in batch {
+                let key = ImportedRef::key(seen.id, name);
+                // Another worker may have imported a newer head, which this was not compared with.
+                if !is_unfenced {
+                    transaction.require(&key, *checked_against);
+                }
+                name.put(&mut transaction, seen.id, new.as_ref().map(|new| new.1));
+                match new {
+                    Some(new) => transaction.put(&key, new),
+                    None => transaction.delete(&key),
                 }
             }
             if !self.metadata.commit(transaction).await?.is_committed() {

@@ -19,7 +19,7 @@ pub use verify::{Finding, Verification};
 
 impl crate::Migration {
     /// Few large partitions would fill memory, and thousands of small ones take long one by one.
-    fn partitions_at_once(&self) -> usize {
+    pub(crate) fn partitions_at_once(&self) -> usize {
         (self.metadata.partitions().len() / 32).clamp(8, 128)
     }
 }

@@ -7,7 +7,7 @@ use tessera_legacy::{Cursor, Listed, Repository};
 use tessera_runtime::fault;
 
 use super::{Job, Lease, Next, QUEUED_AT_ONCE, Task};
-use crate::{Migration, Result, Selection};
+use crate::{Error, MAX_ATTEMPTS, Migration, Result, Selection};
 
 /// What a listing is for. Each asking has a number, so that an old one cannot pass for a new one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,18 +86,33 @@ impl Migration {
         }
     }
 
-    /// The listing may be out of date, so it only ever makes a name's first record, which its job
-    /// checks before anything else.
+    /// The listing may be out of date, so it never takes a name from an incarnation. It does give
+    /// a free name to the one that it shows, whose job then asks the hub before anything else.
     async fn enrol_to_migrate(&self, theirs: Repository) -> Result<()> {
         let name = &theirs.name;
-        match self.catalog.lookup(name).await? {
-            None => drop(self.replace(name, None, self.record_for(&theirs)).await?),
-            Some(ours) if ours.authority.is_switched() => {}
-            Some(ours) if ours.deleted => drop(self.reconcile(name).await?),
-            Some(_) if self.recent_control().await?.goals.of(name).is_some() => {
-                self.submit(Task::Repository(name.clone())).await?
+        for _ in 0..MAX_ATTEMPTS {
+            let ours = match self.catalog.lookup(name).await? {
+                Some(ours) if ours.authority.is_switched() => return Ok(()),
+                Some(ours) if !ours.deleted => ours,
+                vacant => match self.adopt(vacant.as_ref(), &theirs, true).await {
+                    Ok(None) => continue,
+                    Ok(Some(_)) => return Ok(()),
+                    // The job reports this, so that it does not hold up the listing.
+                    Err(Error::OtherIncarnation(_)) => break,
+                    Err(error) => return Err(error),
+                },
+            };
+            if ours.seen_since_start {
+                break;
             }
-            Some(_) => {}
+            if ours.authority.legacy_id() != Some(&theirs.id) {
+                self.reconcile(name).await?;
+            } else {
+                self.refresh(&ours, &theirs, true).await?;
+            }
+        }
+        if self.recent_control().await?.goals.of(name).is_some() {
+            self.submit(Task::Repository(name.clone())).await?;
         }
         Ok(())
     }

@@ -4,9 +4,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tessera_catalog::RepositoryName;
+use tessera_catalog::{Repository, RepositoryName};
 use tessera_metadata::Transaction;
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Retired};
 use tokio::time::Instant;
 
 use super::{Haste, Job, Lease, Next, Task};
@@ -33,12 +33,16 @@ impl Migration {
             match self.copy_for_a_while(lease, name, repository, strand.value).await {
                 Ok(Next::Done) => {}
                 Err(error) if error.is_overtaken() => {
-                    // If the legacy repository has gone, this retires ours, and so ends the strand.
+                    // If the legacy repository has gone, this sets ours aside, and so ends the job.
                     self.reconcile(name).await?;
                     return Err(error);
                 }
                 unfinished => return unfinished,
             }
+        }
+        // A repository that is set aside needs its strands again if it returns.
+        if !is_alive && self.metadata.get(&repository.key::<Retired>()).await?.is_none() {
+            return Ok(Next::Done);
         }
         let mut transaction = Transaction::new(key.partition());
         transaction.delete(&key);
@@ -103,6 +107,27 @@ impl Migration {
             .await?;
         }
         if bad.is_empty() { Ok(Next::Done) } else { Err(Error::BadFiles(bad)) }
+    }
+
+    /// Gives a job to each strand that has none, which happens while its repository is set aside.
+    pub(crate) async fn resume_strands(&self, repository: &Repository) -> Result<()> {
+        let mut strands = self.metadata.scan_all(repository.id.key::<Strand>());
+        while let Some((_, found)) = strands.try_next().await? {
+            let (name, strand) = (repository.name.clone(), found.value.id());
+            let key = self.jobs_of(&name).with(strand);
+            if self.metadata.get(&key).await?.is_none() {
+                let mut transaction = Transaction::new(key.partition());
+                transaction.require(&key, None);
+                let (repository, bytes_left) = (repository.id, found.value.bytes());
+                self.enqueue(
+                    &mut transaction,
+                    Task::Strand { name, repository, strand, bytes_left },
+                );
+                let _has_a_job_either_way = self.metadata.commit(transaction).await?;
+                self.announce([key.partition()].into()).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Brings forward those of a repository's jobs that were put off, for having failed or to wait

@@ -105,7 +105,7 @@ impl OpenBlock {
         } else {
             // An import may wait for a rival, and so must keep nothing that the rival could need.
             // There are few of them, and their queues are short.
-            if origin == Origin::User {
+            if origin != Origin::Import {
                 self.room._passing = Some(memory.wait_for_passing(COPIES * piece.len()).await);
             }
             self.room.is_wanted_back = true;

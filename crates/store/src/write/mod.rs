@@ -128,12 +128,12 @@ impl Store {
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<(Sha256, Root)> {
         // An import needs none: the legacy hub keeps its copy until `verify` has read ours back.
-        let inspects = self.0.settings.inspect_reused && options.origin == Origin::User;
+        let inspects = self.0.settings.inspect_reused && options.origin != Origin::Import;
         let stored = Stored::default();
         let mut writer = Writer {
             store: self,
             inspector: inspects.then(Inspector::default),
-            convoy: (options.origin == Origin::User).then(|| Convoy::new(&self.0.leads, &stored)),
+            convoy: (options.origin != Origin::Import).then(|| Convoy::new(&self.0.leads, &stored)),
             known: Known::default(),
             finder: Finder::new(self, pins, claim.size, &options.like, rivals),
             packer: Packer::new(self, pins, &stored),

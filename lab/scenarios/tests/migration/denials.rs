@@ -1,24 +1,237 @@
 //! A legacy hub that falsely denies a repository, or shows another in its place.
 
 use anyhow::{Result, ensure};
-use lab_cluster::Lie;
+use lab_cluster::{ADMIN_TOKEN, LEGACY_TOKEN, Lie};
+use lab_driver::{Client, Content, Protocol, Repository};
+use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{eventually, overtake};
+use reqwest::Method;
+use serde_json::Value;
 
-use crate::world::{Setup, WEIGHTS, World, ensure_file, weights};
+use crate::world::{BOB, NOTE, Setup, WEIGHTS, World, ensure_file, texts, weights};
 
 const ID: &str = "ada/model";
+const SECRET: &str = "secret.bin";
+
+/// A repository with an upload that came through the gateway, and a file that was purged there.
+async fn used_model(world: &World) -> Result<Repository> {
+    let model = world.old_model(ID).await?;
+    model.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+    let secret = model.push(Protocol::WholeFile, "main", SECRET, weights(2)).await?;
+    model.purge(&secret.pointer.sha256).await?;
+    Ok(model)
+}
+
+async fn ensure_as_it_was(model: &Repository) -> Result<()> {
+    ensure!(model.resolve("main", SECRET).await.is_err(), "a purged file came back");
+    ensure_file(model, "main", WEIGHTS, &weights(1)).await
+}
+
+/// Collects at once, and returns how many bytes of objects are left.
+async fn collect(world: &World) -> Result<u64> {
+    world.gateway.operator.run(&["gc", "run", "--grace=0s"]).await?;
+    Ok(world.gateway.objects()?.iter().map(|(_, bytes)| bytes).sum())
+}
+
+async fn set_aside(world: &World) -> Result<Vec<Value>> {
+    Ok(serde_json::from_value(world.migrate(&["set-aside"]).await?)?)
+}
 
 #[tokio::test]
-async fn a_repository_that_the_hub_denied_for_a_while_is_migrated() -> Result<()> {
-    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+async fn a_denied_repository_keeps_its_files_and_its_purges_and_returns() -> Result<()> {
+    for lie in [Lie::no_repository(ID).once(), Lie::no_repository(ID), Lie::other_incarnation(ID)] {
+        let (mut world, liar) = World::with_liar(Setup::default()).await?;
+        let model = used_model(&world).await?;
+        let stored = collect(&world).await?;
+
+        let lying = liar.tell(lie);
+        let _may_fail = model.refs().await;
+        ensure!(lying.times() > 0);
+        ensure!(model.resolve("main", SECRET).await.is_err(), "a purged file came back");
+        ensure!(collect(&world).await? == stored, "our copy was collected");
+        lying.end();
+
+        model.refs().await?;
+        ensure_as_it_was(&model).await?;
+        world.switch_all().await?;
+        world.legacy.process.kill();
+        ensure_as_it_was(&model).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_made_while_the_hub_shows_a_false_id_still_holds_afterwards() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
     let model = world.old_model(ID).await?;
-    let denial = liar.tell(Lie::no_repository(ID));
-    ensure!(model.info("main").await.is_err() && denial.times() > 0);
-    denial.end();
-    let no_refs = liar.tell(Lie::no_refs(ID));
-    ensure!(model.refs().await?["branches"][0].is_null());
-    no_refs.end();
-    model.push(lab_driver::Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+    let secret = model.push(Protocol::WholeFile, "main", SECRET, weights(2)).await?;
+    let lying = liar.tell(Lie::other_incarnation(ID));
+    model.purge(&secret.pointer.sha256).await?;
+    model.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+    lying.end();
+    world.switch_all().await?;
+    ensure_as_it_was(&model).await
+}
+
+#[tokio::test]
+async fn a_denial_after_the_start_blocks_the_migration_until_the_hub_is_right() -> Result<()> {
+    for lie in [Lie::no_repository(ID), Lie::other_incarnation(ID)] {
+        let (mut world, liar) = World::with_liar(Setup::default()).await?;
+        let model = used_model(&world).await?;
+        world.migrate(&["start", "--no-switch"]).await?;
+        world.wait().await?;
+        let stored = collect(&world).await?;
+
+        let lying = liar.tell(lie);
+        world.migrate(&["start", "--repository", ID]).await?;
+        world.blocked_by("denied").await?;
+        ensure!(collect(&world).await? == stored, "our copy was collected");
+        ensure!(texts(&set_aside(&world).await?.into(), "cause") == ["unexplained"]);
+        ensure!(model.create(false).await.is_err_and(|error| error.status() == Some(409)));
+        lying.end();
+
+        world.wait().await?;
+        ensure!(set_aside(&world).await?.is_empty() && world.stage(ID).await? == "switched");
+        world.turn_off().await?;
+        ensure_as_it_was(&model).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hub_that_restarts_on_an_empty_directory_destroys_nothing() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = used_model(&world).await?;
+    let stored = collect(&world).await?;
+    let (data, unmounted) = (world.legacy.data(), world.legacy.data().with_extension("unmounted"));
+    world.legacy.process.kill();
+    std::fs::rename(&data, &unmounted)?;
+    world.legacy.process.restart().await?;
+    ensure!(model.refs().await.is_err() && collect(&world).await? == stored, "it was collected");
+
+    world.legacy.process.kill();
+    std::fs::remove_dir_all(&data)?;
+    std::fs::rename(&unmounted, &data)?;
+    world.legacy.process.restart().await?;
     world.switch_all().await?;
     world.turn_off().await?;
-    ensure_file(&model, "main", WEIGHTS, &weights(1)).await
+    ensure_as_it_was(&model).await
+}
+
+#[tokio::test]
+async fn a_repository_that_is_denied_while_it_is_copied_is_copied_to_the_end() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    let large = noise(1, 17 * MIB);
+    world.direct(ID).push(Protocol::WholeFile, "main", WEIGHTS, large.clone()).await?;
+    let copying = world.worker.gates.close("worker-before-copy")?;
+    world.migrate(&["start"]).await?;
+    copying.reached().await?;
+    let lying = liar.tell(Lie::no_repository(ID));
+    copying.open();
+    eventually("it is set aside", async || Ok(!set_aside(&world).await?.is_empty())).await?;
+    world.migrate(&["start", "--repository", ID]).await?;
+    world.blocked_by("denied").await?;
+    lying.end();
+
+    world.wait().await?;
+    world.legacy.process.kill();
+    ensure_file(&model, "main", WEIGHTS, &large).await
+}
+
+#[tokio::test]
+async fn only_the_operator_gives_up_a_repository_that_was_deleted_directly() -> Result<()> {
+    let world = World::start().await?;
+    let model = used_model(&world).await?;
+    let id = model.info("main").await?["_id"].as_str().unwrap_or_default().to_owned();
+    ensure!(world.migrate(&["drop", ID, &id]).await.is_err(), "a live repository was dropped");
+    world.direct(ID).delete().await?;
+    ensure!(model.refs().await.is_err() && collect(&world).await? > 0, "it was collected");
+    ensure!(texts(&set_aside(&world).await?.into(), "legacy_id") == [&*id]);
+    world.switch_all().await?;
+
+    ensure!(world.migrate(&["drop", ID, "another"]).await.is_err());
+    world.migrate(&["drop", ID, &id]).await?;
+    ensure!(set_aside(&world).await?.is_empty() && collect(&world).await? < MIB as u64);
+    Ok(model.create(false).await?)
+}
+
+#[tokio::test]
+async fn a_deletion_through_a_gateway_frees_the_copy_and_no_stale_answer_undoes_it() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = used_model(&world).await?;
+    // The hub confirms the deletion and goes on showing the repository, as a stale replica would.
+    let _stale = liar.tell(Lie::refuse(|method, _| method == Method::DELETE, 200, ""));
+    model.delete().await?;
+    world.switch_all().await?;
+    ensure!(model.refs().await.is_err(), "a deleted repository came back");
+    ensure!(collect(&world).await? < MIB as u64 && set_aside(&world).await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_deletion_that_the_hub_refuses_gives_up_nothing() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = used_model(&world).await?;
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let deny = async {
+        let deletion = Lie::refuse(|method, _| method == Method::DELETE, 404, "RepoNotFound");
+        Ok([liar.tell(deletion), liar.tell(Lie::no_repository(ID))])
+    };
+    let (deletion, lies) = overtake(on_its_way, model.delete(), deny).await?;
+    ensure!(deletion.is_err() && collect(&world).await? > MIB as u64, "it was collected");
+    drop(lies);
+    ensure_as_it_was(&model).await
+}
+
+#[tokio::test]
+async fn no_repository_is_born_over_one_that_the_hub_falsely_denies() -> Result<()> {
+    let lies = [
+        (Lie::no_repository(ID), false),
+        (Lie::no_repository(ID), true),
+        (Lie::demoted(LEGACY_TOKEN, BOB), false),
+    ];
+    for (lie, as_operator) in lies {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        let (model, direct) = (world.model(ID), world.direct(ID));
+        direct.create(true).await?;
+        direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+        let listed = world.worker.gates.close("worker-before-enrolling")?;
+        world.migrate(&["start"]).await?;
+        listed.reached().await?;
+
+        let lying = liar.tell(lie);
+        let operator = Client::new(&world.gateway.url).token(ADMIN_TOKEN).model(ID);
+        let created = if as_operator { &operator } else { &model }.create(false).await;
+        ensure!(created.is_err_and(|error| error.status() == Some(409)), "it was shadowed");
+        lying.end();
+        listed.open();
+        world.wait().await?;
+        ensure_file(&model, "main", WEIGHTS, &weights(0)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_private_upload_never_lands_in_the_next_repository_of_that_name() -> Result<()> {
+    for protocol in Protocol::BOTH {
+        let world = World::start().await?;
+        let (model, direct) = (world.model(ID), world.direct(ID));
+        direct.create(true).await?;
+        let content = Content::from(weights(0));
+        let pointer = content.pointer().await;
+        let held = world.gateway.gates.close("upload-before-legacy")?;
+        let remake = async {
+            direct.delete().await?;
+            Ok(direct.create(false).await?)
+        };
+        let _either_way =
+            overtake(held, model.upload(protocol, "main", &pointer, &content), remake).await?;
+        ensure!(direct.large_files().await?.is_empty(), "it landed on the legacy hub");
+        world.switch_all().await?;
+        ensure!(
+            model.large_files().await?.is_empty() && model.resolve("main", NOTE).await.is_err()
+        );
+    }
+    Ok(())
 }

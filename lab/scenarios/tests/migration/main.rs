@@ -1,10 +1,12 @@
 //! Live migration, on real processes. Gates hold them between the steps of the protocol.
 
+mod backwards;
 mod damage;
 mod denials;
 mod moments;
 mod oddities;
 mod operating;
+mod purges;
 mod remade;
 mod survival;
 mod switch;

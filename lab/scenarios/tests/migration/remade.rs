@@ -5,7 +5,7 @@ use lab_driver::{Client, Content, Edit, Protocol, XetSession};
 use lab_scenarios::files::ensure_same;
 
 use crate::world::{
-    BOB, NOTE, WEIGHTS, World, counted, ensure_file, ensure_head, weights, write_note,
+    BOB, NOTE, WEIGHTS, World, counted, ensure_file, ensure_head, texts, weights, write_note,
     write_note_meanwhile,
 };
 
@@ -48,6 +48,10 @@ async fn a_repository_made_again_on_the_legacy_hub_mid_conversion_is_migrated_af
         direct.create(true).await?;
         let commit = write_note(&direct, "reborn").await?;
         held.open();
+        // No gateway deleted the first, so the hub may be wrong, and only the operator can say.
+        world.blocked_by("denied").await?;
+        let first = texts(&world.migrate(&["set-aside"]).await?, "legacy_id").remove(0);
+        world.migrate(&["drop", ID, &first]).await?;
         world.wait().await?;
 
         world.turn_off().await?;
@@ -104,6 +108,7 @@ async fn a_commit_that_went_with_its_branch_is_neither_refused_nor_made_again() 
         let (seen, refs) = seen?;
         ensure!(answer.as_ref().is_ok_and(|commit| *commit == seen), "{answer:?}");
         ensure!(model.refs().await? == refs, "it came back");
+        ensure_file(&model, &seen, NOTE, b"buried").await?;
     }
     Ok(())
 }

@@ -106,6 +106,16 @@ impl World {
         Ok(self.migrate(&["status", id]).await?["stage"].as_str().context("no stage")?.to_owned())
     }
 
+    /// Waits until `migrate status` gives this reason for a repository that cannot switch.
+    pub(crate) async fn blocked_by(&self, reason: &str) -> Result<()> {
+        lab_scenarios::eventually(&format!("a switch is blocked by {reason}"), async || {
+            let status = self.migrate(&["status"]).await?;
+            ensure!(status["phase"] == "running", "nothing was blocked by {reason}");
+            Ok(status["blocked"].to_string().contains(&format!("\"{reason}: ")))
+        })
+        .await
+    }
+
     /// Verifies, turns the legacy hub off, and returns what verification noted.
     pub(crate) async fn turn_off(&mut self) -> Result<Vec<String>> {
         let report = self.migrate(&["verify"]).await?;

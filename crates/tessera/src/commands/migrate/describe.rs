@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tessera_migration::{
-    AccountStatus, Blocked, Phase, Plan, RepositoryStatus, Stage, Status, Verification,
+    AccountStatus, Blocked, Cause, Phase, Plan, RepositoryStatus, SetAside, Stage, Status,
+    Verification,
 };
 
 use crate::output::table;
@@ -53,6 +54,21 @@ pub(super) fn progress(status: &Status) -> String {
         (_, None) => String::new(),
     };
     format!("{} of {all} repositories switched, {copied} copied{pace}", tally.switched)
+}
+
+pub(super) fn set_aside(all: &[SetAside]) -> String {
+    if all.is_empty() {
+        return "No repository is set aside.".to_owned();
+    }
+    let rows = all.iter().map(|SetAside { repository, legacy_id, since, cause }| {
+        let cause = match cause {
+            Cause::UnconfirmedDeletion => "a gateway forwarded its deletion, and got no answer",
+            Cause::BeforeTheStart => "it may have been deleted directly, before the start",
+            Cause::Unexplained => "none is known",
+        };
+        [repository.to_string(), legacy_id.clone(), units::date(*since), cause.to_owned()]
+    });
+    table(["REPOSITORY", "LEGACY ID", "DENIED SINCE", "CAUSE"], rows)
 }
 
 pub(super) fn blocked(blocked: &[Blocked]) -> impl Iterator<Item = String> {

@@ -10,8 +10,10 @@ use std::time::Duration;
 use anyhow::Result;
 use reqwest::Method;
 use serde_json::json;
-use tessera_admin::routes::migration::{PlanRequest, Rate, Selected, Start, StatusQuery, Waiver};
-use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, Status};
+use tessera_admin::routes::migration::{
+    Dropped, PlanRequest, Rate, Selected, Start, StatusQuery, Waiver,
+};
+use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, SetAside, Status};
 
 use crate::operator::Operator;
 use crate::output::Output;
@@ -133,6 +135,21 @@ enum Verb {
         #[arg(long)]
         withdraw: bool,
     },
+    /// List the repositories that the legacy hub had and now denies
+    ///
+    /// Our copy of each is kept whole, and returns by itself if the legacy hub shows it again.
+    #[command(after_help = "Examples:\n  tessera migrate set-aside")]
+    SetAside,
+    /// Give up our copy of a repository that is set aside. This cannot be undone
+    #[command(
+        after_help = "Examples:\n  tessera migrate drop models/lab/llama 65f1c2a4b7e09d3a5c8e1f20"
+    )]
+    Drop {
+        /// models/OWNER/NAME or datasets/OWNER/NAME
+        repository: String,
+        /// Its id on the legacy hub, as `set-aside` shows it
+        legacy_id: String,
+    },
     /// Keep old tokens working that no gateway has seen yet
     ///
     /// Each line is `TOKEN USER [ORG,ORG]`. In place of a token it may have `sha256:` and the
@@ -230,6 +247,15 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             if waiver.repository == "*" && !withdraw {
                 output.note("Workers notice within ten minutes, or at the next `start`.");
             }
+        }
+        Verb::SetAside => {
+            let all: Vec<SetAside> = operator.get("/api/migration/set-aside").await?;
+            output.result(&all, describe::set_aside(&all));
+        }
+        Verb::Drop { repository, legacy_id } => {
+            let dropped = Dropped { repository, legacy_id };
+            operator.post::<()>("/api/migration/drop", &dropped).await?;
+            output.result(&dropped, "Dropped. The next collections will free its space.");
         }
         Verb::ImportTokens { file, read_only } => {
             tokens::import(&operator, &file, read_only, output).await?

@@ -1,0 +1,255 @@
+//! Compares a listing of the legacy hub's refs with what is known of them, so that a stale or empty
+//! reply can neither move a ref back, nor delete one, nor bring a deleted one back.
+//!
+//! After `migrate start` every write passes through a gateway. So a ref keeps every commit that it
+//! has once reached, until a gateway forwards its deletion. We know of such commits from earlier
+//! imports and from acknowledged writes (`write_log.rs`). Each of those records says how many
+//! deletions of the ref had *ended* before the ref was seen to reach the commit. If no more than
+//! that many have ever *begun*, none can have landed since, and the record still holds. A deleted
+//! ref is known to be absent in the same way, by counting creations.
+//!
+//! Invariant (kept): refs are imported only from a listing that agrees with every record that
+//! still holds, unless the operator waives the difference (`models/switch.pml`).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::TryStreamExt;
+use tessera_catalog::{
+    Acknowledged, CommitId, Head, ImportedRef, RefChange, RefName, Repository, RepositoryName,
+};
+use tessera_legacy::Absent;
+use tessera_metadata::{Key, MAX_OPERATIONS, Transaction, Versioned};
+use tessera_store::RepositoryId;
+
+use crate::import::{Import, Occasion};
+use crate::{Error, Migration, Obstacle, Reason, Result};
+
+/// The legacy hub's refs, with what was known of them before they were listed.
+pub(crate) struct Listing {
+    pub(crate) refs: Vec<(RefName, CommitId)>,
+    pub(crate) imported: BTreeMap<RefName, Versioned<ImportedRef>>,
+    acknowledged: Vec<(Key<Acknowledged>, Acknowledged)>,
+    changes: Vec<RefChange>,
+}
+
+/// The creations and the deletions of each ref. The flag is true for creations.
+struct Counts<'a>(BTreeMap<(&'a RefName, bool), u64>);
+
+impl<'a> Counts<'a> {
+    fn of(changes: impl IntoIterator<Item = &'a RefChange>) -> Self {
+        let mut counts = BTreeMap::new();
+        for change in changes {
+            *counts.entry((&change.name, change.creates)).or_default() += 1;
+        }
+        Self(counts)
+    }
+
+    fn creations(&self, name: &'a RefName) -> u64 {
+        self.0.get(&(name, true)).copied().unwrap_or(0)
+    }
+
+    fn deletions(&self, name: &'a RefName) -> u64 {
+        self.0.get(&(name, false)).copied().unwrap_or(0)
+    }
+}
+
+impl Listing {
+    /// How many deletions of each ref had ended before the listing.
+    pub(crate) fn deletions_ended(&self) -> BTreeMap<&RefName, u64> {
+        let ended = Counts::of(self.changes.iter().filter(|it| it.ended && !it.creates));
+        ended.0.into_iter().map(|((name, _), count)| (name, count)).collect()
+    }
+}
+
+impl Migration {
+    /// Reads our records first, so that the listing must show all that they describe.
+    pub(crate) async fn list_refs(&self, seen: &Repository) -> Result<Listing> {
+        let imported = self.metadata.scan_all(seen.id.key::<ImportedRef>());
+        let imported = imported.map_ok(|(_, found)| (found.value.0.clone(), found));
+        let acknowledged = self.metadata.scan_all(seen.id.key::<Acknowledged>());
+        let acknowledged = acknowledged.map_ok(|(key, found)| (key, found.value));
+        let (imported, acknowledged, changes) = tokio::try_join!(biased;
+            imported.err_into().try_collect(),
+            acknowledged.err_into().try_collect(),
+            self.ref_changes(seen.id, None),
+        )?;
+        Ok(Listing { refs: self.legacy_refs(&seen.name).await?, imported, acknowledged, changes })
+    }
+
+    /// Imports the acknowledged commits that no ref reaches, and fails if the listing has gone
+    /// backwards. `heads` are the listing's refs, whose history has been imported.
+    pub(crate) async fn check_listing(
+        &self,
+        seen: &Repository,
+        occasion: Occasion,
+        listing: &Listing,
+        heads: &[(RefName, Head)],
+    ) -> Result<()> {
+        let mut details = Vec::new();
+        for commit in BTreeSet::from_iter(listing.acknowledged.iter().map(|it| it.1.commit)) {
+            if !self.import_by_id(seen, occasion, commit).await? {
+                details.push(format!("the legacy hub has lost commit {commit}"));
+            }
+        }
+        // A deletion that began during the listing may explain it, so only a first difference
+        // makes it worth reading the changes again.
+        if !self.differences(seen.id, listing, heads, &listing.changes).await?.is_empty() {
+            let changes = self.ref_changes(seen.id, None).await?;
+            details.extend(self.differences(seen.id, listing, heads, &changes).await?);
+        }
+        self.refuse_going_backwards(&seen.name, details).await
+    }
+
+    /// Fails unless we have imported the commit that the hub called its head *before* the listing.
+    /// That comes from another route, so it catches a false listing even if we know nothing else.
+    pub(crate) async fn check_described_head(
+        &self,
+        seen: &Repository,
+        described: Option<CommitId>,
+    ) -> Result<()> {
+        let Some(commit) = described else { return Ok(()) };
+        if self.catalog.commit_by_id(seen.id, commit).await?.is_some() {
+            return Ok(());
+        }
+        let detail =
+            format!("the legacy hub calls {commit} its head, but lists no ref that has it");
+        self.refuse_going_backwards(&seen.name, vec![detail]).await
+    }
+
+    /// Deletes the records of commits that a checked listing has shown, once its refs are written.
+    /// The imported refs now stand for them, and a seal has only the newest few left to check.
+    pub(crate) async fn forget_acknowledged(&self, listing: &Listing) -> Result<()> {
+        for batch in listing.acknowledged.chunks(MAX_OPERATIONS) {
+            let mut transaction = Transaction::new(batch[0].0.partition());
+            batch.iter().for_each(|(key, _)| transaction.delete(key));
+            let _unconditional = self.metadata.commit(transaction).await?;
+        }
+        Ok(())
+    }
+
+    /// Imports a commit with its history, unless we have it. False if the legacy hub denies it.
+    pub(crate) async fn import_by_id(
+        &self,
+        seen: &Repository,
+        occasion: Occasion,
+        commit: CommitId,
+    ) -> Result<bool> {
+        if self.catalog.commit_by_id(seen.id, commit).await?.is_some() {
+            return Ok(true);
+        }
+        // The name only labels the result. No ref is written.
+        let tip = [(RefName::Branch(commit.to_string()), commit)];
+        match Import::new(self, seen, occasion).history(&tip).await {
+            Err(Error::Legacy(error)) if error.absent() == Some(Absent::Revision) => Ok(false),
+            imported => imported.map(|_| true),
+        }
+    }
+
+    /// Each way in which `heads` contradict a record that still holds, given all these `changes`.
+    async fn differences(
+        &self,
+        repository: RepositoryId,
+        listing: &Listing,
+        heads: &[(RefName, Head)],
+        changes: &[RefChange],
+    ) -> Result<Vec<String>> {
+        let begun = Counts::of(changes);
+        let heads: BTreeMap<_, _> = heads.iter().map(|(name, head)| (name, *head)).collect();
+        let imported = listing.imported.values().map(|it| &it.value);
+        // The hub itself rewrites and deletes the refs that are neither branches nor tags.
+        let imported = imported.filter(|it| !matches!(it.0, RefName::Other(_)));
+        let imported = imported.map(|it| (&it.0, it.1.commit, Some(it.2)));
+        let acknowledged = listing.acknowledged.iter().map(|(_, it)| it);
+        let acknowledged = acknowledged.map(|it| (&it.name, it.commit, it.deletions_ended));
+
+        let mut owed = BTreeMap::<&RefName, BTreeSet<CommitId>>::new();
+        for (name, commit, deletions_ended) in imported.chain(acknowledged) {
+            let holds = match deletions_ended {
+                Some(ended) => begun.deletions(name) == ended,
+                // Before the start, a ref may have been deleted or rewritten directly. But a `main`
+                // that has merely fallen behind is far more likely to be a stale answer.
+                None if *name == RefName::main() && begun.deletions(name) == 0 => {
+                    self.is_behind(repository, heads.get(name).copied(), commit).await?
+                }
+                None => false,
+            };
+            if holds {
+                owed.entry(name).or_default().insert(commit);
+            }
+        }
+        let mut found = BTreeSet::new();
+        for (name, commits) in &owed {
+            let missing = self.unreached(repository, heads.get(name).copied(), commits).await?;
+            found.extend(missing.first().map(|newest| match missing.len() {
+                1 => format!("{name} no longer has commit {newest}"),
+                count => format!("{name} no longer has {count} commits, the newest being {newest}"),
+            }));
+        }
+        for RefChange { name, ended, creations_ended, .. } in &listing.changes {
+            // A hub may let a commit create its branch, and then that commit is owed.
+            if *ended
+                && *creations_ended == Some(begun.creations(name))
+                && heads.contains_key(name)
+                && !owed.contains_key(name)
+                && *name != RefName::main()
+            {
+                found.insert(format!("{name} is listed again, although it was deleted"));
+            }
+        }
+        Ok(found.into_iter().collect())
+    }
+
+    /// Whether a ref is missing, or stands at an ancestor of `commit`.
+    async fn is_behind(
+        &self,
+        repository: RepositoryId,
+        head: Option<Head>,
+        commit: CommitId,
+    ) -> Result<bool> {
+        match (head, self.catalog.commit_by_id(repository, commit).await?) {
+            (Some(head), Some(later)) if later.height > head.height => {
+                self.reaches(repository, later.head(commit), head.commit).await
+            }
+            _ => Ok(head.is_none()),
+        }
+    }
+
+    /// Those of these commits that `head` does not reach, newest first.
+    async fn unreached(
+        &self,
+        repository: RepositoryId,
+        head: Option<Head>,
+        commits: &BTreeSet<CommitId>,
+    ) -> Result<Vec<CommitId>> {
+        let (mut stored, mut missing) = (Vec::new(), Vec::new());
+        for &id in commits.iter().filter(|id| head.is_none_or(|head| head.commit != **id)) {
+            match self.catalog.commit_by_id(repository, id).await? {
+                Some(commit) => stored.push(commit.head(id)),
+                None => missing.push(id),
+            }
+        }
+        stored.sort_by_key(|it| std::cmp::Reverse(it.height));
+        // Each search starts from the last commit that was found, so a line is walked only once.
+        let mut nearest = head;
+        for wanted in stored {
+            let mut is_reached = false;
+            for from in [nearest, head.filter(|_| nearest != head)].into_iter().flatten() {
+                is_reached = is_reached || self.reaches(repository, from, wanted.commit).await?;
+            }
+            match is_reached {
+                true => nearest = Some(wanted),
+                false => missing.push(wanted.commit),
+            }
+        }
+        Ok(missing)
+    }
+
+    async fn refuse_going_backwards(
+        &self,
+        name: &RepositoryName,
+        details: Vec<String>,
+    ) -> Result<()> {
+        let obstacles = details.into_iter().map(|it| Obstacle::new(Reason::WentBackwards, it));
+        self.require_waived(name, obstacles.collect()).await
+    }
+}

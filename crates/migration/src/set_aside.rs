@@ -1,0 +1,241 @@
+//! What becomes of our copy of a repository when the legacy hub no longer shows it.
+//!
+//! The hub may be wrong, so the copy is only *set aside*: its name stops leading to it, and all its
+//! records stay as they are. The collector therefore keeps its files. If the hub shows the same
+//! incarnation again, `adopt.rs` gives the copy its name back.
+//!
+//! Invariant (kept): an incarnation that has not switched is retired only by [`Migration::give_up`],
+//! once the legacy hub has confirmed a deletion that a gateway forwarded, and by
+//! [`Migration::drop_set_aside`], which is the operator's command (`models/switch.pml`).
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Authority, Repository, RepositoryName, RepositoryRecord};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Record, Transaction, Versioned};
+use tessera_runtime::{Timestamp, random};
+
+use crate::authority::is_legacy;
+use crate::import::Strand;
+use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result};
+
+/// An incarnation that a name stood for earlier, and that never switched.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Former {
+    pub(crate) name: RepositoryName,
+    /// The name's record as it was while it stood for this incarnation.
+    pub(crate) record: RepositoryRecord,
+    pub(crate) since: Timestamp,
+    /// Whether it was deleted through a gateway. If not, it is set aside. A deleted one is
+    /// remembered so that a stale answer from the legacy hub cannot bring it back.
+    pub(crate) deleted: bool,
+}
+
+impl Record for Former {
+    const TABLE: &'static str = "migration-former";
+}
+
+impl Former {
+    pub(crate) fn legacy_id(&self) -> &str {
+        self.record.authority.legacy_id().unwrap_or_default()
+    }
+
+    fn obstacle(&self) -> Obstacle {
+        let (name, id) = (&self.name, self.legacy_id());
+        let detail = format!(
+            "the legacy hub no longer shows this repository ({id}), and nobody deleted it through \
+             a gateway. Our copy is set aside, and returns when the hub shows it again. If it is \
+             really gone, run `tessera migrate drop {name} {id}`"
+        );
+        Obstacle::new(Reason::Denied, detail)
+    }
+}
+
+/// A deletion of a repository that a gateway is forwarding, or whose outcome it never learned.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Deletion;
+
+impl Record for Deletion {
+    const TABLE: &'static str = "migration-deletion";
+}
+
+/// A repository that is set aside, as the operator is told of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetAside {
+    /// The name that it had.
+    pub repository: RepositoryName,
+    /// Its `_id` on the legacy hub.
+    pub legacy_id: String,
+    /// When the legacy hub was found to deny it.
+    pub since: Timestamp,
+    /// What may explain that.
+    pub cause: Cause,
+}
+
+/// Why the legacy hub may have stopped showing a repository.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// A gateway forwarded its deletion, and never learned the outcome.
+    UnconfirmedDeletion,
+    /// It was last seen before `migrate start`, when anyone could delete it on the hub directly.
+    BeforeTheStart,
+    /// Nothing explains it: the hub showed it after the start, and no gateway has deleted it.
+    Unexplained,
+}
+
+impl Migration {
+    /// Every repository that is set aside.
+    pub async fn set_aside(&self) -> Result<Vec<SetAside>> {
+        let scans = stream::iter(self.metadata.partitions()).map(|each| async move {
+            let (mut formers, mut found) =
+                (self.metadata.scan_all(Key::<Former>::new(each)), Vec::new());
+            while let Some((_, Versioned { value: former, .. })) = formers.try_next().await? {
+                if !former.deleted {
+                    let (cause, legacy_id) =
+                        (self.cause(&former).await?, former.legacy_id().into());
+                    let Former { name: repository, since, .. } = former;
+                    found.push(SetAside { repository, legacy_id, since, cause });
+                }
+            }
+            Ok::<_, Error>(found)
+        });
+        let mut all: Vec<_> =
+            scans.buffered(self.partitions_at_once()).boxed().try_concat().await?;
+        all.sort_by(|one, other| {
+            (&one.repository, one.since).cmp(&(&other.repository, other.since))
+        });
+        Ok(all)
+    }
+
+    /// Gives up our copy of a repository that is set aside, so that the collector frees it.
+    ///
+    /// The legacy hub is asked once more first, and a repository that it shows again is not dropped.
+    pub async fn drop_set_aside(&self, name: &RepositoryName, legacy_id: &str) -> Result<()> {
+        match self.reconcile(name).await {
+            Ok(_) | Err(Error::OtherIncarnation(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let key = self.former_key(name, legacy_id);
+        let found = self.metadata.get(&key).await?.filter(|found| !found.value.deleted);
+        let missing = || Error::NotSetAside { name: name.clone(), legacy_id: legacy_id.to_owned() };
+        let Versioned { value: former, version } = found.ok_or_else(missing)?;
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, Some(version));
+        transaction.delete(&key);
+        self.store.retire(&mut transaction, former.record.id);
+        if !self.metadata.commit(transaction).await?.is_committed() {
+            return Err(Error::Contended);
+        }
+        self.clear_work_of(&former).await;
+        self.look_again(name).await
+    }
+
+    /// Makes the name's record a tombstone, and retires nothing. `None` if it had changed.
+    pub(crate) async fn put_aside(&self, ours: &Repository) -> Result<Option<Repository>> {
+        let (tombstone, former) = ended(ours, false);
+        let mut transaction = self.catalog.setting_aside(ours, &tombstone);
+        transaction.put(&self.former_key(&ours.name, former.legacy_id()), &former);
+        let replaced = self.commit_record(&ours.name, transaction, tombstone).await?;
+        if replaced.is_some() {
+            let (repository, id) = (&ours.name, former.legacy_id());
+            tracing::warn!(%repository, id, "the legacy hub denies a repository, so it is set aside");
+            self.metrics.set_aside.inc();
+        }
+        Ok(replaced)
+    }
+
+    /// Retires an incarnation, after the legacy hub has confirmed a forwarded deletion of its name.
+    /// One that has switched meanwhile is left alone. Returns whether it had been deleted already.
+    pub(crate) async fn give_up(&self, sent_to: &Repository) -> Result<bool> {
+        let name = &sent_to.name;
+        let (tombstone, former) = ended(sent_to, true);
+        let key = self.former_key(name, former.legacy_id());
+        for _ in 0..MAX_ATTEMPTS {
+            // A return from being set aside moves it from the second record to the first.
+            let keys = (&self.catalog.name_key(name), &key);
+            let (record, aside) = self.metadata.get_together(keys).await?;
+            let ours = record.map(|it| Repository::read(name, it)).filter(|it| it.id == sent_to.id);
+            let is_retired = match (ours, aside) {
+                (Some(ours), _) if ours.authority.is_switched() => return Ok(false),
+                (Some(ours), _) if is_legacy(&ours) => {
+                    let mut transaction = self.catalog.replacing(name, Some(&ours), &tombstone);
+                    transaction.put(&key, &former);
+                    self.commit_record(name, transaction, tombstone.clone()).await?.is_some()
+                }
+                (_, Some(aside)) if !aside.value.deleted => {
+                    let mut transaction = Transaction::new(key.partition());
+                    transaction.require(&key, Some(aside.version));
+                    transaction.put(&key, &former);
+                    self.store.retire(&mut transaction, aside.value.record.id);
+                    self.metadata.commit(transaction).await?.is_committed()
+                }
+                _ => return Ok(true),
+            };
+            if is_retired {
+                self.clear_work_of(&former).await;
+                return Ok(false);
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// The incarnations that this name stood for earlier, both deleted and set aside.
+    pub(crate) async fn formers(&self, name: &RepositoryName) -> Result<Vec<Versioned<Former>>> {
+        let formers = self.metadata.scan_all(self.by_name::<Former>(name));
+        Ok(formers.map_ok(|(_, former)| former).try_collect().await?)
+    }
+
+    /// An obstacle for each repository of this name that is set aside for one of these causes,
+    /// unless the operator has waived it.
+    pub(crate) async fn denials(
+        &self,
+        name: &RepositoryName,
+        causes: &[Cause],
+    ) -> Result<Vec<Obstacle>> {
+        let mut obstacles = Vec::new();
+        for Versioned { value: former, .. } in self.formers(name).await? {
+            if !former.deleted && causes.contains(&self.cause(&former).await?) {
+                obstacles.push(former.obstacle());
+            }
+        }
+        Ok(self.apply_waivers(&name.to_string(), obstacles).await?.standing)
+    }
+
+    pub(crate) async fn cause(&self, former: &Former) -> Result<Cause> {
+        let deletions = self.by_name::<Deletion>(&former.name);
+        Ok(if !self.metadata.scan(&deletions, None, 1).await?.is_empty() {
+            Cause::UnconfirmedDeletion
+        } else if former.record.seen_since_start {
+            Cause::Unexplained
+        } else {
+            Cause::BeforeTheStart
+        })
+    }
+
+    pub(crate) fn former_key(&self, name: &RepositoryName, legacy_id: &str) -> Key<Former> {
+        self.by_name(name).with(Sha256::of(legacy_id.as_bytes()).as_bytes())
+    }
+
+    /// A deletion goes by name, as the legacy hub's own route does.
+    pub(crate) fn new_deletion_key(&self, name: &RepositoryName) -> Key<Deletion> {
+        self.by_name(name).with(random::<u64>().to_be_bytes())
+    }
+
+    /// Clears what workers kept for an incarnation that has been retired. A failure leaves garbage.
+    async fn clear_work_of(&self, former: &Former) {
+        self.forget_failed_hashes(former.record.id).await;
+        self.metadata.delete_all(former.record.id.key::<Strand>()).await.ok();
+        // Its blocked jobs would otherwise take minutes to notice.
+        self.retry_strands(&former.name).await.ok();
+    }
+}
+
+/// The tombstone that takes an incarnation's place under its name, and what is remembered of it.
+fn ended(ours: &Repository, deleted: bool) -> (RepositoryRecord, Former) {
+    let legacy_id = ours.authority.legacy_id().unwrap_or_default().to_owned();
+    let authority = Authority::Legacy { legacy_id, breaks: 0 };
+    let record = RepositoryRecord { authority, ..ours.record.clone() };
+    let tombstone = RepositoryRecord { deleted: true, ..record.clone() };
+    (tombstone, Former { name: ours.name.clone(), record, since: Timestamp::now(), deleted })
+}

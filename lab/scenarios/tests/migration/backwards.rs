@@ -1,0 +1,152 @@
+//! A legacy hub whose refs go backwards, and commits that no ref reaches any more.
+
+use anyhow::{Result, ensure};
+use lab_cluster::Lie;
+use lab_driver::Edit;
+use lab_scenarios::overtake;
+
+use crate::world::{NOTE, Setup, World, ensure_file, ensure_head, texts, write_note};
+
+const ID: &str = "ada/model";
+
+#[tokio::test]
+async fn one_false_listing_under_the_seal_moves_no_ref_back() -> Result<()> {
+    for is_empty in [false, true] {
+        let (mut world, liar) = World::with_liar(Setup::default()).await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        direct.create_branch("side", "main").await?;
+        let stale = direct.refs().await?;
+        let commit = direct.commit("side", &[Edit::Inline(NOTE, b"second")]).await?;
+        let sealed = world.worker.gates.close("worker-after-seal")?;
+        world.migrate(&["start"]).await?;
+        sealed.reached().await?;
+        let lying = liar.tell(if is_empty { Lie::no_refs(ID) } else { Lie::refs(ID, stale) });
+        sealed.open();
+        world.blocked_by("went-backwards").await?;
+        lying.end();
+
+        world.wait().await?;
+        ensure!(model.resolve("side", NOTE).await?.commit == commit);
+        ensure!(world.turn_off().await?.is_empty());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_listing_that_lacks_an_acknowledged_write_blocks_the_switch() -> Result<()> {
+    for write in ["commit", "tag", "deletion"] {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        direct.create_branch("side", "main").await?;
+        let imported = world.worker.gates.close("worker-sealing")?;
+        world.migrate(&["start"]).await?;
+        imported.reached().await?;
+        let stale = direct.refs().await?;
+        match write {
+            "commit" => drop(model.commit("side", &[Edit::Inline(NOTE, b"second")]).await?),
+            "tag" => model.create_tag("v1", "main").await?,
+            _ => model.delete_branch("side").await?,
+        }
+        let refs = model.refs().await?;
+        let lying = liar.tell(Lie::refs(ID, stale));
+        imported.open();
+        world.blocked_by("went-backwards").await?;
+        lying.end();
+        world.wait().await?;
+        ensure!(model.refs().await? == refs, "after a {write}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_listing_that_is_false_from_the_first_blocks_the_switch() -> Result<()> {
+    for through_a_gateway in [false, true] {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        let stale = direct.refs().await?;
+        let commit = write_note(if through_a_gateway { &model } else { &direct }, "second").await?;
+        let lying = liar.tell(Lie::refs(ID, stale));
+        world.migrate(&["start"]).await?;
+        world.blocked_by("went-backwards").await?;
+        lying.end();
+        world.wait().await?;
+        ensure_head(&model, &commit, "second").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_operator_can_accept_a_branch_that_was_deleted_behind_the_gateways() -> Result<()> {
+    let world = World::start().await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    direct.create_branch("side", "main").await?;
+    let imported = world.worker.gates.close("worker-sealing")?;
+    world.migrate(&["start"]).await?;
+    imported.reached().await?;
+    direct.delete_branch("side").await?;
+    imported.open();
+    world.blocked_by("went-backwards").await?;
+    world.migrate(&["waive", ID, "went-backwards"]).await?;
+    world.wait().await?;
+    ensure!(texts(&model.refs().await?["branches"], "name") == ["main"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_commits_of_a_branch_that_is_deleted_before_the_switch_still_read_by_id() -> Result<()>
+{
+    let mut world = World::start().await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let mut commits = Vec::new();
+    let cases = [("a", &model, &model), ("b", &model, &direct), ("c", &direct, &model)];
+    for (branch, committer, deleter) in cases {
+        direct.create_branch(branch, "main").await?;
+        let commit = committer.commit(branch, &[Edit::Inline(NOTE, branch.as_bytes())]).await?;
+        deleter.delete_branch(branch).await?;
+        ensure_file(&model, &commit, NOTE, branch.as_bytes()).await?;
+        commits.push((commit, branch));
+    }
+    world.switch_all().await?;
+    world.turn_off().await?;
+    for (commit, branch) in commits {
+        ensure_file(&model, &commit, NOTE, branch.as_bytes()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stale_listing_does_not_make_a_missed_commit_look_deleted() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    direct.create_branch("side", "main").await?;
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let switch = async {
+        world.switch_all().await?;
+        Ok(liar.tell(Lie::refs(ID, direct.refs().await?)))
+    };
+    let edits = [Edit::Inline(NOTE, b"second")];
+    let (commit, _lying) = overtake(on_its_way, model.commit("side", &edits), switch).await?;
+    ensure!(model.resolve("side", NOTE).await?.commit == commit?, "the commit was lost");
+    Ok(())
+}
+
+#[tokio::test]
+async fn two_commits_with_one_parent_are_not_both_acknowledged_across_a_deletion() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let parent = model.resolve("main", NOTE).await?.commit;
+    let commit = async |text: &str| {
+        model
+            .commit_after("main", Some(&parent), text, &[Edit::Inline(NOTE, text.as_bytes())])
+            .await
+    };
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let rival = async {
+        world.switch_all().await?;
+        commit("rival").await?;
+        Ok(model.delete().await?)
+    };
+    let (late, ()) = overtake(on_its_way, commit("late"), rival).await?;
+    ensure!(late.is_err(), "both were acknowledged");
+    Ok(())
+}
