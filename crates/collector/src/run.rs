@@ -115,8 +115,8 @@ impl<'a> Run<'a> {
             self.each_partition(|partition| self.drop_expired_records(partition)).await?;
             patiently(self.settings, || self.remove_leftover_marks()).await?;
             for cell in self.store.objects().cells() {
-                let trim = || self.store.objects().trim_deletion_log(cell, DELETION_LOG_AGE);
-                self.in_cell(cell, || trim().err_into()).await?;
+                let tidy = || self.store.objects().tidy_deletion_log(cell, DELETION_LOG_AGE);
+                self.in_cell(cell, || tidy().err_into()).await?;
             }
             self.check_suspects().await?;
         }

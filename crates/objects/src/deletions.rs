@@ -12,6 +12,7 @@
 //! An entry also says which object took each one's place. A restore can therefore tell a pack that
 //! was swept on purpose from one that it has merely failed to find.
 
+use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +24,12 @@ use crate::{Cell, Error, ObjectKey, Objects, Result};
 
 /// Where the log is kept. No caller's object has a name that starts like this.
 pub(crate) const DELETIONS: &str = "deletions/";
+
+/// Ends the name of an entry whose objects were all gone when it was written.
+const FINISHED: &str = "-finished";
+
+/// Finished entries are merged into ones of about this many deletions, or ten megabytes.
+const MERGED_DELETIONS: usize = 50_000;
 
 /// The last line of an entry, so that one which is read in part is refused.
 const END: &str = "end\n";
@@ -42,8 +49,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// taken the cells over. If it succeeds, they may be deleted at any later time.
     pub async fn announce(&self, deletions: &[Deletion]) -> Result<()> {
         let Some(own) = deletions.first().map(|first| first.object.cell) else { return Ok(()) };
-        let name = format!("{DELETIONS}{:020}-{:016x}", Timestamp::now().0, random::<u64>());
-        let entry = encode(deletions);
+        let (name, entry) = (new_name(), encode(deletions));
         // A takeover claims every cell and reads every log, so any cell with room will do.
         for cell in std::iter::once(own).chain(self.cells().filter(|&other| other != own)) {
             let bucket = self.owned_bucket(cell).await?;
@@ -65,7 +71,8 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         self.confirm_cell(own).await
     }
 
-    /// Every deletion in the logs of all cells.
+    /// Every deletion in the logs of all cells. An entry that is merged meanwhile may be missed, but
+    /// its objects are gone by then.
     pub fn logged_deletions(&self) -> BoxStream<'_, Result<Deletion>> {
         let entries = stream::iter(self.cells()).flat_map(|cell| self.log_entries(cell));
         let entries = entries.map_ok(move |entry| async move { self.read_entry(&entry).await });
@@ -73,23 +80,59 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         entries.map_ok(|deletions| stream::iter(deletions).map(Ok)).try_flatten().boxed()
     }
 
-    /// Removes the entries in a cell's log that are older than `age`, and whose objects are all
-    /// gone. While an object remains, a `DELETE` for it may still arrive.
-    pub async fn trim_deletion_log(&self, cell: Cell, age: Duration) -> Result<()> {
-        let mut entries = self.log_entries(cell);
-        while let Some(entry) = entries.try_next().await? {
-            if date_of(&entry).is_none_or(|date| date.age() < age) {
+    /// Merges the entries of a cell's log whose objects are all gone, and removes those that were
+    /// merged more than `age` ago. While an object remains, a `DELETE` for it may still arrive, so
+    /// its entry stays as it is.
+    pub async fn tidy_deletion_log(&self, cell: Cell, age: Duration) -> Result<()> {
+        let (mut finished, mut deletions) = (Vec::new(), Vec::new());
+        let entries: Vec<_> = self.log_entries(cell).try_collect().await?;
+        for entry in entries {
+            if entry.name.ends_with(FINISHED) {
+                if date_of(&entry).is_some_and(|date| date.age() >= age) {
+                    self.owned_bucket(cell).await?.delete(&entry.name).await?;
+                }
                 continue;
             }
-            let deletions = stream::iter(self.read_entry(&entry).await?);
-            let looks =
-                deletions.map(|deletion| async move { self.exists(&deletion.object).await });
-            let mut looks = looks.buffer_unordered(REQUESTS_AT_ONCE).boxed();
-            if !(&mut looks).try_any(std::future::ready).await? {
-                self.owned_bucket(cell).await?.delete(&entry.name).await?;
+            let listed = self.read_entry(&entry).await?;
+            if self.any_remains(listed.clone()).await? {
+                continue;
+            }
+            finished.push(entry);
+            deletions.extend(listed);
+            if deletions.len() >= MERGED_DELETIONS {
+                self.merge(cell, take(&mut finished), &take(&mut deletions)).await?;
             }
         }
-        Ok(())
+        self.merge(cell, finished, &deletions).await
+    }
+
+    async fn any_remains(&self, deletions: Vec<Deletion>) -> Result<bool> {
+        let look = |deletion: Deletion| async move { self.exists(&deletion.object).await };
+        let looks = stream::iter(deletions).map(look).buffer_unordered(REQUESTS_AT_ONCE);
+        looks.boxed().try_any(std::future::ready).await
+    }
+
+    async fn merge(
+        &self,
+        cell: Cell,
+        entries: Vec<ObjectKey>,
+        deletions: &[Deletion],
+    ) -> Result<()> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let bucket = self.owned_bucket(cell).await?;
+        match bucket.put(&(new_name() + FINISHED), encode(deletions).into()).await {
+            Err(Error::Full) => return Ok(()),
+            written => written?,
+        }
+        let remove = |entry: ObjectKey| async move { bucket.delete(&entry.name).await };
+        stream::iter(entries)
+            .map(remove)
+            .buffer_unordered(REQUESTS_AT_ONCE)
+            .boxed()
+            .try_collect()
+            .await
     }
 
     fn log_entries(&self, cell: Cell) -> BoxStream<'_, Result<ObjectKey>> {
@@ -105,6 +148,10 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
             read => decode(&read?).ok_or_else(|| Error::DamagedLog { name: entry.to_string() }),
         }
     }
+}
+
+fn new_name() -> String {
+    format!("{DELETIONS}{:020}-{:016x}", Timestamp::now().0, random::<u64>())
 }
 
 fn date_of(entry: &ObjectKey) -> Option<Timestamp> {

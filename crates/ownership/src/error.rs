@@ -29,6 +29,8 @@ pub enum Error {
          they are gone for good"
     )]
     EmptyCell { cell: u16 },
+    #[error("no cell has confirmed for {seconds} s that this store owns it")]
+    Unconfirmed { seconds: u64 },
     #[error("the directory to copy from holds no objects of this store; name DATA/objects")]
     NothingToCopy,
 }
@@ -42,6 +44,7 @@ impl Error {
             Self::Objects(tessera_objects::Error::Unclaimed { .. }) => ErrorKind::Internal,
             Self::Metadata(error) => error.kind(),
             Self::Objects(error) => error.kind(),
+            Self::Unconfirmed { .. } => ErrorKind::Retry,
             Self::Copied => ErrorKind::Conflict,
             Self::CellsLeftOut { .. } | Self::EmptyCell { .. } | Self::NothingToCopy => {
                 ErrorKind::Invalid

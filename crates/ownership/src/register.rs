@@ -30,6 +30,7 @@ pub(crate) struct Register {
 
 impl Record for Register {
     const TABLE: &'static str = "cells";
+    const REPEATABLE: bool = true;
 }
 
 impl Register {

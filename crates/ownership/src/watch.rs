@@ -12,8 +12,8 @@ use tessera_runtime::ErrorKind;
 use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Result;
 use crate::register::Register;
+use crate::{Error, Result};
 
 /// A node asks one cell this often, and each in turn. A takeover shows in all of them.
 const INTERVAL: Duration = Duration::from_secs(2);
@@ -21,6 +21,10 @@ const INTERVAL: Duration = Duration::from_secs(2);
 /// How long a takeover waits after its claims, so that running nodes have seen them before the new
 /// store opens. A node that has been paused for longer than this asks before it answers anyone.
 pub(crate) const NOTICE: Duration = Duration::from_secs(3);
+
+/// A node that no cell has confirmed for this long says that it is not ready. It is longer than an
+/// object store takes to route around a failed daemon.
+const DOUBT: Duration = Duration::from_secs(30);
 
 /// How often a node notes that it is running.
 const TICK: Duration = Duration::from_millis(250);
@@ -32,16 +36,19 @@ pub struct Watch {
     objects: Objects,
     /// When the node was last known to be running, and to have asked after any pause.
     awake_at: Sender<Instant>,
+    /// When a cell last confirmed the store and its epoch.
+    confirmed_at: Sender<Instant>,
 }
 
 impl Watch {
     /// `objects` is the handle that [`join`](crate::join) returned.
     pub fn new(metadata: Metadata, objects: Objects) -> Self {
-        Self { metadata, objects, awake_at: Sender::new(Instant::now()) }
+        let now = || Sender::new(Instant::now());
+        Self { metadata, objects, awake_at: now(), confirmed_at: now() }
     }
 
     /// Asks the cells until one shows that the store has been replaced, and returns that error.
-    pub async fn until_taken_over(&self) -> crate::Error {
+    pub async fn until_taken_over(&self) -> Error {
         let asking = future::join_all(self.objects.cells().map(|cell| self.keep_asking(cell)));
         tokio::select! {
             _ = asking => unreachable!("it asks for ever"),
@@ -59,15 +66,33 @@ impl Watch {
         Ok(self.objects.check_not_taken_over()?)
     }
 
+    /// Fails if the node has lately been unable to tell whether its store owns the cells. It then
+    /// still answers whoever asks, because an outage of the object store is the likelier cause.
+    pub fn check_confirmed(&self) -> Result<()> {
+        let silence = self.confirmed_at.borrow().elapsed();
+        if silence >= DOUBT + self.round() {
+            return Err(Error::Unconfirmed { seconds: silence.as_secs() });
+        }
+        Ok(())
+    }
+
+    /// How long it takes to ask every cell once.
+    fn round(&self) -> Duration {
+        INTERVAL * self.objects.cells().len() as u32
+    }
+
     fn was_paused(&self) -> bool {
         self.awake_at.borrow().elapsed() >= NOTICE
     }
 
-    async fn keep_ticking(&self) -> crate::Error {
+    async fn keep_ticking(&self) -> Error {
         loop {
             if self.was_paused() {
                 let answers = self.objects.cells().map(|cell| self.objects.confirm_cell(cell));
-                timeout(INTERVAL, future::select_ok(answers.map(Box::pin))).await.ok();
+                if let Ok(Ok(_)) = timeout(INTERVAL, future::select_ok(answers.map(Box::pin))).await
+                {
+                    self.confirmed_at.send_replace(Instant::now());
+                }
             }
             self.awake_at.send_replace(Instant::now());
             if let Err(error) = self.objects.check_not_taken_over() {
@@ -81,15 +106,17 @@ impl Watch {
     async fn keep_asking(&self, cell: Cell) {
         sleep(INTERVAL * (u32::from(cell.0) + 1)).await;
         loop {
-            let mut answer = self.objects.confirm_cell(cell).await.map_err(crate::Error::from);
+            let mut answer = self.objects.confirm_cell(cell).await.map_err(Error::from);
             if !self.objects.expects(cell) {
                 // The cell is new, and was down when this node started.
                 answer = Register::add(&self.metadata, &self.objects, cell).await;
             }
-            if let Some(error) = answer.err().filter(|error| error.kind() != ErrorKind::Retry) {
-                tracing::error!(%error, "a cell cannot be used");
+            match answer {
+                Ok(()) => drop(self.confirmed_at.send_replace(Instant::now())),
+                Err(error) if error.kind() == ErrorKind::Retry => {}
+                Err(error) => tracing::error!(%error, "a cell cannot be used"),
             }
-            sleep(INTERVAL * self.objects.cells().len() as u32).await;
+            sleep(self.round()).await;
         }
     }
 }

@@ -7,7 +7,7 @@ use tessera_metadata::{Candidate, MemoryEngine, Metadata};
 use tessera_objects::{
     Bucket, Cell, Deletion, Error as ObjectsError, MemoryBucket, ObjectKey, Objects, Owner, Payload,
 };
-use tessera_ownership::{Error, Result, Takeover, join};
+use tessera_ownership::{Error, Result, Takeover, Watch, join};
 use tessera_store::PackRecord;
 
 type Buckets<'a> = &'a [&'a Arc<dyn Bucket>];
@@ -143,13 +143,36 @@ async fn the_deletion_log_keeps_an_entry_while_its_object_remains() {
     let objects = Site::default().join(&[&cell]).await.unwrap();
     objects.put(&key("remains"), "bytes".into()).await.unwrap();
     let deletion = |name| Deletion { object: key(name), successor: None };
-    for name in ["gone", "remains"] {
+    for name in ["gone", "gone-too", "remains"] {
         objects.announce(&[deletion(name)]).await.unwrap();
     }
-    let after_trimming = async |seconds| {
-        objects.trim_deletion_log(Cell(0), std::time::Duration::from_secs(seconds)).await.unwrap();
+    let after_tidying = async |seconds| {
+        objects.tidy_deletion_log(Cell(0), std::time::Duration::from_secs(seconds)).await.unwrap();
         objects.logged_deletions().try_collect::<Vec<_>>().await.unwrap()
     };
-    assert_eq!(after_trimming(3600).await.len(), 2);
-    assert_eq!(after_trimming(0).await, [deletion("remains")]);
+    assert_eq!(after_tidying(3600).await.len(), 3);
+    assert_eq!(cell.list("deletions/").count().await, 2, "the finished entries should be merged");
+    assert_eq!(after_tidying(0).await, [deletion("remains")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_node_is_in_doubt_while_no_cell_confirms_it_and_recovers_by_itself() {
+    let (site, cell) = (Site::default(), bucket());
+    let watch = Watch::new(site.open().await.0, site.join(&[&cell]).await.unwrap());
+    let a_minute = || tokio::time::sleep(std::time::Duration::from_secs(60));
+    let story = async {
+        a_minute().await;
+        assert!(watch.check_confirmed().is_ok());
+        let claim = site.old_claim().await;
+        cell.delete(&claim).await.unwrap();
+        a_minute().await;
+        assert!(watch.check_confirmed().is_err() && watch.check().await.is_ok());
+        cell.put(&claim, Payload::new()).await.unwrap();
+        a_minute().await;
+        assert!(watch.check_confirmed().is_ok());
+    };
+    tokio::select! {
+        error = watch.until_taken_over() => panic!("{error}"),
+        () = story => {}
+    }
 }

@@ -23,6 +23,9 @@ async fn answer(State(watch): State<Watch>, request: Request, next: Next) -> Res
     }
     let checked = async {
         watch.check().await?;
+        if request.uri().path() == "/health/ready" {
+            watch.check_confirmed()?;
+        }
         let response = next.run(request).await;
         watch.check().await.map(|()| response)
     };
