@@ -60,3 +60,20 @@ minutes to copy into 23 GiB, and about half an hour to load.
 
 Uploads after the backup are kept as packs, but no command makes files of them again: the path, the
 owner and the SHA-256 were in the lost records. The listing of 18 PB's cells has not been timed.
+
+## Correction: packs are not the only targets
+
+This page said that the only references between partitions lead to pack records. That was wrong. A repository made during a
+backup was restored and never listed, because its owner's index lies in another partition, which had been copied earlier. We then
+went through every table that relies on another partition:
+
+| Record | Relies on | Now |
+|---|---|---|
+| A root or a pin | Pack records | They are copied afterwards, as before. |
+| A repository | Its name in its owner's index | The index is copied afterwards. |
+| A token | Its user | Users are copied afterwards. |
+| The migration's note that a listing of the legacy hub is done | The records and jobs that the listing made | The first partition, which has the note, is copied before any other. Four partitions used to be read at once. |
+| A job | Its notice on the board | Nothing is needed: the patrol finds a job that has no notice. |
+| A hint, a grant, an account's recent files | Packs and roots | Nothing is needed: they are checked when they are used. |
+
+The claim with a later generation, described above, was not enough either. [One store owns a cell](ownership.md) replaces it.

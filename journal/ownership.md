@@ -1,0 +1,89 @@
+# One store owns a cell
+
+## The problem
+
+The metadata says which objects are needed. So any second metadata store that reaches the same buckets
+takes the real one's objects for garbage, and answers from records that are out of date. Version 0.1
+knew this, and wrote a claim in each bucket. Reviewers then reproduced these cases with running processes:
+
+| What happened | Why the claim did not stop it |
+|---|---|
+| A replaced or empty store started, served and acknowledged writes. | If S3 did not answer within five seconds, the node started anyway, and never asked again. |
+| A node was given an empty bucket, and its uploads could not be read elsewhere. | Any node claimed any empty bucket. |
+| An abandoned store started once, and locked the live one out. | A node whose claim was missing wrote it again. |
+| Two restores got the same generation. | It came from the clock, or from the backup if the clock was behind. |
+| A node that was frozen through a restore deleted the new store's objects. | It had checked the claim before it was frozen. |
+| A copied data directory collected the original's objects. | It had the same id and generation. |
+| A restore that found none of its packs exited with 0. Uploads then reused packs that were gone. | It looked for objects that had moved, and never for records that had no object. |
+
+## Why our checks missed it
+
+The claim had no model, and the simulation has one store that is never restored. The two rehearsals of
+a restore followed the guide as its author would: right settings, a cell that answers, and nodes that stay
+stopped. The guide's other two procedures, handing the buckets back and moving from SQLite to etcd, had never
+been run, and both lost data. Now `models/ownership.pml` has the protocol with eleven planted bugs, and a test
+reads each procedure's commands from the guide.
+
+The options below were weighed by argument. Only the chosen ones were built.
+
+## Stopping a node that missed the takeover from deleting
+
+A check of the claim and a `DELETE` are two requests, and a process can sleep between them.
+
+| Option | Against |
+|---|---|
+| A conditional `DELETE` | S3 can make it depend only on the object itself, and not on a claim. |
+| Wait in the trash, and check again | It narrows the gap and rests on a clock. With `--grace 0s` there is no wait. |
+| Put the epoch in each key, and delete only keys of one's own epoch | It protects what the new store writes. But the new store also relies on the *old* epoch's keys: a backup names objects that the old store has since found to be garbage, and new uploads reuse them. |
+| Give each store its own credentials, and revoke the old ones | It is the strongest fence, and an operator may add it. Tessera cannot do it through S3. |
+| **Log the keys in the cell, then check the claim, then delete** | One `PUT` and one listing for each batch of up to 256 objects, and one `GET` for each object when the log is tidied. |
+
+The last is the pattern that collection and the switch already use: each side writes first, and then looks
+at what the other wrote. A takeover claims and then reads the log, and copies any logged object that it needs.
+
+It leaves one gap. A store whose cells are all full cannot write to the log, and must still be able to make
+room, so it deletes after the check alone.
+
+## Telling a swept pack from a lost one
+
+A restore must fail if a file needs a pack that it cannot find. But a file that was purged and swept after
+the backup looks just the same, and an operator who must wave that through after every restore will wave the real
+loss through too. The log was being written anyway, so each line also names the object that took the deleted one's place.
+A restore follows those lines. If they end in nothing, the pack was swept, and its record is removed. If they end in an
+object, the restore asks for it by name, which also finds packs that a late listing leaves out. Anything else is
+missing, and needs `--give-up` with a code that is a hash of exactly those packs.
+
+## Telling a copy from its original
+
+| Option | Against |
+|---|---|
+| Each start raises the epoch | Whichever starts last wins, so a copy that is started by accident locks the original out. |
+| A lease in the cell | It rests on a clock, and cannot tell a copy from a restart after a crash. |
+| Record the store's progress in the cell | It catches a copy that has fallen behind. If the original is idle or stopped, the two are equal, and the first to write wins. |
+| **Record the metadata file's inode and birth time in the file** | A move to another file system looks like a copy, and needs `tessera backup take-over`. A copy of the whole disk, block by block, keeps both. |
+
+The last never locks the original out, because the copy refuses before it writes to a cell. Copies of a whole disk, and
+of etcd groups, are left to the record of progress. A copy that brings its own directory of objects shares
+nothing, and may start.
+
+## How many cells must answer
+
+Requiring all would let one cell that is down keep a whole cluster from restarting. Requiring none was the
+bug. One is enough, because a takeover claims every cell before the new store opens. That needs the takeover to
+know every cell, also those added after the backup, so a node that adds a cell first says so in an older one. A new store
+needs all its cells to answer once, or an empty store could claim one new bucket while the rest are down.
+
+## Epochs
+
+An epoch is one more than the highest count in any cell, followed by nine random digits. Without them, two restores that
+read the cells at the same moment choose the same epoch, as the model shows. The claims keep the names that version 0.1
+gave them, and the two new kinds sort before them, so old and new nodes can share a store during an upgrade.
+
+## Wrong guesses
+
+- We first meant to remove each entry of the log once its objects were deleted. Keeping them is what lets a restore
+  explain an absence.
+- We then kept every entry as it was written. The trash is emptied partition by partition, so one collection would have left
+  up to 4,096 small objects in each cell. A reproduction that counts objects found 31 where it allows 25. Finished entries are now merged.
+- An object that lost a race and was never published seemed to need no entry, since no record ever named it. But a restore
+  finds objects by listing, and may choose that one.
