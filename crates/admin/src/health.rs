@@ -68,9 +68,11 @@ impl Admin {
     pub(crate) async fn problems(&self) -> Vec<String> {
         let (metadata, objects) = (self.store.metadata(), self.store.objects());
         let reads = future::join_all(metadata.partitions().map(|each| self.read_from(each)));
-        let (reads, cells) = tokio::join!(reads, timeout(PATIENCE, objects.confirm_owner()));
+        let cells = timeout(PATIENCE, objects.confirm_owner());
+        let (reads, cells, of_engine) = tokio::join!(reads, cells, metadata.problems());
 
         let mut problems = Vec::from_iter(self.name_problem());
+        problems.extend(of_engine);
         let failures: Vec<_> = reads.iter().filter_map(|read| read.as_ref().err()).collect();
         if let Some(first) = failures.first() {
             problems.push(format!("{} of {} partitions: {first}", failures.len(), reads.len()));

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use prometheus_client::registry::Registry;
 
 use crate::engine::{Change, Engine, Entry, Verdict};
-use crate::{Error, MAX_OPERATIONS, Partition, Result, Version};
+use crate::{Error, MAX_OPERATIONS, Partition, ProgressWitness, Result, Version};
 
 /// Of a hash's second byte. With 4,096 partitions, 100 million records then lie twelve to a bucket.
 const SECOND_BYTE_MASK: u8 = 0b1110_0000;
@@ -175,6 +175,10 @@ impl Engine for BucketedEngine {
 
     fn glancing(&self) -> Option<Arc<dyn Engine>> {
         Some(Arc::new(Self { inner: self.inner.glancing()?, prefixes: self.prefixes.clone() }))
+    }
+
+    async fn use_witness(&self, witness: Arc<dyn ProgressWitness>) -> Result<()> {
+        self.inner.use_witness(witness).await
     }
 
     async fn confirm_current(&self) -> Result<()> {

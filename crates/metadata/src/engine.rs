@@ -14,7 +14,7 @@ use bytes::Bytes;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
+use crate::{ProgressWitness, Result};
 
 /// The most keys in one read; and the most conditions, and the most writes, in one transaction.
 pub const MAX_OPERATIONS: usize = 500;
@@ -111,6 +111,12 @@ pub trait Engine: Send + Sync + 'static {
     /// Nothing is committed through it.
     fn glancing(&self) -> Option<Arc<dyn Engine>> {
         None
+    }
+
+    /// Fails if the engine is behind what `witness` has seen of it, and from then on keeps the
+    /// witness informed. A node calls this once, before its first commit.
+    async fn use_witness(&self, _witness: Arc<dyn ProgressWitness>) -> Result<()> {
+        Ok(())
     }
 
     /// Fails unless the engine holds every write that is known to have been acknowledged, and its

@@ -34,6 +34,18 @@ pub enum Error {
         "the metadata store has lost its last {lost} commit(s), probably to damage in its log; copy the data directory, and then restore a backup, or delete {tally} to go on without them"
     )]
     LostCommits { lost: i64, tally: String },
+    #[error(
+        "etcd group {group} has lost acknowledged writes, and is stopped; put its right disks back, \
+         or see `tessera etcd accept-loss --help`"
+    )]
+    WentBack { group: usize },
+    #[error(
+        "members of etcd group {group} hold different records; the damaged one is {suspects}, and \
+         must be given an empty disk while the other two run"
+    )]
+    MembersDisagree { group: usize, suspects: String },
+    #[error("etcd group {group} has reached its quota and refuses writes; raise the quota")]
+    OverQuota { group: usize },
     #[error("the backup file cannot be used: {cause}")]
     UnusableBackup { cause: String },
     #[error("the metadata record {key} has format {found}, not {known}; upgrade this node")]
@@ -55,11 +67,13 @@ impl Error {
         match self {
             Self::Unavailable { .. } | Self::Overloaded => ErrorKind::Retry,
             Self::Unsettled => ErrorKind::OutcomeUnknown,
-            Self::Full => ErrorKind::Full,
+            Self::Full | Self::OverQuota { .. } => ErrorKind::Full,
             Self::TooLarge { .. } => ErrorKind::Invalid,
             Self::DamagedRecord { .. }
             | Self::DamagedStore { .. }
             | Self::LostCommits { .. }
+            | Self::WentBack { .. }
+            | Self::MembersDisagree { .. }
             | Self::UnusableBackup { .. } => ErrorKind::Corrupt,
             Self::UnknownFormat { .. }
             | Self::PartitionCount { .. }

@@ -1,13 +1,21 @@
 //! Ways to ask whether the metadata can be believed, for the collector, `check` and health probes.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
-use crate::{MAX_OPERATIONS, Metadata, Partition, Result, record};
+use crate::{MAX_OPERATIONS, Metadata, Partition, ProgressWitness, Result, record};
 
 /// A scan costs etcd its whole range whatever the limit, so pages of a whole partition are large.
 const PAGE_RECORDS: usize = 20 * MAX_OPERATIONS;
 
 impl Metadata {
+    /// Fails if the store is behind what `witness` has seen of it, and from then on keeps the
+    /// witness informed. A node calls this once, before its first commit.
+    pub async fn use_witness(&self, witness: Arc<dyn ProgressWitness>) -> Result<()> {
+        self.engine().use_witness(witness).await
+    }
+
     /// Fails if any part of the store has lost acknowledged writes, or has replicas that disagree.
     /// Call it after reading that something is not needed, and before deleting that thing.
     pub async fn confirm_current(&self) -> Result<()> {

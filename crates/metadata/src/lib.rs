@@ -39,6 +39,7 @@ mod single;
 mod sqlite;
 mod takeover;
 mod transaction;
+mod witness;
 
 pub mod backup;
 pub mod conformance;
@@ -59,3 +60,4 @@ pub use record::{Record, Versioned};
 pub use sqlite::SqliteEngine;
 pub use takeover::{Candidate, TakingOver};
 pub use transaction::Transaction;
+pub use witness::ProgressWitness;

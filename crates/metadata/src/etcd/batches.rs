@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::answer::PROGRESS_KEY;
 use super::group::{Freshness, Group};
 use super::lane::Batch;
 use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp, TxnRequest};
@@ -18,6 +19,9 @@ use crate::{Error, MAX_BYTES, Partition, Result, Version};
 
 /// What etcd's `--max-txn-ops` must allow.
 pub(crate) const MAX_TXN_OPERATIONS: usize = 1024;
+
+/// Leaves room for the conditions and reads that the group adds to every request.
+const MAX_BATCH_OPERATIONS: usize = MAX_TXN_OPERATIONS - 8;
 
 /// Scans hold up a member's log while they run, so few travel together.
 const MAX_SCANS: usize = 16;
@@ -44,7 +48,7 @@ impl Batch for Gets {
 
     fn try_add(&mut self, (partition, keys, freshness): &Self::Call) -> bool {
         let bytes = self.bytes + keys.iter().map(Bytes::len).sum::<usize>();
-        let fits = self.reads.len() + keys.len() <= MAX_TXN_OPERATIONS && bytes <= MAX_BYTES;
+        let fits = self.reads.len() + keys.len() <= MAX_BATCH_OPERATIONS && bytes <= MAX_BYTES;
         if !fits && !self.places_by_call.is_empty() {
             return false;
         }
@@ -60,7 +64,8 @@ impl Batch for Gets {
     }
 
     async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
-        let responses = group.read(self.reads, self.freshness, Duration::ZERO).await?.into_iter();
+        let responses =
+            group.read(self.reads, self.freshness, Duration::ZERO).await?.results.into_iter();
         let entry = |response| Ok(entries(response)?.pop().map(|(_, entry)| entry));
         let found: Vec<Result<_>> = responses.map(entry).collect();
         let answer =
@@ -95,6 +100,7 @@ impl Batch for Scans {
         Ok(group
             .read(self.reads, self.freshness, SCAN_GRACE)
             .await?
+            .results
             .into_iter()
             .map(entries)
             .collect())
@@ -121,7 +127,7 @@ impl Batch for Commits {
         let bytes = self.bytes + change.bytes();
         let writes = || change.writes.iter().map(|(key, _)| (*partition, key.clone()));
         let conditions = change.conditions.iter().map(|(key, _)| (*partition, key.clone()));
-        let fits = operations < MAX_TXN_OPERATIONS
+        let fits = operations < MAX_BATCH_OPERATIONS
             && bytes <= MAX_BYTES
             && !writes().chain(conditions).any(|key| self.written.contains(&key));
         if !fits && !self.transactions.is_empty() {
@@ -136,17 +142,19 @@ impl Batch for Commits {
 
     async fn send(self, group: &Group) -> Result<Vec<Verdict>> {
         let (count, mut operations) = (self.transactions.len(), self.transactions);
-        // etcd overlooks nested puts when it enforces its quota, so it is shown one that is not.
-        operations.extend(self.has_puts.then(|| RequestOp::put("quota".into(), Bytes::new())));
-        let Some(responses) = group.write(operations).await? else {
+        // This put counts the group's progress. It also makes etcd enforce its quota, for which it
+        // overlooks nested puts.
+        operations.extend(self.has_puts.then(|| RequestOp::put(PROGRESS_KEY, Bytes::new())));
+        let Some(answer) = group.write(operations).await? else {
             return Ok(vec![Verdict::Unknown; count]);
         };
+        group.note_written(&answer);
         let verdict = |response: ResponseOp| match response.txn {
             Some(txn) if txn.succeeded => Verdict::Committed,
             Some(_) => Verdict::Conflict,
             None => Verdict::Unknown,
         };
-        Ok(responses.into_iter().take(count).map(verdict).collect())
+        Ok(answer.results.into_iter().take(count).map(verdict).collect())
     }
 }
 
@@ -180,7 +188,7 @@ fn stored_key(partition: Partition, key: &[u8]) -> Bytes {
 
 fn entries(response: ResponseOp) -> Result<Vec<(Bytes, Entry)>> {
     let malformed = || Error::DamagedStore { cause: "etcd returned a malformed entry".into() };
-    let entry = |KeyValue { key, value }| match value.first_chunk::<VALUE_PREFIX_BYTES>() {
+    let entry = |KeyValue { key, value, .. }| match value.first_chunk::<VALUE_PREFIX_BYTES>() {
         Some(&[version @ .., 1]) if key.len() >= KEY_PREFIX_BYTES => {
             let value = Bytes::from(value).slice(VALUE_PREFIX_BYTES..);
             Ok((

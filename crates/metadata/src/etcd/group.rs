@@ -3,31 +3,35 @@
 //! Invariant (fresh): a linearizable read that is not [unanimous](super::unanimous) goes through
 //! the log like a write. etcd's own can be stale after a process is paused (etcd issue 20418).
 //!
-//! Invariant (reachable): every request is conditional on the group's label, so a group that was
-//! wiped or swapped under a running node gives errors, and never "no such record".
+//! Every answer is [judged](super::joined) before it is used, and a read through the log is also
+//! [confirmed](super::confirm) by a second member.
 //!
 //! A request that was on its way to a frozen leader is never answered, and looks like a slow one. A
 //! fixed timeout would be too short for a busy group or too long for an election. So a request is
 //! taken for lost once it is *overtaken*: a later one has passed through the log.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tessera_runtime::fault;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::answer::{Answer, State};
+use super::confirm::{Confirmation, Disputes, Opinion};
+use super::inspection::disagreement;
+use super::joined::Joined;
 use super::member::{Failure, Member};
 use super::metrics::Metrics;
-use super::unanimous::UnanimousReads;
-use super::wire::{Compare, Relation, RequestOp, ResponseOp, TxnRequest, TxnResponse};
+use super::roster::GROUP_SIZE;
+use super::unanimous::{self, UnanimousReads};
+use super::wire::{RequestOp, TxnRequest};
 use crate::{Error, Result};
-
-const LABEL_KEY: Bytes = Bytes::from_static(b"label");
-const NEVER_KEY: Bytes = Bytes::from_static(b"never");
 
 /// The least time that a request gets before it can count as overtaken.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -47,6 +51,9 @@ const PAUSE: Duration = Duration::from_millis(15);
 /// How long one member gets to answer a glance.
 const GLANCE_PATIENCE: Duration = Duration::from_millis(100);
 
+/// How long the other members first get to confirm a read. It doubles with each attempt.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
+
 /// What a read must see. A batch is as strict as the strictest call in it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Freshness {
@@ -56,7 +63,14 @@ pub(super) enum Freshness {
 }
 
 pub(super) struct Group {
-    members: Vec<Member>,
+    pub(super) members: Vec<Member>,
+    pub(super) joined: Joined,
+    pub(super) disputes: Disputes,
+    /// The group's state just after this node's latest commit.
+    pub(super) written: watch::Sender<State>,
+    /// Wakes the [inspection](super::inspection) when an answer has shown something amiss.
+    pub(super) attention: Notify,
+    pub(super) metrics: Metrics,
     unanimous: UnanimousReads,
     /// The member that passed the latest request, or the next after one that failed.
     preferred: AtomicUsize,
@@ -64,8 +78,6 @@ pub(super) struct Group {
     /// Held by the one request that probes on behalf of all that wait.
     probing: tokio::sync::Mutex<()>,
     deadline: Duration,
-    label: Bytes,
-    metrics: Metrics,
 }
 
 /// What is known from the requests that have passed through the log.
@@ -80,44 +92,31 @@ struct Passed {
 }
 
 impl Group {
-    /// Labels a new group with its `place` in the list of groups, or checks an old one's.
-    pub(super) async fn join(
+    pub(super) fn new(
         members: Vec<Member>,
-        place: String,
+        joined: Joined,
         deadline: Duration,
         metrics: Metrics,
-    ) -> Result<Self> {
-        let preferred = AtomicUsize::new(tessera_runtime::random::<u16>().into());
-        let (unanimous, passed, probing, label) = Default::default();
-        let group =
-            Self { members, unanimous, preferred, passed, probing, deadline, label, metrics };
-        let proposed = format!("{place}, {:032x}", tessera_runtime::random::<u128>());
-        // A group that is full refuses any request with a put in it, so the first has none.
-        let label = match group.label_or(RequestOp::delete(NEVER_KEY)).await? {
-            Some(label) => label,
-            None => group
-                .label_or(RequestOp::put(LABEL_KEY, proposed.clone().into()))
-                .await?
-                .unwrap_or(proposed),
-        };
-        match label.rsplit_once(',') {
-            Some((labelled, _)) if labelled == place => Ok(Self { label: label.into(), ..group }),
-            _ => Err(Error::Misconfigured {
-                cause: format!("{place} calls itself \"{label}\"; restore the first settings"),
-            }),
+    ) -> Self {
+        let preferred = AtomicUsize::new(usize::from(tessera_runtime::random::<u16>()));
+        let (disputes, written, attention, unanimous, passed, probing) = Default::default();
+        Self {
+            members,
+            joined,
+            disputes,
+            written,
+            attention,
+            metrics,
+            unanimous,
+            preferred,
+            passed,
+            probing,
+            deadline,
         }
     }
 
-    /// Returns the group's label, or runs `otherwise` if it has none.
-    async fn label_or(&self, otherwise: RequestOp) -> Result<Option<String>> {
-        let request = TxnRequest {
-            compare: vec![Compare::absent(LABEL_KEY)],
-            success: vec![otherwise],
-            failure: vec![RequestOp::get(LABEL_KEY)],
-        };
-        let responses = self.insist(&request, Duration::ZERO).await?.responses;
-        let found = responses.into_iter().find_map(|response| response.range?.kvs.pop());
-        Ok(found.map(|found| String::from_utf8_lossy(&found.value).into()))
+    pub(super) fn number(&self) -> usize {
+        self.joined.number
     }
 
     /// Runs `reads` as of one instant. It may send them many times, though not within `grace` of
@@ -127,73 +126,143 @@ impl Group {
         reads: Vec<RequestOp>,
         freshness: Freshness,
         grace: Duration,
-    ) -> Result<Vec<ResponseOp>> {
-        let count = reads.len();
-        let success = reads.iter().cloned().map(RequestOp::of_own_copy).collect();
-        let own_copy = TxnRequest { compare: vec![self.is_ours()], success, failure: Vec::new() };
+    ) -> Result<Answer> {
+        let (floor, own_copy) = (self.joined.floor(), self.joined.of_own_copy(reads.clone()));
         if freshness == Freshness::Glance
-            && let Some(response) = self.glance(&own_copy).await
+            && let Some(answer) = self.glance(&own_copy).await
         {
-            return unwrap(response, count);
+            return complete(answer, reads.len());
         }
-        if let Some(response) = self.unanimous.read(&self.members, &own_copy).await {
-            return unwrap(response, count);
+        let mut heard = self.unanimous.ask(&self.members, &own_copy).await;
+        let is_everyone = heard.len() == GROUP_SIZE;
+        heard.retain(|answer| self.joined.owns(answer));
+        if is_everyone && !unanimous::is_whole_group(&heard) {
+            self.attention.notify_one();
+        }
+        // The progress that two members show is believed, since one of them may be damaged.
+        heard.sort_by_key(|answer| std::cmp::Reverse(answer.state.progress));
+        self.joined.raise_floor(heard.get(1).map_or(0, |second| second.state.progress));
+        if unanimous::is_agreed(&heard, floor) {
+            return complete(heard.swap_remove(0), reads.len());
         }
         self.metrics.logged_reads.inc();
-        unwrap(self.insist(&self.wrap(reads), grace).await?, count)
+        complete(self.read_through_log(&reads, &heard, grace).await?, reads.len())
+    }
+
+    async fn read_through_log(
+        &self,
+        reads: &[RequestOp],
+        heard: &[Answer],
+        grace: Duration,
+    ) -> Result<Answer> {
+        let (members, joined, disputes) = (&self.members[..], &self.joined, &self.disputes);
+        let confirmation = Confirmation { members, joined, disputes, reads, heard };
+        let (began, mut patience, mut contradictions) = (Instant::now(), CONFIRMATION_PATIENCE, 0);
+        loop {
+            let answer = self.insist(reads, grace).await?;
+            if members.len() == 1
+                || reads.is_empty()
+                || fault::planted("BUG_ONE_MEMBER_IS_BELIEVED")
+            {
+                return Ok(answer);
+            }
+            let opinion = confirmation.of(&answer, patience + grace).await;
+            let dispute = disputes.all().pop();
+            if dispute.is_some() {
+                self.attention.notify_one();
+            }
+            contradictions += usize::from(opinion == Opinion::Contradicted);
+            match (opinion, dispute) {
+                (Opinion::Confirmed, _) => return Ok(answer),
+                (_, Some(dispute)) if contradictions == GROUP_SIZE => {
+                    return Err(disagreement(self, &dispute));
+                }
+                _ if began.elapsed() >= self.deadline => {
+                    let cause = "no second etcd member confirmed a read".into();
+                    return Err(Error::Unavailable { cause });
+                }
+                _ => self.pass_over(answer.place),
+            }
+            patience = (2 * patience).min(self.deadline / 2);
+            sleep(PAUSE).await;
+        }
     }
 
     /// Asks the member that takes our writes, which has therefore applied them.
-    async fn glance(&self, request: &TxnRequest) -> Option<TxnResponse> {
+    async fn glance(&self, request: &TxnRequest) -> Option<Answer> {
         self.metrics.glances.inc();
-        let member = self.preferred.load(Relaxed);
-        match timeout(GLANCE_PATIENCE, self.member(member).txn(request.clone())).await {
-            Ok(Ok(response)) if response.succeeded => return Some(response),
-            _ => self.pass_over(member),
+        let place = self.preferred();
+        let response = timeout(GLANCE_PATIENCE, self.members[place].txn(request.clone())).await;
+        let answer = response.ok().and_then(Result::ok).map(|it| Answer::new(place, it));
+        let answer = answer.filter(|answer| self.joined.owns(answer));
+        if answer.is_none() {
+            self.pass_over(place);
         }
-        None
+        answer
     }
 
     /// Puts `writes` into the log at most once. `None` means that it cannot tell whether it did.
-    pub(super) async fn write(&self, writes: Vec<RequestOp>) -> Result<Option<Vec<ResponseOp>>> {
-        let (count, request, began) = (writes.len(), self.wrap(writes), Instant::now());
+    pub(super) async fn write(&self, writes: Vec<RequestOp>) -> Result<Option<Answer>> {
+        let began = Instant::now();
         loop {
             let answer = tokio::select! {
                 biased;
-                answer = self.send(self.preferred.load(Relaxed), request.clone()) => answer,
+                answer = self.send(self.preferred(), writes.clone()) => answer,
                 _ = timeout(self.deadline, self.overtaken(PATIENCE)) => return Ok(None),
             };
-            match answer {
-                Ok(response) => return unwrap(response, count).map(Some),
+            let cause = match answer {
+                Ok(answer) => return complete(answer, writes.len()).map(Some),
                 Err(Failure::Refused(error)) => return Err(error),
-                Err(Failure::InDoubt(cause)) => {
-                    tracing::warn!(cause, "a write to etcd has an unknown outcome");
-                    return Ok(None);
-                }
+                Err(Failure::InDoubt(cause)) => cause,
+                Err(Failure::Disowned(error)) => error.to_string(),
                 Err(Failure::NotTaken(cause)) if began.elapsed() >= self.deadline => {
                     return Err(Error::Unavailable { cause });
                 }
-                Err(Failure::NotTaken(_)) => sleep(PAUSE).await,
-            }
+                Err(Failure::NotTaken(_)) => {
+                    sleep(PAUSE).await;
+                    continue;
+                }
+            };
+            tracing::warn!(cause, "a write to etcd has an unknown outcome");
+            return Ok(None);
         }
     }
 
-    /// Sends a request again whenever it fails or is overtaken, without giving up on earlier tries.
-    async fn insist(&self, request: &TxnRequest, grace: Duration) -> Result<TxnResponse> {
+    /// Notes a batch of commits that is about to be acknowledged, so that it will be witnessed.
+    pub(super) fn note_written(&self, answer: &Answer) {
+        self.written.send_if_modified(|written| {
+            let is_later = answer.state.progress > written.progress;
+            if is_later {
+                written.clone_from(&answer.state);
+            }
+            is_later
+        });
+    }
+
+    /// Sends reads again whenever they fail or are overtaken, without giving up on earlier tries.
+    async fn insist(&self, reads: &[RequestOp], grace: Duration) -> Result<Answer> {
         let (mut deadline, mut attempts) = (pin!(sleep(self.deadline)), FuturesUnordered::new());
-        let mut cause = "no member answered".to_owned();
+        let (mut cause, mut disowning) = ("no member answered".to_owned(), BTreeSet::new());
         loop {
-            attempts.push(self.send(self.preferred.load(Relaxed), request.clone()));
+            let place = self.preferred();
+            attempts.push(async move { (place, self.send(place, reads.to_vec()).await) });
             tokio::select! {
                 biased;
-                Some(answer) = attempts.next() => match answer {
-                    Ok(response) => return Ok(response),
-                    Err(Failure::Refused(error)) => return Err(error),
-                    Err(Failure::NotTaken(why) | Failure::InDoubt(why)) => {
-                        cause = why;
-                        sleep(PAUSE).await;
-                    }
-                },
+                Some((place, answer)) = attempts.next() => {
+                    cause = match answer {
+                        Ok(answer) => return Ok(answer),
+                        Err(Failure::Refused(error)) => return Err(error),
+                        Err(Failure::NotTaken(why) | Failure::InDoubt(why)) => why,
+                        Err(Failure::Disowned(error)) => {
+                            disowning.insert(place);
+                            if disowning.len() == self.members.len().min(2) {
+                                return Err(error);
+                            }
+                            error.to_string()
+                        }
+                    };
+                    sleep(PAUSE).await;
+                }
                 () = &mut deadline => return Err(Error::Unavailable { cause }),
                 () = self.overtaken(grace) => drop(self.metrics.hedges.inc()),
             }
@@ -217,10 +286,10 @@ impl Group {
 
     /// Sends empty requests to each member in turn, until one passes through the log.
     async fn probe(&self) {
-        let (mut member, mut attempts) = (self.preferred.load(Relaxed), FuturesUnordered::new());
+        let (mut place, mut attempts) = (self.preferred(), FuturesUnordered::new());
         loop {
-            member += 1;
-            attempts.push(timeout(PROBE_LIFETIME, self.send(member, self.wrap(Vec::new()))));
+            place = (place + 1) % self.members.len();
+            attempts.push(timeout(PROBE_LIFETIME, self.send(place, Vec::new())));
             let mut interval = pin!(sleep(PROBE_INTERVAL));
             loop {
                 tokio::select! {
@@ -232,50 +301,52 @@ impl Group {
         }
     }
 
-    /// Sends a request through the log, and learns from its fate whom to ask next.
-    async fn send(&self, member: usize, request: TxnRequest) -> Result<TxnResponse, Failure> {
-        let sent = Instant::now();
-        let response =
-            self.member(member).txn(request).await.inspect_err(|_| self.pass_over(member))?;
-        let term = response.header.as_ref().map_or(0, |header| header.raft_term);
+    /// Sends operations through the log, and learns from their fate whom to ask next.
+    pub(super) async fn send(
+        &self,
+        place: usize,
+        operations: Vec<RequestOp>,
+    ) -> Result<Answer, Failure> {
+        let (member, sent) = (&self.members[place], Instant::now());
+        let response = member.txn(self.joined.through_log(operations)).await;
+        let answer = response.map(|response| Answer::new(place, response));
+        let judged = answer.and_then(|answer| {
+            let verdict = self.joined.judge(&answer, member.url());
+            verdict.inspect_err(|_| self.attention.notify_one()).map(|()| answer)
+        });
+        if let Err(Failure::Refused(_)) = judged {
+            self.attention.notify_one();
+        }
+        let answer = judged.inspect_err(|_| self.pass_over(place))?;
         let mut passed = self.passed.lock();
         // The first answer from a new leader has timed the election, and not the log.
-        if term == passed.term {
+        if answer.term == passed.term {
             passed.latency = (7 * passed.latency + sent.elapsed()) / 8;
         }
         if passed.sent < Some(sent) {
-            (passed.sent, passed.term) = (Some(sent), term);
-            self.preferred.store(member % self.members.len(), Relaxed);
+            (passed.sent, passed.term) = (Some(sent), answer.term);
+            self.preferred.store(place, Relaxed);
         }
-        Ok(response)
+        Ok(answer)
     }
 
-    fn pass_over(&self, member: usize) {
-        let _ = self.preferred.compare_exchange(member, member + 1, Relaxed, Relaxed);
+    /// A member that was outvoted is not asked, because it would also misjudge a write's conditions.
+    fn preferred(&self) -> usize {
+        let (first, count) = (self.preferred.load(Relaxed), self.members.len());
+        let mut places = (first..first + count).map(|place| place % count);
+        places.find(|place| !self.disputes.is_outvoted(*place)).unwrap_or(first % count)
     }
 
-    fn member(&self, number: usize) -> &Member {
-        &self.members[number % self.members.len()]
-    }
-
-    fn is_ours(&self) -> Compare {
-        Compare::value(LABEL_KEY, Relation::Equal, self.label.clone())
-    }
-
-    fn wrap(&self, operations: Vec<RequestOp>) -> TxnRequest {
-        TxnRequest {
-            compare: vec![self.is_ours()],
-            success: operations,
-            // A write in either branch, even of nothing, is what sends a request through the log.
-            failure: vec![RequestOp::delete(NEVER_KEY)],
+    fn pass_over(&self, place: usize) {
+        if self.preferred() == place {
+            self.preferred.store(place + 1, Relaxed);
         }
     }
 }
 
-fn unwrap(response: TxnResponse, count: usize) -> Result<Vec<ResponseOp>> {
-    if !response.succeeded || response.responses.len() != count {
-        let cause = "an etcd group was wiped or swapped while this node ran".into();
-        return Err(Error::Misconfigured { cause });
+fn complete(answer: Answer, count: usize) -> Result<Answer> {
+    if answer.results.len() != count {
+        return Err(Error::DamagedStore { cause: "etcd left out part of an answer".into() });
     }
-    Ok(response.responses)
+    Ok(answer)
 }

@@ -1,5 +1,6 @@
 //! A connection to one member of an etcd group, and what its errors mean.
 
+use std::collections::BTreeSet;
 use std::error::Error as _;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use tonic::metadata::MetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Status};
 
-use super::wire::{TxnRequest, TxnResponse};
+use super::wire::{Empty, ListResponse, StatusResponse, TxnRequest, TxnResponse};
 use crate::{Error, Result};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -57,6 +58,9 @@ pub(crate) enum Failure {
     InDoubt(String),
     /// No member would take it.
     Refused(Error),
+    /// The member says that the group is no longer the one that was joined. It may be damaged, and
+    /// the others may have run the request.
+    Disowned(Error),
 }
 
 /// Connects when first used, and again whenever the connection is lost.
@@ -84,6 +88,23 @@ impl Member {
             _ => return Err(misconfigured(url, "use https:// with `tls`, and http:// without")),
         }
         Ok(Self { url: url.to_owned(), channel: endpoint.connect_lazy() })
+    }
+
+    pub(crate) fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// The ids of the group's members, as far as this one has applied the log.
+    pub(crate) async fn ids(&self) -> Result<BTreeSet<u64>, Failure> {
+        let list: ListResponse = self.call("/etcdserverpb.Cluster/MemberList", Empty {}).await?;
+        Ok(list.members.iter().map(|member| member.id).collect())
+    }
+
+    /// The alarms that etcd has raised in the group, in its own words.
+    pub(crate) async fn alarms(&self) -> Result<Vec<String>, Failure> {
+        let status: StatusResponse =
+            self.call("/etcdserverpb.Maintenance/Status", Empty {}).await?;
+        Ok(status.errors.into_iter().filter(|error| error.contains("alarm:")).collect())
     }
 
     pub(crate) async fn txn(&self, request: TxnRequest) -> Result<TxnResponse, Failure> {

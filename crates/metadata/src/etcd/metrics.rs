@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -14,6 +16,7 @@ pub(super) struct Metrics {
     pub(super) hedges: Counter,
     pub(super) glances: Counter,
     pub(super) logged_reads: Counter,
+    problems: Family<[(&'static str, String); 1], Gauge>,
 }
 
 #[derive(Clone)]
@@ -24,7 +27,13 @@ pub(super) struct LaneMetrics {
 }
 
 impl Metrics {
+    pub(super) fn set_problems(&self, group: usize, count: usize) {
+        self.problems.get_or_create(&[("group", group.to_string())]).set(count as i64);
+    }
+
     pub(super) fn register(&self, registry: &mut Registry) {
+        let help = "Problems of an etcd group that need an operator; /health/cluster names them";
+        registry.register("problems", help, self.problems.clone());
         registry.register(
             "hedges",
             "Reads repeated because a member was slow",

@@ -3,34 +3,49 @@
 //! A call waits in a [`lane`], travels in one of the [`batches`], and is steered by its [`group`]
 //! to a [`member`] that answers; most reads are [`unanimous`] instead. All of this is safe only if
 //! every start of a member passes the [guard](crate::guard).
+//!
+//! No [`answer`] is believed as it stands. It must be from the group that the node has [`joined`],
+//! and from a member on its [`roster`], and a second member must [`confirm`] what one has read.
+//! [`checkpoints`] keep each group's progress outside it, and [`inspection`] tells the operator.
 
+mod answer;
 pub(crate) mod batches;
+mod checkpoints;
+mod confirm;
 mod group;
+mod inspection;
+mod joined;
 mod lane;
 pub(crate) mod member;
 mod metrics;
+mod roster;
 mod unanimous;
-mod wire;
+pub(crate) mod wire;
 
+use std::convert::Infallible;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future;
+use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use self::batches::{Commits, Gets, Scans};
+use self::checkpoints::Checkpoints;
 use self::group::{Freshness, Group};
+use self::joined::Joined;
 use self::lane::Lane;
 pub use self::member::EtcdTls;
 use self::member::Member;
 use self::metrics::Metrics;
 use crate::engine::{Change, Engine, Entry, Verdict};
-use crate::{BucketedEngine, Error, Partition, Result};
+use crate::{BucketedEngine, Error, Partition, ProgressWitness, Result};
 
 /// How long a group may take: many elections, or a restart of all its members.
 const DEADLINE: Duration = Duration::from_secs(20);
@@ -51,49 +66,97 @@ pub struct EtcdSettings {
     pub tls: Option<EtcdTls>,
 }
 
+impl EtcdSettings {
+    async fn join(&self, number: usize) -> Result<(Vec<Member>, Joined)> {
+        let count = self.groups.len();
+        let Some(urls) = number.checked_sub(1).and_then(|place| self.groups.get(place)) else {
+            let cause = format!("the etcd groups are numbered from 1 to {count}");
+            return Err(Error::Misconfigured { cause });
+        };
+        let members = urls.iter().map(|url| Member::new(url, self.tls.as_ref()));
+        let members: Vec<_> = members.collect::<Result<_>>()?;
+        let bucketing: String =
+            self.bucketed_tables.iter().map(|table| format!(" bucketing {table}")).collect();
+        let place = format!("etcd group {number} of {count}{bucketing}");
+        let joined = Joined::join(&members, number, &place, DEADLINE).await?;
+        Ok((members, joined))
+    }
+}
+
 /// An [`Engine`] on etcd. Partition `p` lives in group `p` modulo the number of groups.
 #[derive(Clone)]
 pub struct EtcdEngine {
     groups: Arc<[Lanes]>,
     freshness: Freshness,
     metrics: Metrics,
+    witness: Arc<OnceLock<Arc<dyn ProgressWitness>>>,
+    /// The inspection and the checkpoints of each group. They end when the engine is dropped.
+    background: Arc<Mutex<JoinSet<Infallible>>>,
 }
 
 /// Reads do not queue behind commits, nor gets behind scans.
 struct Lanes {
+    group: Arc<Group>,
     gets: Arc<Lane<Gets>>,
     scans: Arc<Lane<Scans>>,
     commits: Arc<Lane<Commits>>,
 }
 
 impl EtcdEngine {
-    /// Reaches every group, and checks that each has the place and the format that it had at first.
+    /// Reaches every group, and checks that each has the place and the format that it had at first,
+    /// has no more than three members, and is all that its URLs lead to.
     pub async fn connect(settings: EtcdSettings) -> Result<Arc<dyn Engine>> {
         if settings.groups.is_empty() || settings.groups.iter().any(Vec::is_empty) {
             let cause = "name at least one etcd group, and a member of each".into();
             return Err(Error::Misconfigured { cause });
         }
         let metrics = Metrics::default();
-        let bucketing: String =
-            settings.bucketed_tables.iter().map(|table| format!(" bucketing {table}")).collect();
         let join = async |number: usize| {
-            let members =
-                settings.groups[number].iter().map(|url| Member::new(url, settings.tls.as_ref()));
-            let members = members.collect::<Result<_>>()?;
-            let place =
-                format!("etcd group {} of {}{bucketing}", number + 1, settings.groups.len());
-            let group = Arc::new(Group::join(members, place, DEADLINE, metrics.clone()).await?);
-            Result::Ok(Lanes {
+            let (members, joined) = settings.join(number).await?;
+            let group = Arc::new(Group::new(members, joined, DEADLINE, metrics.clone()));
+            inspection::renew_roster(&group).await;
+            group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO).await?;
+            let mut problems = inspection::inspect(&group).await.into_iter();
+            if let Some(problem) = problems.find(|it| !matches!(it, Error::OverQuota { .. })) {
+                return Err(problem);
+            }
+            Ok(Lanes {
                 gets: Lane::new(group.clone(), metrics.gets.clone()),
                 scans: Lane::new(group.clone(), metrics.scans.clone()),
-                commits: Lane::new(group, metrics.commits.clone()),
+                commits: Lane::new(group.clone(), metrics.commits.clone()),
+                group,
             })
         };
-        let groups = future::try_join_all((0..settings.groups.len()).map(join)).await?;
-        Ok(Arc::new(BucketedEngine::new(
-            Arc::new(Self { groups: groups.into(), freshness: Freshness::Linearizable, metrics }),
-            &settings.bucketed_tables,
-        )))
+        let groups = future::try_join_all((1..=settings.groups.len()).map(join)).await?;
+        let inspections =
+            groups.iter().map(|lanes| inspection::keep_inspecting(lanes.group.clone()));
+        let engine = Self {
+            background: Arc::new(Mutex::new(inspections.collect())),
+            groups: groups.into(),
+            freshness: Freshness::Linearizable,
+            metrics,
+            witness: Arc::default(),
+        };
+        Ok(Arc::new(BucketedEngine::new(Arc::new(engine), &settings.bucketed_tables)))
+    }
+
+    /// Lets the group with this `number`, counted from 1, answer again although it has lost writes.
+    /// Nodes that are running can no longer use it. A node that starts will stop it again, unless the
+    /// store has meanwhile been given a new witness.
+    pub async fn accept_loss(settings: &EtcdSettings, number: usize) -> Result<()> {
+        let (members, joined) = settings.join(number).await?;
+        let request = joined.relabelling();
+        let calls = members.iter().map(|member| Box::pin(member.txn(request.clone())));
+        match timeout(DEADLINE, future::select_ok(calls)).await {
+            Ok(Ok(_)) => Ok(()),
+            _ => Err(too_slow()),
+        }
+    }
+
+    fn checkpoints(&self, witness: &Arc<dyn ProgressWitness>) -> Vec<Checkpoints> {
+        let of =
+            |lanes: &Lanes| Checkpoints { group: lanes.group.clone(), witness: witness.clone() };
+        self.groups.iter().map(of).collect()
     }
 
     fn lanes(&self, partition: Partition) -> &Lanes {
@@ -129,6 +192,32 @@ impl Engine for EtcdEngine {
 
     fn glancing(&self) -> Option<Arc<dyn Engine>> {
         Some(Arc::new(Self { freshness: Freshness::Glance, ..self.clone() }))
+    }
+
+    async fn use_witness(&self, witness: Arc<dyn ProgressWitness>) -> Result<()> {
+        let checkpoints = self.checkpoints(&witness);
+        future::try_join_all(checkpoints.iter().map(Checkpoints::compare)).await?;
+        assert!(self.witness.set(witness).is_ok(), "an engine has one witness");
+        self.background.lock().extend(checkpoints.into_iter().map(Checkpoints::keep_publishing));
+        Ok(())
+    }
+
+    async fn confirm_current(&self) -> Result<()> {
+        if let Some(witness) = self.witness.get() {
+            future::try_join_all(self.checkpoints(witness).iter().map(Checkpoints::compare))
+                .await?;
+        }
+        for Lanes { group, .. } in self.groups.iter() {
+            if let Some(dispute) = group.disputes.all().first() {
+                return Err(inspection::disagreement(group, dispute));
+            }
+        }
+        Ok(())
+    }
+
+    async fn problems(&self) -> Vec<String> {
+        let inspections = self.groups.iter().map(|lanes| inspection::inspect(&lanes.group));
+        future::join_all(inspections).await.iter().flatten().map(Error::to_string).collect()
     }
 
     fn register_metrics(&self, registry: &mut Registry) {

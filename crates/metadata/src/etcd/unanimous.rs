@@ -5,22 +5,24 @@
 //! nothing until it has caught up. So the member that is furthest ahead gives a fresh answer, and
 //! if all agree then that is the one returned. `models/reads.pml` checks this.
 //!
+//! That holds only if the three are all the members that can answer anyone, so each must show a
+//! [roster](super::roster) of exactly those three.
+//!
 //! No leader, term or clock comes into it. The timers only decide when to use the log instead.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use tessera_runtime::fault;
 use tokio::time::{Instant, timeout_at};
 
+use super::answer::Answer;
 use super::member::Member;
-use super::wire::{TxnRequest, TxnResponse};
-
-/// The guard runs groups of no other size.
-const GROUP_SIZE: usize = 3;
+use super::roster::GROUP_SIZE;
+use super::wire::TxnRequest;
 
 /// If nobody has answered by now, the log will not either, but it can say why.
 const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(4);
@@ -37,27 +39,24 @@ pub(super) struct UnanimousReads {
 }
 
 impl UnanimousReads {
-    /// `None` if the members differ, or if any is missing.
-    pub(super) async fn read(
-        &self,
-        members: &[Member],
-        request: &TxnRequest,
-    ) -> Option<TxnResponse> {
+    /// Every member's answer from its own copy, or none at all if any member is missing.
+    pub(super) async fn ask(&self, members: &[Member], request: &TxnRequest) -> Vec<Answer> {
         if self.suspended_until.lock().is_some_and(|until| Instant::now() < until) {
-            return None;
+            return Vec::new();
         }
-        let calls = members.iter().map(|member| member.txn(request.clone())).collect();
-        let Some(answers) = hear_all(calls).await else {
-            *self.suspended_until.lock() = Some(Instant::now() + SUSPENSION);
-            return None;
+        let call = |place: usize| {
+            members[place].txn(request.clone()).map_ok(move |response| Answer::new(place, response))
         };
-        agreed(answers)
+        hear_all((0..members.len()).map(call).collect()).await.unwrap_or_else(|| {
+            *self.suspended_until.lock() = Some(Instant::now() + SUSPENSION);
+            Vec::new()
+        })
     }
 }
 
 async fn hear_all<E>(
-    mut calls: FuturesUnordered<impl Future<Output = Result<TxnResponse, E>>>,
-) -> Option<Vec<TxnResponse>> {
+    mut calls: FuturesUnordered<impl Future<Output = Result<Answer, E>>>,
+) -> Option<Vec<Answer>> {
     let (began, mut answers) = (Instant::now(), Vec::new());
     let mut deadline = began + FIRST_ANSWER_WITHIN;
     while let Some(answer) = timeout_at(deadline, calls.next()).await.ok()? {
@@ -70,14 +69,21 @@ async fn hear_all<E>(
     Some(answers)
 }
 
+/// Whether these answers are from three members that each name just those three as the group.
 /// Members are counted by the ids that they give, because two URLs may lead to the same one.
-fn agreed(mut answers: Vec<TxnResponse>) -> Option<TxnResponse> {
-    let voices: BTreeSet<_> =
-        answers.iter_mut().filter_map(|answer| Some(answer.header.take()?.member_id)).collect();
-    let answer = answers.pop()?;
-    let is_unanimous =
-        voices.len() == voices_needed() && answers.iter().all(|other| *other == answer);
-    is_unanimous.then_some(answer)
+pub(super) fn is_whole_group(answers: &[Answer]) -> bool {
+    let voices: BTreeSet<_> = answers.iter().map(|answer| answer.member_id).collect();
+    let names_them = |answer: &Answer| {
+        answer.state.roster.as_ref().is_some_and(|roster| roster.0.is_superset(&voices))
+    };
+    voices.len() == voices_needed() && answers.iter().all(names_them)
+}
+
+/// Whether all gave one answer, and at least one has come as far as the group is known to have.
+pub(super) fn is_agreed(answers: &[Answer], floor: u64) -> bool {
+    is_whole_group(answers)
+        && answers.iter().all(|other| other.results == answers[0].results)
+        && answers.iter().any(|answer| answer.state.progress >= floor)
 }
 
 fn voices_needed() -> usize {
@@ -86,21 +92,20 @@ fn voices_needed() -> usize {
 
 #[cfg(test)]
 mod tests {
-    use super::super::wire::{KeyValue, RangeResponse, ResponseHeader, ResponseOp};
+    use super::super::answer::State;
+    use super::super::roster::Roster;
+    use super::super::wire::{KeyValue, RangeResponse, ResponseOp};
     use super::*;
 
-    fn answer(&(member_id, value): &(u64, u8)) -> TxnResponse {
-        let kvs = vec![KeyValue { key: vec![0], value: vec![value] }];
-        let responses = vec![ResponseOp { range: Some(RangeResponse { kvs }), txn: None }];
-        TxnResponse {
-            header: Some(ResponseHeader { member_id, raft_term: 1 }),
-            succeeded: true,
-            responses,
-        }
+    fn answer(&(member_id, value): &(u64, u8)) -> Answer {
+        let kvs = vec![KeyValue { key: vec![0], version: 1, value: vec![value] }];
+        let results = vec![ResponseOp { range: Some(RangeResponse { kvs }), txn: None }];
+        let state = State { roster: Some(Roster([0, 1, 2].into())), ..State::default() };
+        Answer { member_id, results, state, ..Answer::default() }
     }
 
-    fn is_agreed(members_and_values: &[(u64, u8)]) -> bool {
-        agreed(members_and_values.iter().map(answer).collect()).is_some()
+    fn agree(members_and_values: &[(u64, u8)]) -> bool {
+        is_agreed(&members_and_values.iter().map(answer).collect::<Vec<_>>(), 0)
     }
 
     /// Tries each way for members to lag or be slow, when at least one has applied a write.
@@ -111,8 +116,8 @@ mod tests {
                 tokio::time::sleep(Duration::from_secs(slow >> member & 1)).await;
                 Ok::<_, ()>(answer(&(member, applied >> member & 1)))
             };
-            let read = hear_all((0..3).map(call).collect()).await.and_then(agreed);
-            if read.is_some_and(|read| read.responses == answer(&(0, 0)).responses) {
+            let read = hear_all((0..3).map(call).collect()).await.filter(|all| is_agreed(all, 0));
+            if read.is_some_and(|read| read[0].results == answer(&(0, 0)).results) {
                 return true;
             }
         }
@@ -127,9 +132,18 @@ mod tests {
 
     #[test]
     fn only_three_different_members_with_one_answer_are_believed() {
-        assert!(is_agreed(&[(1, 7), (2, 7), (3, 7)]));
-        assert!(!is_agreed(&[(1, 8), (2, 7), (3, 7)]));
-        assert!(!is_agreed(&[(1, 7), (2, 7)]));
-        assert!(!is_agreed(&[(1, 7), (2, 7), (2, 7)]));
+        assert!(agree(&[(0, 7), (1, 7), (2, 7)]));
+        assert!(!agree(&[(0, 8), (1, 7), (2, 7)]));
+        assert!(!agree(&[(0, 7), (1, 7)]));
+        assert!(!agree(&[(0, 7), (1, 7), (1, 7)]));
+    }
+
+    #[test]
+    fn three_that_agree_are_not_believed_if_they_are_not_the_roster_or_are_all_behind() {
+        assert!(!agree(&[(0, 7), (1, 7), (3, 7)]));
+        let mut answers = [(0, 7), (1, 7), (2, 7)].each_ref().map(answer);
+        assert!(!is_agreed(&answers, 1));
+        answers[1].state.roster = Some(Roster([1, 2].into()));
+        assert!(!is_agreed(&answers, 0));
     }
 }

@@ -27,8 +27,12 @@ pub(crate) struct TxnResponse {
 
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct ResponseHeader {
+    #[prost(uint64, tag = "1")]
+    pub(crate) cluster_id: u64,
     #[prost(uint64, tag = "2")]
     pub(crate) member_id: u64,
+    #[prost(int64, tag = "3")]
+    pub(crate) revision: i64,
     #[prost(uint64, tag = "4")]
     pub(crate) raft_term: u64,
 }
@@ -41,12 +45,14 @@ pub(crate) struct Compare {
     target: i32,
     #[prost(bytes = "bytes", tag = "3")]
     key: Bytes,
-    #[prost(oneof = "Operand", tags = "5, 7")]
+    #[prost(oneof = "Operand", tags = "4, 5, 7")]
     operand: Option<Operand>,
 }
 
 #[derive(Clone, Oneof)]
 enum Operand {
+    #[prost(int64, tag = "4")]
+    Versions(i64),
     #[prost(int64, tag = "5")]
     CreateRevision(i64),
     #[prost(bytes = "bytes", tag = "7")]
@@ -61,12 +67,19 @@ pub(crate) enum Relation {
 }
 
 impl Compare {
+    const TARGET_VERSIONS: i32 = 0;
     const TARGET_CREATE_REVISION: i32 = 1;
     const TARGET_VALUE: i32 = 3;
 
     pub(crate) fn absent(key: Bytes) -> Self {
         let (result, operand) = (Relation::Equal as i32, Some(Operand::CreateRevision(0)));
         Self { result, target: Self::TARGET_CREATE_REVISION, key, operand }
+    }
+
+    /// Compares the number of times that the key has been put, which is zero if it is absent.
+    pub(crate) fn versions(key: Bytes, relation: Relation, count: i64) -> Self {
+        let operand = Some(Operand::Versions(count));
+        Self { result: relation as i32, target: Self::TARGET_VERSIONS, key, operand }
     }
 
     /// It fails, whatever the relation, if the key is absent.
@@ -103,6 +116,8 @@ struct RangeRequest {
     range_end: Bytes,
     #[prost(int64, tag = "3")]
     limit: i64,
+    #[prost(int64, tag = "4")]
+    revision: i64,
     #[prost(bool, tag = "7")]
     serializable: bool,
 }
@@ -126,7 +141,7 @@ impl RequestOp {
                 key,
                 range_end,
                 limit,
-                serializable: false,
+                ..RangeRequest::default()
             })),
         }
     }
@@ -135,6 +150,14 @@ impl RequestOp {
     pub(crate) fn of_own_copy(mut self) -> Self {
         if let Some(Request::Range(range)) = &mut self.request {
             range.serializable = true;
+        }
+        self
+    }
+
+    /// The same read, of the store as it was at `revision`.
+    pub(crate) fn at_revision(mut self, revision: i64) -> Self {
+        if let Some(Request::Range(range)) = &mut self.request {
+            range.revision = revision;
         }
         self
     }
@@ -171,6 +194,36 @@ pub(crate) struct KeyValue {
     // Vectors, because a slice of the reply would keep the whole batch alive.
     #[prost(bytes = "vec", tag = "1")]
     pub(crate) key: Vec<u8>,
+    /// How many times the key has been put.
+    #[prost(int64, tag = "4")]
+    pub(crate) version: i64,
     #[prost(bytes = "vec", tag = "5")]
     pub(crate) value: Vec<u8>,
+}
+
+#[derive(Message)]
+pub(crate) struct Empty {}
+
+#[derive(Message)]
+pub(crate) struct StatusResponse {
+    #[prost(string, repeated, tag = "8")]
+    pub(crate) errors: Vec<String>,
+}
+
+#[derive(Message)]
+pub(crate) struct ListResponse {
+    #[prost(message, repeated, tag = "2")]
+    pub(crate) members: Vec<Listed>,
+}
+
+#[derive(Message)]
+pub(crate) struct Listed {
+    #[prost(uint64, tag = "1")]
+    pub(crate) id: u64,
+    #[prost(string, tag = "2")]
+    pub(crate) name: String,
+    #[prost(string, repeated, tag = "3")]
+    pub(crate) peer_urls: Vec<String>,
+    #[prost(bool, tag = "5")]
+    pub(crate) is_learner: bool,
 }

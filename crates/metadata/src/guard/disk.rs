@@ -10,35 +10,24 @@ use super::{Error, Result};
 /// Present from before the data is wiped until the member has its vote again.
 const JOINING: &str = "joining";
 
-/// What an operator has said about the next start, and only the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Word {
-    /// The group has never run.
-    New,
-    /// This disk has lost nothing.
-    Good,
-}
+/// An operator has said that the group has never run. An old image of the disk says so too.
+const NEW_GROUP: &str = "new-group";
 
-impl Word {
-    fn mark(self) -> &'static str {
-        match self {
-            Self::New => "new-group",
-            Self::Good => "vouched-for",
-        }
-    }
-}
+/// An operator has said that the log which this mark names has lost nothing.
+const VOUCHED_FOR: &str = "vouched-for";
 
 /// The folder in which a member keeps its data.
 #[derive(Clone, Debug)]
 pub struct Disk(pub PathBuf);
 
 impl Disk {
-    /// Lets the next start found a new group. An empty folder never implies that by itself.
+    /// Lets the next start found a new group, if the other two members are marked too. An empty
+    /// folder never implies that by itself.
     pub fn mark_new(&self) -> Result<()> {
         if self.holds_a_member() {
             return Err(Error::invalid(format!("{} already holds a member", self.0.display())));
         }
-        self.mark(Word::New.mark(), None)
+        self.mark(NEW_GROUP, None)
     }
 
     /// Lets the next start go ahead on this disk as it is. Writes that only this disk and a lost
@@ -48,7 +37,7 @@ impl Disk {
         if log_end.is_none() {
             return Err(Error::invalid(format!("{} holds no log to vouch for", self.0.display())));
         }
-        self.mark(Word::Good.mark(), log_end)
+        self.mark(VOUCHED_FOR, log_end)
     }
 
     /// Whether etcd has ever run here.
@@ -68,17 +57,20 @@ impl Disk {
         wal::log_end(&self.etcd_data().join("member/wal")).map_err(self.cannot("read the log in"))
     }
 
-    /// A word holds only for the log about which it was given, so it cannot linger and let some
-    /// later start through.
-    pub(super) fn take_word(&self, log_end: Option<LogEnd>) -> Result<Option<Word>> {
-        for word in [Word::New, Word::Good] {
-            if fs::read_to_string(self.0.join(word.mark()))
-                .is_ok_and(|about| about == format!("{log_end:?}"))
-            {
-                return self.unmark(word.mark()).map(|()| Some(word));
-            }
-        }
-        Ok(None)
+    /// An operator's word holds only for the log about which it was given, so it cannot linger and
+    /// let some later start through.
+    pub(super) fn take_vouching(&self, log_end: Option<LogEnd>) -> Result<bool> {
+        let about = fs::read_to_string(self.0.join(VOUCHED_FOR));
+        let holds = about.is_ok_and(|about| about == format!("{log_end:?}"));
+        if holds { self.unmark(VOUCHED_FOR).map(|()| true) } else { Ok(false) }
+    }
+
+    pub(super) fn is_marked_new(&self) -> bool {
+        self.0.join(NEW_GROUP).exists()
+    }
+
+    pub(super) fn unmark_new(&self) -> Result<()> {
+        if self.is_marked_new() { self.unmark(NEW_GROUP) } else { Ok(()) }
     }
 
     pub(super) fn is_joining(&self) -> bool {

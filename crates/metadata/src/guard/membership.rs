@@ -5,8 +5,9 @@ use std::time::Duration;
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Error, Guard, Peer, RETRY_INTERVAL, Result};
+use super::{Error, Guard, Peer, RETRY_INTERVAL, Result, comparison};
 use crate::etcd::member::Member;
+use crate::etcd::wire::{Empty, ListResponse, Listed};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -22,9 +23,6 @@ pub(super) struct Membership {
 }
 
 #[derive(Message)]
-struct Empty {}
-
-#[derive(Message)]
 struct ById {
     #[prost(uint64, tag = "1")]
     id: u64,
@@ -35,24 +33,6 @@ struct AddRequest {
     #[prost(string, repeated, tag = "1")]
     peer_urls: Vec<String>,
     #[prost(bool, tag = "2")]
-    is_learner: bool,
-}
-
-#[derive(Message)]
-struct ListResponse {
-    #[prost(message, repeated, tag = "2")]
-    members: Vec<Listed>,
-}
-
-#[derive(Message)]
-struct Listed {
-    #[prost(uint64, tag = "1")]
-    id: u64,
-    #[prost(string, tag = "2")]
-    name: String,
-    #[prost(string, repeated, tag = "3")]
-    peer_urls: Vec<String>,
-    #[prost(bool, tag = "5")]
     is_learner: bool,
 }
 
@@ -123,6 +103,11 @@ impl Membership {
         .await;
     }
 
+    /// Whether the other two hold the same records, and we hold others. `None` if it cannot tell.
+    pub(super) async fn is_outvoted(&self) -> Option<bool> {
+        comparison::is_outvoted(&self.own_client, &self.other_clients).await
+    }
+
     async fn find_me(&self, via: &Member) -> Result<Option<Listed>, Setback> {
         // A member lists what it has applied, so it is first made to catch up.
         write(via).await?;
@@ -135,7 +120,7 @@ impl Membership {
 }
 
 /// A delete passes through the log like any write, and is allowed in a group that is full.
-async fn write(via: &Member) -> Result<Empty, Setback> {
+pub(super) async fn write(via: &Member) -> Result<Empty, Setback> {
     let request = RangeKey { key: "never".into() };
     call(via, "/etcdserverpb.KV/DeleteRange", request).await
 }

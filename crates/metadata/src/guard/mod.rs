@@ -14,17 +14,19 @@
 //!    forgotten, that member does not have either: only the third does. The member that is
 //!    furthest behind never has this ground, so it waits for the barrier, and the other two
 //!    cannot be the two that lack a write. This is how a group returns from a loss of power.
-//! 3. **An operator's word**, given for one start: that the group is new, or that this disk is good.
+//! 3. **Founding.** An operator has marked all three disks as new, and none has run since.
+//! 4. **An operator's word**, given for one start, that this disk is good.
 
+mod comparison;
 mod daemon;
 mod disk;
 mod error;
+mod founding;
 mod membership;
 mod peer;
 mod report;
 mod wal;
 
-use std::convert::Infallible;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
@@ -35,19 +37,20 @@ use tracing::{info, warn};
 
 use self::daemon::{Daemon, Ending};
 pub use self::disk::Disk;
-use self::disk::Word;
 pub use self::error::Error;
 use self::error::Result;
 use self::membership::Membership;
 pub use self::peer::Peer;
 use self::peer::Url;
-use self::report::{Report, Reporter};
+use self::report::{Report, Reporter, Stage};
 use crate::EtcdTls;
 
 /// How often a member is started in one run before the fault is taken to lie elsewhere.
 const MAX_STARTS: usize = 5;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Everything needed to run one member.
 #[derive(Clone, Debug)]
@@ -75,7 +78,8 @@ pub struct Guard {
 enum Ground {
     Barrier,
     Ahead,
-    Word(Word),
+    Founding,
+    Vouched,
 }
 
 impl Guard {
@@ -93,7 +97,13 @@ impl Guard {
             let pid = daemon.pid();
             let ending = tokio::select! {
                 ending = daemon.ending() => ending?,
-                Err(error) = self.attend(&membership, pid) => return Err(error),
+                outvoted = self.attend(&membership, pid) => {
+                    outvoted?;
+                    warn!("this member's records differ from the other two's; it will be replaced");
+                    daemon.stop().await?;
+                    damaged = true;
+                    continue;
+                }
                 () = &mut stop => return daemon.stop().await,
             };
             match ending {
@@ -114,11 +124,22 @@ impl Guard {
         // Holding the member's own port also proves that it is stopped.
         let reporter = Reporter::bind(&membership.me.peer).await?;
         let log_end = if damaged { None } else { self.disk.log_end()? };
-        let report = Report { group: self.group.clone(), log_end, name: self.name.clone() };
+        let is_marked = self.disk.is_marked_new() && !self.disk.holds_a_member();
+        let stage = if is_marked { Stage::Marked } else { Stage::Unmarked };
+        let mut report =
+            Report { group: self.group.clone(), log_end, name: self.name.clone(), stage };
         let ground = tokio::select! {
             ground = self.wait_for_ground(membership, &report) => ground?,
             never = reporter.serve(&report) => match never {},
         };
+        if ground == Ground::Founding {
+            report.stage = Stage::Founding;
+            tokio::select! {
+                () = founding::wait_until_seen(&self.group, &membership.others) => {}
+                never = reporter.serve(&report) => match never {},
+            }
+        }
+        self.disk.unmark_new()?;
         if ground == Ground::Barrier && log_end.is_none() {
             self.disk.begin_joining()?;
             tokio::select! {
@@ -128,7 +149,7 @@ impl Guard {
         }
         drop(reporter);
         info!(?ground, ?log_end, "starting etcd");
-        Daemon::start(self, &membership.me, ground == Ground::Word(Word::New))
+        Daemon::start(self, &membership.me, ground == Ground::Founding)
     }
 
     async fn wait_for_ground(&self, membership: &Membership, ours: &Report) -> Result<Ground> {
@@ -139,11 +160,9 @@ impl Guard {
         };
         let otherwise = async {
             loop {
-                if let Some(word) = self.disk.take_word(ours.log_end)? {
-                    return Ok(Ground::Word(word));
-                }
-                if fault::planted("BUG_SKIP_GUARD") {
-                    return Ok(Ground::Word(Word::Good));
+                let skips_guard = fault::planted("BUG_SKIP_GUARD") && ours.stage == Stage::Unmarked;
+                if self.disk.take_vouching(ours.log_end)? || skips_guard {
+                    return Ok(Ground::Vouched);
                 }
                 let reports =
                     membership.others.iter().map(|other| Report::fetch(&self.group, other));
@@ -156,22 +175,39 @@ impl Guard {
         };
         tokio::select! {
             biased;
+            () = founding::wait_for_marks(&self.group, &membership.others),
+                if ours.stage == Stage::Marked => Ok(Ground::Founding),
             ground = otherwise => ground,
             ground = barrier => ground,
         }
     }
 
-    /// Sees a started member into service, and then waits for ever.
-    async fn attend(&self, membership: &Membership, pid: u32) -> Result<Infallible> {
+    /// Sees a started member into service. It returns only if the member proves to be damaged.
+    async fn attend(&self, membership: &Membership, pid: u32) -> Result<()> {
         if self.disk.is_joining() {
             membership.promote().await;
             self.disk.end_joining()?;
         }
         membership.wait_until_serving().await;
-        info!(pid, "the member votes and answers");
-        if let Some(file) = &self.pid_file {
-            std::fs::write(file, format!("{pid}\n")).map_err(Error::io("write the pid file"))?;
+        let compare = async || match fault::planted("BUG_SKIP_COMPARISON") {
+            true => Some(false),
+            false => membership.is_outvoted().await,
+        };
+        let mut is_outvoted = compare().await;
+        if is_outvoted != Some(true) {
+            info!(pid, "the member votes and answers");
+            if let Some(file) = &self.pid_file {
+                let written = std::fs::write(file, format!("{pid}\n"));
+                written.map_err(Error::io("write the pid file"))?;
+            }
         }
-        future::pending().await
+        loop {
+            match is_outvoted {
+                Some(true) => return Ok(()),
+                Some(false) => future::pending().await,
+                None => tokio::time::sleep(COMPARISON_INTERVAL).await,
+            }
+            is_outvoted = compare().await;
+        }
     }
 }

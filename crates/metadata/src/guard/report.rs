@@ -30,6 +30,18 @@ pub(super) struct Report {
     pub(super) group: String,
     pub(super) name: String,
     pub(super) log_end: Option<LogEnd>,
+    pub(super) stage: Stage,
+}
+
+/// How far a member is in [founding](super::founding) its group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// It has no mark that says that the group is new.
+    Unmarked,
+    /// It has such a mark, and no log.
+    Marked,
+    /// It has also seen the marks of both others, and is about to start.
+    Founding,
 }
 
 impl Report {
@@ -47,11 +59,17 @@ impl Report {
             stream.take(MAX_LINE_BYTES).read_to_string(&mut line).await
         };
         timeout(TIMEOUT, ask).await.ok()?.ok()?;
-        let mut report = Self { group: group.into(), name: peer.name.clone(), log_end: None };
-        let end = line.strip_prefix(&report.heading())?.strip_suffix('\n')?;
-        if end != "empty" {
-            let (term, index) = end.split_once(' ')?;
-            report.log_end = Some(LogEnd { term: term.parse().ok()?, index: index.parse().ok()? });
+        let (group, name) = (group.into(), peer.name.clone());
+        let mut report = Self { group, name, log_end: None, stage: Stage::Unmarked };
+        match line.strip_prefix(&report.heading())?.strip_suffix('\n')? {
+            "empty" => {}
+            "new" => report.stage = Stage::Marked,
+            "founding" => report.stage = Stage::Founding,
+            end => {
+                let (term, index) = end.split_once(' ')?;
+                let (term, index) = (term.parse().ok()?, index.parse().ok()?);
+                report.log_end = Some(LogEnd { term, index });
+            }
         }
         Some(report)
     }
@@ -61,7 +79,12 @@ impl Report {
     }
 
     fn line(&self) -> String {
-        let end = self.log_end.map_or("empty".into(), |end| format!("{} {}", end.term, end.index));
+        let end = match (self.log_end, self.stage) {
+            (Some(end), _) => format!("{} {}", end.term, end.index),
+            (None, Stage::Unmarked) => "empty".into(),
+            (None, Stage::Marked) => "new".into(),
+            (None, Stage::Founding) => "founding".into(),
+        };
         format!("{}{end}\n", self.heading())
     }
 }

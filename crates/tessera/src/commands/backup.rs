@@ -94,12 +94,12 @@ enum Verb {
 /// is are shown.
 #[derive(clap::Args)]
 #[command(mut_args = |argument: clap::Arg| {
-    let shown = ["file", "config", "data", "partitions"].contains(&argument.get_id().as_str());
+    let shown = ["file", "group", "config", "data", "partitions"].contains(&argument.get_id().as_str());
     argument.hide(!shown)
 })]
-struct StoreSettings {
+pub(super) struct StoreSettings {
     #[command(flatten)]
-    settings: Box<Settings>,
+    pub(super) settings: Box<Settings>,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {

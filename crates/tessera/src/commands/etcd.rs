@@ -4,11 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::json;
-use tessera_metadata::EtcdTls;
 use tessera_metadata::guard::{Disk, Error as GuardError, Guard, Peer};
+use tessera_metadata::{EtcdEngine, EtcdTls};
+use tessera_runtime::ErrorKind;
 
+use super::backup::StoreSettings;
 use crate::exit::failure;
-use crate::node::{StopSignals, raise_file_limit, start_logging};
+use crate::node::{Engines, StopSignals, raise_file_limit, start_logging};
 use crate::output::Output;
 use crate::settings::Logging;
 
@@ -31,6 +33,8 @@ pub(crate) struct Args {
 #[derive(clap::Subcommand)]
 enum Verb {
     /// Let the next `run` found a new group. Do this once for each of its three members
+    ///
+    /// The group is founded once all three guards run.
     #[command(after_help = EXAMPLES)]
     Create(Data),
     /// Wait until it is safe to start the member, and run it. Never start etcd any other way
@@ -45,6 +49,21 @@ enum Verb {
     /// disk was in fact rolled back, acknowledged writes may be lost.
     #[command(after_help = "Examples:\n  tessera etcd vouch --data /var/lib/tessera-etcd")]
     Vouch(Data),
+    /// Go on with a group that came back from old disks, and give up the writes that it has lost
+    ///
+    /// If the right disks still exist, put them back instead: the group then resumes by itself.
+    /// Otherwise stop every node, run this, and then run `tessera backup take-over`. Until that
+    /// second step, a node that starts will stop the group again.
+    #[command(
+        after_help = "Examples:\n  tessera etcd accept-loss --group 2 --config /etc/tessera.toml"
+    )]
+    AcceptLoss {
+        /// The group's place in the configuration, counted from 1, as the error names it
+        #[arg(long, value_name = "NUMBER")]
+        group: usize,
+        #[command(flatten)]
+        store: StoreSettings,
+    },
 }
 
 #[derive(clap::Args)]
@@ -102,6 +121,16 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
                 &json!({ "vouched_for": data }),
                 "The member will start on this disk, once.",
             );
+        }
+        Verb::AcceptLoss { group, store } => {
+            let engines = Engines::configured(&store.settings)?;
+            let no_etcd = || failure(ErrorKind::Invalid, "give --config, with an [etcd] section");
+            let accepted =
+                EtcdEngine::accept_loss(engines.etcd().ok_or_else(no_etcd)?, group).await;
+            accepted.map_err(|error| failure(error.kind(), error))?;
+            let text =
+                "The group answers again. Run `tessera backup take-over` before any node starts.";
+            output.result(&json!({ "accepted": group }), text);
         }
         Verb::Run(run) => {
             let Run { data, group, name, members, etcd, pid_file, flags, logging, .. } = *run;

@@ -13,6 +13,7 @@ use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner, S3Bucket, S
 use tessera_ownership::{Location, join};
 use tessera_runtime::ErrorKind;
 
+use super::witness::CellWitness;
 use crate::exit::failure;
 use crate::settings::{Settings, file};
 
@@ -57,6 +58,11 @@ impl Engines {
     /// Whether objects are far enough away to be worth caching as they are stored.
     pub(crate) fn has_cells(&self) -> bool {
         !self.cells.is_empty()
+    }
+
+    /// The etcd groups, if the metadata is in etcd.
+    pub(crate) fn etcd(&self) -> Option<&EtcdSettings> {
+        self.etcd.as_ref()
     }
 
     /// The metadata engine, whatever it holds.

@@ -9,6 +9,7 @@ mod process;
 mod replaced;
 mod services;
 mod tls;
+mod witness;
 
 use std::io::Write;
 

@@ -8,6 +8,7 @@ use anyhow::Result;
 use lab_cluster::{Cluster, Options, binary};
 use lab_scenarios::eventually;
 use tempfile::TempDir;
+use tessera_metadata::guard::Disk;
 use tokio::time::timeout;
 
 use crate::{MEMBERS, Notebook, ONE_ETCD_GROUP, copy_disk};
@@ -68,6 +69,46 @@ async fn an_old_disk_cannot_outvote_the_only_witness() -> Result<()> {
 #[tokio::test]
 async fn an_empty_disk_cannot_outvote_the_only_witness() -> Result<()> {
     the_write_is_kept(false).await
+}
+
+#[tokio::test]
+async fn an_image_from_before_the_first_start_cannot_outvote_the_only_witness() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    // C is frozen, and so needs no guard's leave to vote when it wakes.
+    cluster.pause(C)?;
+    for number in 0..100 {
+        notebook.write(&format!("{number:010000}")).await?;
+    }
+    cluster.kill(A).await?;
+    swap_disk(&cluster, B, None).await?;
+    Disk(cluster.data(B)).mark_new()?;
+    cluster.start(B).await?;
+    assert!(!Disk(cluster.data(B)).holds_a_member(), "B founded the group again");
+
+    cluster.resume(C)?;
+    cluster.up().await?;
+    assert!(notebook.has(&format!("{:010000}", 99)).await?);
+    Ok(())
+}
+
+/// As `docs/production.md` says to upgrade and to defragment.
+#[tokio::test]
+async fn each_member_in_turn_is_stopped_defragmented_and_started_while_calls_go_on() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    for member in MEMBERS {
+        cluster.kill(member).await?;
+        notebook.write(member).await?;
+        let data = cluster.data(member).join("etcd");
+        crate::etcdctl(&[], &["defrag", "--data-dir", &data.to_string_lossy()])?;
+        cluster.start(member).await?;
+    }
+    for member in MEMBERS {
+        assert!(notebook.has(member).await?);
+    }
+    assert_eq!(notebook.0.problems().await, [""; 0]);
+    Ok(())
 }
 
 #[tokio::test]

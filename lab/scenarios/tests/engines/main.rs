@@ -2,10 +2,13 @@
 
 mod backup;
 mod ceph;
+mod damage;
 mod etcd;
 mod guard;
+mod members;
 mod nodes;
 mod overload;
+mod rollback;
 
 use std::path::Path;
 use std::process::Command;
@@ -65,4 +68,33 @@ async fn join(cluster: &Cluster, cells: usize, arguments: &[&str]) -> Result<Nod
         cluster.node_configuration((0..cells).map(|cell| cluster.s3_config(cell)).collect())?,
     )?;
     Node::options().args(&["--config", &file.to_string_lossy()]).args(arguments).start().await
+}
+
+/// Runs `etcdctl` against these members, and returns what it prints.
+fn etcdctl(urls: &[String], arguments: &[&str]) -> Result<String> {
+    let mut command = Command::new(lab_tools::etcd()?.program("etcdctl"));
+    command.env("ETCDCTL_API", "3").args(["--endpoints", &urls.join(",")]).args(arguments);
+    let output = command.output()?;
+    anyhow::ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+/// A node on a cluster's etcd and a bucket in memory, and the file that says so.
+async fn node_on(cluster: &Cluster, cell: &lab_s3::S3) -> Result<(Node, lab_s3::Config)> {
+    let groups = serde_json::to_string(&cluster.etcd_config().groups)?;
+    let config =
+        lab_s3::Config::new(&format!("partitions = 8\n[etcd]\ngroups = {groups}"), &[cell])?;
+    let options = Node::options().env("TESSERA_CACHE_MEMORY", "0").args(&config.arguments());
+    Ok((options.start().await?, config))
+}
+
+/// What a node says at `path` of its admin address, whatever the status.
+async fn ask(node: &Node, path: &str) -> Result<String> {
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    Ok(http.get(format!("{}{path}", node.operator.admin_url)).send().await?.text().await?)
+}
+
+async fn until_health_says(node: &Node, words: &str) -> Result<()> {
+    let says = async || Ok(ask(node, "/health/cluster").await?.contains(words));
+    lab_scenarios::eventually(&format!("health says {words:?}"), says).await
 }

@@ -1,0 +1,91 @@
+//! What a member answers: the results that were asked for, who gave them, and the group's state.
+//!
+//! Every request ends by reading the few keys that describe the group itself. So each answer carries
+//! what is needed to judge it, at no cost in round trips.
+
+use bytes::Bytes;
+
+use super::checkpoints::Claim;
+use super::roster::Roster;
+use super::wire::{RequestOp, ResponseOp, TxnResponse};
+
+/// Says which group of which store this is. It never changes, except when a loss is accepted.
+pub(super) const LABEL_KEY: Bytes = Bytes::from_static(b"label");
+
+/// Put by every batch of commits that puts anything, so etcd's count of its versions measures the
+/// group's progress. Unlike a revision, that count cannot go back when a member crashes.
+pub(super) const PROGRESS_KEY: Bytes = Bytes::from_static(b"quota");
+
+/// Holds the [`Roster`].
+pub(super) const ROSTER_KEY: Bytes = Bytes::from_static(b"roster");
+
+/// Present once the group has been found to have lost writes. It then refuses every request.
+pub(super) const STOPPED_KEY: Bytes = Bytes::from_static(b"stopped");
+
+/// The latest [`Claim`].
+pub(super) const WITNESSED_KEY: Bytes = Bytes::from_static(b"witnessed");
+
+/// The four keys above lie in this range, and no others do.
+const STATE_KEYS: [Bytes; 2] = [Bytes::from_static(b"q"), Bytes::from_static(b"x")];
+
+/// One member's answer to one request.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Answer {
+    /// The place, in the node's list, of the URL that was asked.
+    pub(super) place: usize,
+    pub(super) cluster_id: u64,
+    pub(super) member_id: u64,
+    pub(super) revision: i64,
+    pub(super) term: u64,
+    /// Whether the request's conditions held.
+    pub(super) succeeded: bool,
+    pub(super) results: Vec<ResponseOp>,
+    pub(super) state: State,
+}
+
+/// The group's own keys, as the member had them when it answered.
+#[derive(Clone, Debug, Default)]
+pub(super) struct State {
+    pub(super) progress: u64,
+    pub(super) claim: Claim,
+    /// `None` in a group that only version 0.1 has used.
+    pub(super) roster: Option<Roster>,
+}
+
+impl Answer {
+    /// Adds the read of the group's state, with which both branches of every request must end.
+    pub(super) fn with_state(mut operations: Vec<RequestOp>) -> Vec<RequestOp> {
+        let [start, end] = STATE_KEYS;
+        operations.push(RequestOp::range(start, end, 0));
+        operations
+    }
+
+    pub(super) fn new(place: usize, response: TxnResponse) -> Self {
+        let TxnResponse { header, succeeded, responses: mut results } = response;
+        let (header, mut state) = (header.unwrap_or_default(), State::default());
+        for found in results.pop().and_then(|last| last.range).unwrap_or_default().kvs {
+            if found.key == PROGRESS_KEY {
+                state.progress = found.version.unsigned_abs();
+            } else if found.key == WITNESSED_KEY {
+                state.claim = Claim::decode(&found.value).unwrap_or_default();
+            } else if found.key == ROSTER_KEY {
+                state.roster = Some(Roster::decode(&found.value));
+            }
+        }
+        Self {
+            place,
+            cluster_id: header.cluster_id,
+            member_id: header.member_id,
+            revision: header.revision,
+            term: header.raft_term,
+            succeeded,
+            results,
+            state,
+        }
+    }
+
+    /// The value that the first result found, if it read one key.
+    pub(super) fn first_value(&self) -> Option<&[u8]> {
+        Some(&self.results.first()?.range.as_ref()?.kvs.first()?.value)
+    }
+}

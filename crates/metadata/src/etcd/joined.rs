@@ -1,0 +1,210 @@
+//! What a node knows of the group that it has joined, and whether an answer is from that group.
+//!
+//! Invariant (fresh, reachable): an answer through the log counts only if it comes from a member on
+//! the [roster](super::roster) of the cluster that the node joined, which bears the same label, is
+//! not stopped, and has come at least as far as this node has ever seen it come. The last three are
+//! conditions of the request itself. So a group that was wiped, swapped or put back to old disks
+//! applies no write, and gives errors and never "no such record".
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::answer::{Answer, LABEL_KEY, PROGRESS_KEY, STOPPED_KEY};
+use super::member::{Failure, Member};
+use super::wire::{Compare, Relation, RequestOp, TxnRequest};
+use crate::{Error, Result};
+
+const NEVER_KEY: Bytes = Bytes::from_static(b"never");
+
+/// How long a member first gets to answer a node that is joining. It doubles with each round.
+const FIRST_PATIENCE: Duration = Duration::from_millis(500);
+
+const PAUSE: Duration = Duration::from_millis(50);
+
+pub(super) struct Joined {
+    /// The group's place in the list of groups, from 1.
+    pub(super) number: usize,
+    pub(super) cluster_id: u64,
+    label: Bytes,
+    /// The most progress that the group is known to have made.
+    floor: AtomicU64,
+}
+
+impl Joined {
+    /// Learns which cluster the members belong to. Then labels a new group with its `place` in the
+    /// list of groups, or checks an old one's.
+    pub(super) async fn join(
+        members: &[Member],
+        number: usize,
+        place: &str,
+        deadline: Duration,
+    ) -> Result<Self> {
+        let (began, mut patience) = (Instant::now(), FIRST_PATIENCE);
+        let (cluster_id, label) = loop {
+            match identify(members, place, patience).await {
+                Ok(identity) => break identity,
+                Err(Error::Unavailable { .. }) if began.elapsed() < deadline => sleep(PAUSE).await,
+                Err(error) => return Err(error),
+            }
+            patience = (2 * patience).min(deadline / 4);
+        };
+        match label.rsplit_once(',') {
+            Some((labelled, _)) if labelled == place => {
+                Ok(Self { number, cluster_id, label: label.into(), floor: AtomicU64::new(0) })
+            }
+            _ => Err(Error::Misconfigured {
+                cause: format!("{place} calls itself \"{label}\"; restore the first settings"),
+            }),
+        }
+    }
+
+    pub(super) fn floor(&self) -> u64 {
+        self.floor.load(Relaxed)
+    }
+
+    /// Notes that the group has once made this much progress.
+    pub(super) fn raise_floor(&self, progress: u64) {
+        self.floor.fetch_max(progress, Relaxed);
+    }
+
+    /// A request that each member answers from its own copy, however far behind that is.
+    pub(super) fn of_own_copy(&self, reads: impl IntoIterator<Item = RequestOp>) -> TxnRequest {
+        let own = |reads| Answer::with_state(reads).into_iter().map(RequestOp::of_own_copy);
+        TxnRequest {
+            compare: vec![self.has_label(), Compare::absent(STOPPED_KEY)],
+            success: own(reads.into_iter().collect()).collect(),
+            failure: own(Vec::new()).collect(),
+        }
+    }
+
+    /// Whether an answer [from a member's own copy](Self::of_own_copy) is of our group.
+    pub(super) fn owns(&self, answer: &Answer) -> bool {
+        answer.succeeded && answer.cluster_id == self.cluster_id
+    }
+
+    /// A request that passes through the log, and runs only in a group that has lost nothing.
+    pub(super) fn through_log(&self, operations: Vec<RequestOp>) -> TxnRequest {
+        let floor = self.floor();
+        let has_reached = Compare::versions(PROGRESS_KEY, Relation::Greater, floor as i64 - 1);
+        // The mark keeps out the nodes that have not seen the loss, and whose writes would hide it.
+        // It is on the group's own disks, so it goes away when the right disks are put back.
+        let stop_if_behind = TxnRequest {
+            compare: vec![self.has_label(), Compare::absent(STOPPED_KEY)],
+            success: vec![RequestOp::put(STOPPED_KEY, Bytes::new())],
+            failure: Vec::new(),
+        };
+        TxnRequest {
+            compare: vec![self.has_label(), Compare::absent(STOPPED_KEY), has_reached],
+            success: Answer::with_state(operations),
+            // A write in either branch is also what sends a request through the log.
+            failure: Answer::with_state(vec![
+                RequestOp::get(LABEL_KEY),
+                RequestOp::txn(stop_if_behind),
+            ]),
+        }
+    }
+
+    /// Judges the answer to a request that went [through the log](Self::through_log).
+    pub(super) fn judge(&self, answer: &Answer, url: &str) -> Result<(), Failure> {
+        if answer.cluster_id != self.cluster_id {
+            return Err(Failure::NotTaken(format!("{url} leads to another etcd cluster")));
+        }
+        if !answer.succeeded {
+            return Err(Failure::Disowned(if answer.first_value() == Some(&self.label) {
+                Error::WentBack { group: self.number }
+            } else {
+                let cause = "an etcd group was wiped or swapped while this node ran".into();
+                Error::Misconfigured { cause }
+            }));
+        }
+        if answer.state.roster.as_ref().is_some_and(|roster| !roster.0.contains(&answer.member_id))
+        {
+            return Err(Failure::InDoubt(format!("{url} is not one of the group's three members")));
+        }
+        self.raise_floor(answer.state.progress);
+        Ok(())
+    }
+
+    /// A request that runs in any state of our group, and through any member.
+    pub(super) fn unjudged(&self, operations: Vec<RequestOp>) -> TxnRequest {
+        TxnRequest {
+            compare: vec![self.has_label()],
+            success: Answer::with_state(operations),
+            failure: Answer::with_state(vec![RequestOp::delete(NEVER_KEY)]),
+        }
+    }
+
+    /// Lets a stopped group go on, under a new label that keeps out every node that knew the old.
+    pub(super) fn relabelling(&self) -> TxnRequest {
+        let label = String::from_utf8_lossy(&self.label);
+        let place = label.rsplit_once(',').expect("it was checked on joining").0;
+        let put = RequestOp::put(LABEL_KEY, new_label(place).into());
+        self.unjudged(vec![put, RequestOp::delete(STOPPED_KEY)])
+    }
+
+    fn has_label(&self) -> Compare {
+        Compare::value(LABEL_KEY, Relation::Equal, self.label.clone())
+    }
+}
+
+fn new_label(place: &str) -> String {
+    format!("{place}, {:032x}", tessera_runtime::random::<u128>())
+}
+
+/// The cluster id and the label that two members give, or that the only one does.
+async fn identify(members: &[Member], place: &str, patience: Duration) -> Result<(u64, String)> {
+    // A group that is full refuses any request with a put in it, so the first has none.
+    let mut answers = labels(members, RequestOp::delete(NEVER_KEY), patience).await?;
+    if answers.iter().all(|(_, label)| label.is_none()) {
+        let put = RequestOp::put(LABEL_KEY, new_label(place).into());
+        answers = labels(members, put, patience).await?;
+    }
+    let (first, ids) = (answers[0].0, answers.iter().map(|(cluster_id, _)| *cluster_id));
+    if ids.clone().any(|id| id != first) {
+        let cause = format!("the URLs of {place} lead to different etcd clusters");
+        return Err(Error::Misconfigured { cause });
+    }
+    let is_confirmed = |label: &&String| {
+        answers.iter().filter(|(_, other)| other.as_ref() == Some(label)).count()
+            >= members.len().min(2)
+    };
+    let label = answers.iter().filter_map(|(_, label)| label.as_ref()).find(is_confirmed);
+    let cause = format!("no two members of {place} give the same label");
+    label.map(|label| (first, label.clone())).ok_or(Error::Unavailable { cause })
+}
+
+/// The cluster id and label from each member that answers. One with no label runs `otherwise`.
+async fn labels(
+    members: &[Member],
+    otherwise: RequestOp,
+    patience: Duration,
+) -> Result<Vec<(u64, Option<String>)>> {
+    let request = TxnRequest {
+        compare: vec![Compare::absent(LABEL_KEY)],
+        success: vec![otherwise],
+        failure: Answer::with_state(vec![RequestOp::get(LABEL_KEY)]),
+    };
+    let calls = members.iter().map(|member| timeout(patience, member.txn(request.clone())));
+    let (mut answers, mut cause) = (Vec::new(), "no member answered".to_owned());
+    for (place, call) in future::join_all(calls).await.into_iter().enumerate() {
+        match call {
+            Ok(Ok(response)) => {
+                let answer = Answer::new(place, response);
+                let label = answer.first_value().map(|label| String::from_utf8_lossy(label).into());
+                answers.push((answer.cluster_id, label));
+            }
+            Ok(Err(Failure::Refused(error) | Failure::Disowned(error))) => return Err(error),
+            Ok(Err(Failure::NotTaken(why) | Failure::InDoubt(why))) => cause = why,
+            Err(_) => {}
+        }
+    }
+    if answers.len() < members.len().min(2) {
+        Err(Error::Unavailable { cause })
+    } else {
+        Ok(answers)
+    }
+}

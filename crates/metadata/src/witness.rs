@@ -1,0 +1,54 @@
+//! A place outside the metadata store where the store notes how far it has come.
+//!
+//! A store that returns from old disks is consistent in itself, so nothing in it can show that it
+//! has lost writes. A count that was kept somewhere else can.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::Result;
+
+/// Keeps a few small named values, apart from the disks of the metadata store.
+///
+/// A write may land late and put an older value back. That makes a loss less likely to be noticed
+/// until the next write, and never raises a false alarm.
+#[async_trait]
+pub trait ProgressWitness: Send + Sync + 'static {
+    /// The copies of a value, of which there are none if it was never written. It is an error, and
+    /// not an absence, if no place that keeps copies can be reached.
+    async fn read(&self, name: &str) -> Result<Vec<Bytes>>;
+
+    /// Replaces a value.
+    async fn write(&self, name: &str, value: Bytes) -> Result<()>;
+}
+
+/// A point in the history of a store, or of one etcd group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Checkpoint {
+    /// How many batches of writes it had applied.
+    pub(crate) progress: u64,
+    /// Drawn at random, and stored in the metadata before it is given to the witness. It tells
+    /// apart two copies of a store that have each made as many writes. Zero if there is none.
+    pub(crate) token: u64,
+}
+
+impl Checkpoint {
+    /// The latest checkpoint that the witness has under `name`. A damaged copy proves nothing.
+    pub(crate) async fn witnessed(witness: &dyn ProgressWitness, name: &str) -> Result<Self> {
+        let copies = witness.read(name).await?;
+        Ok(copies.iter().filter_map(|copy| Self::decode(copy)).max().unwrap_or_default())
+    }
+
+    /// Encoded checkpoints sort by their progress.
+    pub(crate) fn encode(self) -> Bytes {
+        let body = [self.progress.to_be_bytes(), self.token.to_be_bytes()].concat();
+        [&body[..], &crc32c::crc32c(&body).to_be_bytes()].concat().into()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let (progress, rest) = bytes.split_first_chunk()?;
+        let token = u64::from_be_bytes(*rest.first_chunk()?);
+        let decoded = Self { progress: u64::from_be_bytes(*progress), token };
+        (decoded.encode() == bytes).then_some(decoded)
+    }
+}

@@ -1,0 +1,167 @@
+//! A whole etcd group that comes back from old disks. The tests follow `TesseraMetadataUnsound` in
+//! `docs/runbooks.md`.
+
+use anyhow::{Result, ensure};
+use futures::future;
+use lab_cluster::{Cluster, Node, Options, Shape};
+use lab_driver::{Client, Protocol, Repository};
+use lab_s3::S3;
+use lab_scenarios::files::noise;
+use lab_scenarios::{ensure_file, eventually};
+use tempfile::TempDir;
+
+use crate::{Notebook, ONE_ETCD_GROUP, ask, copy_disk, etcdctl, node_on, until_health_says};
+
+const PATH: &str = "weights.bin";
+const REPOSITORIES: u64 = 8;
+const COLLECT: &[&str] = &["gc", "run", "--grace", "0s"];
+
+/// Stops the last group, copies its disks, gives it `others` if there are any, and starts it.
+async fn exchange_disks(cluster: &Cluster, others: Option<&TempDir>) -> Result<TempDir> {
+    let (groups, copies) = (cluster.etcd_config().groups.len(), TempDir::new()?);
+    let members: Vec<_> = (3 * groups - 3..3 * groups).map(|it| format!("etcd-{it}")).collect();
+    future::try_join_all(members.iter().map(|member| cluster.kill(member))).await?;
+    for member in &members {
+        copy_disk(&cluster.data(member), &copies.path().join(member))?;
+        if let Some(others) = others {
+            cluster.empty_disk(member)?;
+            copy_disk(&others.path().join(member), &cluster.data(member))?;
+        }
+    }
+    cluster.up().await.map(|()| copies)
+}
+
+fn content(repository: u64, version: u64) -> Vec<u8> {
+    noise(version << 8 | repository, 200_000)
+}
+
+async fn create(node: &Node) -> Result<Vec<Repository>> {
+    let client = Client::new(&node.url).token(&node.operator.token);
+    let models: Vec<_> = (0..REPOSITORIES).map(|it| client.model(&format!("ada/r{it}"))).collect();
+    for model in &models {
+        model.create(false).await?;
+    }
+    push(&models, 0).await.map(|()| models)
+}
+
+async fn push(models: &[Repository], version: u64) -> Result<()> {
+    for (number, model) in (0..).zip(models) {
+        model.push(Protocol::WholeFile, "main", PATH, content(number, version)).await?;
+    }
+    Ok(())
+}
+
+/// Waits until the cell shows all that the last group has acknowledged so far.
+async fn until_witnessed(cluster: &Cluster, cell: &S3) -> Result<()> {
+    let groups = cluster.etcd_config().groups;
+    let found = etcdctl(&groups[groups.len() - 1], &["get", "quota", "--write-out=json"])?;
+    let progress = serde_json::from_str::<serde_json::Value>(&found)?["kvs"][0]["version"].as_u64();
+    let name = format!("etcd-group-{}", groups.len());
+    let witnessed = || {
+        let marker =
+            cell.edit(|all| all.iter().rfind(|it| it.0.ends_with(&name)).map(|it| it.1.clone()));
+        Some(u64::from_be_bytes(*marker?.first_chunk()?))
+    };
+    eventually("the progress is witnessed", async || Ok(witnessed() >= progress)).await
+}
+
+async fn ensure_refuses_to_start(node: &mut Node, group: usize) -> Result<()> {
+    node.process.kill();
+    let refusal = node.process.restart().await.err().map(|error| format!("{error:#}"));
+    let expected = format!("etcd group {group} has lost acknowledged writes");
+    ensure!(refusal.as_ref().is_some_and(|it| it.contains(&expected)), "{refusal:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_group_that_went_back_answers_nothing_and_resumes_with_its_right_disks() -> Result<()> {
+    let shape = Shape { etcd_groups: 2, ..ONE_ETCD_GROUP };
+    let (cluster, cell) =
+        (Cluster::temporary(shape, Options::default()).await?, S3::start().await?);
+    let (node, _config) = node_on(&cluster, &cell).await?;
+    let models = create(&node).await?;
+    let old = exchange_disks(&cluster, None).await?;
+    push(&models, 1).await?;
+    let (packs, right) = (cell.packs(), exchange_disks(&cluster, Some(&old)).await?);
+
+    // The node has been running all along.
+    until_health_says(&node, "etcd group 2 has lost acknowledged writes").await?;
+    ensure!(ask(&node, "/metrics").await?.contains("tessera_metadata_problems{group=\"2\"} 1"));
+    let listings = future::join_all(models.iter().map(|model| model.tree("main"))).await;
+    ensure!(listings.iter().any(Result::is_err), "the group answered");
+    ensure!(node.operator.run(COLLECT).await.is_err() && cell.packs() == packs);
+    ensure!(Notebook::open(&cluster).await.is_err(), "the group is not stopped for everyone");
+
+    exchange_disks(&cluster, Some(&right)).await?;
+    until_health_says(&node, "healthy").await?;
+    node.operator.run(COLLECT).await?;
+    for (number, model) in (0..).zip(&models) {
+        ensure_file(model, "main", PATH, &content(number, 1)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_only_group_of_a_store_goes_back_while_no_node_runs_and_the_loss_is_accepted()
+-> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let cell = S3::start().await?;
+    let (mut node, config) = node_on(&cluster, &cell).await?;
+    let models = create(&node).await?;
+    let old = exchange_disks(&cluster, None).await?;
+    push(&models, 1).await?;
+    until_witnessed(&cluster, &cell).await?;
+    node.process.kill();
+    let (packs, _) = (cell.packs(), exchange_disks(&cluster, Some(&old)).await?);
+    ensure_refuses_to_start(&mut node, 1).await?;
+
+    let operator = node.operator.clone();
+    let run = async |words: &[&str]| operator.run(&[words, &config.arguments()].concat()).await;
+    let accept = ["etcd", "accept-loss", "--group", "1"];
+    ensure!(run(&["backup", "take-over"]).await.is_err(), "the loss was not named");
+    run(&accept).await?;
+    ensure_refuses_to_start(&mut node, 1).await?;
+    run(&accept).await?;
+    run(&["backup", "take-over"]).await?;
+    node.process.restart().await?;
+    operator.run(&["check", "--read-data"]).await?;
+    ensure_file(&models[0], "main", PATH, &content(0, 0)).await?;
+    ensure!(operator.run(COLLECT).await.is_err() && cell.packs() == packs, "there is no hold");
+    run(&["backup", "release"]).await?;
+    push(&models, 2).await
+}
+
+#[tokio::test]
+async fn a_copy_of_a_group_is_refused_even_if_it_has_made_more_writes_of_its_own() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let cell = S3::start().await?;
+    let (mut node, _config) = node_on(&cluster, &cell).await?;
+    let copy = exchange_disks(&cluster, None).await?;
+    // A checkpoint has no token if the group was slow to store it.
+    let model = Client::new(&node.url).token(&node.operator.token).model("ada/engine");
+    model.create(false).await?;
+    eventually("the node stops just after a checkpoint with a token", async || {
+        model
+            .push(Protocol::WholeFile, "main", PATH, content(0, rand::random::<u32>().into()))
+            .await?;
+        until_witnessed(&cluster, &cell).await?;
+        node.process.kill();
+        let marker =
+            cell.edit(|all| all.iter().rfind(|it| it.0.contains("group")).map(|it| it.1.clone()));
+        let has_token = marker.is_some_and(|marker| marker[8..16] != [0; 8]);
+        if !has_token {
+            node.process.restart().await?;
+        }
+        Ok(has_token)
+    })
+    .await?;
+
+    exchange_disks(&cluster, Some(&copy)).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    for number in 0..300 {
+        notebook.write(&format!("{number}")).await?;
+    }
+    ensure_refuses_to_start(&mut node, 1).await?;
+    ensure!(notebook.has("0").await.is_err());
+    Ok(())
+}
