@@ -48,6 +48,14 @@ groups:
           summary: "Calls to etcd keep failing."
           runbook_url: docs/runbooks.md#tesserametadatafailing
 
+      - alert: TesseraMetadataUnsound
+        expr: >
+          max by (group) (tessera_metadata_problems) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "etcd group {{ $labels.group }} has lost writes, is damaged, is full or is misconfigured."
+          runbook_url: docs/runbooks.md#tesserametadataunsound
+
       - alert: TesseraCellFailing
         expr: >
           sum by (cell) (rate(tessera_objects_failures_total[5m]))

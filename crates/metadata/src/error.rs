@@ -35,6 +35,11 @@ pub enum Error {
     )]
     LostCommits { lost: i64, tally: String },
     #[error(
+        "the metadata store lacks at least its last {lost} commit(s), so its disk is an old one; put \
+         the right disk back, or run `tessera backup take-over` to go on without them"
+    )]
+    OldDisk { lost: i64 },
+    #[error(
         "etcd group {group} has lost acknowledged writes, and is stopped; put its right disks back, \
          or see `tessera etcd accept-loss --help`"
     )]
@@ -72,6 +77,7 @@ impl Error {
             Self::DamagedRecord { .. }
             | Self::DamagedStore { .. }
             | Self::LostCommits { .. }
+            | Self::OldDisk { .. }
             | Self::WentBack { .. }
             | Self::MembersDisagree { .. }
             | Self::UnusableBackup { .. } => ErrorKind::Corrupt,

@@ -8,10 +8,12 @@
 //! SQLite has no checksums on its pages and can drop the end of its log, so two things are kept
 //! beside the records: a second copy of their [`versions`], and a [`tally`] of the commits.
 
+mod checkpoints;
 mod tally;
 mod turns;
 mod versions;
 
+use std::convert::Infallible;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -24,12 +26,13 @@ use parking_lot::Mutex;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE as KEEP_LOG;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior, params};
 use tessera_runtime::Reserve;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::task::JoinSet;
 
 use self::tally::Tally;
 use self::turns::Turns;
 use crate::engine::{Change, Engine, Entry, Verdict};
-use crate::{Error, Partition, Result, Version};
+use crate::{Error, Partition, ProgressWitness, Result, Version};
 
 const MAX_READERS: usize = 16;
 const MAX_WAITING_CHANGES: usize = 1024;
@@ -52,6 +55,10 @@ pub struct SqliteEngine {
     readers: Arc<Readers>,
     reader_slots: Arc<Semaphore>,
     reserve: Reserve,
+    /// The number of this process's latest commit.
+    latest: watch::Receiver<i64>,
+    /// The task that informs the witness, which ends when the engine is dropped.
+    background: Mutex<JoinSet<Infallible>>,
 }
 
 /// Waits for the writer to close. A process that exited first would leave commits in the log,
@@ -104,11 +111,20 @@ impl SqliteEngine {
     fn start(path: PathBuf, writer: Connection, tally: Tally, reserve: Reserve) -> Result<Self> {
         let (changes, waiting) = mpsc::channel(MAX_WAITING_CHANGES);
         let thread = std::thread::Builder::new().name("sqlite-writer".into());
-        let thread =
-            thread.spawn(move || write_until_closed(writer, &tally, waiting)).map_err(io_error)?;
+        let (committed, latest) = watch::channel(0);
+        let write = move || write_until_closed(writer, &tally, &committed, waiting);
+        let thread = thread.spawn(write).map_err(io_error)?;
         let readers = Arc::new(Readers { path, idle: Mutex::default() });
         let reader_slots = Arc::new(Semaphore::new(MAX_READERS));
-        Ok(Self { changes, _writer: Writer(Some(thread)), readers, reader_slots, reserve })
+        Ok(Self {
+            changes,
+            _writer: Writer(Some(thread)),
+            readers,
+            reader_slots,
+            reserve,
+            latest,
+            background: Mutex::default(),
+        })
     }
 
     /// Runs `read` against one snapshot, off the async threads.
@@ -168,6 +184,17 @@ impl Engine for SqliteEngine {
         .await
     }
 
+    async fn use_witness(&self, witness: Arc<dyn ProgressWitness>) -> Result<()> {
+        let witnessed = checkpoints::witnessed(&*witness).await?;
+        let lost = witnessed.saturating_sub(self.read(commits).await?);
+        if lost > 0 {
+            return Err(Error::OldDisk { lost });
+        }
+        let publishing = checkpoints::keep_publishing(witness, self.latest.clone(), witnessed);
+        self.background.lock().spawn(publishing);
+        Ok(())
+    }
+
     async fn check_structure(&self) -> Result<()> {
         // A new connection has no pages in its cache, and so reads what is in the file now.
         let path = self.readers.path.clone();
@@ -217,6 +244,7 @@ fn entry(row: &Row<'_>) -> rusqlite::Result<Entry> {
 fn write_until_closed(
     mut connection: Connection,
     tally: &Tally,
+    committed: &watch::Sender<i64>,
     mut waiting: mpsc::Receiver<WaitingChange>,
 ) {
     let (mut batch, mut turns) = (Vec::new(), Turns::default());
@@ -236,6 +264,7 @@ fn write_until_closed(
         match commit {
             Some(number) => {
                 turns.note_commit(number);
+                committed.send_replace(number);
                 tally.record(number, answer);
             }
             None => answer(),

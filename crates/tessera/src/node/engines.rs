@@ -94,8 +94,8 @@ impl Engines {
         location.map_err(|error| AdminError::new(ErrorKind::Internal, failed(error)))
     }
 
-    /// Opens the store, and proves that it owns its cells. It waits for as long as either engine
-    /// leaves that in doubt.
+    /// Opens the store, and proves that it owns its cells and has lost no writes. It waits for as
+    /// long as either engine leaves that in doubt.
     pub(crate) async fn open(&self) -> Result<(Metadata, Objects), AdminError> {
         let (metadata, identity) = until_answered(|| async {
             Ok(Metadata::open(self.metadata_engine().await?, self.partitions).await?)
@@ -109,6 +109,11 @@ impl Engines {
         let location = self.location()?;
         let join = || async { Ok(join(&metadata, objects.clone(), location).await?) };
         let objects = until_answered(join).await?;
+        // A directory of objects is on the metadata's own disk, and would go back with it.
+        if self.has_cells() {
+            let witness = Arc::new(CellWitness::new(&objects));
+            until_answered(|| async { Ok(metadata.use_witness(witness.clone()).await?) }).await?;
+        }
         Ok((metadata, objects))
     }
 }

@@ -8,6 +8,7 @@ use anyhow::Result;
 use lab_cluster::{Cluster, Options, binary};
 use lab_scenarios::eventually;
 use tempfile::TempDir;
+use tessera_metadata::Error;
 use tessera_metadata::guard::Disk;
 use tokio::time::timeout;
 
@@ -115,9 +116,12 @@ async fn each_member_in_turn_is_stopped_defragmented_and_started_while_calls_go_
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 async fn without_the_guard_the_same_faults_lose_the_write() -> Result<()> {
     let environment = [("TESSERA_PLANT".into(), "BUG_SKIP_GUARD".into())].into();
-    let (_cluster, notebook) =
+    let (cluster, notebook) =
         outvote_the_only_witness(Options { environment, ..Options::default() }, true).await?;
-    assert!(!notebook.has("acknowledged").await?);
+    assert!(!Notebook::open(&cluster).await?.has("acknowledged").await?);
+    // The client that made the write remembers how far the group had come.
+    let noticed = notebook.has("acknowledged").await.unwrap_err();
+    assert!(matches!(noticed.downcast_ref(), Some(Error::WentBack { .. })), "{noticed}");
     Ok(())
 }
 

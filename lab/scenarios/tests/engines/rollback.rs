@@ -57,12 +57,12 @@ async fn until_witnessed(cluster: &Cluster, cell: &S3) -> Result<()> {
     let found = etcdctl(&groups[groups.len() - 1], &["get", "quota", "--write-out=json"])?;
     let progress = serde_json::from_str::<serde_json::Value>(&found)?["kvs"][0]["version"].as_u64();
     let name = format!("etcd-group-{}", groups.len());
-    let witnessed = || {
-        let marker =
-            cell.edit(|all| all.iter().rfind(|it| it.0.ends_with(&name)).map(|it| it.1.clone()));
-        Some(u64::from_be_bytes(*marker?.first_chunk()?))
-    };
-    eventually("the progress is witnessed", async || Ok(witnessed() >= progress)).await
+    eventually("the progress is witnessed", async || Ok(witnessed(cell, &name) >= progress)).await
+}
+
+fn witnessed(cell: &S3, name: &str) -> Option<u64> {
+    let marker = cell.edit(|all| Some(all.iter().rfind(|it| it.0.ends_with(name))?.1.clone()));
+    Some(u64::from_be_bytes(*marker?.first_chunk()?))
 }
 
 async fn ensure_refuses_to_start(node: &mut Node, group: usize) -> Result<()> {
@@ -164,4 +164,32 @@ async fn a_copy_of_a_group_is_refused_even_if_it_has_made_more_writes_of_its_own
     ensure_refuses_to_start(&mut node, 1).await?;
     ensure!(notebook.has("0").await.is_err());
     Ok(())
+}
+
+#[tokio::test]
+async fn an_embedded_store_with_objects_in_s3_refuses_to_start_from_an_old_disk() -> Result<()> {
+    let cell = S3::start().await?;
+    let config = lab_s3::Config::new("", &[&cell])?;
+    let mut node = Node::options().args(&config.arguments()).start().await?;
+    let (models, data, old) = (create(&node).await?, node.data(), TempDir::new()?);
+    node.process.kill();
+    copy_disk(&data, old.path())?;
+    let tally = std::fs::read(data.join("metadata.sqlite-tally"))?;
+    let slots = tally.as_chunks::<8>().0.iter().step_by(2);
+    let old_commits = slots.map(|slot| u64::from_le_bytes(*slot)).max();
+    node.process.restart().await?;
+    push(&models, 1).await?;
+    // The tally may be one commit behind the database of a process that was killed.
+    let is_ahead = async || Ok(witnessed(&cell, "sqlite") > old_commits.map(|count| count + 1));
+    eventually("the progress is witnessed", is_ahead).await?;
+    node.process.kill();
+
+    // Each file is overwritten in place, as it is when a whole disk is put back.
+    copy_disk(old.path(), &data)?;
+    let refusal = format!("{:#}", node.process.restart().await.unwrap_err());
+    ensure!(refusal.contains("its disk is an old one"), "{refusal}");
+    let take_over = ["backup", "take-over", "--data", &data.to_string_lossy()];
+    node.operator.run(&[&take_over[..], &config.arguments()].concat()).await?;
+    node.process.restart().await?;
+    ensure_file(&models[0], "main", PATH, &content(0, 0)).await
 }
