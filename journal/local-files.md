@@ -50,5 +50,7 @@ when that `oid` matches, so the same answer serves it too.
 ## Found on the way
 
 - The URL library drops tabs and line breaks from a path, so a request for the folder `a<TAB>b` asked for `ab`.
+- A push compared its files with whatever the branch's name meant. On a hub where a tag hides a branch, it said
+  "Up to date" if the tag had them. It now asks for `refs/heads/NAME` first.
 - A `Link` header that came second, or held a byte outside ASCII, was taken for the end of a listing. The pull would
   have left out the later pages and succeeded.

@@ -15,6 +15,7 @@ use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
+use tessera_runtime::ErrorKind;
 
 use super::finished;
 use super::selection::{LocalFile, announce};
@@ -61,6 +62,17 @@ fn line(key: &str, value: Value) -> Bytes {
     format!("{}\n", json!({ "key": key, "value": value })).into()
 }
 
+/// Where a branch stands. Its bare name may mean a tag, so that is tried only with a hub that does
+/// not know the full name.
+async fn head(client: &Client, repository: &Repository, branch: &str) -> Result<String> {
+    match client.resolve(repository, &format!("refs/heads/{branch}")).await {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            client.resolve(repository, branch).await
+        }
+        head => head,
+    }
+}
+
 /// Returns the commit that holds the changes, and how many of them the branch lacked at first.
 pub(super) async fn commit(
     client: &Client,
@@ -80,7 +92,7 @@ pub(super) async fn commit(
     let paths: Vec<&str> = changes.iter().map(|change| change.path.as_str()).collect();
     let lacked_at_first = std::sync::OnceLock::new();
     let attempt = || async {
-        let parent = client.resolve(repository, &push.branch).await?;
+        let parent = head(client, repository, &push.branch).await?;
         let entries = client.entries(repository, &parent, &paths).await?;
         let mut present: HashMap<&str, String> =
             entries.iter().map(|it| (&*it.path, it.content_id())).collect();

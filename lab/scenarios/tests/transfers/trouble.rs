@@ -1,6 +1,8 @@
 //! Interruptions, refusals, damage and silence.
 
 use anyhow::{Context, Result};
+use lab_cluster::{LEGACY_TOKEN, Node};
+use lab_legacy_hub::{GitBackedHub, Quirks};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{Deployment, Direction, Fault, Kind, RealClient, eventually};
 
@@ -159,4 +161,19 @@ async fn damage_to_a_local_file_is_found_and_mended_chunk_by_chunk() -> Result<(
     desk.write("in/model.bin", &damaged)?;
     assert!(desk.run("pull --to in").await?.received < MIB / 2);
     desk.holds("in/model.bin", &bytes)
+}
+
+#[tokio::test]
+async fn a_push_is_not_up_to_date_because_a_tag_of_its_branchs_name_is() -> Result<()> {
+    let hub = GitBackedHub::start(LEGACY_TOKEN, Quirks { prefer_tags: true, ..Quirks::default() })?;
+    let git = hub.create("ada/model")?;
+    git.set_ref("refs/tags/main", &git.commit("main").text("notes", "old").make()?)?;
+    git.commit("main").text("notes", "new").make()?;
+    let (node, folder) = (Node::options().legacy(&hub.url).start().await?, tempfile::tempdir()?);
+    std::fs::write(folder.path().join("notes"), "old")?;
+
+    let mut push = node.operator.command(&["push", "ada/model", "--url", &node.url])?;
+    let output = push.arg(folder.path()).env("TESSERA_TOKEN", "hf_ada").output().await?;
+    assert_eq!(git.git(&["show", "refs/heads/main:notes"])?, "old", "{output:?}");
+    Ok(())
 }
