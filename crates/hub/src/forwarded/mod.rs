@@ -9,6 +9,7 @@
 //! answers, and a repository that was made again behind our back, now private, stays hidden.
 
 mod bytes;
+mod inline_purges;
 mod listing;
 mod reads;
 mod trees;
@@ -19,7 +20,8 @@ use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
+use tessera_catalog::{BlobId, Error as CatalogError, Repository, RepositoryName};
+use tessera_chunking::Sha256;
 use tessera_legacy::{Absent, Credential, LegacyHub};
 use tessera_migration::Migration;
 use tessera_runtime::ErrorKind;
@@ -41,6 +43,8 @@ pub(crate) struct Forwarding {
     /// The bytes of small ones that this node has read whole from the legacy hub, and found sound.
     checked: Arc<bytes::CheckedFiles>,
     trees: Arc<trees::Trees>,
+    /// The SHA-256 of inline files that this node has read.
+    inline_hashes: Arc<Cache<BlobId, Sha256>>,
 }
 
 /// Which side has the answer.
@@ -77,6 +81,7 @@ impl Hub {
             (self.store.clone(), self.catalog.clone(), self.accounts.clone());
         let migration = Migration::new(store, catalog, accounts, legacy, settings);
         let forwarding = Forwarding {
+            inline_hashes: Cache::new(CACHED_FILES).into(),
             migration,
             sizes: Cache::new(CACHED_FILES).into(),
             checked: bytes::checked_files().into(),

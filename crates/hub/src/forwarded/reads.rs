@@ -43,6 +43,10 @@ impl Hub {
         let missing = || Error::EntryNotFound { path: path.chars().take(1024).collect(), commit };
         let file = match content.ok_or_else(missing)? {
             Content::Inline { blob, size } => {
+                let file = vec![(path.to_owned(), blob)];
+                if !self.purged_inline(&repository, commit, file).await?.is_empty() {
+                    return self.believe_refusal(&repository, Err(missing())).await;
+                }
                 FileInfo { size, blob, lfs: None, xet_hash: None, pointer_bytes: None }
             }
             Content::Large(legacy::Object { sha256, size }) => {
@@ -90,9 +94,16 @@ impl There<'_> {
             files.extend(listing.iter().filter_map(|(path, file)| Some((path.clone(), (*file)?))));
         }
         let purged = self.purged_among(files.iter().filter_map(|(_, file)| file.sha256)).await?;
-        let shown = files
-            .into_iter()
-            .filter(|(_, file)| file.sha256.is_none_or(|it| !purged.contains(&it)));
+        let inline = files.iter().filter(|(_, file)| file.sha256.is_none());
+        let inline = inline.map(|(path, file)| (path.clone(), file.blob)).collect();
+        let purged_inline = match theirs.commit {
+            Some(commit) => self.hub.purged_inline(&self.repository, commit, inline).await?,
+            None => BTreeSet::new(),
+        };
+        let shown = files.into_iter().filter(|(_, file)| match file.sha256 {
+            Some(sha256) => !purged.contains(&sha256),
+            None => !purged_inline.contains(&file.blob),
+        });
         let files = shown.map(|(path, file)| (path, describe(file, None))).collect();
         Ok(Info { summary: summarise(theirs), files })
     }
@@ -119,8 +130,7 @@ impl There<'_> {
             path: key.trim_end_matches('/').to_owned(),
             file: *file,
         };
-        let items =
-            self.entries(&commit.to_string(), page.into_iter().map(entry).collect()).await?;
+        let items = self.entries(Some(commit), page.into_iter().map(entry).collect()).await?;
         Ok(Page { items, next })
     }
 
@@ -129,15 +139,20 @@ impl There<'_> {
         revision: &str,
         paths: &[String],
     ) -> Result<Vec<TreeEntry>> {
-        let entries = self.paths(revision, paths).await?;
-        if entries.iter().all(|entry| entry.file.is_some()) {
-            return self.entries(revision, entries).await;
+        let (entries, has_purges) = futures::try_join!(
+            self.paths(revision, paths),
+            self.hub.has_purges(self.repository.id)
+        )?;
+        let is_enough = |file: legacy::File| file.sha256.is_some() || !has_purges;
+        if entries.iter().all(|entry| entry.file.is_some_and(is_enough)) {
+            return self.entries(None, entries).await;
         }
-        // A folder's id is made from its commit's, which this route does not give.
+        // A folder's id is made from its commit's, and an inline file is read at a commit. This
+        // route does not give one.
         let commit = self.revision(revision).await?.commit.ok_or_else(|| no_revision(revision))?;
-        let commit = commit.to_string();
-        let entries = if commit == revision { entries } else { self.paths(&commit, paths).await? };
-        self.entries(&commit, entries).await
+        let id = commit.to_string();
+        let entries = if id == revision { entries } else { self.paths(&id, paths).await? };
+        self.entries(Some(commit), entries).await
     }
 
     /// The entries at those of `paths` that exist, in the order of `paths`.
@@ -170,8 +185,7 @@ impl There<'_> {
     ) -> Result<(RepositoryId, Vec<Option<FileInfo>>)> {
         let repository = self.repository.id;
         let wanted: Vec<_> = paths.iter().map(|path| (*path).to_owned()).collect();
-        let entries = self.paths(revision, &wanted).await?;
-        let files = self.entries(revision, entries).await?.into_iter().filter_map(|entry| {
+        let files = self.paths_info(revision, &wanted).await?.into_iter().filter_map(|entry| {
             match entry.item {
                 Item::File(file) => Some((entry.path, file)),
                 Item::Folder(_) => None,
@@ -254,17 +268,32 @@ impl There<'_> {
     }
 
     /// A file with no root is given no Xet hash here, so that its client resolves it first.
-    async fn entries(&self, revision: &str, entries: Vec<legacy::Entry>) -> Result<Vec<TreeEntry>> {
+    ///
+    /// Without `commit` there may be no folders, nor inline files if the repository has had a purge.
+    async fn entries(
+        &self,
+        commit: Option<CommitId>,
+        entries: Vec<legacy::Entry>,
+    ) -> Result<Vec<TreeEntry>> {
         let large: Vec<_> = entries.iter().filter_map(|entry| entry.file?.sha256).collect();
         let mut roots = self.hub.store.roots(self.repository.id, &large).await?.into_iter();
         let purged = self.purged_among(large.iter().copied()).await?;
+        let inline = entries.iter().filter_map(|entry| {
+            Some((entry.path.clone(), entry.file.filter(|file| file.sha256.is_none())?.blob))
+        });
+        let inline: Vec<_> = inline.collect();
+        let purged_inline = match commit {
+            Some(commit) => self.hub.purged_inline(&self.repository, commit, inline).await?,
+            None => BTreeSet::new(),
+        };
         let described = entries.into_iter().filter_map(|legacy::Entry { path, file }| {
             let item = match file {
-                None => Item::Folder(BlobId::of(format!("{revision}:{path}").as_bytes())),
+                None => Item::Folder(BlobId::of(format!("{}:{path}", commit?).as_bytes())),
                 Some(file @ legacy::File { sha256: Some(sha256), .. }) => {
                     let xet_hash = roots.next().flatten().map(|root| root.xet_hash(sha256));
                     (!purged.contains(&sha256)).then(|| Item::File(describe(file, xet_hash)))?
                 }
+                Some(file) if purged_inline.contains(&file.blob) => return None,
                 Some(file) => Item::File(describe(file, None)),
             };
             Some(TreeEntry { path, item })

@@ -1,10 +1,10 @@
 //! Answers that must not join what a gateway knew earlier to what it reads now.
 
 use anyhow::{Context, Result};
-use lab_driver::{Client, XetSession};
+use lab_driver::{Client, Content, Edit, Protocol, XetSession};
 use lab_scenarios::eventually;
 
-use crate::world::{BOB, WEIGHTS, World};
+use crate::world::{BOB, WEIGHTS, World, ensure_file, texts};
 
 const ID: &str = "ada/model";
 
@@ -30,4 +30,24 @@ async fn a_chunk_download_is_not_refused_because_its_file_was_copied_and_switche
         Ok(is_switched)
     })
     .await
+}
+
+#[tokio::test]
+async fn a_purged_inline_file_is_as_absent_before_the_switch_as_after() -> Result<()> {
+    let (world, text) = (World::start().await?, b"{ \"vocab\": 1 }".to_vec());
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let large = direct.push(Protocol::WholeFile, "main", "old.bin", text.clone()).await?.pointer;
+    direct.commit("main", &[Edit::Inline("tokenizer.json", &text)]).await?;
+    model.purge(&large.sha256).await?;
+
+    // A client that is given the file's id leaves the file out of its commit, and reports success.
+    let placed = model.preupload("main", "tokenizer.json", &Content::from(text.clone())).await?;
+    assert!(!placed.to_string().contains("\"oid\":\""), "{placed}");
+    assert_eq!(model.resolve("main", "tokenizer.json").await.unwrap_err().status(), Some(404));
+    let tree = texts(&model.tree("main").await?.into(), "path");
+    let siblings = texts(&model.info("main").await?["siblings"], "rfilename");
+    assert!(tree == siblings && !tree.contains(&"tokenizer.json".into()), "{tree:?} {siblings:?}");
+
+    model.commit("main", &[Edit::Inline("tokenizer.json", &text)]).await?;
+    ensure_file(&model, "main", "tokenizer.json", &text).await
 }
