@@ -28,6 +28,7 @@ mod promises;
 mod rot;
 mod schedule;
 mod search;
+mod site;
 mod stores;
 mod trace;
 mod weather;

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::dice::chance;
 use crate::overtaking::Halt;
+use crate::site::Site;
 use crate::weather::{Fate, Weather};
 use crate::world::World;
 
@@ -39,6 +40,7 @@ pub(crate) enum Kind<'a> {
 pub(crate) struct Link {
     pub(crate) world: Arc<World>,
     pub(crate) name: Arc<str>,
+    pub(crate) site: Site,
     /// Once cancelled, nothing more leaves the node or reaches it.
     pub(crate) life: CancellationToken,
     pub(crate) weather: Arc<Mutex<Weather>>,
@@ -48,11 +50,12 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(world: &Arc<World>, name: &str, halt: Arc<Halt>) -> Self {
+    pub(crate) fn new(world: &Arc<World>, name: &str, site: Site, halt: Arc<Halt>) -> Self {
         let (life, weather) = (CancellationToken::new(), Arc::default());
         Self {
             world: world.clone(),
             name: name.into(),
+            site,
             life,
             weather,
             halt,

@@ -17,10 +17,14 @@ use crate::content::BLOCK_BYTES;
 use crate::dice::{chance, one_of};
 use crate::link::Link;
 use crate::overtaking::Halt;
+use crate::site::Site;
 use crate::weather::{Weather, racing_stall};
 use crate::world::{World, at_once};
 
 const TOKEN: &str = "operator";
+
+/// Why a node or one of the operator's commands did not get through.
+pub(crate) type Failure = Box<dyn std::error::Error>;
 
 #[derive(Clone)]
 pub(crate) struct Node {
@@ -38,9 +42,48 @@ impl Node {
     }
 
     pub(crate) fn start_with(world: &Arc<World>, name: &str, halt: Arc<Halt>) -> Self {
-        let link = Link::new(world, name, halt);
+        let link = Link::new(world, name, Site::original(world), halt);
         let metadata = Metadata::new(Arc::new(link.clone()), world.truth.partitions().len() as u16);
         let objects = Objects::new(Owner::default(), vec![Arc::new(link.clone())]);
+        Self::assemble(link, metadata, objects)
+    }
+
+    /// Starts a node as `tessera serve` does, which first proves that the store owns the bucket.
+    pub(crate) async fn join(world: &Arc<World>, name: &str, site: &Site) -> Result<Self, Failure> {
+        Self::join_through(Link::new(world, name, site.clone(), Arc::default())).await
+    }
+
+    async fn join_through(link: Link) -> Result<Self, Failure> {
+        let partitions = link.world.truth.partitions().len() as u16;
+        let (metadata, identity) = Metadata::open(Arc::new(link.clone()), partitions).await?;
+        let owner = Owner { store: identity.store, epoch: identity.epoch };
+        let objects = Objects::new(owner, vec![Arc::new(link.clone())]);
+        let objects =
+            tessera_ownership::join(&metadata, objects, Some(link.site.location())).await?;
+        Ok(Self::assemble(link, metadata, objects))
+    }
+
+    /// Rests, and starts a node in weather of its own. If it agrees to serve, it runs one operation.
+    pub(crate) async fn visit(
+        world: &Arc<World>,
+        name: &str,
+        site: &Site,
+        operation: impl AsyncFnOnce(&Self),
+    ) {
+        tokio::time::sleep(world.climate.rest()).await;
+        let link = Link::new(world, name, site.clone(), Arc::default());
+        *link.weather.lock() = Weather::draw();
+        let visit = async {
+            match Self::join_through(link.clone()).await {
+                Ok(node) => operation(&node).await,
+                Err(error) => world.trace.note(name, format_args!("does not start: {error}")),
+            }
+        };
+        link.life.run_until_cancelled(visit).await;
+    }
+
+    fn assemble(link: Link, metadata: Metadata, objects: Objects) -> Self {
+        let world = link.world.clone();
         // A cache that had to choose what to evict would choose by a hash that no seed controls.
         let cache_bytes = if chance(0.7) { 0 } else { 64 << 20 };
         let pack_bytes = (one_of(&[1, 2, 4, 4]) * BLOCK_BYTES) as u64;

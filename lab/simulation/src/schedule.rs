@@ -37,6 +37,12 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_REFS_UNFENCED", Story::SwitchRace),
     ("BUG_STORED_MEANS_IMPORTED", Story::SwitchRace),
     ("BUG_SWITCH_ON_STATE", Story::SwitchRace),
+    ("BUG_UNREAD_IS_LOST", Story::Damage),
+    ("BUG_DELETE_UNREAD", Story::Damage),
+    ("BUG_NO_READ_BACK", Story::Damage),
+    ("BUG_TRASH_IGNORES_MARKS", Story::Damage),
+    ("BUG_DELETE_UNANNOUNCED", Story::Mistakes),
+    ("BUG_IGNORE_DELETION_LOG", Story::Mistakes),
 ];
 
 /// What the nodes of a schedule are doing.
@@ -59,6 +65,9 @@ pub enum Story {
     FilesAtSwitch,
     /// The same as `Migration`, while the legacy hub answers falsely, and `verify` runs amid its lies.
     Lies,
+    /// Pushes and purges beside an empty bucket and a copied store, and then a restore that one node
+    /// of the old store lives through.
+    Mistakes,
 }
 
 impl Story {
@@ -72,6 +81,7 @@ impl Story {
         Self::Damage,
         Self::FilesAtSwitch,
         Self::Lies,
+        Self::Mistakes,
     ];
 
     /// Its name on the command line.
@@ -85,6 +95,7 @@ impl Story {
             Self::Damage => "damage",
             Self::FilesAtSwitch => "files-at-switch",
             Self::Lies => "lies",
+            Self::Mistakes => "mistakes",
         }
     }
 
@@ -98,6 +109,7 @@ impl Story {
             Self::Damage => files::tell(world, Trouble::Damage).await,
             Self::FilesAtSwitch => files::tell(world, Trouble::Switch).await,
             Self::Lies => migration::lies::tell(world).await,
+            Self::Mistakes => files::mistakes::tell(world).await,
         }
     }
 }

@@ -24,7 +24,7 @@ impl Engine for Link {
         partition: Partition,
         keys: Vec<Bytes>,
     ) -> metadata::Result<Vec<Option<Entry>>> {
-        let (engine, asked) = (self.world.engine.clone(), keys.clone());
+        let (engine, asked) = (self.site.engine.clone(), keys.clone());
         let describe = || format!("get {}", show_all(keys.iter().map(|key| show(key))));
         let effect = async move { engine.get_many(partition, asked).await };
         let kind = Kind::Read("get", keys.first().map_or(&[], |key| table(key)));
@@ -42,7 +42,7 @@ impl Engine for Link {
         range: Range<Bytes>,
         limit: usize,
     ) -> metadata::Result<Vec<(Bytes, Entry)>> {
-        let (engine, start) = (self.world.engine.clone(), range.start.clone());
+        let (engine, start) = (self.site.engine.clone(), range.start.clone());
         let describe = || format!("scan {} in {}", show(&start), partition.0);
         let effect = async move { engine.scan(partition, range, limit).await };
         let kind = Kind::Read("scan", table(&start));
@@ -55,7 +55,7 @@ impl Engine for Link {
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> metadata::Result<Verdict> {
-        let (engine, writes) = (self.world.engine.clone(), change.writes.clone());
+        let (engine, writes) = (self.site.engine.clone(), change.writes.clone());
         let describe = || {
             let sign = |value: &Option<Bytes>| if value.is_some() { '+' } else { '-' };
             let writes = writes.iter().map(|(key, value)| format!("{}{}", sign(value), show(key)));
@@ -74,7 +74,7 @@ impl Engine for Link {
 #[async_trait]
 impl Bucket for Link {
     async fn put(&self, name: &str, payload: objects::Payload) -> objects::Result<()> {
-        let (bucket, owned) = (self.world.bucket.clone(), name.to_owned());
+        let (bucket, owned) = (self.site.bucket.clone(), name.to_owned());
         let effect = async move { bucket.put(&owned, payload).await };
         self.call(Kind::Write("put", b""), || format!("PUT {name}"), effect)
             .await
@@ -82,7 +82,7 @@ impl Bucket for Link {
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> objects::Result<Bytes> {
-        let (bucket, owned) = (self.world.bucket.clone(), name.to_owned());
+        let (bucket, owned) = (self.site.bucket.clone(), name.to_owned());
         let (kind, asked) = (Kind::Read("get", b""), range.clone());
         let falsehood = self.falsehood(kind, Falsehood::OF_BUCKETS);
         let effect = async move { bucket.get(&owned, asked).await };
@@ -97,7 +97,7 @@ impl Bucket for Link {
     }
 
     async fn delete(&self, name: &str) -> objects::Result<()> {
-        let (bucket, owned) = (self.world.bucket.clone(), name.to_owned());
+        let (bucket, owned) = (self.site.bucket.clone(), name.to_owned());
         let effect = async move { bucket.delete(&owned).await };
         self.call(Kind::Write("delete", b""), || format!("DELETE {name}"), effect)
             .await
@@ -107,7 +107,7 @@ impl Bucket for Link {
     fn list(&self, prefix: &str) -> BoxStream<'static, objects::Result<(String, u64)>> {
         let (link, prefix) = (self.clone(), prefix.to_owned());
         let listing = async move {
-            let (bucket, asked) = (link.world.bucket.clone(), prefix.clone());
+            let (bucket, asked) = (link.site.bucket.clone(), prefix.clone());
             let effect = async move { bucket.list(&asked).try_collect::<Vec<_>>().await };
             let kind = Kind::Read("list", prefix.get(..1).unwrap_or("").as_bytes());
             let falsehood =

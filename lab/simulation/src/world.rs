@@ -42,6 +42,7 @@ pub(crate) struct World {
     violation: Mutex<Option<Violation>>,
     is_calm: AtomicBool,
     inspects_reused_chunks: AtomicBool,
+    is_audited: AtomicBool,
     calls: AtomicU64,
     reachable: Reachable,
 }
@@ -63,6 +64,7 @@ impl World {
             violation: Mutex::default(),
             is_calm: AtomicBool::new(true),
             inspects_reused_chunks: AtomicBool::new(false),
+            is_audited: AtomicBool::new(true),
             calls: AtomicU64::new(0),
             reachable: Reachable::default(),
         })
@@ -116,9 +118,16 @@ impl World {
 
     /// Checks what must hold at every instant. It is called after every change to a store.
     pub(crate) fn audit(&self) {
-        if let Err(problem) = self.reachable.audit(self) {
+        if self.is_audited.load(Ordering::Relaxed)
+            && let Err(problem) = self.reachable.audit(self)
+        {
             self.violate(Promise::Reachable, problem);
         }
+    }
+
+    /// For a story in which the original metadata is replaced.
+    pub(crate) fn stop_auditing(&self) {
+        self.is_audited.store(false, Ordering::Relaxed);
     }
 
     pub(crate) fn violate(&self, promise: Promise, what: impl Display) {

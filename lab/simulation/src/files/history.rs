@@ -15,6 +15,7 @@ use crate::promises::register::{Ending, Register, Sent, Step};
 use crate::world::World;
 
 /// A content, and the one path at which it is ever committed.
+#[derive(Clone)]
 pub(super) struct File {
     pub(super) path: String,
     pub(super) content: Content,
@@ -50,11 +51,31 @@ pub(super) struct Past {
     pub(super) register: Register,
     /// The acknowledged commits of its path. No path is ever deleted.
     pub(super) commits: Vec<CommitId>,
+    /// Whether a restore may have brought it back without its bytes, and nobody has uploaded it since.
+    pub(super) is_in_doubt: bool,
 }
 
 impl History {
     pub(super) fn draw() -> Self {
         Self { files: super::draw_files(), state: Mutex::default() }
+    }
+
+    /// What is owed by a store that has just been restored from a backup that began at `backed_up_at`.
+    pub(super) fn after_a_restore(&self, world: &World, backed_up_at: u64) -> Self {
+        let state = State { repositories: self.repositories(), ..State::default() };
+        let restored = Self { files: self.files.clone(), state: state.into() };
+        for name in &self.repositories() {
+            for place in self.files.iter().map(|file| Place { name, file }) {
+                let is_owed = self.past(place, |Past { register, .. }| {
+                    register.was_set_before(backed_up_at) && !register.was_ever_cleared()
+                });
+                let sent = restored.send(place, Step::Set);
+                let ending = if is_owed { Ending::Applied } else { Ending::Unknown };
+                restored.end(world, place, sent, ending);
+                restored.past(place, |past| past.is_in_doubt = !is_owed);
+            }
+        }
+        restored
     }
 
     pub(super) fn any_file(&self) -> &File {

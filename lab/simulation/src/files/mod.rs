@@ -7,6 +7,7 @@
 //! Three stories differ only in what else happens: see [`Trouble`].
 
 mod history;
+pub(crate) mod mistakes;
 mod reads;
 mod writes;
 

@@ -49,6 +49,9 @@ impl History {
     }
 
     async fn read_by(&self, node: &Node, place: Place<'_>, route: Route) -> Option<bool> {
+        if self.past(place, |past| past.is_in_doubt) {
+            return None;
+        }
         let (world, start) = (node.world(), self.now());
         // A path that may never have been committed says nothing of its file by being absent.
         let is_named = route == Route::Hash || self.past(place, |past| !past.commits.is_empty());

@@ -36,6 +36,7 @@ impl History {
         if uploaded.is_none() {
             return;
         }
+        self.past(place, |past| past.is_in_doubt = false);
         let (world, start) = (node.world(), self.now());
         let put = Operation::Lfs(path.clone(), content.sha256, Some(content.size()));
         match commit(node, name, put).await {
