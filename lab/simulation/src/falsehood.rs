@@ -89,6 +89,10 @@ impl Falsehoods {
         self.0.lock().lasting.is_some_and(|(it, end)| it == falsehood && Instant::now() < end)
     }
 
+    pub(crate) fn are_possible(&self) -> bool {
+        !self.0.lock().allowed.is_empty()
+    }
+
     /// How many have been told so far.
     pub(crate) fn told(&self) -> u64 {
         self.0.lock().told

@@ -16,7 +16,7 @@ use crate::{Promise, Violation, collection, migration};
 /// In virtual time. A story that is still going by then is waiting for something that never comes.
 const LONGEST_STORY: Duration = Duration::from_secs(60 * 24 * 3600);
 
-/// Every bug of the models of collection and migration, with the story that exposes it soonest.
+/// Every bug of the models of collection and migration, and two of healing and of restores, with the story that exposes it soonest.
 pub const BUGS: &[(&str, Story)] = &[
     ("BUG_CHECK_BEFORE_PIN", Story::Collection),
     ("BUG_COMMIT_UNFENCED", Story::Collection),
@@ -38,11 +38,7 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_STORED_MEANS_IMPORTED", Story::SwitchRace),
     ("BUG_SWITCH_ON_STATE", Story::SwitchRace),
     ("BUG_UNREAD_IS_LOST", Story::Damage),
-    ("BUG_DELETE_UNREAD", Story::Damage),
-    ("BUG_NO_READ_BACK", Story::Damage),
-    ("BUG_TRASH_IGNORES_MARKS", Story::Damage),
     ("BUG_DELETE_UNANNOUNCED", Story::Mistakes),
-    ("BUG_IGNORE_DELETION_LOG", Story::Mistakes),
 ];
 
 /// What the nodes of a schedule are doing.

@@ -89,8 +89,8 @@ impl World {
         self.rot.has_begun() || self.falsehoods.told() > 0
     }
 
-    /// Whether the catalog has a repository of this name at this instant.
-    pub(crate) fn has_repository(&self, name: &RepositoryName) -> bool {
+    /// Whether the catalog has a record of this name at this instant.
+    pub(crate) fn has_record_of(&self, name: &RepositoryName) -> bool {
         let store = Store::new(self.truth.clone(), Objects::in_memory(), Default::default());
         at_once(Catalog::new(store).lookup(name)).is_some()
     }

@@ -130,7 +130,9 @@ fn every_bug_of_the_models_has_a_counterpart() {
         let conditions = text.lines().filter(|line| line.starts_with("#if"));
         named.extend(conditions.filter_map(|line| line.split(' ').nth(1)).map(str::to_owned));
     }
-    assert_eq!(named, BUGS.iter().map(|(bug, _)| (*bug).to_owned()).collect());
+    let of_these_models =
+        BUGS.iter().filter(|(_, story)| ![Story::Damage, Story::Mistakes].contains(story));
+    assert_eq!(named, of_these_models.map(|(bug, _)| (*bug).to_owned()).collect());
 }
 
 fn assert_catch_their_bugs(stories: [Story; 2]) {

@@ -149,7 +149,13 @@ async fn purge(node: &Node, ledger: &Ledger) -> Result<()> {
 }
 
 async fn create(node: &Node, ledger: &Ledger) -> Result<()> {
-    let era = ledger.era();
+    let (world, era) = (node.world(), ledger.era());
+    // If the hub denies a name that it has never shown, nobody can tell that from a new name.
+    let is_unseen = !world.has_record_of(&ledger.name)
+        && world.legacy.lock().repositories.contains_key(&ledger.name);
+    if is_unseen && world.falsehoods.are_possible() {
+        return Ok(());
+    }
     node.note(format_args!("creates {}", ledger.name));
     node.hub.create_repository(&node.caller, &ledger.name, false).await?;
     ledger.enter(era, |owed| owed.exists = true);
