@@ -142,6 +142,18 @@ async fn no_range_is_relayed_of_a_small_file_whose_damage_nobody_has_seen() -> R
 }
 
 #[tokio::test]
+async fn a_small_file_that_rots_after_one_range_was_read_gives_no_wrong_range() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let sha256 = first_large_file(&model).await?;
+    model.pull_range(Protocol::WholeFile, "main", WEIGHTS, 100..200).await?;
+    std::fs::write(world.legacy.file(&sha256), weights(9))?;
+    let second = model.pull_range(Protocol::WholeFile, "main", WEIGHTS, 300..400).await?;
+    ensure!(second == weights(0)[300..400]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_download_that_failed_its_hash_cannot_be_resumed_until_the_file_is_mended() -> Result<()>
 {
     let world = World::start().await?;

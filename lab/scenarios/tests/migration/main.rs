@@ -7,6 +7,7 @@ mod moments;
 mod oddities;
 mod operating;
 mod purges;
+mod real_hub;
 mod remade;
 mod survival;
 mod switch;

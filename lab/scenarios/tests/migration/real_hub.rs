@@ -1,0 +1,343 @@
+//! A legacy hub whose repositories are real git, with the real Hub's redirects and short lists.
+//! Each scenario checks its answers against git before the switch, and again with the hub off.
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{LEGACY_TOKEN, Liar, Lie, Node};
+use lab_driver::{Client, Edit, Protocol, Repository};
+use lab_legacy_hub::{GitBackedHub, GitRepository, Options, Quirks};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use reqwest::{Method, StatusCode};
+use serde_json::{Value, json};
+
+use crate::world::{ADA, BOB, WEIGHTS, ensure_file, first_large_file, texts, weights};
+
+const ID: &str = "ada/model";
+
+struct Site {
+    hub: GitBackedHub,
+    node: Node,
+    ada: Client,
+    model: Repository,
+}
+
+impl Site {
+    async fn start(quirks: Quirks) -> Result<(Self, GitRepository)> {
+        let hub = GitBackedHub::start(LEGACY_TOKEN, quirks)?;
+        let (url, git) = (hub.url.clone(), hub.create(ID)?);
+        Ok((Self::through(&url, hub).await?, git))
+    }
+
+    async fn through(url: &str, hub: GitBackedHub) -> Result<Self> {
+        let node = Node::options().legacy(url).start().await?;
+        let ada = Client::new(&node.url).token(ADA);
+        ada.get("/api/whoami-v2").await?;
+        Ok(Self { hub, node, model: ada.model(ID), ada })
+    }
+
+    async fn migrate(&self, arguments: &[&str]) -> Result<Value> {
+        self.node.operator.json(&[&["migrate"], arguments].concat()).await
+    }
+
+    async fn finish_migrating(&mut self) -> Result<()> {
+        self.migrate(&["start"]).await?;
+        self.migrate(&["wait", "--timeout=3m"]).await?;
+        let report = self.migrate(&["verify"]).await?;
+        ensure!(report["legacy_can_be_turned_off"] == true, "{report}");
+        self.hub.turn_off();
+        Ok(())
+    }
+
+    async fn before_and_after(&mut self, check: impl AsyncFn(&Self) -> Result<()>) -> Result<()> {
+        check(self).await.context("before the switch")?;
+        self.finish_migrating().await?;
+        check(self).await.context("after the switch")
+    }
+
+    async fn log(&self, revision: &str, page_items: usize) -> Result<Vec<String>> {
+        let path = format!("/api/models/{ID}/commits/{revision}?limit={page_items}");
+        Ok(texts(&self.ada.list(&path).await?.into(), "id"))
+    }
+}
+
+/// Where the gateway redirects a request for another name, if it does.
+async fn redirect(client: &Client, method: Method, path: &str) -> Result<Option<String>> {
+    let reply = client.request(method, path).json(&json!({})).send().await?;
+    Ok(match reply.status() {
+        StatusCode::TEMPORARY_REDIRECT => Some(reply.headers()["location"].to_str()?.to_owned()),
+        StatusCode::NOT_FOUND | StatusCode::UNAUTHORIZED => None,
+        status => anyhow::bail!("{path} gave {status}"),
+    })
+}
+
+#[tokio::test]
+async fn files_that_siblings_leave_out_are_listed_and_imported() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    let paths: Vec<_> = (10..30).map(|number| format!("data/{number}.txt")).collect();
+    paths.iter().fold(git.commit("main"), |commit, path| commit.text(path, path)).make()?;
+    site.before_and_after(async |Site { model, ada, .. }| {
+        ensure!(texts(&model.info("main").await?["siblings"], "rfilename") == paths);
+        let folder = ada.list(&format!("/api/models/{ID}/tree/main/data?limit=3")).await?;
+        ensure!(texts(&folder.into(), "path") == paths);
+        ensure_file(model, "main", &paths[19], paths[19].as_bytes()).await
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_small_file_behind_a_redirect_is_served_whole_whatever_its_path_holds() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    let long = "a line of code\n".repeat(500);
+    let files = [("long.py", &*long), ("tiny", "hi"), ("a\tb/c\nd\r", "odd"), ("ab/cd", "plain")];
+    files.iter().fold(git.commit("main"), |commit, (path, text)| commit.text(path, text)).make()?;
+    site.before_and_after(async |site| {
+        for (path, text) in files {
+            ensure_file(&site.model, "main", path, text.as_bytes()).await.context(path)?;
+        }
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn every_commit_of_a_tangled_history_keeps_the_log_that_git_gives() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    let (mut random, mut commits) = (StdRng::seed_from_u64(1), Vec::<String>::new());
+    for number in 0..36 {
+        // Dates tie and run backwards, some commits are roots, and some merges have three parents.
+        let date = 1000 + number / 3 * 10 - 40 * u64::from(random.random_ratio(1, 5));
+        let mut commit =
+            git.commit(&format!("b{number}")).date(date).text("n", format!("{number}"));
+        let recent = &commits[commits.len().saturating_sub(7)..];
+        let parents = *[0, 1, 1, 1, 1, 1, 2, 2, 2, 3].choose(&mut random).context("a count")?;
+        for parent in recent.choose_multiple(&mut random, parents) {
+            commit = commit.merge(parent);
+        }
+        commits.push(commit.make()?);
+    }
+    // Only the commits that no other reaches keep their branches.
+    let tips = git.git(
+        &[vec!["merge-base", "--independent"], commits.iter().map(|id| &**id).collect()].concat(),
+    )?;
+    for (number, _) in commits.iter().enumerate().filter(|(_, id)| !tips.contains(*id)) {
+        git.delete_ref(&format!("refs/heads/b{number}"))?;
+    }
+    site.before_and_after(async |site| {
+        for (number, id) in commits.iter().enumerate() {
+            ensure!(
+                site.log(id, 2 + number % 5).await? == git.log(id)?,
+                "the log of commit {number}"
+            );
+            ensure_file(&site.model, id, "n", number.to_string().as_bytes()).await?;
+        }
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_listing_of_history_that_spans_the_switch_neither_skips_nor_repeats() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    let base = git.commit("main").date(100).make()?;
+    git.set_ref("refs/heads/work", &base)?;
+    for step in 1..6 {
+        git.commit("work").date(100 + 10 * step).make()?;
+        git.commit("main").date(105 + 10 * step).make()?;
+    }
+    git.commit("main").merge("work").make()?;
+    git.delete_ref("refs/heads/work")?;
+    let first = site.ada.request(Method::GET, &format!("/api/models/{ID}/commits/main?limit=4"));
+    let first = first.send().await?;
+    let link =
+        first.headers()["link"].to_str()?.split(['<', '>']).nth(1).context("a link")?.to_owned();
+    let mut listed: Vec<Value> = first.json().await?;
+
+    site.finish_migrating().await?;
+    listed.extend(site.ada.list(&link).await?);
+    ensure!(texts(&listed.into(), "id") == git.log("main")?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_old_commit_merged_into_a_long_history_is_found_without_listing_it_all() -> Result<()> {
+    const COMMITS: u64 = 320;
+    let folder = tempfile::tempdir()?;
+    let (users, quirks) = (vec!["ada:hf_ada".parse()?], Quirks::real_hub());
+    let options =
+        Options { users, quirks, page_size: 20, ..Options::new(folder.path(), LEGACY_TOKEN) };
+    let hub = GitBackedHub::start_with(options)?;
+    let git = hub.create(ID)?;
+    let base = git.commit("main").make()?;
+    for _ in 1..COMMITS {
+        git.commit("main").make()?;
+    }
+    let liar = Liar::in_front_of(&hub.url).await?;
+    let mut site = Site::through(&liar.url, hub).await?;
+    let listings = liar.tell(Lie::edit(|_, path| path.contains("/commits/"), |_| {}));
+    site.migrate(&["start", "--no-switch"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    ensure!(listings.times() <= COMMITS + COMMITS / 20, "{} listings", listings.times());
+
+    // The hub lists this commit last but one, far below the first commit that is known.
+    let old = git.commit("work").parent(&base).text("mine", "old").make()?;
+    git.commit("main").merge("work").make()?;
+    git.delete_ref("refs/heads/work")?;
+    site.finish_migrating().await?;
+    ensure!(site.log("main", 50).await? == git.log("main")?);
+    ensure_file(&site.model, &old, "mine", b"old").await
+}
+
+#[tokio::test]
+async fn every_way_of_naming_a_commit_means_the_same_commit() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks { prefer_tags: true, ..Quirks::real_hub() }).await?;
+    git.set_default_branch("trunk")?;
+    let first = git.commit("trunk").text("a", "first").make()?;
+    let newest = git.commit("trunk").text("a", "newest").make()?;
+    let side = git.commit("v1").parent(&first).text("a", "side").make()?;
+    git.set_ref("refs/heads/main", &side)?;
+    let object = git.annotated_tag("v1", &first)?;
+    site.before_and_after(async |Site { model, ada, .. }| {
+        let meanings = [
+            ("HEAD", &newest),
+            ("main", &side),
+            ("v1", &first),
+            ("refs/heads/v1", &side),
+            (&object, &first),
+            (&first[..7], &first),
+            (&side[..12], &side),
+        ];
+        for (revision, commit) in meanings {
+            ensure!(model.resolve(revision, "a").await?.commit == *commit, "{revision}");
+        }
+        ensure!(model.refs().await?["tags"][0]["targetCommit"] == object);
+        let default = ada.get(&format!("/api/models/{ID}")).await?;
+        ensure!(default["sha"] == newest && texts(&default["siblings"], "rfilename") == ["a"]);
+        ensure!(ada.get("/api/models").await?[0]["sha"] == newest);
+        Ok(())
+    })
+    .await?;
+    ensure!(site.model.delete_branch("trunk").await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_pointer_with_a_wrong_size_harms_neither_its_file_nor_the_migration() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    let (bytes, sha256) = (weights(0), git.upload(&weights(0))?);
+    let size = bytes.len() as u64;
+    let mut wrong = Vec::new();
+    for stated in [size - 1, size + 1, 0] {
+        wrong.push(git.commit("main").pointer(WEIGHTS, &sha256, stated).make()?);
+    }
+    git.commit("main").large(WEIGHTS, &bytes).make()?;
+    site.before_and_after(async |Site { model, ada, .. }| {
+        for commit in &wrong {
+            let url = model.resolve(commit, WEIGHTS).await?.url;
+            ensure!(ada.request(Method::GET, &url).send().await?.bytes().await? == bytes);
+        }
+        ensure_file(model, "main", WEIGHTS, &bytes).await
+    })
+    .await
+}
+
+#[tokio::test]
+async fn old_names_and_names_in_the_wrong_case_outlive_the_hub() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").text("a", "hi").make()?;
+    site.hub.rename(ID, "ada/second")?;
+    site.hub.rename("ada/second", "lab/Third")?;
+    site.hub.create_private("ada/secret")?.commit("main").make()?;
+    site.hub.rename("ada/secret", "ada/renamed-secret")?;
+    let bob = site.ada.token(BOB);
+    bob.get("/api/whoami-v2").await?;
+    site.before_and_after(async |Site { ada, .. }| {
+        for (method, route) in [
+            (Method::HEAD, "/{}/resolve/main/a"),
+            (Method::GET, "/api/models/{}/tree/main?recursive=true"),
+            (Method::POST, "/api/models/{}/branch/new"),
+        ] {
+            let found = redirect(ada, method, &route.replace("{}", ID)).await?;
+            ensure!(found == Some(route.replace("{}", "lab/Third")), "{route}: {found:?}");
+        }
+        ensure!(redirect(ada, Method::GET, "/api/models/ada/secret").await?.is_some());
+        ensure!(redirect(&bob, Method::GET, "/api/models/ada/secret").await?.is_none());
+        Ok(())
+    })
+    .await?;
+
+    // Nobody used these spellings while the hub was on.
+    for (asked, name) in [("LAB/third", "lab/Third"), ("Ada/Renamed-Secret", "ada/renamed-secret")]
+    {
+        let found = redirect(&site.ada, Method::GET, &format!("/api/models/{asked}")).await?;
+        ensure!(found == Some(format!("/api/models/{name}")), "{asked}: {found:?}");
+    }
+    let refusal = site.ada.model("lab/third").create(false).await;
+    ensure!(refusal.is_err_and(|error| error.status() == Some(409)));
+    site.model.create(false).await?;
+    site.model.commit("main", &[Edit::Inline("a", b"anew")]).await?;
+    ensure_file(&site.model, "main", "a", b"anew").await
+}
+
+#[tokio::test]
+async fn a_hub_that_tells_cases_apart_gets_no_other_spellings() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::default()).await?;
+    git.commit("main").make()?;
+    site.before_and_after(async |site| {
+        ensure!(redirect(&site.ada, Method::GET, "/api/models/ada/MODEL").await?.is_none());
+        Ok(())
+    })
+    .await?;
+    Ok(site.ada.model("ada/MODEL").create(false).await?)
+}
+
+async fn ensure_purged(model: &Repository) -> Result<()> {
+    let read = model.pull(Protocol::WholeFile, "main", WEIGHTS).await;
+    ensure!(read.is_err_and(|error| error.code() == Some("EntryNotFound")), "it is back");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_rename_does_not_undo_a_purge() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").large(WEIGHTS, &weights(0)).make()?;
+    site.model.purge(&first_large_file(&site.model).await?).await?;
+    site.hub.rename(ID, "ada/new")?;
+    site.before_and_after(async |site| ensure_purged(&site.ada.model("ada/new")).await).await?;
+    let found = redirect(&site.ada, Method::GET, &format!("/api/models/{ID}")).await?;
+    ensure!(found.is_some_and(|path| path.ends_with("ada/new")));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_under_a_name_that_has_just_become_old_is_sent_on_to_the_new_one() -> Result<()> {
+    let (site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").large(WEIGHTS, &weights(0)).make()?;
+    // From now on the gateway takes the name for granted.
+    site.migrate(&["start", "--no-switch"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    let sha256 = first_large_file(&site.model).await?;
+    site.hub.rename(ID, "ada/new")?;
+    let new = site.ada.model("ada/new");
+    ensure_file(&new, "main", WEIGHTS, &weights(0)).await?;
+
+    let purge = site.ada.request(Method::POST, &format!("/api/models/{ID}/lfs-files/batch"));
+    let reply = purge.json(&json!({ "deletions": { "sha": [sha256] } })).send().await?;
+    ensure!(reply.status() == StatusCode::TEMPORARY_REDIRECT, "{reply:?}");
+    new.purge(&sha256).await?;
+    ensure_purged(&new).await
+}
+
+#[tokio::test]
+async fn a_file_that_was_uploaded_again_is_not_purged_by_the_next_rename() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").large(WEIGHTS, &weights(0)).make()?;
+    site.model.purge(&first_large_file(&site.model).await?).await?;
+    site.hub.rename(ID, "ada/second")?;
+    site.ada.model("ada/second").push(Protocol::WholeFile, "main", "again", weights(0)).await?;
+    site.hub.rename("ada/second", "ada/third")?;
+    site.before_and_after(async |site| {
+        ensure_file(&site.ada.model("ada/third"), "main", "again", &weights(0)).await
+    })
+    .await
+}
