@@ -59,7 +59,16 @@ impl CommitId {
 impl BlobId {
     /// The id of these very bytes.
     pub fn of(content: &[u8]) -> Self {
-        let header = format!("blob {}\0", content.len());
+        Self::of_object("blob", content)
+    }
+
+    /// The id of a git tree, given in git's own encoding.
+    pub fn of_tree(encoded: &[u8]) -> Self {
+        Self::of_object("tree", encoded)
+    }
+
+    fn of_object(kind: &str, content: &[u8]) -> Self {
+        let header = format!("{kind} {}\0", content.len());
         Self(Sha1::new().chain_update(header).chain_update(content).finalize().into())
     }
 }

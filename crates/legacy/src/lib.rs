@@ -4,10 +4,10 @@
 //! simulation supplies another. Nothing here knows about authority or the chunk store.
 
 mod error;
+mod files;
 mod http;
 mod model;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use async_trait::async_trait;
@@ -18,6 +18,7 @@ use tessera_catalog::{CommitId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 
 pub use error::{Absent, Error, Refusal, Result};
+pub use files::{Files, LARGE_TREE_FILES, Listing, list_files};
 pub use http::{Deadlines, HttpHub, SetupError};
 pub use model::{
     Change, Commit, Content, Credential, Cursor, Entry, File, Folder, Identity, Listed, NewCommit,
@@ -211,19 +212,6 @@ where
         }
     });
     pages.try_flatten().boxed()
-}
-
-/// Every file of a commit, sorted by path.
-pub async fn all_files(
-    hub: &dyn LegacyHub,
-    credential: &Credential,
-    repository: &RepositoryName,
-    commit: CommitId,
-) -> Result<Vec<(String, File)>> {
-    let entries = all_pages(|at| hub.tree(credential, repository, commit, Folder::EVERYTHING, at));
-    let entries: Vec<Entry> = entries.try_collect().await?;
-    let files = entries.into_iter().filter_map(|entry| Some((entry.path, entry.file?)));
-    Ok(files.collect::<BTreeMap<_, _>>().into_iter().collect())
 }
 
 /// A commit's history after its first `skip` commits, fetched in pages of about `page_items`.

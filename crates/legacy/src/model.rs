@@ -161,6 +161,8 @@ pub struct Entry {
     pub path: String,
     /// `None` for a folder.
     pub file: Option<File>,
+    /// The id that the hub gives a folder. It is that of its git tree, if the hub has real ones.
+    pub folder_id: Option<BlobId>,
 }
 
 /// A commit. The hub does not say what its parents are, and after a merge the next commit in a

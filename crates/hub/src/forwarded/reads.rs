@@ -72,18 +72,32 @@ impl Hub {
 
 impl There<'_> {
     pub(crate) async fn resolve(self, revision: &str, path: &str) -> Result<Named> {
-        let (repository, began) = (self.repository.id, Instant::now());
+        let began = Instant::now();
         let resolved =
             self.legacy().resolve(&self.credential, &self.repository.name, revision, path).await?;
         self.forwarding.migration.note_round_trip(began.elapsed());
-        if let Some(Content::Large(legacy::Object { sha256, size })) = resolved.content {
-            // This is a pointer's word, so it does not replace what may have come from the bytes.
-            let file = FileId { repository, sha256 };
-            if !self.forwarding.sizes.contains_key(&file) {
-                self.forwarding.sizes.insert(file, size);
-            }
+        if let Some(Content::Large(object)) = resolved.content {
+            self.remember_size(object).await?;
         }
         Ok(Named { repository: self.repository, resolved })
+    }
+
+    /// Keeps the size that a pointer gives. Where two pointers disagree, the hub is asked for the
+    /// file's own, so that a wrong pointer in one commit does not spoil the file in the others.
+    async fn remember_size(&self, legacy::Object { sha256, size }: legacy::Object) -> Result<()> {
+        let (sizes, file) =
+            (&self.forwarding.sizes, FileId { repository: self.repository.id, sha256 });
+        let size = match sizes.get(&file) {
+            Some(other) if other != size => {
+                self.legacy().sizes(&self.repository.name, &[sha256]).await?[0]
+            }
+            // A wrong size shows when the first byte is read, so a size of zero never would.
+            _ => Some(size).filter(|size| *size > 0),
+        };
+        if let Some(size) = size {
+            sizes.insert(file, size);
+        }
+        Ok(())
     }
 
     pub(crate) async fn info(self, revision: &str, with_files: bool) -> Result<Info> {
@@ -129,6 +143,7 @@ impl There<'_> {
         let entry = |(key, file): (&String, &Option<legacy::File>)| legacy::Entry {
             path: key.trim_end_matches('/').to_owned(),
             file: *file,
+            folder_id: None,
         };
         let items = self.entries(Some(commit), page.into_iter().map(entry).collect()).await?;
         Ok(Page { items, next })
@@ -286,7 +301,7 @@ impl There<'_> {
             Some(commit) => self.hub.purged_inline(&self.repository, commit, inline).await?,
             None => BTreeSet::new(),
         };
-        let described = entries.into_iter().filter_map(|legacy::Entry { path, file }| {
+        let described = entries.into_iter().filter_map(|legacy::Entry { path, file, .. }| {
             let item = match file {
                 None => Item::Folder(BlobId::of(format!("{}:{path}", commit?).as_bytes())),
                 Some(file @ legacy::File { sha256: Some(sha256), .. }) => {

@@ -83,7 +83,7 @@ impl Trees {
 fn arrange(entries: Vec<legacy::Entry>, folder: Folder<'_>) -> Listing {
     let prefix = if folder.path.is_empty() { String::new() } else { format!("{}/", folder.path) };
     let mut listing = Listing::new();
-    for legacy::Entry { path, file } in
+    for legacy::Entry { path, file, .. } in
         entries.into_iter().filter(|it| it.path.starts_with(&prefix))
     {
         if file.is_some() {

@@ -98,7 +98,7 @@ fn file(blob: &str, size: u64, lfs: Option<Lfs>) -> Result<model::File> {
 #[serde(tag = "type", rename_all = "lowercase")]
 pub(super) enum Entry {
     File { path: String, oid: String, size: u64, lfs: Option<Lfs> },
-    Directory { path: String },
+    Directory { path: String, oid: Option<String> },
 }
 
 impl TryFrom<Entry> for model::Entry {
@@ -107,9 +107,11 @@ impl TryFrom<Entry> for model::Entry {
     fn try_from(entry: Entry) -> Result<Self> {
         Ok(match entry {
             Entry::File { path, oid, size, lfs } => {
-                Self { path, file: Some(file(&oid, size, lfs)?) }
+                Self { path, file: Some(file(&oid, size, lfs)?), folder_id: None }
             }
-            Entry::Directory { path } => Self { path, file: None },
+            Entry::Directory { path, oid } => {
+                Self { path, file: None, folder_id: oid.and_then(|oid| oid.parse().ok()) }
+            }
         })
     }
 }

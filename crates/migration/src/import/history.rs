@@ -1,7 +1,7 @@
 //! Imports commits, oldest first, keeping their ids, dates, authors and ETags.
 //!
-//! The legacy hub cannot say what a commit changed, so each one's whole tree is fetched, several at
-//! a time, and compared with its parent's. `ancestry.rs` finds the commits and their parents.
+//! `ancestry.rs` finds the commits and their parents, and `trees.rs` lists their files. The legacy
+//! hub cannot say what a commit changed, so each one's files are compared with its parent's.
 //!
 //! Invariant (kept): no commit that a worker stores takes effect after the switch.
 
@@ -12,14 +12,15 @@ use tessera_catalog::{
     BlobId, Commit, CommitId, Edit, File, Head, PointerLength, RefName, Repository, Run, TagObject,
     TreeId,
 };
-use tessera_legacy::{self as legacy, Credential, Object, all_files};
+use tessera_legacy::{self as legacy, Files, Object};
 use tessera_metadata::{Transaction, Version};
 
 use super::ancestry::{Ancestry, Lineage};
 use super::tags::AnnotatedTags;
+use super::trees::Trees;
 use super::{Import, Occasion, REQUESTS_AT_ONCE, Wanted};
 use crate::work::Haste;
-use crate::{Error, MAX_ATTEMPTS, Migration, Result};
+use crate::{Error, MAX_ATTEMPTS, Result};
 
 /// How many commits and changes are held in memory before they are stored. Strands are planned a
 /// batch at a time, so a large batch deduplicates best.
@@ -29,8 +30,6 @@ const SEALED_BATCH_ITEMS: usize = 256;
 /// Commits share a transaction, or writers would outrun the import wherever a sync is slow.
 const COMMITS_TOGETHER: usize = 64;
 const MESSAGE_BYTES_TOGETHER: usize = 128 << 10;
-
-type Files = Vec<(String, legacy::File)>;
 
 pub(crate) struct Imported {
     /// What each ref stands for here.
@@ -70,42 +69,19 @@ impl Import<'_> {
         let tags = self.find_commits(refs, &mut ancestry).await?;
         let (unseen, heads) = ancestry.finish();
         let new_commits = unseen.len();
-        let (stored_before, mut stored) =
-            (&heads.clone(), Stored { heads, version: repository.version });
-
-        // A commit's base is the tree before it in this list, unless it starts a branch.
-        let previous: Vec<_> =
-            [None].into_iter().chain(unseen.iter().map(|(commit, _)| Some(commit.id))).collect();
-        let fetch = |((commit, lineage), previous): ((legacy::Commit, Lineage), _)| async move {
-            let base = async {
-                match lineage.parent {
-                    None => Ok(Some(Files::new())),
-                    parent if parent == previous => Ok(None),
-                    Some(parent) => match stored_before.get(&parent) {
-                        Some(head) => {
-                            stored_files(migration, repository, head.tree).await.map(Some)
-                        }
-                        None => legacy_files(migration, repository, parent).await.map(Some),
-                    },
-                }
-            };
-            let trees =
-                tokio::try_join!(biased; base, legacy_files(migration, repository, commit.id))?;
-            Ok::<_, Error>((Pending { commit, lineage, changes: Vec::new() }, trees))
-        };
-        let mut trees = stream::iter(unseen.into_iter().zip(previous))
-            .map(fetch)
-            .buffered(REQUESTS_AT_ONCE)
-            .boxed();
+        let stored_before = heads.clone();
+        let mut stored = Stored { heads, version: repository.version };
+        let edges = unseen.iter().map(|(commit, lineage)| (commit.id, lineage.parent)).collect();
+        let mut trees = Trees::new(migration, repository, &stored_before, edges);
 
         let limit =
             if self.occasion == Occasion::Sealed { SEALED_BATCH_ITEMS } else { BATCH_ITEMS };
-        let (mut batch, mut items, mut last_tree) = (Vec::new(), 0, Files::new());
-        while let Some((mut pending, (base, tree))) = trees.try_next().await? {
-            pending.changes = self.compare(base.as_ref().unwrap_or(&last_tree), &tree);
-            items += 1 + pending.changes.len();
-            batch.push(pending);
-            last_tree = tree;
+        let (mut batch, mut items) = (Vec::new(), 0);
+        for (commit, lineage) in unseen {
+            let (before, after) = trees.next().await?;
+            let changes = self.compare(&before, after);
+            items += 1 + changes.len();
+            batch.push(Pending { commit, lineage, changes });
             if items >= limit {
                 self.store_batch(std::mem::take(&mut batch), &mut stored).await?;
                 items = 0;
@@ -298,21 +274,4 @@ fn edit_of(changes: Vec<(String, Option<legacy::File>)>, inline: &BTreeMap<BlobI
         }
     }
     edit
-}
-
-async fn legacy_files(
-    migration: &Migration,
-    repository: &Repository,
-    id: CommitId,
-) -> Result<Files> {
-    Ok(all_files(&*migration.legacy, &Credential::Operator, &repository.name, id).await?)
-}
-
-async fn stored_files(
-    migration: &Migration,
-    repository: &Repository,
-    tree: TreeId,
-) -> Result<Files> {
-    let files = migration.catalog.tree(repository.id, tree).files("", "", usize::MAX).await?;
-    Ok(files.into_iter().map(|(path, file)| (path, file.into())).collect())
 }

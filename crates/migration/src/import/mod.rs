@@ -14,6 +14,7 @@ mod history;
 mod refs;
 mod strand;
 mod tags;
+mod trees;
 
 use std::collections::BTreeSet;
 

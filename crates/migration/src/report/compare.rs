@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{CommitId, File, RefName, Repository, RepositoryName, TagObject};
-use tessera_legacy::{self as legacy, Credential, Object, all_commits, all_files};
+use tessera_legacy::{self as legacy, Credential, Object, all_commits, list_files};
 
 use super::impostor::ADVICE;
 use super::read_back::Contents;
@@ -122,8 +122,9 @@ impl Migration {
     ) -> Result<Option<Vec<(String, File)>>> {
         let Some(commit) = self.catalog.commit_by_id(ours.id, id).await? else { return Ok(None) };
         let files = self.catalog.tree(ours.id, commit.tree).files("", "", usize::MAX).await?;
-        let theirs = all_files(&*self.legacy, &Credential::Operator, &ours.name, id).await?;
-        let listed = files.iter().map(|(path, file)| (path, legacy::File::from(*file)));
-        Ok(listed.eq(theirs.iter().map(|(path, file)| (path, *file))).then_some(files))
+        let listed: Vec<_> =
+            files.iter().map(|(path, file)| (path.clone(), (*file).into())).collect();
+        let theirs = list_files(&*self.legacy, &ours.name, id, &listed).await?;
+        Ok((theirs.files == listed).then_some(files))
     }
 }

@@ -1,6 +1,9 @@
 //! A legacy hub whose repositories are real git, with the real Hub's redirects and short lists.
 //! Each scenario checks its answers against git before the switch, and again with the hub off.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{LEGACY_TOKEN, Liar, Lie, Node};
 use lab_driver::{Client, Edit, Protocol, Repository};
@@ -186,6 +189,38 @@ async fn an_old_commit_merged_into_a_long_history_is_found_without_listing_it_al
     site.finish_migrating().await?;
     ensure!(site.log("main", 50).await? == git.log("main")?);
     ensure_file(&site.model, &old, "mine", b"old").await
+}
+
+#[tokio::test]
+async fn the_unchanged_folders_of_a_large_tree_are_not_listed_again() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let options =
+        Options { users: vec!["ada:hf_ada".parse()?], ..Options::new(folder.path(), LEGACY_TOKEN) };
+    let hub = GitBackedHub::start_with(options)?;
+    let git = hub.create(ID)?;
+    let paths = (0..1200).map(|number| format!("data/{}/{number}", number % 12));
+    let first = paths.fold(git.commit("main"), |commit, path| commit.text(&path, "same"));
+    first
+        .text("data/1.txt", "sorts before its neighbour")
+        .link("links/latest", "../data")
+        .make()?;
+    let liar = Liar::in_front_of(&hub.url).await?;
+    let mut site = Site::through(&liar.url, hub).await?;
+    site.migrate(&["start", "--no-switch"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+
+    git.commit("main").text("data/12/new", "new").make()?;
+    git.commit("main").text("data/3/3", "changed").delete("data/4/4").make()?;
+    let entries = Arc::new(AtomicUsize::new(0));
+    let count = entries.clone();
+    let _counting = liar.tell(Lie::edit(
+        |_, path| path.contains("/tree/"),
+        move |page| _ = count.fetch_add(page.as_array().map_or(0, Vec::len), Ordering::SeqCst),
+    ));
+    site.finish_migrating().await?;
+    ensure!(entries.load(Ordering::SeqCst) < 600, "{entries:?} entries were listed");
+    ensure!(texts(&site.model.info("main").await?["siblings"], "rfilename") == git.paths("main")?);
+    ensure_file(&site.model, "main", "data/3/3", b"changed").await
 }
 
 #[tokio::test]

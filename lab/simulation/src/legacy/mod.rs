@@ -63,7 +63,11 @@ impl Link {
         self.read("tree", name, move |_, found| {
             let files = found.version(&revision)?.files.iter();
             Ok(files
-                .map(|(path, (file, _))| Entry { path: path.clone(), file: Some(*file) })
+                .map(|(path, (file, _))| Entry {
+                    path: path.clone(),
+                    file: Some(*file),
+                    folder_id: None,
+                })
                 .collect())
         })
         .await

@@ -1,0 +1,95 @@
+//! Lists the files of the commits that are being imported, with few requests and little waiting.
+//!
+//! Small trees are listed whole, several commits at a time. A large tree is listed after its
+//! parent's, so that the folders which have not changed can be skipped. If that turns out to spare
+//! little, as in a flat tree or on a hub that is not git, large trees are listed like small ones.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
+use tessera_catalog::{CommitId, Head, Repository};
+use tessera_legacy::{Files, LARGE_TREE_FILES, list_files};
+
+use super::REQUESTS_AT_ONCE;
+use crate::{Migration, Result};
+
+/// After this many large trees in a row in which little was skipped, skipping is given up.
+const MAX_DISAPPOINTMENTS: usize = 3;
+
+pub(super) struct Trees<'a> {
+    migration: &'a Migration,
+    repository: &'a Repository,
+    stored: &'a BTreeMap<CommitId, Head>,
+    /// The commits that have yet to be returned, each with its parent.
+    queue: VecDeque<(CommitId, Option<CommitId>)>,
+    /// Whole listings of the first few in the queue.
+    ahead: FuturesOrdered<BoxFuture<'a, Result<Files>>>,
+    /// The commit that was returned last, and its files.
+    last: Option<(CommitId, Files)>,
+    disappointments: usize,
+}
+
+impl<'a> Trees<'a> {
+    /// Each of `commits` comes with its parent, which is earlier in the list or is `stored`.
+    pub(super) fn new(
+        migration: &'a Migration,
+        repository: &'a Repository,
+        stored: &'a BTreeMap<CommitId, Head>,
+        commits: VecDeque<(CommitId, Option<CommitId>)>,
+    ) -> Self {
+        let ahead = FuturesOrdered::new();
+        Self {
+            migration,
+            repository,
+            stored,
+            queue: commits,
+            ahead,
+            last: None,
+            disappointments: 0,
+        }
+    }
+
+    /// The files of the next commit's parent, and its own.
+    pub(super) async fn next(&mut self) -> Result<(Files, &Files)> {
+        let (legacy, name) = (&*self.migration.legacy, &self.repository.name);
+        let (commit, parent) = *self.queue.front().expect("a commit is left");
+        let before = self.files_of(parent).await?;
+        if before.len() <= LARGE_TREE_FILES || self.disappointments >= MAX_DISAPPOINTMENTS {
+            for &(commit, _) in self.queue.iter().take(REQUESTS_AT_ONCE).skip(self.ahead.len()) {
+                let list = async move { Ok(list_files(legacy, name, commit, &[]).await?.files) };
+                self.ahead.push_back(list.boxed());
+            }
+        }
+        let files = match self.ahead.next().await {
+            Some(files) => files?,
+            None => {
+                let listing = list_files(legacy, name, commit, &before).await?;
+                let was_worthwhile = listing.spared >= before.len() / 2;
+                self.disappointments = if was_worthwhile { 0 } else { self.disappointments + 1 };
+                listing.files
+            }
+        };
+        self.queue.pop_front();
+        Ok((before, &self.last.insert((commit, files)).1))
+    }
+
+    async fn files_of(&mut self, parent: Option<CommitId>) -> Result<Files> {
+        let Some(parent) = parent else { return Ok(Files::new()) };
+        let (last, files) = self.last.take().unzip();
+        let files = files.unwrap_or_default();
+        if last == Some(parent) {
+            return Ok(files);
+        }
+        let (migration, repository) = (self.migration, self.repository);
+        let Some(head) = self.stored.get(&parent) else {
+            return Ok(list_files(&*migration.legacy, &repository.name, parent, &files)
+                .await?
+                .files);
+        };
+        let tree = migration.catalog.tree(repository.id, head.tree);
+        let files = tree.files("", "", usize::MAX).await?.into_iter();
+        Ok(files.map(|(path, file)| (path, file.into())).collect())
+    }
+}
