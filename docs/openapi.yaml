@@ -751,7 +751,7 @@ components:
         repository: { type: string }
         legacy_id: { type: string }
         since: { type: string, format: date-time }
-        cause: { type: string, enum: [unconfirmed_deletion, before_the_start, unexplained] }
+        cause: { type: string, enum: [renamed, unconfirmed_deletion, before_the_start, unexplained] }
     Dropped:
       description: A repository that is set aside, by its name and its id on the legacy hub.
       type: object

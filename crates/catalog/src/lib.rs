@@ -8,6 +8,7 @@
 //! All of one repository's records share a partition, so [`Catalog::locate`] reads everything
 //! mutable in one call. The catalog knows nothing of who is asking, and never reads an object.
 
+mod alias;
 mod check;
 mod commit;
 mod error;
@@ -34,6 +35,7 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Metadata, Transaction, Version};
 use tessera_store::{RepositoryId, Store};
 
+pub use alias::{Alias, Case};
 pub use check::Flaw;
 pub use commit::{Change, Proposal};
 pub use error::{Error, Result};

@@ -35,7 +35,7 @@ impl Kind {
     }
 }
 
-/// A repository's name, written `models/OWNER/NAME`. Case matters.
+/// A repository's name, written `models/OWNER/NAME`. Case matters, but see [`Alias`](crate::Alias).
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RepositoryName {
     kind: Kind,

@@ -13,12 +13,14 @@ mod bridge;
 mod chunk_api;
 mod error;
 mod lfs;
+mod renamed;
 mod request;
 
 use std::sync::Arc;
 
 use axum::Router;
 use axum::http::StatusCode;
+use axum::middleware::from_fn_with_state;
 use tessera_hub::Hub;
 use tessera_runtime::Pool;
 
@@ -53,6 +55,7 @@ pub fn router(hub: Hub, settings: Settings) -> Router {
         .merge(lfs::routes())
         .merge(bridge::routes())
         .merge(chunk_api::routes())
+        .route_layer(from_fn_with_state(gateway.clone(), renamed::redirect))
         .method_not_allowed_fallback(async || {
             Error::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
         })

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
-    BlobId, CommitId, Entry, Error as CatalogError, File, Repository, RepositoryName, Snapshot,
+    BlobId, CommitId, DEFAULT_BRANCH, Entry, Error as CatalogError, File, Repository,
+    RepositoryName, Snapshot,
 };
 use tessera_chunking::Hash;
 
@@ -25,6 +26,11 @@ impl Hub {
         let here = |repository, snapshot| self.info_here(repository, snapshot, with_files);
         match self.read_at(caller, (name, revision), Access::Read, there, here).await {
             Err(error) if error.is_unborn(revision) => {
+                // If the default branch has a commit, then `main` is only a branch that is missing.
+                if revision != DEFAULT_BRANCH {
+                    let default = Box::pin(self.info(caller, name, DEFAULT_BRANCH, false)).await?;
+                    return if default.summary.commit.is_none() { Ok(default) } else { Err(error) };
+                }
                 let summary = summarise(&self.open(caller, name, Access::Read).await?, None);
                 Ok(Info { summary, files: Vec::new() })
             }

@@ -9,6 +9,7 @@
 //! and holds for itself.
 
 mod access;
+mod aliases;
 mod answer;
 mod browse;
 mod chunks;

@@ -71,6 +71,9 @@ impl Hub {
             }
         }
         self.served.forget_everywhere(repository.id).await;
+        if let Some(migration) = self.migration() {
+            hold(|| migration.index_purge(&repository, files)).await?;
+        }
         Ok(())
     }
 }

@@ -40,6 +40,12 @@ impl Hub {
         if let Some(repository) = self.create_there(caller, name, private).await? {
             return Ok(repository);
         }
+        // An old name may be used again, but another spelling of a name that is in use may not.
+        if let Some(other) = self.new_name(caller, name).await?
+            && other.to_string().eq_ignore_ascii_case(&name.to_string())
+        {
+            return Err(CatalogError::RepositoryExists(other).into());
+        }
         let id = self.catalog.new_id(name);
         hold(|| self.catalog.create(name, id, private, caller.name())).await
     }

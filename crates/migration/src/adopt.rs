@@ -9,13 +9,15 @@
 
 use std::time::Duration;
 
-use tessera_catalog::{Authority, Repository, RepositoryName, RepositoryRecord};
+use tessera_catalog::{Alias, Authority, Repository, RepositoryName, RepositoryRecord};
 use tessera_legacy::{self as legacy, Absent, Credential};
 use tessera_metadata::Transaction;
 use tessera_runtime::Timestamp;
 use tokio::time::timeout;
 
 use crate::authority::{is_legacy, is_switched};
+use crate::purge_index::PurgeIndex;
+use crate::rename::follow_rename;
 use crate::work::Task;
 use crate::{Cause, Error, MAX_ATTEMPTS, Migration, Result};
 
@@ -116,6 +118,34 @@ impl Migration {
         Ok(now.is_some_and(|now| now.id == repository.id && !now.deleted))
     }
 
+    /// Like [`Self::confirm`], but the hub is asked even about a record that it has confirmed.
+    pub async fn confirm_afresh(
+        &self,
+        name: &RepositoryName,
+        seen: Option<Repository>,
+    ) -> Result<Option<Repository>> {
+        match seen.as_ref().is_some_and(is_legacy) {
+            true => self.reconcile_from(name, seen).await,
+            false => self.confirm(name, seen).await,
+        }
+    }
+
+    /// Where the legacy hub redirects a name that stands for nothing here. It is waited for on the
+    /// same terms as in [`Self::confirm`].
+    pub async fn learn_alias(&self, name: &RepositoryName) -> Result<Option<Alias>> {
+        let control = self.recent_control().await?;
+        if control.verified.is_some() {
+            return Ok(None);
+        }
+        if !control.estate_is_known() {
+            return self.aliases.learn(name).await;
+        }
+        match timeout(CLAIM_TIMEOUT, self.aliases.learn(name)).await {
+            Ok(Err(Error::Legacy(_))) | Err(_) => Ok(None),
+            Ok(alias) => alias,
+        }
+    }
+
     /// Asks the legacy hub about a name that is not switched, and makes the record agree.
     pub(crate) async fn reconcile(&self, name: &RepositoryName) -> Result<Option<Repository>> {
         self.reconcile_from(name, self.catalog.lookup(name).await?).await
@@ -140,7 +170,10 @@ impl Migration {
                     self.refresh(ours, &theirs, started).await?
                 }
                 // The next round asks the hub again, so one false answer is put right at once.
-                (Some(ours), _) => self.put_aside(ours).await.map(|_| None)?,
+                (Some(ours), _) => {
+                    follow_rename(self, ours).await?;
+                    self.put_aside(ours).await.map(|_| None)?
+                }
             };
             if let Some(agreed) = agreed {
                 if !agreed.deleted && Some(agreed.version) != version {
@@ -184,7 +217,11 @@ impl Migration {
         started: bool,
     ) -> Result<Option<Repository>> {
         let (name, mut record) = (&theirs.name, self.record_for(theirs, started));
-        let Some(tombstone) = tombstone else { return self.replace(name, None, record).await };
+        let purges = PurgeIndex::of(&self.store, &theirs.id);
+        let Some(tombstone) = tombstone else {
+            purges.pass_on(record.id).await?;
+            return self.replace(name, None, record).await;
+        };
         let formers = self.formers(name).await?;
         let same = formers.iter().find(|former| former.value.legacy_id() == theirs.id);
         if same.is_some_and(|same| same.value.deleted) {
@@ -201,6 +238,7 @@ impl Migration {
             record.id = same.value.record.id;
             record.seen_since_start |= same.value.record.seen_since_start;
         }
+        purges.pass_on(record.id).await?;
         let mut transaction = self.catalog.replacing(name, Some(tombstone), &record);
         let key = self.former_key(name, &theirs.id);
         transaction.require(&key, same.map(|same| same.version));

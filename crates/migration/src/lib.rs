@@ -12,6 +12,7 @@
 //! | what happens when the legacy hub denies a repository | `set_aside.rs`, `vacancy.rs` |
 //! | why a false list of refs does no harm | `backwards.rs`, `write_log.rs` |
 //! | what blocks a switch, and how it is waived | `obstacle.rs` |
+//! | a rename on the legacy hub | `rename.rs`, `aliases.rs`, `purge_index.rs` |
 //! | copying files and history | `import/mod.rs` |
 //! | jobs, fairness, demand and the rate limit | `work/mod.rs` |
 //! | plan, status and verify | `report/mod.rs` |
@@ -20,6 +21,7 @@
 
 mod absence;
 mod adopt;
+mod aliases;
 mod authority;
 mod backwards;
 mod control;
@@ -30,7 +32,9 @@ mod import;
 mod metrics;
 mod obstacle;
 mod progress;
+mod purge_index;
 mod purges;
+mod rename;
 mod report;
 mod set_aside;
 mod switch;
@@ -114,6 +118,7 @@ pub struct Shared {
     catalog: Catalog,
     accounts: Accounts,
     legacy: Arc<dyn LegacyHub>,
+    aliases: aliases::Aliases,
     settings: Settings,
     metrics: metrics::Metrics,
     /// The operator's orders, and when the reading of them began.
@@ -159,6 +164,7 @@ impl Migration {
     ) -> Self {
         Self(Arc::new(Shared {
             metadata: store.metadata().clone(),
+            aliases: aliases::Aliases::new(catalog.clone(), legacy.clone()),
             store,
             catalog,
             accounts,

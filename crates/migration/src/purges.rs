@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use tessera_catalog::{Commit, CommitId, EarlyPurge, RefName, Repository};
+use tessera_catalog::{Commit, CommitId, EarlyPurge, Error as CatalogError, RefName, Repository};
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Credential};
 use tessera_metadata::Transaction;
@@ -19,6 +19,7 @@ use tessera_runtime::Timestamp;
 use tessera_store::{Purged, RepositoryId};
 
 use crate::authority::is_legacy;
+use crate::purge_index::PurgeIndex;
 use crate::set_aside::Former;
 use crate::{Migration, Obstacle, Reason, Result};
 
@@ -79,6 +80,23 @@ impl Migration {
             }
             before = now;
         }
+    }
+
+    /// Makes a purge hold under any name that the legacy hub gives the repository later. Call it
+    /// after the purge. It fails if the hub has renamed the repository already.
+    pub async fn index_purge(&self, purged: &Repository, files: &[Sha256]) -> Result<()> {
+        let Some(legacy_id) = purged.authority.legacy_id() else { return Ok(()) };
+        // The first look keeps someone who owns only the old name from purging under the new one.
+        self.require_not_renamed(purged).await?;
+        PurgeIndex::of(&self.store, legacy_id).add(purged.id, files).await?;
+        self.require_not_renamed(purged).await
+    }
+
+    async fn require_not_renamed(&self, repository: &Repository) -> Result<()> {
+        if is_legacy(repository) && self.aliases.learn(&repository.name).await?.is_some() {
+            return Err(CatalogError::RepositoryNotFound(repository.name.clone()).into());
+        }
+        Ok(())
     }
 
     /// Copies the purges of a copy that is set aside to `heir`, unless `theirs` is plainly a

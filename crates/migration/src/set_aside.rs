@@ -17,6 +17,7 @@ use tessera_runtime::{Timestamp, random};
 
 use crate::authority::is_legacy;
 use crate::import::Strand;
+use crate::rename::was_renamed;
 use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result};
 
 /// An incarnation that a name stood for earlier, and that never switched.
@@ -76,6 +77,8 @@ pub struct SetAside {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
+    /// The hub shows the same repository under another name, and it is migrated under that one.
+    Renamed,
     /// A gateway forwarded its deletion, and never learned the outcome.
     UnconfirmedDeletion,
     /// It was last seen before `migrate start`, when anyone could delete it on the hub directly.
@@ -204,7 +207,9 @@ impl Migration {
 
     pub(crate) async fn cause(&self, former: &Former) -> Result<Cause> {
         let deletions = self.by_name::<Deletion>(&former.name);
-        Ok(if !self.metadata.scan(&deletions, None, 1).await?.is_empty() {
+        Ok(if was_renamed(self, former).await? {
+            Cause::Renamed
+        } else if !self.metadata.scan(&deletions, None, 1).await?.is_empty() {
             Cause::UnconfirmedDeletion
         } else if former.record.seen_since_start {
             Cause::Unexplained

@@ -78,6 +78,7 @@ impl Migration {
         }
         let started = control.started.ok_or(Error::NotStarted)?;
         self.require_waived(name, self.pushed_after_purge(seen.id, started).await?).await?;
+        self.aliases.keep_any_case(&seen).await?;
         self.switch(seen).await
     }
 

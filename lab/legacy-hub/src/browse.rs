@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Bound;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use axum::http::header;
@@ -105,11 +106,12 @@ pub(crate) fn commits(call: &Call, name: &Name, revision: &str) -> Reply {
 }
 
 pub(crate) fn tree(call: &Call, name: &Name, revision: &str, directory: &str) -> Reply {
-    let tree = tree_at(call, name, revision)?;
+    let commit = commit_at(call, name, revision)?;
+    let tree = &commit.tree;
     let prefix = if directory.is_empty() { String::new() } else { format!("{directory}/") };
     // Directories exist only as the prefixes of files.
     let mut entries = BTreeMap::new();
-    for (path, file) in below(&tree, &prefix) {
+    for (path, file) in below(tree, &prefix) {
         let slashes = path[prefix.len()..].match_indices('/');
         let parents = slashes.map(|(index, _)| (&path[..prefix.len() + index], None));
         let depth = if call.flag("recursive") { usize::MAX } else { 1 };
@@ -119,7 +121,8 @@ pub(crate) fn tree(call: &Call, name: &Name, revision: &str, directory: &str) ->
         return Err(Refusal::no_entry(directory));
     }
     let items = entries.range::<str, _>(after_cursor(call)).map(|(&path, file)| {
-        let entry = file.map_or_else(|| directory_entry(path), |file| file_entry(path, file));
+        let entry =
+            file.map_or_else(|| directory_entry(&commit, path), |file| file_entry(path, file));
         (path.to_owned(), entry)
     });
     page(call, "cursor", items)
@@ -136,10 +139,11 @@ pub(crate) fn paths(call: &Call, name: &Name, revision: &str, body: &[u8]) -> Re
         let fields = form_urlencoded::parse(body).into_owned();
         fields.filter_map(|(field, value)| (field == "paths").then_some(value)).collect()
     };
-    let tree = tree_at(call, name, revision)?;
+    let commit = commit_at(call, name, revision)?;
+    let tree = &commit.tree;
     let entries = paths.iter().filter_map(|path| match tree.get(path) {
         Some(file) => Some(file_entry(path, file)),
-        None => below(&tree, &format!("{path}/")).next().map(|_| directory_entry(path)),
+        None => below(tree, &format!("{path}/")).next().map(|_| directory_entry(&commit, path)),
     });
     json_reply(entries.collect())
 }
@@ -176,9 +180,13 @@ fn first_paths_in_git(repository: &Repository) -> Result<HashMap<String, String>
 }
 
 pub(crate) fn tree_at(call: &Call, name: &Name, revision: &str) -> Result<Tree, Refusal> {
+    Ok(commit_at(call, name, revision)?.tree.clone())
+}
+
+fn commit_at(call: &Call, name: &Name, revision: &str) -> Result<Arc<Commit>, Refusal> {
     let estate = call.hub.estate.read();
     let history = &call.caller.readable(&estate, name)?.history;
-    Ok(history.revision(revision, call.quirks())?.tree.clone())
+    history.revision(revision, call.quirks())
 }
 
 fn page_size(call: &Call) -> Result<usize, Refusal> {
@@ -235,8 +243,10 @@ fn file_entry(path: &str, file: &File) -> Value {
     }
 }
 
-fn directory_entry(path: &str) -> Value {
-    json!({ "type": "directory", "path": path, "size": 0, "oid": blob_id(path.as_bytes()) })
+/// Outside git a folder's id says nothing of what it holds, and a client must not take it to.
+fn directory_entry(commit: &Commit, path: &str) -> Value {
+    let id = commit.folders.get(path).cloned().unwrap_or_else(|| blob_id(path.as_bytes()));
+    json!({ "type": "directory", "path": path, "size": 0, "oid": id })
 }
 
 fn date(seconds: u64) -> String {

@@ -149,6 +149,8 @@ pub(crate) struct Commit {
     pub(crate) id: String,
     pub(crate) heading: Heading,
     pub(crate) tree: Tree,
+    /// The id of each folder's git tree, by its path. Empty unless the repository is in git.
+    pub(crate) folders: HashMap<String, String>,
 }
 
 /// A large object as one repository holds it.

@@ -118,6 +118,7 @@ impl Linear {
             }
         }
         self.refs.insert((RefKind::Branch, branch), id.clone());
-        self.commits.insert(id.clone(), Arc::new(Commit { id, heading, tree }));
+        self.commits
+            .insert(id.clone(), Arc::new(Commit { id, heading, tree, folders: HashMap::new() }));
     }
 }

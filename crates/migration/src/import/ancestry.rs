@@ -15,7 +15,7 @@ use std::iter::successors;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Commit, CommitId, Head, Merge, Repository, Run};
-use tessera_legacy::{self as legacy, Credential, LegacyHub, all_commits};
+use tessera_legacy::{self as legacy, Absent, Credential, LegacyHub, all_commits};
 use tessera_metadata::{MAX_OPERATIONS, Metadata};
 
 use super::REQUESTS_AT_ONCE;
@@ -103,8 +103,9 @@ impl<'a> Ancestry<'a> {
     }
 
     /// Asks for the opening of each of these histories. Returns the commit that each begins with,
-    /// which is not the id that was asked about if that is an annotated tag's.
-    pub(super) async fn open(&mut self, ids: Vec<CommitId>) -> Result<Vec<CommitId>> {
+    /// which is not the id that was asked about if that is an annotated tag's. `None` means that the
+    /// hub knows no commit by that id.
+    pub(super) async fn open(&mut self, ids: Vec<CommitId>) -> Result<Vec<Option<CommitId>>> {
         let (legacy, name) = (self.legacy, &self.repository.name);
         let open = |id: CommitId| async move {
             let (operator, revision) = (&Credential::Operator, id.to_string());
@@ -122,9 +123,14 @@ impl<'a> Ancestry<'a> {
         };
         let mut listings = stream::iter(ids).map(open).buffered(REQUESTS_AT_ONCE).boxed();
         let mut commits = Vec::new();
-        while let Some(listing) = listings.try_next().await? {
-            commits.push(listing.commit.id);
-            self.listings.entry(listing.commit.id).or_insert(listing);
+        while let Some(listing) = listings.next().await {
+            commits.push(match listing {
+                Err(Error::Legacy(error)) if error.absent() == Some(Absent::Revision) => None,
+                listing => {
+                    let listing = listing?;
+                    Some(self.listings.entry(listing.commit.id).or_insert(listing).commit.id)
+                }
+            });
         }
         Ok(commits)
     }
@@ -210,7 +216,12 @@ impl<'a> Ancestry<'a> {
         let commit = first.filter(|first| first.id == id).ok_or(Error::BrokenHistory(id))?;
         self.listings.insert(id, Listing { commit, ids, is_whole });
         new.retain(|id| !self.listings.contains_key(id));
-        if self.open(new.clone()).await? != new {
+        let opened = self.open(new.clone()).await?;
+        // The hub has just listed them, so it can deny one only if the repository was made again.
+        if opened.contains(&None) {
+            return Err(Error::Overtaken);
+        }
+        if !opened.into_iter().flatten().eq(new) {
             return Err(Error::BrokenHistory(id));
         }
         Ok(())

@@ -7,7 +7,7 @@ use tessera_metadata::Metadata;
 use tessera_store::RepositoryId;
 
 use super::ancestry::Ancestry;
-use crate::Result;
+use crate::{Error, Result};
 
 /// The tag objects among a repository's refs.
 #[derive(Default)]
@@ -40,6 +40,7 @@ impl AnnotatedTags {
             }
         }
         for (&id, commit) in to_ask.iter().zip(ancestry.open(to_ask.clone()).await?) {
+            let commit = commit.ok_or_else(|| Error::TagWithoutCommit(names[&id][0].clone()))?;
             if id != commit {
                 found.commits.insert(id, commit);
                 found.new.push((id, TagObject { commit, tags: names[&id].clone() }));

@@ -7,7 +7,7 @@ use std::process::{Child, ChildStdin, ChildStdout, Stdio};
 use std::sync::Arc;
 
 use super::bare::git;
-use crate::estate::{Commit, File, Heading, Tree};
+use crate::estate::{Commit, File, Heading};
 
 /// Git LFS takes no longer file for a pointer.
 const MAX_POINTER_BYTES: usize = 1024;
@@ -31,15 +31,16 @@ impl ObjectReader {
         }
         let text = String::from_utf8_lossy(&bytes);
         let (tree_id, heading) = parse_commit(&text).ok_or_else(|| damaged(&id))?;
-        let mut tree = Tree::default();
-        self.add_files(&mut tree, "", tree_id)?;
-        let commit = Arc::new(Commit { id: id.clone(), heading, tree });
+        let (tree, folders) = Default::default();
+        let mut commit = Commit { id: id.clone(), heading, tree, folders };
+        self.add_files(&mut commit, "", tree_id)?;
+        let commit = Arc::new(commit);
         self.commits.insert(id, commit.clone());
         Ok(Some(commit))
     }
 
     /// Each entry of a git tree is `MODE NAME`, a zero byte, and an id of twenty bytes.
-    fn add_files(&mut self, tree: &mut Tree, directory: &str, tree_id: &str) -> io::Result<()> {
+    fn add_files(&mut self, commit: &mut Commit, directory: &str, tree_id: &str) -> io::Result<()> {
         let (_, bytes) = self.read(tree_id)?.ok_or_else(|| damaged(tree_id))?;
         let mut rest = &bytes[..];
         while let Some(end) = rest.iter().position(|&byte| byte == 0) {
@@ -47,10 +48,13 @@ impl ObjectReader {
             let (mode, name) = entry.split_once(' ').ok_or_else(|| damaged(tree_id))?;
             let id = hex::encode(rest.get(end + 1..end + 21).ok_or_else(|| damaged(tree_id))?);
             match mode {
-                "40000" => self.add_files(tree, &format!("{directory}{name}/"), &id)?,
+                "40000" => {
+                    self.add_files(commit, &format!("{directory}{name}/"), &id)?;
+                    commit.folders.insert(format!("{directory}{name}"), id);
+                }
                 // A submodule is not a file.
                 "160000" => {}
-                _ => tree.insert_mut(format!("{directory}{name}"), self.file(id)?),
+                _ => commit.tree.insert_mut(format!("{directory}{name}"), self.file(id)?),
             }
             rest = &rest[end + 21..];
         }

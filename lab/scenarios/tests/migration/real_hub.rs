@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use lab_cluster::{LEGACY_TOKEN, Liar, Lie, Node};
 use lab_driver::{Client, Edit, Protocol, Repository};
 use lab_legacy_hub::{GitBackedHub, GitRepository, Options, Quirks};
+use lab_scenarios::eventually;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -257,6 +258,36 @@ async fn every_way_of_naming_a_commit_means_the_same_commit() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_repository_with_no_main_shows_its_default_branch_and_denies_main() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    git.set_default_branch("master")?;
+    let commit = git.commit("master").text("a", "hi").make()?;
+    site.before_and_after(async |Site { model, ada, .. }| {
+        ensure!(ada.get(&format!("/api/models/{ID}")).await?["sha"] == commit);
+        ensure!(
+            model.info("main").await.is_err_and(|error| error.code() == Some("RevisionNotFound"))
+        );
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_tag_that_names_no_commit_blocks_the_switch_by_name_until_it_is_deleted() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").text("key.asc", "a public key").make()?;
+    git.set_ref("refs/tags/signing-key", "main:key.asc")?;
+    site.migrate(&["start"]).await?;
+    eventually("the tag is named", async || {
+        Ok(site.migrate(&["status", ID]).await?["waiting_for"].to_string().contains("signing-key"))
+    })
+    .await?;
+    site.model.delete_tag("signing-key").await?;
+    site.migrate(&["start", "--repository", ID]).await?;
+    site.finish_migrating().await
+}
+
+#[tokio::test]
 async fn a_pointer_with_a_wrong_size_harms_neither_its_file_nor_the_migration() -> Result<()> {
     let (mut site, git) = Site::start(Quirks::real_hub()).await?;
     let (bytes, sha256) = (weights(0), git.upload(&weights(0))?);
@@ -373,6 +404,21 @@ async fn a_file_that_was_uploaded_again_is_not_purged_by_the_next_rename() -> Re
     site.hub.rename("ada/second", "ada/third")?;
     site.before_and_after(async |site| {
         ensure_file(&site.ada.model("ada/third"), "main", "again", &weights(0)).await
+    })
+    .await
+}
+
+#[tokio::test]
+async fn an_acknowledged_commit_whose_branch_is_gone_survives_a_rename() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").make()?;
+    site.model.create_branch("brief", "main").await?;
+    let commit = site.model.commit("brief", &[Edit::Inline("a", b"pinned")]).await?;
+    site.model.delete_branch("brief").await?;
+    site.hub.rename(ID, "ada/new")?;
+    ensure!(redirect(&site.ada, Method::GET, &format!("/api/models/{ID}")).await?.is_some());
+    site.before_and_after(async |site| {
+        ensure_file(&site.ada.model("ada/new"), &commit, "a", b"pinned").await
     })
     .await
 }

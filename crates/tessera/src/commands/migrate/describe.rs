@@ -62,6 +62,7 @@ pub(super) fn set_aside(all: &[SetAside]) -> String {
     }
     let rows = all.iter().map(|SetAside { repository, legacy_id, since, cause }| {
         let cause = match cause {
+            Cause::Renamed => "it was renamed, and is migrated under its new name",
             Cause::UnconfirmedDeletion => "a gateway forwarded its deletion, and got no answer",
             Cause::BeforeTheStart => "it may have been deleted directly, before the start",
             Cause::Unexplained => "none is known",
