@@ -40,5 +40,6 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Checking | [The simulation](simulation.md) | That long random stories find every planted bug. |
 | | [Checking from outside](faults.md) | That a planted bug which goes unseen has no effect. |
 | | [A second legacy hub, and a hostile reading](review.md) | That `verify` read from the disks. |
+| | [A legacy hub that is real git](git-backed-hub.md) | That a hub which shares no code with us shares no beliefs either. |
 | | [Why our checks missed so much](missed.md) | That an engine either answers truly or does not answer. |
 | | [Every bug that was found](bugs.md) | |

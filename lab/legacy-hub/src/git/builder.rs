@@ -7,7 +7,7 @@ use sha2::{Digest, Sha256};
 
 use super::{Bare, Blob, Draft};
 use crate::Hub;
-use crate::estate::{Change, Commit, now, pointer};
+use crate::estate::{Change, Commit, File, now, pointer};
 use crate::objects::Object;
 
 /// The date of a commit that has no parent. Dates do not come from the clock, so that the same
@@ -91,6 +91,13 @@ impl GitRepository {
     /// The paths of the files at a revision.
     pub fn paths(&self, revision: &str) -> Result<Vec<String>> {
         Ok(self.find(revision)?.tree.keys().cloned().collect())
+    }
+
+    /// The path and SHA-256 of each large file at a revision.
+    pub fn large_files(&self, revision: &str) -> Result<Vec<(String, String)>> {
+        let commit = self.find(revision)?;
+        let large = commit.tree.iter().filter(|(_, file)| matches!(file, File::Large { .. }));
+        Ok(large.map(|(path, file)| (path.clone(), file.etag().to_owned())).collect())
     }
 
     /// Runs any git command in the repository, and returns its output.

@@ -1,6 +1,7 @@
 //! Live migration, on real processes. Gates hold them between the steps of the protocol.
 
 mod backwards;
+mod comparison;
 mod damage;
 mod denials;
 mod moments;
