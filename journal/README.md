@@ -28,6 +28,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Access](access.md), [our own client](client.md) | |
 | | [The client and the user's disk](local-files.md) | That a file which was right when we checked it is right when we finish. |
 | Migrating | [Taking over](migration.md) | That forks which move together deduplicate by themselves. |
+| | [A hub that is real git](real-hubs.md) | That the first page of a history shows whether it holds a merge. |
 | | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
 | Collecting | [Collection](collection.md) | |

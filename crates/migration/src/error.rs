@@ -41,7 +41,7 @@ pub enum Error {
         "merge {0} interleaves too many commits for its history to be stored: on the legacy hub, rebase what it merged"
     )]
     MergeTooLarge(tessera_catalog::CommitId),
-    #[error("{0} names no commit, so Tessera cannot serve it: delete that tag")]
+    #[error("{0} names no commit, so Tessera cannot serve it: delete it on the legacy hub")]
     TagWithoutCommit(tessera_catalog::RefName),
     #[error("the migration has not started: run `tessera migrate start`")]
     NotStarted,

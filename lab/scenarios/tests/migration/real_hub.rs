@@ -282,7 +282,7 @@ async fn a_tag_that_names_no_commit_blocks_the_switch_by_name_until_it_is_delete
         Ok(site.migrate(&["status", ID]).await?["waiting_for"].to_string().contains("signing-key"))
     })
     .await?;
-    site.model.delete_tag("signing-key").await?;
+    git.delete_ref("refs/tags/signing-key")?;
     site.migrate(&["start", "--repository", ID]).await?;
     site.finish_migrating().await
 }
