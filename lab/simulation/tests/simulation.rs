@@ -92,6 +92,11 @@ fn no_write_is_made_twice_or_lost_when_nodes_are_cut_off() {
 }
 
 #[test]
+fn a_switch_changes_no_answer_about_a_file() {
+    assert_keeps_every_promise(Story::FilesAtSwitch, USES_OF_FILES);
+}
+
+#[test]
 fn false_answers_and_repairs_destroy_nothing() {
     let damage = [
         "objects falsely absent",
