@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, Gates};
-use lab_driver::Client;
+use lab_driver::{Client, Protocol};
 use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::files::{MIB, noise};
 use tessera_metadata::{Metadata, Partition};
@@ -44,21 +44,26 @@ async fn a_pack_that_moved_into_a_newer_cell_is_found_even_if_that_cell_lists_la
 #[tokio::test]
 async fn an_upload_after_a_restore_does_not_reuse_packs_that_were_swept_since() -> Result<()> {
     let cell = S3::start().await?;
-    let (old, new, swept) = (Site::new(&[&cell])?, Site::new(&[&cell])?, noise(1, 2 * MIB));
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (first, second) = (noise(1, MIB), noise(2, MIB));
     let node = old.start().await?;
-    let purged = push(&node, "swept.bin", &swept).await?;
+    push(&node, "first.bin", &first).await?;
+    push(&node, "second.bin", &second).await?;
     let backup = old.back_up().await?;
-    model_at(&node).purge(&purged).await?;
+    model_at(&node).delete().await?;
     node.operator.run(COLLECT).await?;
-    ensure!(cell.packs().is_empty(), "the file should have been swept");
+    ensure!(cell.packs().is_empty(), "the files should have been swept");
     drop(node);
 
     new.run(&["restore", &backup]).await?;
-    let (node, similar) = (new.start().await?, [&swept[..], b"a little more"].concat());
-    push(&node, "similar.bin", &similar).await?;
-    ensure_file(&node, "similar.bin", &similar).await?;
-    push(&node, "swept.bin", &swept).await?;
-    ensure_file(&node, "swept.bin", &swept).await
+    let node = new.start().await?;
+    let other = model_at(&node).client().model("ada/other");
+    other.create(false).await?;
+    other.push(Protocol::WholeFile, "main", "first.bin", first.clone()).await?;
+    lab_scenarios::ensure_file(&other, "main", "first.bin", &first).await?;
+    // This file's root is back, and must not pass for a copy that already exists.
+    push(&node, "second.bin", &second).await?;
+    ensure_file(&node, "second.bin", &second).await
 }
 
 #[tokio::test]
