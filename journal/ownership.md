@@ -21,7 +21,7 @@ knew this, and wrote a claim in each bucket. Reviewers then reproduced these cas
 The claim had no model, and the simulation has one store that is never restored. The two rehearsals of
 a restore followed the guide as its author would: right settings, a cell that answers, and nodes that stay
 stopped. The guide's other two procedures, handing the buckets back and moving from SQLite to etcd, had never
-been run, and both lost data. Now `models/ownership.pml` has the protocol with eleven planted bugs, and a test
+been run, and both lost data. Now `models/ownership.pml` has the protocol with twelve planted bugs, and a test
 reads each procedure's commands from the guide.
 
 The options below were weighed by argument. Only the chosen ones were built.
@@ -87,3 +87,9 @@ gave them, and the two new kinds sort before them, so old and new nodes can shar
   up to 4,096 small objects in each cell. A reproduction that counts objects found 31 where it allows 25. Finished entries are now merged.
 - An object that lost a race and was never published seemed to need no entry, since no record ever named it. But a restore
   finds objects by listing, and may choose that one.
+- We left the claims of earlier epochs in place. The simulation then cut one listing short, so that a replaced node saw only its own
+  claim, and deleted live objects. The fence had rested on an absence. A takeover now removes the earlier claims.
+- Each batch that a restore loads required its first key to be absent. The simulation let one land late, after a purge had removed
+  that key, and it rolled the open store back. A batch now requires the partition's stamp, which the takeover replaces.
+- A replaced node answered everything with a 503. The torture test showed that huggingface_hub then returns
+  [an older file from its cache](stale-caches.md), so it gets the answer that it cannot ignore.

@@ -19,9 +19,15 @@
 byte objects = X;   /* the objects in the cell, as bits */
 byte logged;        /* those that the deletion log names */
 byte claim = 1;     /* the highest epoch in the cell */
+byte oldest = 1;    /* the claims of epochs below this have been removed */
 byte taken = 1;     /* the highest epoch that the old store or a takeover has claimed */
 byte epoch[2], relied_on[2];
 bool is_open[2];
+
+/* A listing of the claims may come back short. It then shows a node only its own, if that is there. */
+inline look_and_delete(doomed, own) {
+  if :: claim == own || oldest <= own -> objects = objects & ~doomed :: claim != own fi
+}
 
 /* Deletes the objects `doomed` on behalf of a store at epoch `own`. */
 inline delete(doomed, own) {
@@ -33,7 +39,7 @@ inline delete(doomed, own) {
   logged = logged | doomed; objects = objects & ~doomed
 #else
   logged = logged | doomed;
-  if :: claim == own -> objects = objects & ~doomed :: else fi
+  look_and_delete(doomed, own)
 #endif
 }
 
@@ -61,6 +67,9 @@ proctype restore(byte n) {
   in_log = logged;
 #endif
   atomic { if :: epoch[n] > claim -> claim = epoch[n]; taken = claim :: else fi };
+#ifndef BUG_KEEP_EARLIER_CLAIMS
+  atomic { if :: epoch[n] > oldest -> oldest = epoch[n] :: else fi };
+#endif
   if :: claim != epoch[n] -> goto done :: else fi;
 #if !defined(BUG_READ_LOG_BEFORE_CLAIMING) && !defined(BUG_IGNORE_DELETION_LOG)
   in_log = logged;

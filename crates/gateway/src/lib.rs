@@ -24,6 +24,7 @@ use axum::middleware::from_fn_with_state;
 use tessera_hub::Hub;
 use tessera_runtime::Pool;
 
+pub use crate::api::stale::guard_refusal;
 use crate::error::Error;
 pub use crate::request::shown_token;
 

@@ -82,7 +82,7 @@ async fn backup_of(records: u32) -> Vec<u8> {
     file
 }
 
-async fn restore(engine: Arc<MemoryEngine>, file: &[u8]) {
+async fn restore(engine: Arc<dyn Engine>, file: &[u8]) {
     let candidate = backup::restore(engine, file).await.unwrap();
     candidate.enter_epoch(1).await.unwrap().finish().await.unwrap();
 }
@@ -132,4 +132,41 @@ async fn a_backup_that_is_cut_short_or_changed_is_refused() {
 #[tokio::test]
 async fn an_empty_engine_is_not_mistaken_for_a_store_to_back_up() {
     assert!(backup::create(Arc::new(MemoryEngine::default()), &[], Vec::new()).await.is_err());
+}
+
+/// Remembers every change, so that a test can apply them again as attempts that land late.
+#[derive(Default)]
+struct Recording(MemoryEngine, std::sync::Mutex<Vec<(Partition, Change)>>);
+
+#[async_trait]
+impl Engine for Recording {
+    async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
+        self.0.get_many(partition, keys).await
+    }
+
+    async fn scan(
+        &self,
+        partition: Partition,
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Entry)>> {
+        self.0.scan(partition, range, limit).await
+    }
+
+    async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
+        self.1.lock().unwrap().push((partition, change.clone()));
+        self.0.commit(partition, change).await
+    }
+}
+
+#[tokio::test]
+async fn no_write_of_a_restore_can_land_once_the_store_is_open() {
+    let engine = Arc::new(Recording::default());
+    restore(engine.clone(), &backup_of(3).await).await;
+    let attempts = std::mem::take(&mut *engine.1.lock().unwrap());
+    let (restored, _) = Metadata::open(engine.clone(), PARTITIONS).await.unwrap();
+    restored.delete_all(Key::<Reference>::new(Partition(1))).await.unwrap();
+    for (partition, change) in attempts {
+        assert_eq!(engine.0.commit(partition, change).await.unwrap(), Verdict::Conflict);
+    }
 }

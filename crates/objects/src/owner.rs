@@ -1,7 +1,7 @@
 //! The claims in a bucket, which say which store owns it and at which epoch.
 //!
-//! A claim is an empty object under `owner/`, so one listing reads them all. Claims are only ever
-//! added. This file reads and writes them; the crate `ownership` decides when one may be written.
+//! A claim is an empty object under `owner/`, so one listing reads them all. This file reads and
+//! writes them; the crate `ownership` decides when one may be written.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -99,6 +99,20 @@ impl CellBucket {
     /// Adds a claim.
     pub async fn write(&self, claim: Claim) -> Result<()> {
         self.bucket.put(&format!("{}{}", self.prefix(), claim.text()), Payload::new()).await
+    }
+
+    /// Removes the claims of epochs before `epoch`, which must have been claimed already. A node of
+    /// an earlier epoch then finds its own claim gone, even in a listing that leaves out the new one.
+    pub async fn remove_epochs_before(&self, epoch: u64) -> Result<()> {
+        let prefix = self.prefix();
+        let names: Vec<_> = self.bucket.list(&prefix).try_collect().await?;
+        for (name, _) in names {
+            let claim = name.strip_prefix(&prefix).and_then(Claim::parse);
+            if matches!(claim, Some(Claim::Epoch(found)) if found < epoch) {
+                self.bucket.delete(&name).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Reads the claims, and fails unless the bucket is owned at exactly `epoch` and has the id

@@ -1,7 +1,7 @@
 //! Hands the cells to a store that was restored, moved, or replaced and now wanted back.
 //!
-//! Invariant (reachable): the new epoch is greater than any in the cells, and is claimed in every
-//! cell before the store reads the deletion log, and before any node can open the store.
+//! Invariant (reachable): the new epoch is greater than any in the cells, and has replaced the
+//! earlier ones in every cell before the store reads the deletion log, and before a node can open it.
 //!
 //! Only an operator's command comes here. A node never raises an epoch, so a store that has been
 //! replaced cannot take the cells back by starting.
@@ -48,8 +48,7 @@ impl Takeover {
         let seen = metadata.get(&Register::key()).await?;
         let (listed, version) = seen.map(|seen| (seen.value, seen.version)).unzip();
 
-        let mut found =
-            future::try_join_all(cells.iter().map(CellBucket::claims_unless_foreign)).await?;
+        let mut found = future::try_join_all(cells.iter().map(look)).await?;
         let mut highest = found.iter().filter_map(|claims| claims.epoch).max();
         if let Some(source) = &source {
             found[0] = source.claims().await?;
@@ -69,6 +68,7 @@ impl Takeover {
             {
                 bucket.write(Claim::Id(id)).await?;
                 bucket.write(Claim::Epoch(epoch)).await?;
+                bucket.remove_epochs_before(epoch).await?;
             }
             register.cells.insert(bucket.cell, Some(id));
         }
@@ -105,7 +105,7 @@ impl Takeover {
             let cell = bucket.cell;
             if self.lost_cells.contains(&cell) {
                 continue;
-            } else if claims.epoch.is_some() {
+            } else if claims.epoch.is_some() || !claims.ids.is_empty() {
                 bucket.check_id(claims, listed.and_then(|listed| *listed.cells.get(&cell)?))?;
             } else if cell.0 < used || (listed.is_none() && has_packs_in(metadata, cell).await?) {
                 return Err(Error::EmptyCell { cell: cell.0 });
@@ -113,6 +113,12 @@ impl Takeover {
         }
         Ok(())
     }
+}
+
+/// A bucket that has this store's id for it is not foreign, even if someone has deleted its epoch.
+async fn look(bucket: &CellBucket) -> tessera_objects::Result<Claims> {
+    let claims = bucket.claims().await?;
+    if claims.ids.is_empty() { bucket.claims_unless_foreign().await } else { Ok(claims) }
 }
 
 /// How many cells the store is known to have used. It fails if fewer are configured.

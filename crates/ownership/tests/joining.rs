@@ -176,3 +176,17 @@ async fn a_running_node_is_in_doubt_while_no_cell_confirms_it_and_recovers_by_it
         () = story => {}
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_cannot_see_the_new_claim_still_announces_no_deletion() {
+    let (site, cell) = (Site::default(), bucket());
+    let stale = site.join(&[&cell]).await.unwrap();
+    site.take_over(&[&cell]).await.unwrap();
+    // A listing that comes back short looks like this, and so does a claim that was deleted by hand.
+    let claims: Vec<_> = cell.list("owner/").try_collect().await.unwrap();
+    cell.delete(&claims.last().unwrap().0).await.unwrap();
+    assert!(stale.announce(&[Deletion { object: key("live"), successor: None }]).await.is_err());
+
+    site.take_over(&[&cell]).await.unwrap();
+    site.join(&[&cell]).await.unwrap();
+}

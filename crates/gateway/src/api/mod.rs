@@ -11,7 +11,7 @@ mod refs;
 mod repositories;
 mod resolve;
 mod resume;
-mod stale;
+pub(crate) mod stale;
 
 use axum::Router;
 use axum::middleware::{from_fn, from_fn_with_state};

@@ -59,10 +59,29 @@ pub(super) async fn guard_file(
 pub(super) async fn guard_snapshot(request: Request, next: Next) -> Response {
     let falls_back = falls_back(&request);
     let response = next.run(request).await;
-    if !falls_back || !response.status().is_server_error() {
+    if falls_back { spoil_snapshot(response) } else { response }
+}
+
+/// For code that refuses a request before it reaches these routes. It returns what must be done to
+/// that refusal, so that the client does not take it as leave to use its cache.
+pub fn guard_refusal(request: &Request) -> fn(Response) -> Response {
+    let path = request.uri().path();
+    if !falls_back(request) {
+        std::convert::identity
+    } else if request.method() == Method::HEAD {
+        |response| make_fatal(response, Some(HeaderValue::from_static(NOWHERE)))
+    } else if path.starts_with("/api/") && path.contains("/revision/") {
+        spoil_snapshot
+    } else {
+        std::convert::identity
+    }
+}
+
+/// The client then fails to parse the body, where an error in JSON would pass for a listing.
+fn spoil_snapshot(response: Response) -> Response {
+    if !response.status().is_server_error() {
         return response;
     }
-    // The client then fails to parse the body, where an error in JSON would pass for a listing.
     let (mut head, _) = make_fatal(response, None).into_parts();
     head.headers.remove("content-length");
     (head, "unavailable").into_response()

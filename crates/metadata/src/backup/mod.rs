@@ -21,8 +21,8 @@ use self::frames::{Frame, FrameReader, FrameWriter};
 use crate::engine::{Change, Engine, Verdict};
 use crate::identity::{Origin, Phase, Stamp};
 use crate::{
-    Candidate, Error, Identity, MAX_BYTES, MAX_OPERATIONS, Metadata, Partition, Record, Result,
-    Version, Versioned, record,
+    Candidate, Error, Identity, Key, MAX_BYTES, MAX_OPERATIONS, Metadata, Partition, Record,
+    Result, Version, Versioned, record,
 };
 
 const PARTITIONS_AT_ONCE: usize = 4;
@@ -120,10 +120,18 @@ pub async fn restore(engine: Arc<dyn Engine>, file: impl AsyncRead + Unpin) -> R
     // Once the takeover has begun, the records are all there and some may have been corrected.
     if let Phase::Restoring(_) = origin.value.phase {
         metadata.stamp_partitions(origin.value.identity).await?;
+        let stamps = &stamp_versions(&metadata, origin.value.identity).await?;
         let frames = stream::try_unfold(reader, |mut reader| async {
             Ok(reader.next_entries().await?.map(|entries| (entries, reader)))
         });
-        let write = |(partition, entries)| put_all(&*engine, partition, entries);
+        // Version 0.1 made its batches one entry larger.
+        let engine = &*engine;
+        let write = |(partition, entries): (_, Vec<_>)| async move {
+            for batch in batches(entries.into_iter()) {
+                put_all(engine, stamps, partition, batch).await?;
+            }
+            Ok(())
+        };
         frames.try_for_each_concurrent(WRITES_AT_ONCE, write).await?;
     }
     Ok(Candidate { metadata, origin })
@@ -143,19 +151,34 @@ async fn begin(metadata: &Metadata, Label { identity, date }: Label) -> Result<V
     metadata.get(&Origin::key()).await?.filter(is_of_this_backup).ok_or(occupied)
 }
 
-/// The first key must be absent, so that an attempt which lands late does not undo later writes. A
-/// conflict then means that this very batch is there already.
+/// The version of each partition's stamp, which still has the epoch of the backup.
+async fn stamp_versions(metadata: &Metadata, identity: Identity) -> Result<Vec<Version>> {
+    let keys: Vec<Key<Stamp>> = metadata.partitions().map(Key::new).collect();
+    let version = |(key, stamp): (&Key<Stamp>, Option<Versioned<Stamp>>)| {
+        let stamp = stamp.filter(|stamp| stamp.value.0 == identity);
+        Ok(stamp.ok_or(Error::ForeignPartition { partition: key.partition().0 })?.version)
+    };
+    keys.iter().zip(metadata.get_many(&keys).await?).map(version).collect()
+}
+
+/// An attempt that timed out may land at any later time, so it requires the partition's stamp. The
+/// takeover replaces every stamp before any other record changes, and a version never returns.
 async fn put_all(
     engine: &dyn Engine,
+    stamps: &[Version],
     partition: Partition,
     entries: Vec<(Bytes, Bytes)>,
 ) -> Result<()> {
-    let conditions = entries.iter().take(1).map(|(key, _)| (key.clone(), None)).collect();
+    let outside = || Error::UnusableBackup { cause: "it has too many partitions".into() };
+    let stamp = *stamps.get(usize::from(partition.0)).ok_or_else(outside)?;
+    let conditions = vec![(Key::<Stamp>::new(partition).to_bytes(), Some(stamp))];
     let writes = entries.into_iter().map(|(key, value)| (key, Some(value))).collect();
     let change = Change { version: Version::random(), conditions, writes };
     for _ in 0..MAX_WRITE_ATTEMPTS {
-        if engine.commit(partition, change.clone()).await? != Verdict::Unknown {
-            return Ok(());
+        match engine.commit(partition, change.clone()).await? {
+            Verdict::Committed => return Ok(()),
+            Verdict::Conflict => return Err(Error::ForeignPartition { partition: partition.0 }),
+            Verdict::Unknown => {}
         }
     }
     Err(Error::Unsettled)
@@ -170,13 +193,13 @@ fn is_in(table: &str, key: &[u8]) -> bool {
     key.strip_prefix(table.as_bytes()).is_some_and(|rest| rest.starts_with(b"/"))
 }
 
-/// Groups entries so that each group fits in a transaction.
+/// Groups entries so that each group fits in a transaction, with one condition beside it.
 fn batches(entries: impl Iterator<Item = (Bytes, Bytes)>) -> Vec<Vec<(Bytes, Bytes)>> {
     let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), 0);
     for (key, value) in entries {
         bytes += key.len() + value.len();
         match batches.last_mut() {
-            Some(batch) if batch.len() < MAX_OPERATIONS && bytes <= MAX_BYTES / 2 => {
+            Some(batch) if batch.len() + 1 < MAX_OPERATIONS && bytes <= MAX_BYTES / 2 => {
                 batch.push((key, value))
             }
             _ => {

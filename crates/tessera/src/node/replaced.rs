@@ -21,6 +21,7 @@ async fn answer(State(watch): State<Watch>, request: Request, next: Next) -> Res
     if ALWAYS_ANSWERED.contains(&request.uri().path()) {
         return next.run(request).await;
     }
+    let guard = tessera_gateway::guard_refusal(&request);
     let checked = async {
         watch.check().await?;
         if request.uri().path() == "/health/ready" {
@@ -29,5 +30,7 @@ async fn answer(State(watch): State<Watch>, request: Request, next: Next) -> Res
         let response = next.run(request).await;
         watch.check().await.map(|()| response)
     };
-    checked.await.unwrap_or_else(|error| AdminError::new(ErrorKind::Retry, error).into_response())
+    checked
+        .await
+        .unwrap_or_else(|error| guard(AdminError::new(ErrorKind::Retry, error).into_response()))
 }

@@ -151,7 +151,16 @@ impl Cluster {
             let monitors = self.plan.with_role(Role::Monitor { cell });
             monitors.len() > 2 * down(monitors)
         };
+        let has_disks =
+            |cell| has_quorum(cell) && down(self.plan.with_role(Role::Osd { cell })) < 2;
+        let answers = |cell| {
+            let gateways = self.plan.with_role(Role::S3Gateway { cell });
+            has_disks(cell)
+                && down(gateways) < 2.min(self.plan.with_role(Role::S3Gateway { cell }).len())
+        };
         match daemon.role {
+            // A node serves only once a cell has confirmed that its store owns it.
+            Role::Node { .. } if !(0..self.plan.cells).any(answers) => false,
             // A guard waits to hear from both of the others.
             Role::Etcd { .. } => down(self.plan.with_role(daemon.role)) == 0,
             Role::Node { .. } => self.plan.etcd_groups().all(|members| {
@@ -163,9 +172,7 @@ impl Cluster {
                 down == 0 || down + waiting == 1
             }),
             Role::Monitor { cell } | Role::Osd { cell } => has_quorum(cell),
-            Role::S3Gateway { cell } => {
-                has_quorum(cell) && down(self.plan.with_role(Role::Osd { cell })) < 2
-            }
+            Role::S3Gateway { cell } => has_disks(cell),
         }
     }
 }

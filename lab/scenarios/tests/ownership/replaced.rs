@@ -89,5 +89,10 @@ async fn an_idle_node_notices_a_restore_by_itself_although_one_cell_hangs() -> R
     eventually("the node stops serving", async || Ok(readiness(&node).await? == 503)).await?;
     let read = model_at(&node).info("main").await;
     ensure!(read.is_err_and(|error| error.status() == Some(503)), "it still answers");
+
+    // huggingface_hub would take a 503 as leave to return an older file from its cache.
+    let head = Client::new(&node.url).request(Method::HEAD, "/ada/engine/resolve/main/file.bin");
+    let answer = head.header("user-agent", "hf_hub/1.8.0").send().await?;
+    ensure!(answer.status() == 307 && answer.headers()["location"] == "http://[", "{answer:?}");
     Ok(())
 }
