@@ -71,6 +71,7 @@ went through every table that relies on another partition:
 |---|---|---|
 | A root or a pin | Pack records | They are copied afterwards, as before. |
 | A repository | Its name in its owner's index | The index is copied afterwards. |
+| A switched repository | The aliases that lead to it | They are copied afterwards. |
 | A token | Its user | Users are copied afterwards. |
 | The migration's note that a listing of the legacy hub is done | The records and jobs that the listing made | The first partition, which has the note, is copied before any other. Four partitions used to be read at once. |
 | A job | Its notice on the board | Nothing is needed: the patrol finds a job that has no notice. |

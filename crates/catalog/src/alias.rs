@@ -18,7 +18,7 @@ pub struct Alias {
 }
 
 impl Record for Alias {
-    const TABLE: &'static str = "alias";
+    const TABLE: &'static str = "name-alias";
 }
 
 /// Which spellings of a name an alias covers.

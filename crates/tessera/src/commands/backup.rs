@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tessera_accounts::Account;
 use tessera_admin::Error as AdminError;
-use tessera_catalog::Catalog;
+use tessera_catalog::{Alias, Catalog};
 use tessera_metadata::backup::{self, Contents};
 use tessera_metadata::{Candidate, Record};
 use tessera_runtime::ErrorKind;
@@ -21,8 +21,10 @@ use crate::settings::Settings;
 use crate::units;
 
 /// The tables whose records are written before a record in another partition relies on them: a
-/// pack before a root, a name in its owner's index before the repository, and a user before a token.
-const WRITTEN_FIRST: [&str; 3] = [PackRecord::TABLE, Catalog::NAME_INDEX, Account::TABLE];
+/// pack before a root, a name in its owner's index before the repository, an old name before the
+/// switch, and a user before a token.
+const WRITTEN_FIRST: [&str; 4] =
+    [PackRecord::TABLE, Catalog::NAME_INDEX, Alias::TABLE, Account::TABLE];
 
 const EXAMPLES: &str = "\
 Examples:
