@@ -281,12 +281,30 @@ paths:
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
+  /api/migration/attach:
+    post:
+      summary: State the address of the store's legacy hub
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Attach" } } }
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
+  /api/migration/detach:
+    post:
+      summary: Let nodes serve without a legacy hub
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Detach" } } }
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
   /api/migration/verifications:
     post:
       summary: Begin a round of verification, and give its number
       requestBody:
         required: true
-        content: { application/json: { schema: { $ref: "#/components/schemas/Selection" } } }
+        content: { application/json: { schema: { $ref: "#/components/schemas/VerifyRequest" } } }
       responses:
         "200":
           description: Done
@@ -332,7 +350,7 @@ paths:
         "503": { description: "No, with the reason as text" }
   /health/cluster:
     get:
-      summary: Whether every partition and cell answers
+      summary: Whether every partition and cell answers, and the legacy hub if the store needs one
       security: []
       responses:
         "200": { description: "Yes" }
@@ -728,6 +746,10 @@ components:
         bytes: { type: integer }
         problems: { type: array, items: { $ref: "#/components/schemas/Finding" } }
         notes: { type: array, items: { $ref: "#/components/schemas/Finding" } }
+        waived: { type: array, items: { $ref: "#/components/schemas/Finding" } }
+        whole: { type: boolean }
+        unswitched: { type: integer }
+        basis: { $ref: "#/components/schemas/Basis" }
         owners_without_tokens: { type: array, items: { type: string } }
     Finding:
       description: Something that verification found.
@@ -735,6 +757,34 @@ components:
       properties:
         repository: { type: string }
         message: { type: string }
+    VerifyRequest:
+      description: What to verify, and optionally the operator's own list of the legacy hub's repositories.
+      type: object
+      properties:
+        accounts: { type: array, items: { type: string } }
+        repositories: { type: array, items: { type: string } }
+        inventory: { type: [array, "null"], items: { type: string } }
+    Basis:
+      description: Why a round believes that it has seen all that the legacy hub holds.
+      type: object
+      properties:
+        listed: { type: integer }
+        listing_was_steady: { type: boolean }
+        spaces_were_listed: { type: boolean }
+        token_holder: { type: [string, "null"] }
+        token_proved_on: { type: [string, "null"] }
+        inventory: { type: [integer, "null"] }
+    Attach:
+      description: The legacy hub's URL, as nodes are given it.
+      type: object
+      required: [address]
+      properties:
+        address: { type: string }
+    Detach:
+      description: Whether to detach the legacy hub although verification has not passed.
+      type: object
+      properties:
+        unverified: { type: boolean }
     Waiver:
       description: A reason as status and verification name it, and a repository or "*" for all.
       type: object

@@ -20,9 +20,11 @@ tests:
       - { series: tessera_gc_runs_total, values: 0x10 1x3000 }
       - { series: tessera_gc_failures_total, values: 0x10 1x3000 }
       - { series: tessera_gc_held_back_bytes, values: 0x10 5x3000 }
+      - { series: tessera_legacy_unreachable, values: 0x10 1x3000 }
+      - { series: tessera_legacy_denies, values: 0x10 1x3000 }
       - { series: tessera_migration_failed_jobs_total, values: 0x10 1+1x3000 }
     promql_expr_test:
       - { eval_time: 10m, expr: 'ALERTS{alertstate="firing"}', exp_samples: [] }
       - eval_time: 50h
         expr: count(ALERTS{alertstate="firing"})
-        exp_samples: [{ labels: "{}", value: 12 }]
+        exp_samples: [{ labels: "{}", value: 14 }]

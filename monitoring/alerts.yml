@@ -100,6 +100,24 @@ groups:
           summary: "A collection stopped at its cap, with {{ $value | humanize }}B of garbage left."
           runbook_url: docs/runbooks.md#tesseracollectioncapped
 
+      - alert: TesseraLegacyHubUnreachable
+        expr: >
+          sum(tessera_legacy_unreachable) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} nodes cannot use the legacy hub, so repositories that have not switched are unavailable."
+          runbook_url: docs/runbooks.md#tesseralegacyhubunreachable
+
+      - alert: TesseraLegacyHubDenies
+        expr: >
+          max(tessera_legacy_denies) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The legacy hub says that repositories which it had do not exist."
+          runbook_url: docs/runbooks.md#tesseralegacyhubdenies
+
       - alert: TesseraMigrationStuck
         expr: >
           sum(increase(tessera_migration_failed_jobs_total[1h])) > 0

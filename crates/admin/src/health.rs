@@ -13,6 +13,8 @@ use tokio::time::timeout;
 use crate::{Admin, Node, NodeState, Role};
 
 const PATIENCE: Duration = Duration::from_secs(3);
+/// For a question that a probe can do without.
+const SHORT_PATIENCE: Duration = Duration::from_millis(250);
 
 /// How many partitions the readiness probe tries.
 const TRIED_PARTITIONS: usize = 3;
@@ -36,6 +38,13 @@ async fn ready(State(admin): State<Admin>) -> Verdict {
     }
     if let Some(problem) = admin.name_problem() {
         return Err(refusal(problem));
+    }
+    // Only a node without a legacy hub can become wrong because another node has started.
+    if admin.migration.is_none() {
+        let _last_result_stands = timeout(SHORT_PATIENCE, admin.attachment.check()).await;
+    }
+    if let Some(objection) = admin.attachment.objection() {
+        return Err(refusal(objection));
     }
     let partitions = admin.store.metadata().partitions().take(TRIED_PARTITIONS);
     let reads = partitions.map(|partition| Box::pin(admin.read_from(partition)));
@@ -64,8 +73,25 @@ fn refusal(reason: impl std::fmt::Display) -> (StatusCode, String) {
 }
 
 impl Admin {
-    /// What is wrong with either engine, as seen from this node.
+    /// What is wrong with either engine or with the legacy hub, as seen from this node.
     pub(crate) async fn problems(&self) -> Vec<String> {
+        let (engines, legacy) = tokio::join!(self.engine_problems(), self.legacy_problems());
+        [engines, legacy].concat()
+    }
+
+    /// Readiness ignores the legacy hub's health, since every node would fail it at once.
+    async fn legacy_problems(&self) -> Vec<String> {
+        match (self.attachment.objection(), &self.migration) {
+            (Some(objection), _) => vec![objection],
+            (None, None) => Vec::new(),
+            (None, Some(migration)) => {
+                let health = migration.legacy_health(true).await;
+                health.unreachable.into_iter().chain(health.denies).collect()
+            }
+        }
+    }
+
+    async fn engine_problems(&self) -> Vec<String> {
         let (metadata, objects) = (self.store.metadata(), self.store.objects());
         let reads = future::join_all(metadata.partitions().map(|each| self.read_from(each)));
         let cells = timeout(PATIENCE, objects.confirm_owner());

@@ -12,6 +12,7 @@ mod dashboard;
 mod error;
 mod health;
 mod history;
+mod legacy_gauges;
 mod presence;
 mod traffic;
 
@@ -48,6 +49,8 @@ pub struct Services {
     pub collection: Options,
     /// The migration, if the node was given a legacy hub.
     pub migration: Option<tessera_migration::Migration>,
+    /// Whether the node's legacy hub, or its lack of one, agrees with the store's.
+    pub attachment: Arc<tessera_migration::Attachment>,
 }
 
 /// The state of every route. It dereferences to the node's [`Services`].
@@ -60,6 +63,7 @@ struct Shared {
     traffic: Arc<traffic::Traffic>,
     history: history::History,
     census: census::Taker,
+    legacy_gauges: legacy_gauges::LegacyGauges,
     registry: Registry,
     metrics_token: Option<tessera_chunking::Sha256>,
 }
@@ -75,6 +79,7 @@ impl Admin {
         Self(Arc::new(Shared {
             traffic: Arc::new(traffic::Traffic::new(&mut registry)),
             census: census::Taker::new(&mut registry),
+            legacy_gauges: legacy_gauges::LegacyGauges::new(&mut registry),
             presence: presence::Presence::new(node, &mut registry),
             history: history::History::default(),
             metrics_token: metrics_token.map(|token| tessera_chunking::Sha256::of(token.as_ref())),

@@ -10,7 +10,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::Method;
 use axum::middleware;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
 use prometheus_client::encoding::EncodeLabelSet;
@@ -20,10 +20,11 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
+use tessera_runtime::ErrorKind;
 use tracing::Instrument;
 
-use crate::Admin;
 use crate::routes::guard::audit_deletions;
+use crate::{Admin, Error};
 
 /// Latencies are kept in buckets that grow by a quarter each, from 0.1 ms to over two minutes.
 const BUCKETS: usize = 64;
@@ -135,8 +136,11 @@ impl Admin {
         // One layer, since each costs every request a dozen allocations.
         let observe = |State(admin): State<Admin>, request, next| {
             with_id(async move {
-                count(&admin.0.traffic, request, |request| audit_deletions(&admin, request, next))
-                    .await
+                let answer = async |request| match admin.attachment.objection() {
+                    Some(objection) => Error::new(ErrorKind::Retry, objection).into_response(),
+                    None => audit_deletions(&admin, request, next).await,
+                };
+                count(&admin.0.traffic, request, answer).await
             })
         };
         gateway

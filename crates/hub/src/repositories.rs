@@ -3,9 +3,10 @@
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Error as CatalogError, Head, Kind, Repository, RepositoryName};
 use tessera_legacy::Write;
+use tessera_migration::Attachment;
 
 use crate::access::{admit_writer, is_visible};
-use crate::{Hub, Page, Result, Summary, hold};
+use crate::{Error, Hub, Page, Result, Summary, hold};
 
 /// How many records a listing reads at a time.
 const RECORDS_AT_ONCE: usize = 1000;
@@ -45,6 +46,12 @@ impl Hub {
             && other.to_string().eq_ignore_ascii_case(&name.to_string())
         {
             return Err(CatalogError::RepositoryExists(other).into());
+        }
+        // It would hide a legacy repository of this name, if the store has just been given a hub.
+        if self.migration().is_none()
+            && hold(|| Attachment::is_needed(self.store.metadata())).await?
+        {
+            return Err(Error::NoLegacyHub);
         }
         let id = self.catalog.new_id(name);
         hold(|| self.catalog.create(name, id, private, caller.name())).await

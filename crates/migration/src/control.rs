@@ -38,10 +38,12 @@ pub(crate) struct Control {
     pub(crate) rounds_listed: u64,
     /// Whether the last round that was asked for covers every repository.
     pub(crate) round_is_whole: bool,
-    /// When `verify` found that the legacy hub can be turned off, unless it has failed since.
+    /// When `verify` found that no repository needs the legacy hub, unless it has failed since.
     pub(crate) verified: Option<Timestamp>,
     /// When any of this last changed. Time that was lost before then is not made up for.
     pub(crate) changed: Timestamp,
+    /// Whether the last `verify` had no evidence that the token sees every owner's repositories.
+    pub(crate) is_token_unproved: bool,
 }
 
 impl Record for Control {
@@ -124,6 +126,17 @@ impl Selection {
             || self.accounts.iter().any(|account| account == name.owner())
             || self.repositories.contains(name)
     }
+
+    /// The same for a name as `KIND/OWNER/NAME`, which Tessera may be unable to serve.
+    pub(crate) fn covers_text(&self, name: &str) -> bool {
+        match name.parse() {
+            Ok(name) => self.covers(&name),
+            Err(_) => {
+                let owner = name.split('/').nth(1);
+                self.is_everything() || self.accounts.iter().any(|it| Some(&**it) == owner)
+            }
+        }
+    }
 }
 
 impl Migration {
@@ -132,6 +145,9 @@ impl Migration {
     /// The first call is the operator's word that all writes now pass through gateways. Any call
     /// also retries those of its repositories that are blocked.
     pub async fn start(&self, selection: &Selection, goal: Goal) -> Result<()> {
+        if self.current_control().await?.started.is_none() {
+            self.preflight().await?;
+        }
         self.change_control(|control, transaction| {
             let first = control.started.is_none();
             control.started.get_or_insert_with(Timestamp::now);

@@ -21,6 +21,10 @@ pub enum Error {
     Blocked(Vec<crate::Obstacle>),
     #[error("{0}")]
     BadWaiver(String),
+    #[error("{0}")]
+    UnfitHub(String),
+    #[error("the store still needs its legacy hub: {0}")]
+    StillNeeded(String),
     #[error("the repository was sealed, switched or deleted while this worker was busy with it")]
     Overtaken,
     #[error(
@@ -75,8 +79,8 @@ impl Error {
             | Self::MergeTooLarge(_)
             | Self::TagWithoutCommit(_) => ErrorKind::Corrupt,
             Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
-            Self::Blocked(_) => ErrorKind::Conflict,
-            Self::BadWaiver(_) => ErrorKind::Invalid,
+            Self::Blocked(_) | Self::StillNeeded(_) => ErrorKind::Conflict,
+            Self::BadWaiver(_) | Self::UnfitHub(_) => ErrorKind::Invalid,
             Self::OtherIncarnation(_) => ErrorKind::Retry,
             Self::NameSetAside(_) => ErrorKind::Conflict,
             Self::NotSetAside { .. } => ErrorKind::NotFound,

@@ -13,6 +13,7 @@
 //! | why a false list of refs does no harm | `backwards.rs`, `write_log.rs` |
 //! | what blocks a switch, and how it is waived | `obstacle.rs` |
 //! | a rename on the legacy hub | `rename.rs`, `aliases.rs`, `purge_index.rs` |
+//! | which legacy hub a node must have | `attachment.rs` |
 //! | copying files and history | `import/mod.rs` |
 //! | jobs, fairness, demand and the rate limit | `work/mod.rs` |
 //! | plan, status and verify | `report/mod.rs` |
@@ -22,20 +23,25 @@
 mod absence;
 mod adopt;
 mod aliases;
+mod attachment;
 mod authority;
 mod backwards;
 mod control;
 mod error;
 mod failed_hash;
 mod forward;
+mod health;
 mod import;
+mod listing;
 mod metrics;
 mod obstacle;
+mod preflight;
 mod progress;
 mod purge_index;
 mod purges;
 mod rename;
 mod report;
+mod sample;
 mod set_aside;
 mod switch;
 mod tokens;
@@ -62,14 +68,16 @@ use tessera_store::Store;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+pub use attachment::Attachment;
 pub use control::{Goal, Selection};
 pub use error::{Error, Result};
 pub use failed_hash::FailedHash;
 pub use forward::Forwarded;
+pub use health::LegacyHealth;
 pub use obstacle::{Obstacle, Reason};
 pub use report::{
-    AccountStatus, Blocked, Finding, Phase, Plan, Remaining, RepositoryStatus, Stage, Status,
-    Tally, Verification,
+    AccountStatus, Basis, Blocked, Finding, Phase, Plan, Remaining, RepositoryStatus, Stage,
+    Status, Tally, Verification,
 };
 pub use set_aside::{Cause, SetAside};
 pub use switch::Left;

@@ -42,14 +42,18 @@ impl Former {
     }
 
     fn obstacle(&self) -> Obstacle {
-        let (name, id) = (&self.name, self.legacy_id());
-        let detail = format!(
-            "the legacy hub no longer shows this repository ({id}), and nobody deleted it through \
+        denial(&self.name, self.legacy_id())
+    }
+}
+
+/// What the operator is told of a repository that is set aside.
+pub(crate) fn denial(name: &RepositoryName, id: &str) -> Obstacle {
+    let detail = format!(
+        "the legacy hub no longer shows this repository ({id}), and nobody deleted it through \
              a gateway. Our copy is set aside, and returns when the hub shows it again. If it is \
              really gone, run `tessera migrate drop {name} {id}`"
-        );
-        Obstacle::new(Reason::Denied, detail)
-    }
+    );
+    Obstacle::new(Reason::Denied, detail)
 }
 
 /// A deletion of a repository that a gateway is forwarding, or whose outcome it never learned.

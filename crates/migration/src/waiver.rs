@@ -83,10 +83,16 @@ impl Migration {
             shown.extend(self.metadata.get(&key).await?.into_iter().flat_map(|it| it.value.shown));
         }
         self.metadata.put(&key, &Waiver { shown }).await?;
-        match name {
-            Some(name) => self.retry_strands(&name).await,
-            None => Ok(()),
+        let Some(name) = name else { return Ok(()) };
+        // Release 0.1 switched gated repositories as public ones.
+        if reason == Reason::Gated
+            && let Some(ours) = self.catalog.lookup(&name).await?
+            && ours.authority.is_switched()
+            && !ours.deleted
+        {
+            self.catalog.set_private(&ours, true).await?;
         }
+        self.retry_strands(&name).await
     }
 
     /// Takes a waiver back. A repository that has switched meanwhile stays switched.

@@ -33,6 +33,8 @@ pub struct Lie {
 enum Falsehood {
     /// The hub is not asked. This is the status and the `x-error-code` of the answer.
     Refuse(StatusCode, &'static str),
+    /// The hub is not asked. This is the body of a successful answer.
+    Answer(Value),
     /// The hub's answer is changed, if it is a success with a JSON body.
     Edit(Box<dyn Fn(&mut Value) + Send + Sync>),
     /// The hub is asked with the second token in place of the first.
@@ -48,6 +50,11 @@ impl Lie {
     ) -> Self {
         let status = StatusCode::from_u16(status).expect("a valid status");
         Self::new(Box::new(covers), Falsehood::Refuse(status, code))
+    }
+
+    /// Answers each request for this path with this JSON, as if the hub had such a route.
+    pub fn answer(route: &'static str, answer: Value) -> Self {
+        Self::new(Box::new(move |_, path| path == route), Falsehood::Answer(answer))
     }
 
     /// Changes the JSON answer to each request whose method and path are covered.
@@ -227,6 +234,7 @@ async fn answer(State(shared): State<Arc<Shared>>, mut request: Request) -> Resp
             let body = axum::Json(json!({ "error": "Not found", "message": "Not found" }));
             Ok((*status, [("x-error-code", *code)], body).into_response())
         }
+        Some(Falsehood::Answer(answer)) => Ok(axum::Json(answer.clone()).into_response()),
         Some(Falsehood::SwapToken(real, lesser)) => {
             if let Some(token) = request.headers_mut().get_mut(header::AUTHORIZATION)
                 && token == real

@@ -35,6 +35,10 @@ pub(crate) fn repositories(call: &Call, dataset: bool) -> Reply {
         Ok((number.to_string(), summary(repository, repository.history.head()?.as_deref())))
     });
     let items = items.collect::<Result<Vec<_>, Refusal>>()?.into_iter();
+    if call.hub.options.offset_pages {
+        let items = items.zip(1u64..).map(|((_, item), offset)| (offset.to_string(), item));
+        return page(call, "offset", items.skip(number(call, "offset")?.unwrap_or(0)));
+    }
     page(call, "cursor", items)
 }
 

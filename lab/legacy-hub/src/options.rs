@@ -31,6 +31,9 @@ pub struct Options {
     /// The most items in a page, whatever the client asks for.
     #[arg(long, value_name = "N", default_value_t = 1000)]
     pub page_size: usize,
+    /// Pages the lists of repositories by offset, so a deletion between two pages hides an item.
+    #[arg(long)]
+    pub offset_pages: bool,
     /// How long upload and download URLs stay valid.
     #[arg(long, value_name = "TIME", default_value = "1d")]
     #[arg(value_parser = humantime::parse_duration)]

@@ -12,6 +12,8 @@ use tessera_runtime::{ErrorKind, Reserve, Timestamp};
 use crate::{Admin, AuditEntry, Error, Result};
 
 const MAX_BODY_BYTES: usize = 16 << 20;
+/// An operator may send an inventory of a million repositories.
+const MAX_OPERATOR_BODY_BYTES: usize = 128 << 20;
 const MAX_DETAIL_BYTES: usize = 64 << 10;
 
 /// How the gateway's routes for purging, deleting and changing visibility end.
@@ -66,7 +68,8 @@ async fn run_audited(
     next: Next,
 ) -> Result<Response> {
     let (head, body) = request.into_parts();
-    let body = to_bytes(body, MAX_BODY_BYTES).await;
+    let most_bytes = if caller.is_operator() { MAX_OPERATOR_BODY_BYTES } else { MAX_BODY_BYTES };
+    let body = to_bytes(body, most_bytes).await;
     let body = body.map_err(|error| Error::new(ErrorKind::Invalid, error))?;
     let entry = AuditEntry {
         at: Timestamp::now(),

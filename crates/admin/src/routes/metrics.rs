@@ -23,6 +23,7 @@ async fn metrics(State(admin): State<Admin>, headers: HeaderMap) -> Result<impl 
         guard::operator(&admin, &headers).await?;
     }
     admin.update_estate_metrics();
+    admin.update_legacy_gauges();
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &admin.0.registry)
         .expect("a string takes any write");

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use axum::extract::{Path, Query, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,32 @@ pub struct Start {
 pub struct Rate {
     /// `None` is no limit.
     pub bytes_per_second: Option<u64>,
+}
+
+/// What to verify.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VerifyRequest {
+    /// Which repositories.
+    #[serde(flatten)]
+    pub selected: Selected,
+    /// The operator's own list of the legacy hub's repositories.
+    pub inventory: Option<Vec<String>>,
+}
+
+/// Where the store's legacy hub is.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attach {
+    /// Its URL, as nodes are given it.
+    pub address: String,
+}
+
+/// On what grounds nodes may go without the legacy hub.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Detach {
+    /// Whether to allow it although `verify` has not passed.
+    pub unverified: bool,
 }
 
 /// A reason that need no longer block a switch or fail a verification.
@@ -131,6 +157,9 @@ impl Selected {
 
 impl Admin {
     fn migrating(&self) -> Result<&Migration> {
+        if let Some(objection) = self.attachment.objection() {
+            return Err(Error::new(ErrorKind::Conflict, objection));
+        }
         let fix = "this node has no legacy hub; start every node with --legacy URL";
         self.migration.as_ref().ok_or_else(|| Error::new(ErrorKind::Invalid, fix))
     }
@@ -160,7 +189,13 @@ pub(super) fn routes() -> Router<Admin> {
         .route("/api/migration/waivers", post(waive))
         .route("/api/migration/set-aside", get(set_aside))
         .route("/api/migration/drop", post(drop_set_aside))
-        .route("/api/migration/verifications", post(begin_verification))
+        .route("/api/migration/attach", post(attach))
+        .route("/api/migration/detach", post(detach))
+        // An inventory is long. The guard limits what operators may send.
+        .route(
+            "/api/migration/verifications",
+            post(begin_verification).layer(DefaultBodyLimit::disable()),
+        )
         .route("/api/migration/verifications/{round}", get(verification))
         .route("/api/migration/tokens", post(import_tokens))
 }
@@ -205,6 +240,14 @@ async fn set_rate(State(admin): State<Admin>, Json(rate): Json<Rate>) -> Result<
     Ok(Json(admin.migrating()?.set_rate(rate.bytes_per_second).await?))
 }
 
+async fn attach(State(admin): State<Admin>, Json(attach): Json<Attach>) -> Result<Json<()>> {
+    Ok(Json(admin.attachment.attach(&attach.address).await?))
+}
+
+async fn detach(State(admin): State<Admin>, Json(detach): Json<Detach>) -> Result<Json<()>> {
+    Ok(Json(admin.attachment.detach(detach.unverified).await?))
+}
+
 async fn waive(State(admin): State<Admin>, Json(waiver): Json<Waiver>) -> Result<Json<()>> {
     let (migration, Waiver { repository, reason, withdraw }) = (admin.migrating()?, waiver);
     match withdraw {
@@ -224,9 +267,10 @@ async fn drop_set_aside(State(admin): State<Admin>, Json(it): Json<Dropped>) -> 
 
 async fn begin_verification(
     State(admin): State<Admin>,
-    Json(selected): Json<Selected>,
+    Json(VerifyRequest { selected, inventory }): Json<VerifyRequest>,
 ) -> Result<Json<u64>> {
-    Ok(Json(admin.migrating()?.begin_verification(&selected.parse()?).await?))
+    let selection = selected.parse()?;
+    Ok(Json(admin.migrating()?.begin_verification(&selection, inventory.as_deref()).await?))
 }
 
 async fn verification(

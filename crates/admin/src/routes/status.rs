@@ -24,7 +24,7 @@ pub struct Status {
     pub census: Census,
     /// The nodes that have been heard from in the last hour.
     pub nodes: Vec<Node>,
-    /// What is wrong with the metadata store or the object store.
+    /// What is wrong with the metadata store, the object store or the legacy hub.
     pub problems: Vec<String>,
 }
 

@@ -3,9 +3,15 @@
 //!
 //! Invariant (kept): no verification passes with a token that is forbidden to write to a repository
 //! that it sees (`compare.rs`), or that has failed to see one that a user's token saw (here).
+//! And none says that the hub can be turned off without positive evidence: either the token may
+//! write to a repository that its holder has no ordinary right to, or an inventory vouches for the
+//! listing.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tessera_catalog::RepositoryName;
+use tessera_legacy::Error as LegacyError;
 use tessera_metadata::{Key, Record, Transaction};
 
 use crate::control::HOME;
@@ -13,6 +19,19 @@ use crate::{Migration, Result};
 
 pub(super) const ADVICE: &str = "so it is not an operator's, and other repositories may be hidden \
     from it: correct it on every node, and run `tessera migrate start` again";
+
+/// How many other owners' repositories are tried. One may be closed to everybody's writes.
+const OWNERS_TRIED: usize = 3;
+
+/// What is known of this node's operator's token.
+pub(crate) struct Evidence {
+    /// Whose token the legacy hub says that it is.
+    pub(crate) holder: Option<String>,
+    /// Another owner's repository that it may write to, as only an operator's token may.
+    pub(crate) proof: Option<RepositoryName>,
+    /// A repository that shows that it is not an operator's, and what to tell the operator.
+    pub(crate) against: Option<(RepositoryName, String)>,
+}
 
 /// The proof against one token. It says nothing of the token that replaces it.
 #[derive(Serialize, Deserialize)]
@@ -24,23 +43,66 @@ impl Record for Impostor {
     const TABLE: &'static str = "migration-impostor";
 }
 
+/// The proof in favour of one token. It is kept, since that repository may be deleted later.
+#[derive(Serialize, Deserialize)]
+struct Proved {
+    on: RepositoryName,
+}
+
+impl Record for Proved {
+    const TABLE: &'static str = "migration-proved";
+}
+
 impl Migration {
     /// Records that a user sees this repository, and this node's operator's token does not.
     pub(crate) async fn note_hidden(&self, hidden: RepositoryName) -> Result<()> {
         tracing::error!("TESSERA_LEGACY_TOKEN cannot see {hidden}, {ADVICE}");
         let mut transaction = Transaction::new(HOME);
-        transaction.put(&self.impostor_key(), &Impostor { hidden });
+        transaction.put(&self.token_key(), &Impostor { hidden });
         Ok(self.metadata.commit(transaction).await.map(drop)?)
     }
 
-    /// Fails a round if the token with which this node lists for it has been found out.
-    pub(crate) async fn report_impostor(&self, round: u64) -> Result<()> {
-        let Some(proof) = self.metadata.get(&self.impostor_key()).await? else { return Ok(()) };
-        let problem = format!("TESSERA_LEGACY_TOKEN cannot see it, {ADVICE}");
-        self.record_problem(proof.value.hidden.to_string(), round, problem).await
+    /// Tries this node's token on some of the repositories that it lists.
+    pub(crate) async fn examine_token(
+        &self,
+        listed: impl IntoIterator<Item = &RepositoryName>,
+    ) -> Result<Evidence> {
+        let holder = self.legacy.operator().await?;
+        let mut owners = BTreeSet::new();
+        if let Some(holder) = &holder {
+            owners.extend(holder.organisations.iter().chain([&holder.user]).map(String::as_str));
+        }
+        let mut others = Vec::new();
+        for name in listed {
+            if others.len() < OWNERS_TRIED && owners.insert(name.owner()) {
+                others.push(name);
+            }
+        }
+        if holder.is_none() && others.is_empty() {
+            return Err(LegacyError::OperatorRejected.into());
+        }
+
+        let earlier = self.metadata.get(&self.token_key::<Proved>()).await?;
+        let (mut proof, mut against) = (earlier.as_ref().map(|it| it.value.on.clone()), None);
+        for name in others {
+            if !self.legacy.refuses_operator(name).await? {
+                (proof, against) = (Some(name.clone()), None);
+                break;
+            }
+            let problem = format!("TESSERA_LEGACY_TOKEN may not write to it, {ADVICE}");
+            (proof, against) = (None, Some((name.clone(), problem)));
+        }
+        if let Some(found) = self.metadata.get(&self.token_key::<Impostor>()).await? {
+            let problem = format!("TESSERA_LEGACY_TOKEN cannot see it, {ADVICE}");
+            (proof, against) = (None, Some((found.value.hidden, problem)));
+        }
+        if let Some(on) = proof.clone().filter(|_| earlier.is_none()) {
+            self.metadata.put(&self.token_key(), &Proved { on }).await?;
+        }
+        Ok(Evidence { holder: holder.map(|holder| holder.user), proof, against })
     }
 
-    fn impostor_key(&self) -> Key<Impostor> {
+    fn token_key<R: Record>(&self) -> Key<R> {
         Key::new(HOME).with(self.legacy.operator_token_hash().as_bytes())
     }
 }

@@ -7,7 +7,7 @@ use tessera_catalog::{CommitId, Error as CatalogError, Head, RefName, Repository
 use tessera_legacy::StoredObject;
 use tessera_store::RepositoryId;
 
-use super::verify::Verdict;
+use super::verdict::Verdict;
 use crate::import::{Import, Occasion, Wanted};
 use crate::{Migration, Result};
 

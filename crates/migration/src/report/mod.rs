@@ -4,10 +4,13 @@ mod census;
 mod compare;
 mod figures;
 mod impostor;
+mod inventory;
 mod late;
 mod plan;
 mod read_back;
+mod roll;
 mod status;
+mod verdict;
 mod verify;
 
 pub(crate) use census::Census;
@@ -15,7 +18,7 @@ pub use figures::{
     AccountStatus, Blocked, Phase, Remaining, RepositoryStatus, Stage, Status, Tally,
 };
 pub use plan::Plan;
-pub use verify::{Finding, Verification};
+pub use verdict::{Basis, Finding, Verification};
 
 impl crate::Migration {
     /// Few large partitions would fill memory, and thousands of small ones take long one by one.

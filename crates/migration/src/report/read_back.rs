@@ -9,7 +9,7 @@ use tessera_legacy::Object;
 use tessera_runtime::{ErrorKind, background};
 use tessera_store::{RepositoryId, Store};
 
-use super::verify::Verdict;
+use super::verdict::Verdict;
 use crate::import::Wanted;
 use crate::{Error, Migration, Result};
 

@@ -1,87 +1,65 @@
 //! Rounds of verification: asking for one, and adding up what it found.
 //!
-//! Each repository is a job in the workers' queue, so a round is shared between all nodes and
-//! survives their crashes. `compare.rs` does one repository.
+//! `roll.rs` lists the repositories on both sides. Each is then a job in the workers' queue, so a
+//! round is shared between all nodes and survives their crashes. `compare.rs` does one repository.
+//!
+//! Invariant (kept): a round says that the legacy hub can be turned off only if it covered every
+//! repository, found no problem, had a steady listing and evidence that the listing is complete,
+//! and at its end the catalog holds no repository that has not switched.
 
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
-use tessera_catalog::{Kind, RepositoryName};
-use tessera_metadata::{Key, Record};
+use tessera_catalog::RepositoryName;
+use tessera_metadata::Key;
 use tessera_runtime::{ErrorKind, Timestamp};
 
+use super::verdict::{Basis, FINDINGS_SHOWN, Finding, Round, Verdict, Verification};
+use crate::set_aside::denial;
 use crate::work::{Purpose, Task};
-use crate::{Error, Migration, Result, Selection};
+use crate::{Cause, Error, Migration, Result, Selection, SetAside};
 
 /// After this many failed attempts, a repository is reported as one that could not be checked.
 const MAX_FAILURES: u32 = 3;
-const FINDINGS_SHOWN: usize = 1000;
-
-/// What a round found in one repository.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Verdict {
-    round: u64,
-    pub(super) commits: u64,
-    pub(super) files: u64,
-    pub(super) bytes: u64,
-    /// Reasons why the legacy hub must stay on.
-    pub(super) problems: Vec<String>,
-    /// What was put right, and should be known.
-    pub(super) notes: Vec<String>,
-}
-
-impl Record for Verdict {
-    const TABLE: &'static str = "migration-verdict";
-}
-
-/// Something about one repository.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Finding {
-    /// Its name.
-    pub repository: String,
-    /// What was found.
-    pub message: String,
-}
-
-/// The outcome of a whole round.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Verification {
-    /// Whether there were no problems.
-    pub passed: bool,
-    /// Whether there were none, and the round covered every repository.
-    pub legacy_can_be_turned_off: bool,
-    /// How many repositories were compared.
-    pub repositories: u64,
-    /// How many commits were compared, each with its whole tree.
-    pub commits: u64,
-    /// How many files were read back.
-    pub files: u64,
-    /// Their size.
-    pub bytes: u64,
-    /// The first of the reasons why the legacy hub must stay on.
-    pub problems: Vec<Finding>,
-    /// The first of the things that reached the legacy hub late, and what was done about each.
-    pub notes: Vec<Finding>,
-    /// Accounts for which no token is known. Once the hub is off, they will need new ones.
-    pub owners_without_tokens: Vec<String>,
-}
+/// What a finding about no one repository is filed under.
+const THE_LISTING: &str = "the listing of the legacy hub";
 
 impl Migration {
     /// Has workers compare the selected repositories with the legacy hub's. Returns the round.
-    pub async fn begin_verification(&self, selection: &Selection) -> Result<u64> {
+    ///
+    /// `inventory` is the operator's own list of the legacy hub's repositories.
+    pub async fn begin_verification(
+        &self,
+        selection: &Selection,
+        inventory: Option<&[String]>,
+    ) -> Result<u64> {
         let control = self.current_control().await?;
         control.started.ok_or(Error::NotStarted)?;
         if control.paused {
             return Err(Error::Paused);
         }
-        // Workers would wait for a hub that is off, but the operator would rather be told.
-        self.legacy.repositories(Kind::Model, None, None).await?;
+        // Workers would wait for a hub that is off or rejects the token, but the operator would
+        // rather be told.
+        self.examine_token(&self.first_names().await?).await?;
+
+        let (mut basis, mut not_found) = (Basis::default(), Vec::new());
+        if let Some(inventory) = inventory {
+            let (names, findings) = self.check_inventory(inventory, selection).await?;
+            (basis.inventory, not_found) = (Some(names), findings);
+        }
         self.change_control(|control, transaction| {
             control.rounds_asked += 1;
             control.round_is_whole = selection.is_everything();
-            let purpose =
-                Purpose::Verify { round: control.rounds_asked, selection: selection.clone() };
+            let number = control.rounds_asked;
+            let round = Round {
+                number,
+                selection: selection.clone(),
+                not_found: not_found.clone(),
+                against_token: None,
+                basis: basis.clone(),
+            };
+            transaction.put(&Round::key(), &round);
+            let purpose = Purpose::Verify { round: number, selection: selection.clone() };
             self.enqueue(transaction, Task::first_page(purpose));
         })
         .await
@@ -100,7 +78,38 @@ impl Migration {
         {
             return Ok(None);
         }
-        let (mut report, mut owners) = (Verification::default(), BTreeSet::new());
+        let mut report = self.add_up(round).await?;
+        report.whole = control.round_is_whole;
+        let is_final = report.whole && report.unswitched == 0;
+        if is_final && report.problems.is_empty() {
+            report.problems = self.last_objections(&report.basis).await?;
+        }
+        report.passed = report.problems.is_empty();
+        let is_finished = report.passed && is_final;
+        report.legacy_can_be_turned_off = is_finished && report.basis.covers_every_owner();
+
+        // A part that passes says nothing of the whole, but a part that fails does.
+        let decides = report.whole || !report.passed;
+        let control = self.change_control(|control, _| {
+            if control.rounds_asked == round && decides {
+                control.verified = is_finished.then(Timestamp::now);
+                control.is_token_unproved = !report.basis.covers_every_owner();
+            }
+        });
+        // A later round overwrites verdicts, so this one's may have been missed.
+        if control.await?.rounds_asked != round {
+            return Err(Error::Superseded);
+        }
+        Ok(Some(report))
+    }
+
+    async fn add_up(&self, round: u64) -> Result<Verification> {
+        let record = self.metadata.get(&Round::key()).await?.map(|found| found.value);
+        let record = record.filter(|record| record.number == round).unwrap_or_default();
+        let problems = record.against_token.into_iter().chain(record.not_found).collect();
+        let mut report = Verification { problems, basis: record.basis, ..Verification::default() };
+        let mut owners = BTreeSet::new();
+
         let partitions = stream::iter(self.metadata.partitions());
         let pages = partitions.map(|each| {
             let verdicts = self.metadata.scan_all(Key::<Verdict>::new(each));
@@ -112,35 +121,74 @@ impl Migration {
             if verdict.round != round {
                 continue;
             }
-            owners.extend(repository.split('/').nth(1).map(str::to_owned));
-            report.repositories += 1;
+            if let Ok(name) = repository.parse::<RepositoryName>() {
+                owners.insert(name.owner().to_owned());
+                report.repositories += 1;
+            }
+            report.unswitched += u64::from(verdict.is_unswitched);
             report.commits += verdict.commits;
             report.files += verdict.files;
             report.bytes += verdict.bytes;
-            for (shown, found) in
-                [(&mut report.problems, verdict.problems), (&mut report.notes, verdict.notes)]
-            {
-                let found = found.into_iter().take(FINDINGS_SHOWN - shown.len());
-                shown.extend(
-                    found.map(|message| Finding { repository: repository.to_string(), message }),
-                );
-            }
+            report.add_findings(&repository, verdict);
         }
-        report.passed = report.problems.is_empty();
-        report.legacy_can_be_turned_off = report.passed && control.round_is_whole;
+        self.add_set_aside(&record.selection, &mut report).await?;
         report.owners_without_tokens = self.without_tokens(owners).await?;
+        Ok(report)
+    }
 
-        let (passed, whole) = (report.passed, control.round_is_whole);
-        let control = self.change_control(|control, _| {
-            if control.rounds_asked == round && (whole || !passed) {
-                control.verified = passed.then(Timestamp::now);
+    /// Fails the round for each repository that is set aside, unless something shows that its owner
+    /// deleted it. This comes after the jobs, which bring back those that the hub shows again.
+    async fn add_set_aside(&self, selection: &Selection, report: &mut Verification) -> Result<()> {
+        for SetAside { repository: name, legacy_id, cause, .. } in self.set_aside().await? {
+            if !selection.covers(&name) || report.problems.len() >= FINDINGS_SHOWN {
+                continue;
             }
-        });
-        // A later round overwrites verdicts, so this one's may have been missed.
-        if control.await?.rounds_asked != round {
-            return Err(Error::Superseded);
+            let is_explained = match cause {
+                Cause::UnconfirmedDeletion | Cause::Renamed => true,
+                // A hub that has lost its data does not make new repositories under the old names.
+                Cause::BeforeTheStart => self.has_successor(&name, &legacy_id).await?,
+                Cause::Unexplained => false,
+            };
+            let mut verdict = Verdict::default();
+            if is_explained {
+                verdict.notes.push(format!(
+                    "its owner seems to have deleted or renamed it on the legacy hub, and our copy is set \
+                     aside: `tessera migrate drop {name} {legacy_id}` frees the space"
+                ));
+            } else {
+                let obstacles = vec![denial(&name, &legacy_id)];
+                verdict.add(self.apply_waivers(&name.to_string(), obstacles).await?);
+            }
+            report.add_findings(&name.to_string(), verdict);
         }
-        Ok(Some(report))
+        Ok(())
+    }
+
+    /// Whether the name has gone to another incarnation.
+    async fn has_successor(&self, name: &RepositoryName, legacy_id: &str) -> Result<bool> {
+        let is_other = |id: &str| !id.is_empty() && id != legacy_id;
+        let now = self.catalog.lookup(name).await?;
+        Ok(now.is_some_and(|now| now.authority.legacy_id().is_some_and(is_other))
+            || self.progress(name).await?.is_some_and(|progress| is_other(&progress.legacy_id)))
+    }
+
+    /// What can still stand in the way when every repository's own verdict is good.
+    async fn last_objections(&self, basis: &Basis) -> Result<Vec<Finding>> {
+        let mut findings = Vec::new();
+        if !basis.listing_was_steady {
+            let message = "it changed each time that it was read, so it may have skipped a \
+                repository: see that nothing reaches the legacy hub except through gateways";
+            findings.push(Finding::new(THE_LISTING, message));
+        }
+        // A gateway may have found a repository since the round was listed.
+        let partitions = stream::iter(self.metadata.partitions()).map(|each| self.adopted_in(each));
+        let mut partitions = partitions.buffered(self.partitions_at_once()).boxed();
+        while let Some(repositories) = partitions.try_next().await? {
+            let unswitched = repositories.iter().filter(|it| !it.authority.is_switched());
+            let unswitched = unswitched.take(FINDINGS_SHOWN - findings.len());
+            findings.extend(unswitched.map(|it| Finding::new(&it.name, "is not switched")));
+        }
+        Ok(findings)
     }
 
     pub(crate) async fn verify_repository(
@@ -152,43 +200,19 @@ impl Migration {
         if self.recent_control().await?.rounds_asked > round {
             return Ok(());
         }
-        let mut verdict = Verdict { round, ..Verdict::default() };
+        // A denial may be false, and one false answer should not cost a whole round.
+        let may_pass = |error: &Error| {
+            error.kind() == ErrorKind::Retry
+                || error.is_overtaken()
+                || matches!(error, Error::Blocked(_))
+        };
+        let mut verdict = Verdict::of_round(round);
         match self.compare(name, &mut verdict).await {
-            Err(error) if error.kind() == ErrorKind::Retry && failures < MAX_FAILURES => {
-                return Err(error);
-            }
+            Err(error) if may_pass(&error) && failures < MAX_FAILURES => return Err(error),
+            Err(error @ Error::Blocked(_)) => verdict.problems.push(error.to_string()),
             Err(error) => verdict.problems.push(format!("could not be checked: {error}")),
             Ok(()) => {}
         }
         self.record_verdict(name.to_string(), verdict).await
-    }
-
-    pub(crate) async fn note_misnamed(&self, name: String, round: u64) -> Result<()> {
-        let problem =
-            "Tessera cannot serve this name: copy it to another, and delete it on the legacy hub";
-        self.record_problem(name, round, problem.to_owned()).await
-    }
-
-    pub(super) async fn record_problem(
-        &self,
-        name: String,
-        round: u64,
-        problem: String,
-    ) -> Result<()> {
-        let verdict = Verdict { round, problems: vec![problem], ..Verdict::default() };
-        self.record_verdict(name, verdict).await
-    }
-
-    async fn record_verdict(&self, name: String, mut verdict: Verdict) -> Result<()> {
-        verdict.problems.truncate(FINDINGS_SHOWN / 10);
-        verdict.notes.truncate(FINDINGS_SHOWN / 10);
-        let key = Key::<Verdict>::new(self.metadata.partition_of(name.as_bytes())).with(name);
-        let seen = self.metadata.get(&key).await?;
-        // A worker that stalled in an earlier round must not hide this round's findings.
-        if seen.as_ref().is_some_and(|seen| seen.value.round > verdict.round) {
-            return Ok(());
-        }
-        let outcome = self.metadata.put_if(&key, seen.map(|seen| seen.version), &verdict).await?;
-        outcome.is_committed().then_some(()).ok_or(Error::Contended)
     }
 }

@@ -1,12 +1,15 @@
 //! The job of listing the legacy hub, a page at a time, and queueing a job for each repository.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_catalog::Kind;
+use tessera_catalog::{Kind, RepositoryName};
 use tessera_legacy::{Cursor, Listed, Repository};
 use tessera_runtime::fault;
 
 use super::{Job, Lease, Next, QUEUED_AT_ONCE, Task};
+use crate::listing::others_than;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result, Selection};
 
 /// What a listing is for. Each asking has a number, so that an old one cannot pass for a new one.
@@ -21,35 +24,18 @@ impl Migration {
         &self,
         lease: &Lease,
         purpose: &Purpose,
-        mut kind: Kind,
-        mut cursor: Option<Cursor>,
+        kind: Kind,
+        cursor: Option<Cursor>,
     ) -> Result<Next> {
         // The orders that asked for this listing decide what it queues.
         self.current_control().await?;
-        loop {
-            let page = self.legacy.repositories(kind, None, cursor).await?;
-            fault::gate("worker-before-enrolling").await;
-            let partitions = (page.items.iter())
-                .filter_map(|listed| match listed {
-                    Listed::Repository(theirs) => Some(self.partition_of(&theirs.name)),
-                    Listed::Misnamed(_) => None,
-                })
-                .collect();
-            let enrolments = stream::iter(page.items).map(|listed| self.enrol_one(purpose, listed));
-            enrolments.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
-            self.announce(partitions).await?;
-            cursor = page.next;
-            if cursor.is_none() {
-                match Kind::ALL.into_iter().find(|next| *next > kind) {
-                    Some(next) => kind = next,
-                    None => break,
-                }
+        match purpose {
+            Purpose::Migrate { .. } => {
+                let enrolled = self.enrol_pages(lease, purpose, kind, cursor).await?;
+                // Some may have fallen between two pages, if the listing moved meanwhile.
+                self.enrol_all(others_than(&*self.legacy, &enrolled).await?).await?;
             }
-            let task = Task::Enrol { purpose: purpose.clone(), kind, cursor: cursor.clone() };
-            self.amend(lease, |job| Some(Job { task: task.clone(), ..job })).await?;
-        }
-        if let Purpose::Verify { round, .. } = purpose {
-            self.report_impostor(*round).await?;
+            Purpose::Verify { round, selection } => self.list_round(*round, selection).await?,
         }
         self.change_control(|control, _| match *purpose {
             Purpose::Migrate { listing } => {
@@ -63,27 +49,46 @@ impl Migration {
         Ok(Next::Done)
     }
 
-    async fn enrol_one(&self, purpose: &Purpose, listed: Listed) -> Result<()> {
-        match (purpose, listed) {
-            (Purpose::Migrate { .. }, Listed::Repository(theirs)) => {
-                self.enrol_to_migrate(theirs).await
-            }
-            (Purpose::Verify { round, selection }, Listed::Repository(Repository { name, .. })) => {
-                if selection.covers(&name) {
-                    self.submit(Task::Verify { name, round: *round }).await?;
+    /// Enrols each page as it comes, so that workers begin at once, and notes how far it has come.
+    async fn enrol_pages(
+        &self,
+        lease: &Lease,
+        purpose: &Purpose,
+        mut kind: Kind,
+        mut cursor: Option<Cursor>,
+    ) -> Result<BTreeSet<RepositoryName>> {
+        let mut enrolled = BTreeSet::new();
+        loop {
+            let page = self.legacy.repositories(kind, None, cursor).await?;
+            fault::gate("worker-before-enrolling").await;
+            let mut repositories = Vec::new();
+            for listed in page.items {
+                match listed {
+                    Listed::Repository(theirs) => repositories.push(theirs),
+                    Listed::Misnamed(name) => {
+                        tracing::warn!(name, "a legacy repository has a name that cannot be served")
+                    }
                 }
-                Ok(())
             }
-            (Purpose::Verify { round, selection }, Listed::Misnamed(name))
-                if selection.is_everything() =>
-            {
-                self.note_misnamed(name, *round).await
+            enrolled.extend(repositories.iter().map(|theirs| theirs.name.clone()));
+            self.enrol_all(repositories).await?;
+            cursor = page.next;
+            if cursor.is_none() {
+                match Kind::ALL.into_iter().find(|next| *next > kind) {
+                    Some(next) => kind = next,
+                    None => return Ok(enrolled),
+                }
             }
-            (_, Listed::Misnamed(name)) => {
-                tracing::warn!(name, "a legacy repository has a name that cannot be served");
-                Ok(())
-            }
+            let task = Task::Enrol { purpose: purpose.clone(), kind, cursor: cursor.clone() };
+            self.amend(lease, |job| Some(Job { task: task.clone(), ..job })).await?;
         }
+    }
+
+    async fn enrol_all(&self, repositories: Vec<Repository>) -> Result<()> {
+        let partitions = repositories.iter().map(|it| self.partition_of(&it.name)).collect();
+        let enrolments = stream::iter(repositories).map(|it| self.enrol_to_migrate(it));
+        enrolments.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
+        self.announce(partitions).await
     }
 
     /// The listing may be out of date, so it never takes a name from an incarnation. It does give

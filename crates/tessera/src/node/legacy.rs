@@ -13,6 +13,7 @@ use crate::settings::{Migration, secret};
 const LEAST_JOBS: usize = 16;
 
 pub(super) struct Legacy {
+    pub(super) address: String,
     pub(super) hub: Arc<dyn LegacyHub>,
     /// Its operator's token, which goes on working through gateways like any other.
     pub(super) token: String,
@@ -35,6 +36,6 @@ impl Legacy {
             token_lifetime: settings.legacy_token_lifetime,
             ..tessera_migration::Settings::default()
         };
-        Ok(Some(Self { hub, token, settings }))
+        Ok(Some(Self { address: url.to_string(), hub, token, settings }))
     }
 }

@@ -1,5 +1,7 @@
 //! Puts a node together from its parts. This is the one place that knows them all.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use axum::Router;
 use prometheus_client::registry::Registry;
@@ -8,6 +10,7 @@ use tessera_admin::{Admin, Error as AdminError, Node, Role, Services};
 use tessera_cache::DiskCache;
 use tessera_collector::Collector;
 use tessera_hub::Hub;
+use tessera_migration::Attachment;
 use tessera_ownership::Watch;
 use tessera_peers::Peers;
 use tessera_store::Store;
@@ -53,6 +56,10 @@ impl Assembly {
                 GatewayLocks::take(&settings.data).context("cannot lock the data directory")?;
             hub = hub.alone_when(move || locks.is_alone());
         }
+        let own = legacy.as_ref().map(|legacy| (&*legacy.address, legacy.hub.clone()));
+        let attachment = Arc::new(Attachment::new(metadata.clone(), hub.catalog().clone(), own));
+        // If this fails, the node is not ready until a later check succeeds.
+        let _ = attachment.check().await;
         if let Some(legacy) = legacy {
             hub = hub.with_legacy(legacy.hub, legacy.settings);
         }
@@ -67,6 +74,8 @@ impl Assembly {
         collector.register_metrics(&mut registry);
 
         let mut workers = JoinSet::new();
+        let checked = attachment.clone();
+        workers.spawn(async move { checked.keep_checking().await });
         if settings.roles.contains(&Role::Worker) {
             let rhythm = settings.collection.collecting();
             workers.spawn(collector.clone().keep_collecting(rhythm, collection.clone()));
@@ -75,7 +84,8 @@ impl Assembly {
         if let Some(migration) = migration.clone() {
             migration.register_metrics(&mut registry);
             if settings.roles.contains(&Role::Worker) {
-                workers.spawn(async move { migration.work().await });
+                let attachment = attachment.clone();
+                workers.spawn(async move { attachment.while_admitted(|| migration.work()).await });
             }
         }
         let gateway = if settings.roles.contains(&Role::Gateway) {
@@ -97,6 +107,7 @@ impl Assembly {
             collector,
             collection,
             migration: migration.clone(),
+            attachment,
         };
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
         workers.spawn(super::peers::follow(admin.clone(), peers, migration));

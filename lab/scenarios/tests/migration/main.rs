@@ -1,5 +1,6 @@
 //! Live migration, on real processes. Gates hold them between the steps of the protocol.
 
+mod attachment;
 mod backwards;
 mod comparison;
 mod damage;
@@ -13,6 +14,8 @@ mod remade;
 mod survival;
 mod switch;
 mod tokens;
+mod unsupported;
 mod uploads;
+mod verifying;
 mod workers;
 mod world;

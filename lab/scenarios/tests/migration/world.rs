@@ -116,6 +116,21 @@ impl World {
         .await
     }
 
+    /// Restarts the legacy hub as if its disk had not been mounted.
+    pub(crate) async fn restart_hub_empty(&mut self) -> Result<()> {
+        self.legacy.process.kill();
+        std::fs::rename(self.legacy.data(), self.legacy.data().with_extension("unmounted"))?;
+        self.legacy.process.restart().await
+    }
+
+    /// Gives the legacy hub its disk back.
+    pub(crate) async fn restart_hub_whole(&mut self) -> Result<()> {
+        self.legacy.process.kill();
+        std::fs::remove_dir_all(self.legacy.data())?;
+        std::fs::rename(self.legacy.data().with_extension("unmounted"), self.legacy.data())?;
+        self.legacy.process.restart().await
+    }
+
     /// Verifies, turns the legacy hub off, and returns what verification noted.
     pub(crate) async fn turn_off(&mut self) -> Result<Vec<String>> {
         let report = self.migrate(&["verify"]).await?;
@@ -151,6 +166,19 @@ pub(crate) async fn ensure_head(model: &Repository, commit: &str, note: &str) ->
         "wrong version: {text:?} at {}",
         file.commit
     );
+    Ok(())
+}
+
+/// Insists that a command failed, and that its output has each of these phrases.
+pub(crate) fn ensure_refused<T: std::fmt::Debug>(
+    outcome: Result<T>,
+    phrases: &[&str],
+) -> Result<()> {
+    let output = match outcome {
+        Ok(output) => anyhow::bail!("it succeeded: {output:?}"),
+        Err(error) => format!("{error:#}"),
+    };
+    ensure!(phrases.iter().all(|phrase| output.contains(phrase)), "{phrases:?} not in: {output}");
     Ok(())
 }
 

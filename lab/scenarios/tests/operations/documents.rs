@@ -137,6 +137,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
             "/api/migration/start" => json!({"goal": "switch"}),
             "/api/migration/tokens" => json!({"tokens": []}),
             "/api/migration/waivers" => json!({"repository": "*", "reason": "space"}),
+            "/api/migration/attach" => json!({"address": legacy.url}),
             _ => json!({}),
         };
         for (method, operation) in members(operations).iter().filter(|each| each.0 != "parameters")

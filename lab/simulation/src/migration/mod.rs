@@ -87,7 +87,7 @@ async fn epilogue(world: &Arc<World>, plot: &Plot) {
 async fn verify(node: &Node) -> tessera_migration::Result<Verification> {
     let migration = node.migration();
     let verdict = async {
-        let round = migration.begin_verification(&Selection::default()).await?;
+        let round = migration.begin_verification(&Selection::default(), None).await?;
         loop {
             match migration.verification(round).await? {
                 Some(verdict) => return Ok(verdict),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessera_migration::{
-    AccountStatus, Blocked, Cause, Phase, Plan, RepositoryStatus, SetAside, Stage, Status,
+    AccountStatus, Basis, Blocked, Cause, Phase, Plan, RepositoryStatus, SetAside, Stage, Status,
     Verification,
 };
 
@@ -159,7 +159,10 @@ pub(super) fn verification(report: &Verification) -> String {
         format!("Compared      {} repositories, {} commits", report.repositories, report.commits),
         format!("Read back     {} files, {}", report.files, bytes(report.bytes)),
     ];
-    for (label, findings) in [("LATE", &report.notes), ("PROBLEM", &report.problems)] {
+    lines.extend(basis(&report.basis).map(|ground| format!("Rests on      {ground}")));
+    for (label, findings) in
+        [("NOTE", &report.notes), ("WAIVED", &report.waived), ("PROBLEM", &report.problems)]
+    {
         lines.extend(
             findings.iter().map(|it| format!("{label:14}{}: {}", it.repository, it.message)),
         );
@@ -173,12 +176,52 @@ pub(super) fn verification(report: &Verification) -> String {
             "No token yet  {names}{more}; see `tessera migrate import-tokens --help`"
         ));
     }
-    if report.legacy_can_be_turned_off {
-        lines.push("The legacy hub can be turned off.".to_owned());
-    } else if report.passed {
-        lines.push("These repositories no longer need the legacy hub.".to_owned());
-    }
+    lines.extend(report.passed.then(|| conclusion(report)));
     lines.join("\n")
+}
+
+fn conclusion(report: &Verification) -> String {
+    if report.legacy_can_be_turned_off {
+        "The legacy hub can be turned off.".to_owned()
+    } else if report.unswitched > 0 {
+        format!(
+            "All that was copied reads back. The legacy hub must stay on, because {} of these \
+             repositories have not switched: `tessera migrate start` switches them.",
+            report.unswitched
+        )
+    } else if report.whole {
+        "All that this token sees has been moved, but nothing shows that it sees everything. \
+         Before you stop the legacy hub, run this again with --inventory."
+            .to_owned()
+    } else {
+        "These repositories no longer need the legacy hub.".to_owned()
+    }
+}
+
+fn basis(basis: &Basis) -> impl Iterator<Item = String> {
+    let steady = match basis.listing_was_steady {
+        true => "was the same twice in a row",
+        false => "kept changing",
+    };
+    let spaces = if basis.spaces_were_listed { "" } else { "; it has no list of spaces" };
+    let listing =
+        format!("the hub's listing of {} repositories, which {steady}{spaces}", basis.listed);
+    let holder = basis.token_holder.as_deref().unwrap_or("no user");
+    let token = match &basis.token_proved_on {
+        Some(name) => {
+            format!("the token of {holder}, which was allowed to write to another owner's {name}")
+        }
+        None => format!("the token of {holder}, which nothing shows to be an operator's"),
+    };
+    let inventory = match basis.inventory {
+        None => "no inventory, so a repository that the hub has never shown would go unnoticed"
+            .to_owned(),
+        Some(names) if basis.has_whole_inventory() => format!("your inventory of {names} names"),
+        Some(names) => {
+            format!("your inventory of {names} names, which is shorter than the listing")
+        }
+    };
+    [listing, token, inventory].into_iter()
 }
 
 fn seconds(count: u64) -> String {

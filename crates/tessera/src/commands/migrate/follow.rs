@@ -6,7 +6,7 @@ use anyhow::Result;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tessera_admin::Error as AdminError;
-use tessera_admin::routes::migration::{Selected, SelectedQuery};
+use tessera_admin::routes::migration::{Selected, SelectedQuery, VerifyRequest};
 use tessera_migration::{Remaining, Status, Verification};
 use tessera_runtime::ErrorKind;
 use tokio::time::{Instant, sleep};
@@ -69,8 +69,12 @@ pub(super) async fn wait(
     Ok(())
 }
 
-pub(super) async fn verify(operator: &Operator, selected: Selected, output: Output) -> Result<()> {
-    let round: u64 = operator.post("/api/migration/verifications", &selected).await?;
+pub(super) async fn verify(
+    operator: &Operator,
+    request: &VerifyRequest,
+    output: Output,
+) -> Result<()> {
+    let round: u64 = operator.post("/api/migration/verifications", request).await?;
     output.note("Reading everything back, and comparing it with the legacy hub...");
     let (began, path) = (Instant::now(), format!("/api/migration/verifications/{round}"));
     let report: Verification = loop {

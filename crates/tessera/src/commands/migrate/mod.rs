@@ -4,14 +4,14 @@ mod describe;
 mod follow;
 mod tokens;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
-use reqwest::Method;
+use anyhow::{Context, Result};
+use reqwest::{Method, Url};
 use serde_json::json;
 use tessera_admin::routes::migration::{
-    Dropped, PlanRequest, Rate, Selected, Start, StatusQuery, Waiver,
+    Attach, Detach, Dropped, PlanRequest, Rate, Selected, Start, StatusQuery, VerifyRequest, Waiver,
 };
 use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, SetAside, Status};
 
@@ -36,6 +36,12 @@ Examples:
   tessera migrate status
   tessera migrate status models/lab/llama
   tessera migrate status --json | jq .blocked";
+
+const VERIFY_EXAMPLES: &str = "\
+Examples:
+  tessera migrate verify
+  tessera migrate verify --account lab
+  tessera migrate verify --inventory repositories.txt";
 
 const WAIVE_EXAMPLES: &str = "\
 Examples:
@@ -67,7 +73,8 @@ enum Verb {
     /// Begin, or add to what has been begun, or retry what is blocked
     ///
     /// The first start is your word that all writes now pass through gateways. From then on, new
-    /// repositories are made here and not on the legacy hub.
+    /// repositories are made here and not on the legacy hub. It cannot be undone, so it first
+    /// checks the hub's routes and TESSERA_LEGACY_TOKEN.
     #[command(after_help = START_EXAMPLES)]
     Start {
         #[command(flatten)]
@@ -115,12 +122,35 @@ enum Verb {
     /// Read everything back, compare it with the legacy hub, and say if that can be turned off
     ///
     /// Whatever reached the legacy hub late is imported and reported. All workers share the work.
-    #[command(
-        after_help = "Examples:\n  tessera migrate verify\n  tessera migrate verify --account lab"
-    )]
+    /// After `start --no-switch`, it says whether the copies are whole and ready to switch.
+    #[command(after_help = VERIFY_EXAMPLES)]
     Verify {
         #[command(flatten)]
         which: Which,
+        /// Your own list of the hub's repositories, one KIND/OWNER/NAME to a line. Each must be
+        /// accounted for
+        #[arg(long, value_name = "FILE")]
+        inventory: Option<PathBuf>,
+    },
+    /// Give your word that the store's legacy hub is at another address
+    ///
+    /// A node that is restarted with a new address needs no such word, if the hub there holds a
+    /// repository that the store already has. Otherwise it does not serve until this is run. Nodes
+    /// that still have another address then stop serving, unless their hub passes the same test.
+    #[command(after_help = "Examples:\n  tessera migrate attach http://old-hub.internal")]
+    Attach {
+        /// The address, as nodes are given it with --legacy
+        address: Url,
+    },
+    /// Let nodes serve without --legacy
+    ///
+    /// This is not needed once `verify` has passed. Use it to give up a hub before the first
+    /// `start`, after restarting every node without --legacy, or when the hub has gone for good.
+    #[command(after_help = "Examples:\n  tessera migrate detach")]
+    Detach {
+        /// Although `verify` has not passed. Every repository must have switched
+        #[arg(long)]
+        unverified: bool,
     },
     /// Let a repository switch, and pass `verify`, in spite of a reason that blocks it
     ///
@@ -187,6 +217,14 @@ fn parse_limit(text: &str) -> Result<Limit, String> {
     Ok(Limit(if text == "unlimited" { None } else { Some(parse_rate(text)?) }))
 }
 
+/// The names in a file, without its blank lines and those that start with `#`.
+fn read_inventory(file: &Path) -> Result<Vec<String>> {
+    let text = std::fs::read_to_string(file);
+    let text = text.with_context(|| format!("cannot read {}", file.display()))?;
+    let names = text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'));
+    Ok(names.map(str::to_owned).collect())
+}
+
 pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result<()> {
     match verb {
         Verb::Plan { which, rate } => {
@@ -236,7 +274,21 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
         Verb::Wait { which, timeout } => {
             follow::wait(&operator, which.into(), timeout, output).await?
         }
-        Verb::Verify { which } => follow::verify(&operator, which.into(), output).await?,
+        Verb::Verify { which, inventory } => {
+            let inventory = inventory.as_deref().map(read_inventory).transpose()?;
+            let request = VerifyRequest { selected: which.into(), inventory };
+            follow::verify(&operator, &request, output).await?
+        }
+        Verb::Attach { address } => {
+            let attach = Attach { address: address.into() };
+            operator.post::<()>("/api/migration/attach", &attach).await?;
+            output.result(&attach, "Attached. Nodes with this address serve within a second.");
+        }
+        Verb::Detach { unverified } => {
+            operator.post::<()>("/api/migration/detach", &Detach { unverified }).await?;
+            let text = "Detached. Nodes may now run without --legacy.";
+            output.result(&json!({ "detached": true }), text);
+        }
         Verb::Waive { repository, reason, withdraw } => {
             let waiver = Waiver { repository, reason, withdraw };
             operator.post::<()>("/api/migration/waivers", &waiver).await?;

@@ -1,0 +1,239 @@
+//! Which legacy hub the store is attached to, and whether this node's settings agree.
+//!
+//! A node without the store's legacy hub would say that its repositories do not exist, and would
+//! let users make new ones that hide them. A node with another hub would do worse.
+//!
+//! Invariant (kept): from when any node is started with a legacy hub until `verify` passes or the
+//! operator detaches it, a node that has looked at this record serves only if it has that hub.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Catalog, RepositoryRecord};
+use tessera_legacy::LegacyHub;
+use tessera_metadata::{Key, Metadata, Record, Version};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::control::{Control, HOME};
+use crate::sample::{holds, sample};
+use crate::{Error, MAX_ATTEMPTS, Result};
+
+const POLL: Duration = Duration::from_secs(1);
+/// How long a hub at a new address has to show that it is the store's.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Attached {
+    /// Every address that is known to lead to the hub. A store of release 0.1 has recorded none.
+    addresses: Vec<String>,
+    /// Whether nodes may go without the hub, whatever a later `verify` finds. It is set by the first
+    /// node that does, because a failing `verify` must not stop all such nodes at once.
+    is_detached: bool,
+}
+
+impl Record for Attached {
+    const TABLE: &'static str = "migration-attached";
+}
+
+/// What the store says of its legacy hub at one moment.
+struct Seen {
+    attached: Option<Attached>,
+    version: Option<Version>,
+    control: Control,
+}
+
+impl Seen {
+    async fn read(metadata: &Metadata) -> Result<Self> {
+        let keys = (&Key::<Attached>::new(HOME), &Key::<Control>::new(HOME));
+        let (attached, control) = metadata.get_together(keys).await?;
+        let control = control.map(|found| found.value).unwrap_or_default();
+        let version = attached.as_ref().map(|found| found.version);
+        // Release 0.1 wrote no record, but a store that has started to migrate has a hub.
+        let implied = control.started.map(|_| Attached::default());
+        Ok(Self { attached: attached.map(|found| found.value).or(implied), version, control })
+    }
+
+    fn is_needed(&self) -> bool {
+        self.attached.as_ref().is_some_and(|it| !it.is_detached) && self.control.verified.is_none()
+    }
+}
+
+/// One node's view of the store's legacy hub. Every node has one, with or without `--legacy`.
+pub struct Attachment {
+    metadata: Metadata,
+    catalog: Catalog,
+    /// The address that this node was given, and the client for it.
+    own: Option<(String, Arc<dyn LegacyHub>)>,
+    objection: watch::Sender<Option<String>>,
+}
+
+impl Attachment {
+    /// Makes no request. The node may not serve until [`Self::check`] has succeeded.
+    pub fn new(
+        metadata: Metadata,
+        catalog: Catalog,
+        own: Option<(&str, Arc<dyn LegacyHub>)>,
+    ) -> Self {
+        let own = own.map(|(address, hub)| (canonical(address), hub));
+        let unknown = "this node has not yet read which legacy hub the store has".to_owned();
+        Self { metadata, catalog, own, objection: watch::Sender::new(Some(unknown)) }
+    }
+
+    /// Whether a node without a legacy hub must not serve this store, by a linearizable read.
+    pub async fn is_needed(metadata: &Metadata) -> Result<bool> {
+        Ok(Seen::read(metadata).await?.is_needed())
+    }
+
+    /// Why this node may not serve, as of its last check.
+    pub fn objection(&self) -> Option<String> {
+        self.objection.borrow().clone()
+    }
+
+    /// Checks every second until it is dropped. While the store cannot be read, the last result stands.
+    pub async fn keep_checking(&self) -> ! {
+        loop {
+            sleep(POLL).await;
+            if let Err(error) = self.check().await {
+                tracing::debug!(%error, "cannot read which legacy hub the store has");
+            }
+        }
+    }
+
+    /// Runs `work` whenever this node may serve, and drops it whenever it may not.
+    pub async fn while_admitted<F: Future<Output = ()>>(&self, work: impl Fn() -> F) -> ! {
+        let mut objection = self.objection.subscribe();
+        loop {
+            drop(objection.wait_for(Option::is_none).await);
+            tokio::select! {
+                biased;
+                _ = async { objection.wait_for(Option::is_some).await.map(drop) } => {}
+                () = work() => {}
+            }
+        }
+    }
+
+    /// Compares this node's setting with the store's. The first node that has a hub attaches it.
+    pub async fn check(&self) -> Result<()> {
+        let found = self.find_objection().await?;
+        self.objection.send_if_modified(|objection| {
+            let is_news = *objection != found;
+            if let Some(reason) = found.as_ref().filter(|_| is_news) {
+                tracing::error!("not serving: {reason}");
+            }
+            *objection = found;
+            is_news
+        });
+        Ok(())
+    }
+
+    async fn find_objection(&self) -> Result<Option<String>> {
+        for _ in 0..MAX_ATTEMPTS {
+            let seen = Seen::read(&self.metadata).await?;
+            let (is_needed, version) = (seen.is_needed(), seen.version);
+            let changed = match (seen.attached, &self.own) {
+                (None | Some(Attached { is_detached: true, .. }), None) => return Ok(None),
+                (Some(Attached { addresses, .. }), None) if is_needed => {
+                    return Ok(Some(format!(
+                        "the store has a legacy hub{}, and this node has none: restart it with \
+                         --legacy, or see `tessera migrate detach --help`",
+                        addresses.last().map_or(String::new(), |it| format!(" at {it}"))
+                    )));
+                }
+                (Some(verified), None) => Attached { is_detached: true, ..verified },
+                (attached, Some((address, hub))) => {
+                    let mut attached = attached.unwrap_or_default();
+                    if attached.addresses.contains(address) {
+                        return Ok(None);
+                    }
+                    if let Some(known) = attached.addresses.last()
+                        && !self.is_same_hub(&**hub).await?
+                    {
+                        return Ok(Some(format!(
+                            "the store's legacy hub is at {known}, and nothing shows that this \
+                             node's, at {address}, is the same: correct --legacy, or see \
+                             `tessera migrate attach --help`"
+                        )));
+                    }
+                    attached.addresses.push(address.clone());
+                    attached
+                }
+            };
+            if self.metadata.put_if(&Key::new(HOME), version, &changed).await?.is_committed() {
+                return Ok(None);
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// Whether `hub` holds a repository that the store has from its own, with the same id.
+    async fn is_same_hub(&self, hub: &dyn LegacyHub) -> Result<bool> {
+        for ours in sample(&self.catalog).await? {
+            match timeout(PROOF_TIMEOUT, holds(hub, &ours)).await {
+                Ok(Ok(true)) => return Ok(true),
+                Ok(Ok(false)) => {}
+                Ok(Err(_)) | Err(_) => break,
+            }
+        }
+        Ok(false)
+    }
+
+    /// Takes the operator's word that the store's legacy hub is at this address, and at no other.
+    pub async fn attach(&self, address: &str) -> Result<()> {
+        let Seen { attached, version, .. } = Seen::read(&self.metadata).await?;
+        let addresses = vec![canonical(address)];
+        self.replace(version, Attached { addresses, ..attached.unwrap_or_default() }).await
+    }
+
+    /// Lets nodes serve without a legacy hub. `unverified` does so although `verify` has not passed.
+    pub async fn detach(&self, unverified: bool) -> Result<()> {
+        let seen = Seen::read(&self.metadata).await?;
+        let refuse = |reason: &str| Err(Error::StillNeeded(reason.to_owned()));
+        if seen.control.started.is_none() {
+            // The record is removed, so any node that still has the hub attaches it again.
+            if self.own.is_some() {
+                return refuse("restart every node without --legacy first");
+            }
+            self.metadata.delete(&Key::<Attached>::new(HOME)).await?;
+            return self.check().await;
+        }
+        if seen.is_needed() && !unverified {
+            return refuse("run `tessera migrate verify` until it passes");
+        }
+        if seen.is_needed() && (!seen.control.estate_is_known() || self.has_unswitched().await?) {
+            return refuse("some repositories have not switched");
+        }
+        let detached = Attached { is_detached: true, ..seen.attached.unwrap_or_default() };
+        self.replace(seen.version, detached).await
+    }
+
+    async fn replace(&self, seen: Option<Version>, attached: Attached) -> Result<()> {
+        if !self.metadata.put_if(&Key::new(HOME), seen, &attached).await?.is_committed() {
+            return Err(Error::Contended);
+        }
+        self.check().await
+    }
+
+    async fn has_unswitched(&self) -> Result<bool> {
+        for partition in self.metadata.partitions() {
+            let mut records = self.metadata.scan_all(Key::<RepositoryRecord>::new(partition));
+            while let Some((_, record)) = records.try_next().await? {
+                if !record.value.deleted && !record.value.authority.is_switched() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// An address as it is stored. A password in it is left out.
+fn canonical(address: &str) -> String {
+    let address = address.trim_end_matches('/');
+    match (address.split_once("://"), address.rsplit_once('@')) {
+        (Some((scheme, _)), Some((_, rest))) => format!("{scheme}://{rest}"),
+        _ => address.to_owned(),
+    }
+}

@@ -1,0 +1,75 @@
+//! What the first `migrate start` checks, since it cannot be taken back.
+
+use tessera_catalog::{Kind, RepositoryName};
+use tessera_legacy::{self as legacy, Absent, Credential, Listed};
+use tessera_runtime::ErrorKind;
+
+use crate::{Error, Migration, Result};
+
+impl Migration {
+    /// Fails unless the legacy hub has the routes that the import needs, and takes our token for
+    /// its operator's.
+    pub(crate) async fn preflight(&self) -> Result<()> {
+        let names = self.first_names().await?;
+        let evidence = self.examine_token(&names).await.map_err(|error| match error {
+            Error::Legacy(error) => unfit("say what TESSERA_LEGACY_TOKEN may do", error),
+            error => error,
+        })?;
+        if let Some((name, problem)) = evidence.against {
+            return Err(Error::UnfitHub(format!("{name}: {problem}")));
+        }
+        match names.first() {
+            Some(name) => self.try_routes(name).await,
+            None => Ok(()),
+        }
+    }
+
+    /// The repositories on the first page of each kind.
+    pub(crate) async fn first_names(&self) -> Result<Vec<RepositoryName>> {
+        let mut names = Vec::new();
+        for kind in Kind::ALL {
+            let page = self.legacy.repositories(kind, None, None).await;
+            let page =
+                page.map_err(|error| unfit(&format!("list its {}", kind.plural()), error))?;
+            names.extend(page.items.into_iter().filter_map(|listed| match listed {
+                Listed::Repository(theirs) => Some(theirs.name),
+                Listed::Misnamed(_) => None,
+            }));
+        }
+        Ok(names)
+    }
+
+    async fn try_routes(&self, name: &RepositoryName) -> Result<()> {
+        let (hub, operator) = (&self.legacy, &Credential::Operator);
+        let refs = hub.refs(operator, name).await;
+        let tip = refs.as_ref().ok().and_then(|refs| Some(refs.first()?.1.to_string()));
+        let mut answers = vec![
+            ("refs", refs.map(drop)),
+            ("large files", hub.objects(name, None).await.map(drop)),
+        ];
+        if let Some(tip) = tip {
+            answers.push(("commits", hub.commits(operator, name, &tip, None).await.map(drop)));
+        }
+        for (what, answer) in answers {
+            match answer {
+                // The route exists. The repository may have been deleted since it was listed.
+                Err(error)
+                    if matches!(error.absent(), Some(Absent::Repository | Absent::Revision)) => {}
+                answer => {
+                    answer.map_err(|error| unfit(&format!("list the {what} of {name}"), error))?
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn unfit(what: &str, error: legacy::Error) -> Error {
+    if error.kind() == ErrorKind::Retry {
+        return error.into();
+    }
+    Error::UnfitHub(format!(
+        "the server at --legacy does not {what} ({error}). Tessera needs the Hub API, which a plain \
+         LFS server lacks"
+    ))
+}

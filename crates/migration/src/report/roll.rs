@@ -1,0 +1,119 @@
+//! Decides which repositories a round of `verify` must account for.
+//!
+//! Invariant (kept): every name that the legacy hub lists, and every repository in the catalog that
+//! came from the legacy hub, gets either a job that compares it or a verdict that says why it
+//! cannot be compared. So neither side can leave one out unnoticed.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_catalog::{Repository, RepositoryName, RepositoryRecord};
+use tessera_metadata::{Key, Partition};
+use tessera_runtime::fault;
+
+use super::verdict::{Finding, Verdict};
+use crate::listing::WholeListing;
+use crate::work::{QUEUED_AT_ONCE, Task};
+use crate::{Migration, Obstacle, Reason, Result, Selection};
+
+impl Migration {
+    /// Queues the jobs of a round, and records what the round's listing rests on.
+    pub(crate) async fn list_round(&self, round: u64, selection: &Selection) -> Result<()> {
+        let listing = WholeListing::take(&*self.legacy).await?;
+        let token = self.examine_token(&listing.repositories).await?;
+        fault::gate("worker-before-enrolling").await;
+
+        let listed: Vec<_> =
+            listing.repositories.iter().filter(|it| selection.covers(it)).collect();
+        for names in listed.chunks(QUEUED_AT_ONCE * 16) {
+            self.queue_comparisons(names.iter().copied().cloned().collect(), round).await?;
+        }
+        let partitions = stream::iter(self.metadata.partitions());
+        let walks = partitions.map(|each| self.report_unlisted(each, &listing, selection, round));
+        walks.buffered(self.partitions_at_once()).boxed().try_collect::<()>().await?;
+        let unservable = self.report_unservable(&listing, selection, round).await?;
+
+        self.amend_round(round, |record| {
+            record.basis.listed = listed.len() as u64 + unservable;
+            record.basis.listing_was_steady = listing.is_steady;
+            record.basis.spaces_were_listed = listing.spaces.is_some();
+            record.basis.token_holder = token.holder.clone();
+            record.basis.token_proved_on = token.proof.as_ref().map(ToString::to_string);
+            record.against_token =
+                token.against.as_ref().map(|(name, problem)| Finding::new(name, problem));
+        })
+        .await
+    }
+
+    async fn queue_comparisons(&self, names: Vec<RepositoryName>, round: u64) -> Result<()> {
+        let partitions = names.iter().map(|name| self.partition_of(name)).collect();
+        let queueing = stream::iter(names).map(|name| self.submit(Task::Verify { name, round }));
+        queueing.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
+        self.announce(partitions).await
+    }
+
+    /// Fails each repository of a partition that came from the legacy hub and is not in its listing.
+    /// Even if the hub still answers for that one, such a listing may lack others too.
+    async fn report_unlisted(
+        &self,
+        partition: Partition,
+        listing: &WholeListing,
+        selection: &Selection,
+        round: u64,
+    ) -> Result<()> {
+        for Repository { name, .. } in self.adopted_in(partition).await? {
+            if !selection.covers(&name) || listing.repositories.contains(&name) {
+                continue;
+            }
+            let obstacle = Obstacle::new(Reason::Denied, "the legacy hub no longer lists it");
+            let mut verdict = Verdict::of_round(round);
+            verdict.add(self.apply_waivers(&name.to_string(), vec![obstacle]).await?);
+            match verdict.problems.is_empty() {
+                true => self.queue_comparisons(vec![name], round).await?,
+                false => self.record_verdict(name.to_string(), verdict).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a verdict to each selected space and misnamed repository, and returns their number.
+    async fn report_unservable(
+        &self,
+        listing: &WholeListing,
+        selection: &Selection,
+        round: u64,
+    ) -> Result<u64> {
+        let names = listing.misnamed.iter().chain(listing.spaces.iter().flatten());
+        let names: Vec<_> = names.filter(|name| selection.covers_text(name)).cloned().collect();
+        let count = names.len() as u64;
+        let reports = stream::iter(names).map(|name| async move {
+            let mut verdict = Verdict::of_round(round);
+            verdict.add(self.apply_waivers(&name, vec![unservable(&name)]).await?);
+            self.record_verdict(name, verdict).await
+        });
+        reports.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
+        Ok(count)
+    }
+
+    /// A partition's repositories that were not made here, and have not been deleted.
+    pub(super) async fn adopted_in(&self, partition: Partition) -> Result<Vec<Repository>> {
+        let mut records = self.metadata.scan_all(Key::<RepositoryRecord>::new(partition));
+        let mut found = Vec::new();
+        while let Some((key, record)) = records.try_next().await? {
+            if !record.value.deleted && record.value.authority.legacy_id().is_some() {
+                let name = String::from_utf8_lossy(key.suffix()).parse()?;
+                found.push(Repository { name, record: record.value, version: record.version });
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// Why Tessera cannot hold a repository whose name is not a [`RepositoryName`].
+pub(super) fn unservable(name: &str) -> Obstacle {
+    match name.starts_with("spaces/") {
+        true => Obstacle::new(Reason::Space, "Tessera holds only models and datasets"),
+        false => Obstacle::new(
+            Reason::RepositoryName,
+            "Tessera cannot serve this name: copy it to another, and delete it on the legacy hub",
+        ),
+    }
+}

@@ -1,0 +1,188 @@
+//! What a round of `verify` stores as it goes, and what it reports at its end.
+
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Record};
+
+use crate::control::HOME;
+use crate::waiver::Judged;
+use crate::{Error, Migration, Result, Selection};
+
+/// How many findings of each kind are kept for one repository, and shown for a whole round.
+const FINDINGS_KEPT: usize = 100;
+pub(super) const FINDINGS_SHOWN: usize = 1000;
+
+/// What a round found in one repository.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Verdict {
+    pub(super) round: u64,
+    pub(super) commits: u64,
+    pub(super) files: u64,
+    pub(super) bytes: u64,
+    /// Reasons why the legacy hub must stay on.
+    pub(super) problems: Vec<String>,
+    /// What was put right, and should be known.
+    pub(super) notes: Vec<String>,
+    /// What would be a problem, if the operator had not waived it.
+    pub(super) waived: Vec<String>,
+    /// Whether the operator has asked for it to be copied but not switched.
+    pub(super) is_unswitched: bool,
+}
+
+impl Record for Verdict {
+    const TABLE: &'static str = "migration-verdict";
+}
+
+impl Verdict {
+    pub(super) fn of_round(round: u64) -> Self {
+        Self { round, ..Self::default() }
+    }
+
+    pub(super) fn add(&mut self, Judged { standing, waived }: Judged) {
+        self.problems.extend(standing.iter().map(ToString::to_string));
+        self.waived.extend(waived.iter().map(|it| format!("{}: {}", it.reason, it.detail)));
+    }
+}
+
+/// What the latest round found that belongs to no one repository's verdict.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Round {
+    pub(super) number: u64,
+    pub(super) selection: Selection,
+    /// The names in the inventory that nothing accounts for.
+    pub(super) not_found: Vec<Finding>,
+    pub(super) against_token: Option<Finding>,
+    pub(super) basis: Basis,
+}
+
+impl Record for Round {
+    const TABLE: &'static str = "migration-round";
+}
+
+impl Round {
+    pub(super) fn key() -> Key<Self> {
+        Key::new(HOME)
+    }
+}
+
+/// Why a round believes that it has seen all that the legacy hub holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Basis {
+    /// How many of the selected repositories the legacy hub listed.
+    pub listed: u64,
+    /// Whether it gave the same listing twice in a row.
+    pub listing_was_steady: bool,
+    /// Whether it has a route that lists spaces.
+    pub spaces_were_listed: bool,
+    /// Whose token it says that `TESSERA_LEGACY_TOKEN` is.
+    pub token_holder: Option<String>,
+    /// Another owner's repository that the token may write to, as only an operator's token may.
+    pub token_proved_on: Option<String>,
+    /// How many of the selected repositories the operator's inventory named, if there was one.
+    pub inventory: Option<u64>,
+}
+
+impl Basis {
+    /// Whether there is an inventory, and it is no shorter than the listing that it should confirm.
+    pub fn has_whole_inventory(&self) -> bool {
+        self.inventory.is_some_and(|names| names >= self.listed)
+    }
+
+    /// Whether anything shows that no repository was hidden from the token.
+    pub fn covers_every_owner(&self) -> bool {
+        self.token_proved_on.is_some() || self.has_whole_inventory()
+    }
+}
+
+/// Something about one repository.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    /// Its name.
+    pub repository: String,
+    /// What was found.
+    pub message: String,
+}
+
+impl Finding {
+    pub(super) fn new(repository: impl ToString, message: impl ToString) -> Self {
+        Self { repository: repository.to_string(), message: message.to_string() }
+    }
+}
+
+/// The outcome of a whole round.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Verification {
+    /// Whether there were no problems.
+    pub passed: bool,
+    /// Whether there were none, the round covered every repository, each has switched, and
+    /// something shows that none was hidden from the token.
+    pub legacy_can_be_turned_off: bool,
+    /// Whether the round covered every repository, and not a selection.
+    pub whole: bool,
+    /// How many repositories were compared.
+    pub repositories: u64,
+    /// How many of them have been copied and not switched, as the operator asked.
+    pub unswitched: u64,
+    /// How many commits were compared, each with its whole tree.
+    pub commits: u64,
+    /// How many files were read back.
+    pub files: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// The first of the reasons why the legacy hub must stay on.
+    pub problems: Vec<Finding>,
+    /// The first of the things that should be known, such as what reached the legacy hub late.
+    pub notes: Vec<Finding>,
+    /// The first of the problems that the operator has waived.
+    pub waived: Vec<Finding>,
+    /// Accounts for which no token is known. Once the hub is off, they will need new ones.
+    pub owners_without_tokens: Vec<String>,
+    /// What the verdict rests on.
+    pub basis: Basis,
+}
+
+impl Verification {
+    pub(super) fn add_findings(&mut self, repository: &str, verdict: Verdict) {
+        for (shown, found) in [
+            (&mut self.problems, verdict.problems),
+            (&mut self.notes, verdict.notes),
+            (&mut self.waived, verdict.waived),
+        ] {
+            let found = found.into_iter().take(FINDINGS_SHOWN.saturating_sub(shown.len()));
+            shown.extend(found.map(|message| Finding::new(repository, message)));
+        }
+    }
+}
+
+impl Migration {
+    pub(super) async fn record_verdict(&self, name: String, mut verdict: Verdict) -> Result<()> {
+        verdict.problems.truncate(FINDINGS_KEPT);
+        verdict.notes.truncate(FINDINGS_KEPT);
+        let key = Key::<Verdict>::new(self.metadata.partition_of(name.as_bytes())).with(name);
+        let seen = self.metadata.get(&key).await?;
+        // A worker that stalled must not hide a later round's findings. Nor must one that repeats
+        // a job hide a problem that this round has already found.
+        let stands = |seen: &Verdict| {
+            seen.round > verdict.round || seen.round == verdict.round && !seen.problems.is_empty()
+        };
+        if seen.as_ref().is_some_and(|seen| stands(&seen.value)) {
+            return Ok(());
+        }
+        let outcome = self.metadata.put_if(&key, seen.map(|seen| seen.version), &verdict).await?;
+        outcome.is_committed().then_some(()).ok_or(Error::Contended)
+    }
+
+    /// Changes the record of a round, unless a later round has replaced it.
+    pub(super) async fn amend_round(&self, number: u64, change: impl Fn(&mut Round)) -> Result<()> {
+        let seen = self.metadata.get(&Round::key()).await?;
+        let version = seen.as_ref().map(|seen| seen.version);
+        let mut round = match seen.map(|seen| seen.value) {
+            Some(later) if later.number > number => return Ok(()),
+            Some(round) if round.number == number => round,
+            // A node of release 0.1 began this round, and wrote no record of it.
+            _ => Round { number, ..Round::default() },
+        };
+        change(&mut round);
+        let outcome = self.metadata.put_if(&Round::key(), version, &round).await?;
+        outcome.is_committed().then_some(()).ok_or(Error::Contended)
+    }
+}

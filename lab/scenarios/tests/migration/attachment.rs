@@ -1,0 +1,169 @@
+//! Nodes whose `--legacy` disagrees with the store's, and a legacy hub that is unwell.
+
+use anyhow::{Result, ensure};
+use lab_cluster::{ADMIN_TOKEN, LegacyHub, Liar, Node, NodeOptions, Ready};
+use lab_driver::Client;
+use lab_scenarios::eventually;
+
+use crate::world::{ADA, WEIGHTS, World, ensure_file, ensure_refused, weights};
+
+const ID: &str = "ada/model";
+
+/// The status and the text of a health probe.
+async fn probe(node: &Node, name: &str) -> Result<(u16, String)> {
+    let answer = reqwest::get(format!("{}/health/{name}", node.operator.admin_url)).await?;
+    Ok((answer.status().as_u16(), answer.text().await?))
+}
+
+async fn ensure_not_serving(node: &Node, words: &str) -> Result<()> {
+    let (status, text) = probe(node, "ready").await?;
+    ensure!(status == 503 && text.contains(words), "{status} {text}");
+    let model = Client::new(&node.url).token(ADMIN_TOKEN).model(ID);
+    for status in [model.info("main").await.err(), model.create(false).await.err()] {
+        ensure!(status.as_ref().and_then(|it| it.status()) == Some(503), "{status:?}");
+    }
+    Ok(())
+}
+
+/// Restarts a node with other arguments, and waits only until its process answers.
+async fn restart_with(node: &mut Node, legacy: Option<&str>) -> Result<()> {
+    let launch = &mut node.process.launch;
+    if let Some(at) = launch.arguments.iter().position(|argument| argument == "--legacy") {
+        launch.arguments.drain(at..at + 2);
+    }
+    launch.arguments.extend(legacy.iter().flat_map(|url| ["--legacy".into(), url.into()]));
+    launch.ready = Ready::Answering(format!("{}/health/live", node.url));
+    node.process.restart().await
+}
+
+fn in_front_of(legacy: &LegacyHub) -> NodeOptions {
+    Node::options().legacy(&legacy.url)
+}
+
+#[tokio::test]
+async fn a_running_node_stops_serving_when_another_gives_the_store_a_legacy_hub() -> Result<()> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
+    Client::new(&legacy.url).token(ADA).model(ID).create(false).await?;
+    let without = Node::start().await?;
+    let mut with = in_front_of(&legacy).beside(&without).start().await?;
+    // This comes before any probe, so the node need not have noticed yet.
+    ensure!(Client::new(&without.url).token(ADMIN_TOKEN).model(ID).create(false).await.is_err());
+    ensure_not_serving(&without, "restart it with --legacy").await?;
+
+    // The operator thinks better of it, before any start.
+    ensure_refused(with.operator.run(&["migrate", "detach"]).await, &["without --legacy first"])?;
+    with.process.terminate().await?;
+    without.operator.run(&["migrate", "detach"]).await?;
+    ensure!(probe(&without, "ready").await?.0 == 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn nodes_may_go_without_the_legacy_hub_only_once_verify_has_passed() -> Result<()> {
+    let mut world = World::start().await?;
+    let (model, url) = (world.old_model(ID).await?, world.legacy.url.clone());
+    world.switch_all().await?;
+    restart_with(&mut world.gateway, None).await?;
+    ensure_not_serving(&world.gateway, &url).await?;
+    ensure_refused(world.migrate(&["detach"]).await, &["verify"])?;
+
+    restart_with(&mut world.gateway, Some(&url)).await?;
+    world.migrate(&["verify"]).await?;
+    restart_with(&mut world.gateway, None).await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await?;
+
+    // A later failure must not stop the nodes that have already gone without.
+    world.restart_hub_empty().await?;
+    ensure!(world.worker.operator.run(&["migrate", "verify"]).await.is_err());
+    ensure!(probe(&world.gateway, "ready").await?.0 == 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hub_that_has_gone_unverified_can_be_detached_if_everything_has_switched() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    ensure_refused(world.migrate(&["detach", "--unverified"]).await, &["have not switched"])?;
+    world.switch_all().await?;
+    world.legacy.process.kill();
+    world.migrate(&["detach", "--unverified"]).await?;
+    restart_with(&mut world.gateway, None).await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn a_new_address_must_lead_to_the_same_hub_or_have_the_operators_word() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    model.info("main").await?;
+
+    let other = LegacyHub::start().await?;
+    restart_with(&mut world.gateway, Some(&other.url)).await?;
+    ensure_not_serving(&world.gateway, "is the same").await?;
+    ensure_refused(world.migrate(&["start"]).await, &["is the same"])?;
+
+    let same = Liar::in_front_of(&world.legacy.url).await?;
+    restart_with(&mut world.gateway, Some(&same.url)).await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await?;
+    ensure!(probe(&world.worker, "ready").await?.0 == 200);
+
+    restart_with(&mut world.gateway, Some(&other.url)).await?;
+    world.migrate(&["attach", &other.url]).await?;
+    ensure!(probe(&world.gateway, "ready").await?.0 == 200);
+    Ok(())
+}
+
+/// Waits until health, `status` and a gauge all show the trouble, and sees that the node stays ready.
+async fn ensure_shown(node: &Node, words: &str, gauge: &str) -> Result<()> {
+    eventually(words, async || {
+        let (status, text) = probe(node, "cluster").await?;
+        Ok(status == 503
+            && text.contains(words)
+            && node.operator.status().await?["problems"].to_string().contains(words)
+            && node.operator.counter(gauge).await? == 1)
+    })
+    .await?;
+    ensure!(probe(node, "ready").await?.0 == 200);
+    Ok(())
+}
+
+async fn ensure_recovers(node: &Node, gauge: &str) -> Result<()> {
+    eventually("it is healthy", async || {
+        Ok(probe(node, "cluster").await?.0 == 200 && node.operator.counter(gauge).await? == 0)
+    })
+    .await
+}
+
+/// Runbook: TesseraLegacyHubUnreachable
+#[tokio::test]
+async fn a_frozen_hub_shows_in_health_until_it_is_back_or_no_longer_needed() -> Result<()> {
+    let mut world = World::start().await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    world.legacy.process.pause()?;
+    let gauge = "tessera_legacy_unreachable";
+    ensure_shown(&world.gateway, "the legacy hub does not answer", gauge).await?;
+    world.legacy.process.resume()?;
+    ensure_recovers(&world.gateway, gauge).await?;
+    world.turn_off().await?;
+    ensure_recovers(&world.gateway, gauge).await
+}
+
+/// Runbook: TesseraLegacyHubDenies
+#[tokio::test]
+async fn a_hub_that_denies_what_it_had_shows_in_health_until_it_has_it_again() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    world.restart_hub_empty().await?;
+    let gauge = "tessera_legacy_denies";
+    ensure_shown(&world.worker, "the legacy hub denies", gauge).await?;
+
+    world.restart_hub_whole().await?;
+    world.switch_all().await?;
+    ensure_recovers(&world.worker, gauge).await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}

@@ -1,0 +1,217 @@
+//! `migrate verify` and `migrate start`, against a legacy hub or a token that cannot be believed.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{LEGACY_TOKEN, LegacyHub, Liar, Lie, Node};
+use lab_driver::{Client, Protocol};
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use crate::world::{
+    ADA, BOB, Setup, WEIGHTS, World, ensure_file, ensure_refused, weights, write_note,
+};
+
+const ID: &str = "ada/model";
+
+fn inventory(names: &str) -> Result<(NamedTempFile, String)> {
+    let file = NamedTempFile::new()?;
+    std::fs::write(&file, names)?;
+    let flag = format!("--inventory={}", file.path().display());
+    Ok((file, flag))
+}
+
+#[tokio::test]
+async fn verify_fails_for_each_repository_that_an_empty_hub_has_lost() -> Result<()> {
+    let mut world = World::start().await?;
+    world.old_model(ID).await?;
+    world.old_model("lab/copied").await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.migrate(&["start", "--account=ada"]).await?;
+    world.wait().await?;
+
+    world.restart_hub_empty().await?;
+    ensure_refused(world.migrate(&["verify"]).await, &[ID, "lab/copied", "no longer lists"])?;
+    world.restart_hub_whole().await?;
+    world.switch_all().await?;
+    world.turn_off().await.map(drop)
+}
+
+#[tokio::test]
+async fn verify_fails_for_a_repository_that_is_set_aside_until_it_is_dropped() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let id = model.info("main").await?["_id"].as_str().context("no id")?.to_owned();
+    world.restart_hub_empty().await?;
+    world.old_model("lab/new").await?;
+    world.switch_all().await?;
+    ensure_refused(world.migrate(&["verify"]).await, &[ID, "set aside"])?;
+    world.migrate(&["drop", ID, &id]).await?;
+    world.turn_off().await.map(drop)
+}
+
+#[tokio::test]
+async fn verify_does_not_pass_on_an_empty_list_of_refs_or_of_large_files() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    for (lie, words) in [(Lie::no_refs(ID), "no refs"), (Lie::no_large_files(ID), "no large")] {
+        let _lying = liar.tell(lie);
+        ensure_refused(world.migrate(&["verify"]).await, &[ID, words])?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_fails_once_the_token_has_become_an_ordinary_users() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.direct(ID).create(true).await?;
+    world.switch_all().await?;
+    let _demoted = liar.tell(Lie::demoted(LEGACY_TOKEN, BOB));
+    ensure_refused(world.migrate(&["verify"]).await, &[ID, "no longer lists"])
+}
+
+#[tokio::test]
+async fn a_token_that_sees_only_its_own_needs_an_inventory_to_end_the_migration() -> Result<()> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada", "--user=bob:hf_bob"]).await?;
+    Client::new(&legacy.url).token(ADA).model("ada/secret").create(true).await?;
+    Client::new(&legacy.url).token(BOB).model("bob/own").create(false).await?;
+    let node = Node::options().legacy(&legacy.url).env("TESSERA_LEGACY_TOKEN", BOB).start().await?;
+    node.operator.migrate().await?;
+    let verify =
+        async |flags: &[&str]| node.operator.run(&[&["migrate", "verify"], flags].concat()).await;
+
+    let text = verify(&[]).await?;
+    ensure!(!text.contains("can be turned off") && text.contains("token of bob"), "{text}");
+    ensure!(node.operator.json(&["migrate", "status"]).await?["phase"] == "switched");
+    let (_file, too_short) = inventory("")?;
+    ensure!(!verify(&[&too_short]).await?.contains("can be turned off"));
+    let (_file, whole) = inventory("# From the database.\nmodels/bob/own\nada/secret\n")?;
+    ensure_refused(verify(&[&whole]).await, &["models/ada/secret: not-found"])?;
+
+    node.operator.run(&["migrate", "waive", "ada/secret", "not-found"]).await?;
+    ensure!(verify(&[&whole]).await?.contains("The legacy hub can be turned off."));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_deletion_that_shifts_the_listing_hides_no_repository_from_the_workers() -> Result<()> {
+    let setup = Setup { legacy: &["--offset-pages", "--page-size=2"], ..Setup::default() };
+    let mut world = World::with(setup).await?;
+    for id in ["ada/first", "ada/second", "ada/shifted", "ada/last"] {
+        world.old_model(id).await?;
+    }
+    let first_page_read = world.worker.gates.close("worker-before-enrolling")?;
+    world.migrate(&["start"]).await?;
+    first_page_read.reached().await?;
+    world.model("ada/first").delete().await?;
+    first_page_read.open();
+    world.wait().await?;
+
+    world.legacy.process.kill();
+    let status = world.migrate(&["status"]).await?;
+    ensure!(status["repositories"]["switched"] == 3, "{status}");
+    ensure_file(&world.model("ada/shifted"), "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn a_repository_that_one_pass_of_the_listing_skips_is_not_missed_by_verify() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    world.old_model("ada/skipped").await?;
+    // The first answer goes to the command itself, and the second to the worker's first pass.
+    let answers = AtomicU64::new(0);
+    let _skipping = liar.tell(Lie::edit(
+        |_, path| path == "/api/models",
+        move |page| {
+            if answers.fetch_add(1, Ordering::SeqCst) < 2 {
+                page.as_array_mut().into_iter().for_each(|all| all.retain(|it| it["id"] == ID));
+            }
+        },
+    ));
+    // A worker may switch it before it is compared, so either outcome is right if it was noticed.
+    match world.migrate(&["verify"]).await {
+        Ok(report) => ensure!(report["repositories"] == 2, "{report}"),
+        refusal => ensure_refused(refusal, &["ada/skipped"])?,
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_fails_while_the_listing_never_settles() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    let answers = AtomicU64::new(0);
+    let _changing = liar.tell(Lie::edit(
+        |_, path| path == "/api/models",
+        move |page| {
+            if answers.fetch_add(1, Ordering::SeqCst).is_multiple_of(2) {
+                *page = json!([page[0], page[0]]);
+            }
+        },
+    ));
+    ensure_refused(world.migrate(&["verify"]).await, &["changed each time"])
+}
+
+#[tokio::test]
+async fn a_denial_is_asked_about_again_and_fails_verify_if_it_lasts() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    let late = write_note(&world.direct(ID), "late").await?;
+
+    let is_summary = |_: &_, path: &str| path == format!("/api/models/{ID}");
+    let denial = liar.tell(Lie::refuse(is_summary, 404, "RepoNotFound").once());
+    let report = world.migrate(&["verify"]).await?;
+    ensure!(denial.times() == 1 && report["notes"].to_string().contains(&late), "{report}");
+
+    let _denial = liar.tell(Lie::no_repository(ID));
+    ensure_refused(world.migrate(&["verify"]).await, &["models/ada/model", "denied: "])?;
+    world.migrate(&["waive", ID, "denied"]).await?;
+    let report = world.migrate(&["verify"]).await?;
+    ensure!(report["waived"][0]["repository"] == "models/ada/model", "{report}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_reads_back_what_was_copied_before_anything_switches() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    model.push(Protocol::Xet, "main", WEIGHTS, weights(1)).await?;
+
+    let report = world.migrate(&["verify"]).await?;
+    ensure!(report["legacy_can_be_turned_off"] == false && report["unswitched"] == 1, "{report}");
+    ensure!(report["bytes"].as_u64() > Some(2 * weights(0).len() as u64), "{report}");
+    ensure!(world.stage(ID).await? == "converted");
+
+    world
+        .gateway
+        .objects()?
+        .into_iter()
+        .try_for_each(|(object, _)| std::fs::remove_file(object))?;
+    ensure_refused(world.migrate(&["verify"]).await, &[WEIGHTS])
+}
+
+#[tokio::test]
+async fn start_refuses_a_server_that_lacks_a_route_or_rejects_the_token() -> Result<()> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada", "--user=bob:hf_bob"]).await?;
+    Client::new(&legacy.url).token(ADA).model(ID).create(false).await?;
+    let liar = Liar::in_front_of(&legacy.url).await?;
+    let node = Node::options().legacy(&liar.url).start().await?;
+    let start = async || node.operator.run(&["migrate", "start"]).await;
+    for (lie, words) in [
+        (Lie::refuse(|_, path| path.starts_with("/api/"), 404, ""), "does not list its models"),
+        (Lie::refuse(|_, path| path.ends_with("/lfs-files"), 404, ""), "list the large files"),
+        (Lie::demoted(LEGACY_TOKEN, "hf_revoked"), "rejects the operator's token"),
+        (Lie::demoted(LEGACY_TOKEN, BOB), "is not an operator's"),
+    ] {
+        let _lying = liar.tell(lie);
+        ensure_refused(start().await, &[words])?;
+    }
+    ensure!(node.operator.json(&["migrate", "status"]).await?["phase"] == "not_started");
+    node.operator.migrate().await
+}
