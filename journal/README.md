@@ -29,6 +29,8 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [The client and the user's disk](local-files.md) | That a file which was right when we checked it is right when we finish. |
 | Migrating | [Taking over](migration.md) | That forks which move together deduplicate by themselves. |
 | | [A hub that is real git](real-hubs.md) | That the first page of a history shows whether it holds a merge. |
+| | [What `verify` proves](verifying.md) | That a hub which lists nothing wrong has nothing wrong. |
+| | [Which legacy hub a node has](attachment.md) | That one flag could say both "stop asking the hub" and "turn it off". |
 | | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
 | Collecting | [Collection](collection.md) | |
