@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Metadata, Partition, Record, Result, SqliteEngine, backup};
+use tessera_metadata::{Error, Key, Metadata, Partition, Record, Result, SqliteEngine, backup};
 
 const PARTITIONS: u16 = 2;
 const PAGE_BYTES: usize = 4096;
@@ -124,4 +124,25 @@ async fn a_file_that_the_first_release_wrote_is_read_whole_and_protected_from_th
 
     run(&format!("DELETE FROM entries WHERE {}", notes_of(1)));
     assert!(read_everything(&metadata, &notes).await.is_err());
+}
+
+#[tokio::test]
+async fn a_backup_that_faithfully_holds_a_damaged_record_fails_verification() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, mut file) = (folder.path().join("metadata.sqlite"), Vec::new());
+    write_store(&path).await;
+    backup::create(Arc::new(SqliteEngine::open(&path).unwrap()), &[], &mut file).await.unwrap();
+    let key = file.windows(5).position(|window| window == b"note/").unwrap();
+    file[key + 3] ^= 1;
+
+    // The first release would have computed the checksums of the frames over the damaged record.
+    let (mut at, mut checksum) = (file.iter().position(|byte| *byte == b'\n').unwrap() + 1, 0);
+    while at < file.len() {
+        let end = at + 4 + u32::from_le_bytes(*file[at..].first_chunk().unwrap()) as usize;
+        checksum = crc32c::crc32c_append(checksum, &file[at + 4..end]);
+        file[end..end + 4].copy_from_slice(&checksum.to_le_bytes());
+        at = end + 4;
+    }
+    assert!(matches!(backup::verify(&file[..]).await, Err(Error::DamagedRecord { .. })));
+    assert!(backup::contents(&file[..]).await.is_ok());
 }

@@ -98,15 +98,26 @@ pub async fn create(
     Ok(Contents { label, records })
 }
 
-/// Reads a backup to its end, and fails unless it is whole.
+/// Reads a backup to its end, and fails unless it is whole and every record in it is sound.
 pub async fn verify(file: impl AsyncRead + Unpin) -> Result<Contents> {
+    // Version 0.1 copied damaged records into its backups without noticing.
+    read(file, |partition, key, value| record::verified(partition, key, value).map(drop)).await
+}
+
+/// Like [`verify`], but lets damaged records pass. A backup with one may be the only backup there
+/// is, and after a restore only the reads of that record fail.
+pub async fn contents(file: impl AsyncRead + Unpin) -> Result<Contents> {
+    read(file, |_, _, _| Ok(())).await
+}
+
+async fn read(
+    file: impl AsyncRead + Unpin,
+    check: impl Fn(Partition, &[u8], &[u8]) -> Result<()>,
+) -> Result<Contents> {
     let (mut reader, label) = FrameReader::new(file).await?;
     let mut records = 0;
     while let Some((partition, entries)) = reader.next_entries().await? {
-        // Version 0.1 copied damaged records into its backups without noticing.
-        for (key, value) in &entries {
-            record::verified(partition, key, value)?;
-        }
+        entries.iter().try_for_each(|(key, value)| check(partition, key, value))?;
         records += entries.len() as u64;
     }
     Ok(Contents { label, records })

@@ -56,11 +56,14 @@ impl Disputes {
         self.0.lock().retain(|dispute| dispute.iter().all(|(_, id)| members.0.contains(id)));
     }
 
+    /// A dispute that names one member takes the place of any that names it and another.
     fn add(&self, parties: &[&Answer]) {
         let mut dispute: Dispute = parties.iter().map(|it| (it.place, it.member_id)).collect();
         dispute.sort_unstable();
         let mut disputes = self.0.lock();
-        if !disputes.contains(&dispute) {
+        let is_settled = |known: &Dispute| known.iter().all(|party| dispute.contains(party));
+        if !disputes.iter().any(is_settled) {
+            disputes.retain(|known| !dispute.iter().all(|party| known.contains(party)));
             tracing::error!(?dispute, "etcd members hold different records at one revision");
             disputes.push(dispute);
         }
@@ -92,7 +95,8 @@ impl Confirmation<'_> {
         let agrees =
             |other: &Answer| other.member_id != answer.member_id && other.results == answer.results;
         // The last member is waited for only if there is a culprit to be found.
-        let is_culprit_unknown = self.has_heard_a_dispute() && self.disputes.all().is_empty();
+        let is_culprit_unknown =
+            self.has_heard_a_dispute() && self.disputes.all().iter().all(|it| it.len() > 1);
         let deadline = Instant::now() + patience;
         while (is_culprit_unknown || !opinions.iter().any(agrees))
             && let Ok(Some(opinion)) = timeout_at(deadline, calls.next()).await

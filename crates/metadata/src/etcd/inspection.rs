@@ -53,8 +53,14 @@ pub(super) async fn inspect(group: &Group) -> Vec<Error> {
     let (looks, _) = tokio::join!(future::join_all(looks), read);
 
     let (mut problems, mut ids) = (Vec::new(), Vec::new());
-    for look in looks.into_iter().flatten().flatten() {
+    let sound = looks.iter().filter(|look| matches!(look, Ok(Some(Ok(_))))).count();
+    for (member, look) in group.members.iter().zip(looks) {
+        let Ok(Some(look)) = look else { continue };
         match look {
+            // The group has lost nothing if the other two have come far enough.
+            Err(Error::WentBack { group }) if sound >= 2 => {
+                problems.push(Error::MembersDisagree { group, suspects: member.url().into() });
+            }
             Ok(id) if ids.contains(&id) => {
                 problems.push(misconfigured(group, "two of its URLs lead to the same member"));
             }

@@ -117,7 +117,10 @@ impl EtcdEngine {
             inspection::renew_roster(&group).await;
             group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO).await?;
             let mut problems = inspection::inspect(&group).await.into_iter();
-            if let Some(problem) = problems.find(|it| !matches!(it, Error::OverQuota { .. })) {
+            let is_bearable = |problem: &Error| {
+                matches!(problem, Error::OverQuota { .. } | Error::MembersDisagree { .. })
+            };
+            if let Some(problem) = problems.find(|problem| !is_bearable(problem)) {
                 return Err(problem);
             }
             Ok(Lanes {

@@ -165,7 +165,7 @@ async fn verify(path: &Path) -> Result<Contents> {
 }
 
 async fn load(path: &Path, engines: &Engines) -> Result<(Contents, Candidate)> {
-    let contents = verify(path).await?;
+    let contents = backup::contents(open(path).await?).await.map_err(AdminError::from)?;
     let partitions = contents.label.identity.partitions;
     if partitions != engines.partitions {
         let fix =

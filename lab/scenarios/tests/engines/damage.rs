@@ -75,7 +75,15 @@ async fn a_damaged_member_hides_nothing_is_named_and_stops_collection_until_it_i
     // With one sound member against the damaged one, there is no answer.
     cluster.kill(MEMBERS[2]).await?;
     assert!(matches!(scan(client).await, Err(Error::MembersDisagree { .. })));
+    let undecided = Notebook::open(&cluster).await?;
+    assert!(matches!(undecided.has(NAME).await, Err(error) if error.to_string().contains(" or ")));
     cluster.start(MEMBERS[2]).await?;
+    eventually("one member is named, and not two", async || {
+        ensure!(undecided.has(NAME).await?);
+        let problems = undecided.0.problems().await;
+        Ok(matches!(&problems[..], [only] if only.contains(&format!("one is {}, ", urls[0]))))
+    })
+    .await?;
 
     cluster.kill(MEMBERS[0]).await?;
     cluster.empty_disk(MEMBERS[0])?;
