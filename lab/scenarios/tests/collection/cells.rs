@@ -1,13 +1,16 @@
 //! Cells that answer wrongly, damage what they are sent, or refuse writes. No file is lost to them.
 
 use anyhow::{Context, Result, ensure};
+use lab_cluster::{Node, NodeOptions};
 use lab_driver::{Protocol, Repository};
 use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::ensure_file;
 use lab_scenarios::files::{MIB, noise};
 
 use crate::damage::{DAMAGED, damaged_files};
-use crate::{PATH, Site, push_scattered};
+use crate::{PATH, Site, ensure_caught, push_scattered};
+
+const NOT_WHOLE: &str = "a file is no longer whole";
 
 /// Two files in two repositories, which use the two ends of one pack and nothing else of it.
 struct Neighbours {
@@ -30,41 +33,46 @@ impl Neighbours {
     }
 
     async fn ensure_whole(&self) -> Result<()> {
-        ensure_file(&self.front.0, "main", PATH, &self.front.1).await?;
-        ensure_file(&self.back.0, "main", PATH, &self.back.1).await
+        ensure_file(&self.front.0, "main", PATH, &self.front.1).await.context(NOT_WHOLE)?;
+        ensure_file(&self.back.0, "main", PATH, &self.back.1).await.context(NOT_WHOLE)
     }
+}
+
+/// One file of a pack rots and is uploaded again, while the first whole GETs of the pack go wrong.
+async fn heal_under(fault: Fault, mut times: u32, options: NodeOptions) -> Result<()> {
+    let cell = S3::start().await?;
+    let (mut site, _config) = Site::on_cells_with(&[&cell], options).await?;
+    let files = Neighbours::on(&site, &cell).await?;
+    cell.rot(&files.key, MIB);
+    assert_eq!(damaged_files(&site, &["--read-data"]).await?, ["models/ada/front weights.bin"]);
+
+    let key = files.key.clone();
+    cell.misbehave(move |request| {
+        let is_struck = request.key == key && !request.is_ranged && times > 0;
+        times -= u32::from(is_struck);
+        is_struck.then_some(fault)
+    });
+    files.front.0.push(Protocol::WholeFile, "main", PATH, &files.front.1[..]).await?;
+    ensure!(cell.faults() > 0, "nothing tried to heal the pack");
+    cell.behave();
+
+    // No check has run, so the trash has had no chance to make up for a mistake.
+    site.node.process.restart().await?;
+    files.ensure_whole().await?;
+    site.collect().await?;
+    site.check().await
 }
 
 #[tokio::test]
 async fn healing_one_file_never_costs_its_neighbour_whatever_the_cell_answers() -> Result<()> {
-    let lasting = [Fault::NotFound, Fault::Empty, Fault::Short, Fault::Denied];
-    let passing = [Fault::NotFound, Fault::Short, Fault::FlipBit];
-    for (fault, mut times) in
-        lasting.map(|it| (it, 99)).into_iter().chain(passing.map(|it| (it, 1)))
-    {
-        let cell = S3::start().await?;
-        let (mut site, _config) = Site::on_cells(&[&cell]).await?;
-        let files = Neighbours::on(&site, &cell).await?;
-        cell.rot(&files.key, MIB);
-        assert_eq!(damaged_files(&site, &["--read-data"]).await?, ["models/ada/front weights.bin"]);
-
-        let key = files.key.clone();
-        cell.misbehave(move |request| {
-            let is_struck = request.key == key && !request.is_ranged && times > 0;
-            times -= u32::from(is_struck);
-            is_struck.then_some(fault)
-        });
-        files.front.0.push(Protocol::WholeFile, "main", PATH, &files.front.1[..]).await?;
-        ensure!(cell.faults() > 0, "nothing tried to heal the pack");
-        cell.behave();
-
-        // No check has run, so the trash has had no chance to make up for a mistake.
-        site.node.process.restart().await?;
-        files.ensure_whole().await.context(format!("{fault:?}"))?;
-        site.collect().await?;
-        site.check().await?;
+    for fault in [Fault::NotFound, Fault::Empty, Fault::Short, Fault::Denied] {
+        heal_under(fault, u32::MAX, Node::options()).await.context(format!("{fault:?}"))?;
     }
-    Ok(())
+    for fault in [Fault::NotFound, Fault::Short, Fault::FlipBit] {
+        heal_under(fault, 1, Node::options()).await.context(format!("{fault:?}, once"))?;
+    }
+    let planted = Node::options().plant("BUG_UNREAD_IS_LOST");
+    ensure_caught(heal_under(Fault::Short, u32::MAX, planted).await, NOT_WHOLE)
 }
 
 /// Runbook: TesseraDataDamaged
@@ -132,25 +140,30 @@ async fn an_upload_that_is_damaged_on_its_way_to_the_cell_is_sent_again() -> Res
     Ok(())
 }
 
-#[tokio::test]
-async fn a_compaction_that_the_cell_damages_or_drops_does_not_replace_the_good_object() -> Result<()>
-{
-    for fault in [Fault::FlipBit, Fault::StoreFlipped, Fault::Ignore] {
-        let cell = S3::start().await?;
-        let (mut site, _config) = Site::on_cells(&[&cell]).await?;
-        let files = Neighbours::on(&site, &cell).await?;
-        cell.misbehave(move |request| request.is_for_pack(Verb::Put).then_some(fault));
-        site.exit_code(&["gc", "run", "--grace", "0s"]).await?;
-        ensure!(cell.faults() > 0, "nothing was compacted");
-        cell.behave();
-        site.node.process.restart().await?;
-        files.ensure_whole().await.context(format!("{fault:?}"))?;
+/// A pack is compacted while every PUT goes wrong.
+async fn compact_under(fault: Fault, options: NodeOptions) -> Result<()> {
+    let cell = S3::start().await?;
+    let (mut site, _config) = Site::on_cells_with(&[&cell], options).await?;
+    let files = Neighbours::on(&site, &cell).await?;
+    cell.misbehave(move |request| request.is_for_pack(Verb::Put).then_some(fault));
+    site.exit_code(&["gc", "run", "--grace", "0s"]).await?;
+    ensure!(cell.faults() > 0, "nothing was compacted");
+    cell.behave();
+    site.node.process.restart().await?;
+    files.ensure_whole().await?;
 
-        assert_eq!(site.collect().await?["compacted_packs"], 1);
-        ensure!(!cell.packs().contains_key(&files.key), "the old object was kept");
-        site.check().await?;
+    assert_eq!(site.collect().await?["compacted_packs"], 1);
+    ensure!(!cell.packs().contains_key(&files.key), "the old object was kept");
+    site.check().await
+}
+
+#[tokio::test]
+async fn a_compaction_that_the_cell_damages_or_drops_replaces_nothing() -> Result<()> {
+    for fault in [Fault::FlipBit, Fault::StoreFlipped, Fault::Ignore] {
+        compact_under(fault, Node::options()).await.context(format!("{fault:?}"))?;
     }
-    Ok(())
+    let planted = Node::options().plant("BUG_NO_READ_BACK");
+    ensure_caught(compact_under(Fault::StoreFlipped, planted).await, NOT_WHOLE)
 }
 
 /// Runbook: TesseraCellFailing

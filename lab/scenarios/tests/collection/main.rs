@@ -13,7 +13,7 @@ mod trash;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use lab_cluster::{Node, NodeOptions};
 use lab_driver::{Client, Edit, Pointer, Protocol, Repository};
@@ -44,8 +44,12 @@ impl Site {
 
     /// A node whose objects are in these cells. It caches nothing, and gives up on them quickly.
     async fn on_cells(cells: &[&S3]) -> Result<(Self, Config)> {
+        Self::on_cells_with(cells, Node::options()).await
+    }
+
+    async fn on_cells_with(cells: &[&S3], options: NodeOptions) -> Result<(Self, Config)> {
         let config = Config::new("", cells)?;
-        let options = Node::options().args(&config.arguments());
+        let options = options.args(&config.arguments());
         Ok((Self::with(options.env("TESSERA_PATIENCE", "1s")).await?, config))
     }
 
@@ -117,6 +121,14 @@ async fn push_scattered(model: &Repository, seed: u64) -> Result<(Pointer, Vec<u
     upload.finish().await?;
     model.commit("main", &[Edit::Large(PATH, &pointer)]).await?;
     Ok((pointer, chunks.concat()))
+}
+
+/// Insists that a scenario, which ran with a planted bug, failed at the step that says `complaint`.
+fn ensure_caught(outcome: Result<()>, complaint: &str) -> Result<()> {
+    match outcome {
+        Err(error) if format!("{error:#}").contains(complaint) => Ok(()),
+        other => bail!("the planted bug was not caught: {other:?}"),
+    }
 }
 
 /// Flips one bit, so many hundredths of the way through a file.

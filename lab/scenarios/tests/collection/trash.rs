@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use lab_cluster::{Node, NodeOptions};
 use lab_driver::{Protocol, Repository};
 use lab_scenarios::ensure_file;
 use lab_scenarios::files::{MIB, noise};
@@ -11,7 +12,9 @@ use serde_json::Value;
 use tessera_metadata::{Key, Metadata, SqliteEngine};
 use tessera_store::PackRecord;
 
-use crate::{PATH, Site, flip_bit, push_scattered};
+use crate::{PATH, Site, ensure_caught, flip_bit, push_scattered};
+
+const ONLY_COPY_DELETED: &str = "the only sound copy was deleted";
 
 async fn collect_with_grace(site: &Site, grace: &str) -> Result<Value> {
     site.node.operator.json(&["gc", "run", "--grace", grace]).await
@@ -54,25 +57,30 @@ async fn a_replaced_object_waits_out_the_grace() -> Result<()> {
     ensure_file(&model, "main", PATH, &bytes).await
 }
 
+/// The new object of a compacted pack is lost or rots, and a collection with no grace follows.
+async fn harm_the_replacement(is_lost: bool, options: NodeOptions) -> Result<()> {
+    let mut site = Site::with(options).await?;
+    let (model, bytes, old, new) = compacted(&mut site).await?;
+    match is_lost {
+        true => fs::remove_file(&new)?,
+        false => flip_bit(&new, 50)?,
+    }
+    site.collect().await?;
+    ensure!(fs::exists(&old)?, ONLY_COPY_DELETED);
+
+    let command: &[_] = if is_lost { &["check"] } else { &["check", "--read-data"] };
+    assert_eq!(site.node.operator.json(command).await?["recovered_packs"], 1);
+    ensure_file(&model, "main", PATH, &bytes).await?;
+    assert_eq!(site.collect().await?["trash_bytes"], 0);
+    site.check().await
+}
+
 #[tokio::test]
 async fn the_trash_outlasts_any_grace_while_its_replacement_is_lost_or_damaged() -> Result<()> {
-    for (is_lost, command) in [(true, &["check"][..]), (false, &["check", "--read-data"])] {
-        let mut site = Site::start().await?;
-        let (model, bytes, old, new) = compacted(&mut site).await?;
-        if is_lost {
-            fs::remove_file(&new)?
-        } else {
-            flip_bit(&new, 50)?
-        }
-        site.collect().await?;
-        ensure!(fs::exists(&old)?, "the only sound copy was deleted");
-
-        assert_eq!(site.node.operator.json(command).await?["recovered_packs"], 1);
-        ensure_file(&model, "main", PATH, &bytes).await?;
-        assert_eq!(site.collect().await?["trash_bytes"], 0);
-        site.check().await?;
-    }
-    Ok(())
+    harm_the_replacement(true, Node::options()).await?;
+    harm_the_replacement(false, Node::options()).await?;
+    let planted = Node::options().plant("BUG_DELETE_UNREAD");
+    ensure_caught(harm_the_replacement(false, planted).await, ONLY_COPY_DELETED)
 }
 
 #[tokio::test]
@@ -117,25 +125,30 @@ async fn lose_pack_records(site: &Site) -> Result<()> {
     Ok(())
 }
 
+/// A file's packs lose their records, and a collection with no grace follows.
+async fn make_strays_of_a_file(has_manifest: bool, options: NodeOptions) -> Result<()> {
+    let mut site = Site::with(options).await?;
+    let (model, mut bytes) = (site.model("model").await?, noise(1, MIB));
+    match has_manifest {
+        true => bytes = push_scattered(&model, 1).await?.1,
+        false => drop(model.push(Protocol::WholeFile, "main", PATH, &bytes[..]).await?),
+    }
+    let before = site.node.objects()?;
+    lose_pack_records(&site).await?;
+    site.exit_code(&["gc", "run", "--grace", "0s"]).await?;
+    ensure!(site.node.objects()? == before, ONLY_COPY_DELETED);
+
+    assert_eq!(site.node.operator.json(&["check"]).await?["recovered_packs"], before.len());
+    site.collect().await?;
+    assert_eq!(site.node.objects()?.len(), before.len());
+    site.node.process.restart().await?;
+    ensure_file(&model, "main", PATH, &bytes).await
+}
+
 #[tokio::test]
 async fn a_stray_that_a_file_needs_is_never_deleted_and_a_check_links_it_again() -> Result<()> {
-    for has_manifest in [false, true] {
-        let mut site = Site::start().await?;
-        let (model, mut bytes) = (site.model("model").await?, noise(1, MIB));
-        match has_manifest {
-            true => bytes = push_scattered(&model, 1).await?.1,
-            false => drop(model.push(Protocol::WholeFile, "main", PATH, &bytes[..]).await?),
-        }
-        let before = site.node.objects()?;
-        lose_pack_records(&site).await?;
-        site.exit_code(&["gc", "run", "--grace", "0s"]).await?;
-        assert_eq!(site.node.objects()?, before);
-
-        assert_eq!(site.node.operator.json(&["check"]).await?["recovered_packs"], before.len());
-        site.collect().await?;
-        assert_eq!(site.node.objects()?.len(), before.len());
-        site.node.process.restart().await?;
-        ensure_file(&model, "main", PATH, &bytes).await?;
-    }
-    Ok(())
+    make_strays_of_a_file(false, Node::options()).await?;
+    make_strays_of_a_file(true, Node::options()).await?;
+    let planted = Node::options().plant("BUG_TRASH_IGNORES_MARKS");
+    ensure_caught(make_strays_of_a_file(false, planted).await, ONLY_COPY_DELETED)
 }
