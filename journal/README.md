@@ -34,6 +34,8 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
 | Collecting | [Collection](collection.md) | |
+| | [The trash, repairs and checksums](trash.md) | That a proof about what records name covers every deletion. |
+| | [A full disk](full-disk.md) | That a test on a full disk shows that the product can make room. |
 | | [One store owns a cell](ownership.md) | That checking the owner before a collection fences a store that was replaced. |
 | Engines | [The choice of engines](engines.md) | That every read must go through etcd's log. |
 | | [200 million records](metadata-size.md), [backup](backup.md) | |

@@ -28,7 +28,6 @@ async fn every_command_in_the_collection_guide_works() -> Result<()> {
 }
 
 /// Runbook: TesseraDownloadsCutShort
-/// Runbook: TesseraRequestsFailing
 /// Runbook: TesseraDataDamaged
 #[tokio::test]
 async fn a_download_that_is_cut_short_leads_to_the_file_that_must_be_uploaded_again() -> Result<()>

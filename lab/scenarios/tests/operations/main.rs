@@ -5,6 +5,7 @@ mod commands;
 mod dashboard;
 mod documents;
 mod monitoring;
+mod runbooks;
 mod serving;
 
 use std::path::{Path, PathBuf};
