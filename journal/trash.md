@@ -79,6 +79,8 @@ The directory bucket has nobody to verify a checksum. It checks the file's lengt
   nothing about whether the record was moved for a good reason.
 - Our first version of the repair declined to rewrite a pack when it had found no new chunk. That would have left a pack whose table alone
   was damaged broken for good.
+- We took the runbooks for true. A test now follows each, and two of them failed at first. `tessera status` did not say which cell was
+  failing. With etcd down it printed one error, and not the count of partitions that the runbook promises.
 
 ## What is left
 

@@ -94,7 +94,8 @@ impl Admin {
     async fn engine_problems(&self) -> Vec<String> {
         let (metadata, objects) = (self.store.metadata(), self.store.objects());
         let reads = future::join_all(metadata.partitions().map(|each| self.read_from(each)));
-        let cells = timeout(PATIENCE, objects.confirm_owner());
+        let ask = |cell| timeout(PATIENCE, objects.confirm_cell(cell));
+        let cells = future::join_all(objects.cells().map(ask));
         let (reads, cells, of_engine) = tokio::join!(reads, cells, metadata.problems());
 
         let mut problems = Vec::from_iter(self.name_problem());
@@ -103,10 +104,14 @@ impl Admin {
         if let Some(first) = failures.first() {
             problems.push(format!("{} of {} partitions: {first}", failures.len(), reads.len()));
         }
-        match cells {
-            Ok(Ok(())) => {}
-            Ok(Err(error)) => problems.push(error.to_string()),
-            Err(_) => problems.push("a cell of the object store does not answer".to_owned()),
+        for (number, answer) in cells.into_iter().enumerate() {
+            match answer {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => problems.push(format!("cell {number}: {error}")),
+                Err(_) => {
+                    problems.push(format!("cell {number} of the object store does not answer"))
+                }
+            }
         }
         problems
     }

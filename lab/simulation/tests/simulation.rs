@@ -135,6 +135,16 @@ fn every_bug_of_the_models_has_a_counterpart() {
         let conditions = text.lines().filter(|line| line.starts_with("#if"));
         named.extend(conditions.filter_map(|line| line.split(' ').nth(1)).map(str::to_owned));
     }
+    // The scenarios in `collection/cells.rs` and `collection/trash.rs` plant the first four. The last
+    // is a design that was rejected, so there is no code to plant it in.
+    let of_the_trash = [
+        "BUG_UNREAD_IS_LOST",
+        "BUG_NO_READ_BACK",
+        "BUG_DELETE_UNREAD",
+        "BUG_TRASH_IGNORES_MARKS",
+        "BUG_LINK_IN_PLACE",
+    ];
+    assert!(of_the_trash.iter().all(|bug| named.remove(*bug)), "a model has lost a bug");
     let of_these_models =
         BUGS.iter().filter(|(_, story)| ![Story::Damage, Story::Mistakes].contains(story));
     assert_eq!(named, of_these_models.map(|(bug, _)| (*bug).to_owned()).collect());

@@ -6,7 +6,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::history::Point;
-use crate::{Admin, Census, Node, Result};
+use crate::{Admin, Census, Error, Node, Result};
 
 /// How exact the figures must be.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -45,9 +45,17 @@ async fn status(
         admin.nodes(),
         admin.problems()
     );
-    let mut census = estate?.census.clone();
-    census.repositories = by_stage?.unwrap_or(census.repositories);
-    Ok(Json(Status { census, nodes: nodes?, problems }))
+    let (estate, by_stage, nodes) = match (estate, by_stage, nodes) {
+        (Ok(estate), Ok(by_stage), Ok(nodes)) => (estate, by_stage, nodes),
+        // There are no figures during an outage, which is when an operator most needs the problems.
+        (Err(error), ..) | (_, Err(error), _) | (.., Err(error)) => {
+            let lines: Vec<_> = [error.message].into_iter().chain(problems).collect();
+            return Err(Error::new(error.kind, lines.join("\nPROBLEM       ")));
+        }
+    };
+    let mut census = estate.census.clone();
+    census.repositories = by_stage.unwrap_or(census.repositories);
+    Ok(Json(Status { census, nodes, problems }))
 }
 
 #[derive(Serialize)]

@@ -46,11 +46,13 @@ impl Store {
             return Ok(true);
         }
         let manifest = &root.manifest;
-        match futures::try_join!(self.own_chunks(manifest), self.listed_chunks(manifest)) {
-            Ok((own, listed)) => self.inspect(&own.into_iter().chain(listed).collect()).await,
-            Err(error) if error.is_engine() => Err(error),
-            Err(_) => Ok(false),
-        }
+        let inspect = async {
+            let (own, listed) =
+                futures::try_join!(self.own_chunks(manifest), self.listed_chunks(manifest))?;
+            self.inspect(&own.into_iter().chain(listed).collect()).await
+        };
+        // Nothing pins this file, so it may be purged and swept while it is being inspected.
+        inspect.await.or_else(|error| if error.is_engine() { Err(error) } else { Ok(false) })
     }
 
     /// Records no damage to chunks. The second try is for a pack that has moved.

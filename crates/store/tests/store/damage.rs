@@ -1,5 +1,6 @@
 //! Damage gives an error and never wrong bytes, and an upload heals it.
 
+use tessera_metadata::Key;
 use tessera_store::{Error, PackRecord, Root, Settings, Store};
 
 use crate::fixture::{
@@ -85,4 +86,19 @@ async fn an_upload_that_inspects_inherits_no_unseen_damage_and_reports_it() {
             assert_eq!(is_whole, second == first, "the damage is either mended or on record");
         }
     }
+}
+
+#[tokio::test]
+async fn an_upload_is_not_refused_because_the_packs_of_its_earlier_root_have_gone() {
+    let settings = Settings { inspect_reused: true, ..Settings::default() };
+    let (store, owner, file) = (store_with(settings.clone()), repository("a"), noise(1, 4 * MIB));
+    write(&store, owner, &file).await;
+    for partition in store.metadata().partitions() {
+        store.metadata().delete_all(Key::<PackRecord>::new(partition)).await.unwrap();
+    }
+    // This gives the next upload other packs than the earlier root names.
+    let store = store.reopen(settings);
+    write(&store, owner, &file[..2 * MIB]).await;
+    let root = write(&store, owner, &file).await;
+    assert_reads(&store, &root, &file).await;
 }

@@ -7,6 +7,7 @@ mod etcd;
 mod guard;
 mod members;
 mod nodes;
+mod outage;
 mod overload;
 mod rollback;
 

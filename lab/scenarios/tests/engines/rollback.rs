@@ -73,6 +73,7 @@ async fn ensure_refuses_to_start(node: &mut Node, group: usize) -> Result<()> {
     Ok(())
 }
 
+/// Runbook: TesseraMetadataUnsound
 #[tokio::test]
 async fn a_group_that_went_back_answers_nothing_and_resumes_with_its_right_disks() -> Result<()> {
     let shape = Shape { etcd_groups: 2, ..ONE_ETCD_GROUP };
@@ -101,6 +102,7 @@ async fn a_group_that_went_back_answers_nothing_and_resumes_with_its_right_disks
     Ok(())
 }
 
+/// Runbook: TesseraMetadataUnsound
 #[tokio::test]
 async fn the_only_group_of_a_store_goes_back_while_no_node_runs_and_the_loss_is_accepted()
 -> Result<()> {

@@ -207,3 +207,23 @@ async fn verify_is_not_fooled_by_a_cache_and_copies_a_lost_file_again() -> Resul
     node.process.restart().await?;
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
 }
+
+/// Runbook: TesseraMigrationStuck
+#[tokio::test]
+async fn a_stuck_repository_switches_when_its_file_is_uploaded_again_and_it_is_retried()
+-> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let sha256 = first_large_file(&model).await?;
+    std::fs::remove_file(world.legacy.file(&sha256))?;
+    world.migrate(&["start"]).await?;
+    let status = async || world.gateway.operator.run(&["migrate", "status"]).await;
+    let is_named = async || status().await.map(|text| text.contains(ID) && text.contains(WEIGHTS));
+    eventually("the status names the repository and its file", is_named).await?;
+
+    model.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+    world.migrate(&["start", "--repository", ID]).await?;
+    world.migrate(&["wait", "--timeout=2m"]).await?;
+    eventually("the status lists none", async || Ok(!is_named().await?)).await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
