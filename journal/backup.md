@@ -61,6 +61,14 @@ minutes to copy into 23 GiB, and about half an hour to load.
 Uploads after the backup are kept as packs, but no command makes files of them again: the path, the
 owner and the SHA-256 were in the lost records. The listing of 18 PB's cells has not been timed.
 
+## A partition in pages
+
+A partition used to be one request, because one scan is one instant. A review tried a dataset of 6,400 commits that each touch 32
+folders: the backup failed under load, stalled a reader for 12 s, and took etcd to 11 GiB. Separate scans would tear a
+repository's records apart, and reading again until nothing has changed might never end under steady pushes. Both engines can already
+hold an instant, so `Engine::scan_pages` asks them to: etcd reads each page at the first one's revision, and SQLite keeps one read
+transaction open. The conformance suite changes records between the pages. That dataset has not been measured again.
+
 ## Correction: packs are not the only targets
 
 This page said that the only references between partitions lead to pack records. That was wrong. A repository made during a

@@ -13,9 +13,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::BoxStream;
 use prometheus_client::registry::Registry;
 
-use crate::engine::{Change, Engine, Entry, Verdict};
+use crate::engine::{Change, Engine, Entry, Page, Verdict};
 use crate::{Error, MAX_OPERATIONS, Partition, ProgressWitness, Result, Version};
 
 /// Of a hash's second byte. With 4,096 partitions, 100 million records then lie twelve to a bucket.
@@ -150,6 +152,21 @@ impl Engine for BucketedEngine {
             }
             wanted = enough;
         }
+    }
+
+    fn scan_pages(&self, partition: Partition, range: Range<Bytes>) -> BoxStream<'_, Result<Page>> {
+        let stored =
+            self.inner.scan_pages(partition, self.stored_key(&range.start)..range.end.clone());
+        let open = move |stored: Result<Page>| {
+            let mut page = Vec::new();
+            for (key, entry) in stored? {
+                page.extend(
+                    self.open(key, Some(entry))?.into_iter().filter(|(key, _)| range.contains(key)),
+                );
+            }
+            Ok(page)
+        };
+        stored.map(open).boxed()
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {

@@ -30,6 +30,7 @@ pub async fn run(one: Arc<dyn Engine>, other: Arc<dyn Engine>) {
     one_of_many_rivals_wins([&one, &other], Partition(4)).await;
     crossed_conditions_never_both_pass([&one, &other], Partition(5)).await;
     reads_are_fresh_and_never_see_half_a_commit([&one, &other], Partition(6)).await;
+    pages_are_of_one_instant(&one, Partition(7)).await;
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -150,6 +151,27 @@ async fn scans_are_ordered_and_keep_to_their_prefix(metadata: &Metadata, partiti
     assert_eq!(scan(b"\xff", None, 9).await, names[7..]);
     assert!(scan(b"a", Some(b"b"), 9).await.is_empty());
     assert!(scan(b"", None, 0).await.is_empty());
+}
+
+/// Returns how many pages the engine gave for 1,500 records.
+pub async fn pages_are_of_one_instant(metadata: &Metadata, partition: Partition) -> usize {
+    let key = |number: u16| Key::<Number>::new(partition).with((number * 40).to_be_bytes());
+    for batch in 0..6 {
+        let mut transaction = Transaction::new(partition);
+        (batch * 250..(batch + 1) * 250).for_each(|it| transaction.put(&key(it), &Number(0)));
+        assert!(metadata.commit(transaction).await.unwrap().is_committed());
+    }
+    let range = Key::<Number>::new(partition).range(None);
+    let before = metadata.engine().scan(partition, range.clone(), usize::MAX).await.unwrap();
+    let (mut pages, mut read) = (metadata.engine().scan_pages(partition, range), Vec::new());
+    while let Some(page) = pages.try_next().await.unwrap() {
+        read.push(page);
+        metadata.delete(&key(1400 + read.len() as u16)).await.unwrap();
+        metadata.put(&key(1499), &Number(1)).await.unwrap();
+        metadata.put(&key(1500), &Number(1)).await.unwrap();
+    }
+    assert!(before.len() >= 1500 && read.concat() == before);
+    read.len()
 }
 
 async fn partitions_are_separate(metadata: &Metadata) {

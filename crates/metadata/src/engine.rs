@@ -11,6 +11,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +54,9 @@ pub struct Entry {
     /// The bytes that it put.
     pub value: Bytes,
 }
+
+/// Some entries with their keys, in order.
+pub type Page = Vec<(Bytes, Entry)>;
 
 /// One attempt at a transaction.
 #[derive(Clone, Debug)]
@@ -101,6 +106,12 @@ pub trait Engine: Send + Sync + 'static {
         range: Range<Bytes>,
         limit: usize,
     ) -> Result<Vec<(Bytes, Entry)>>;
+
+    /// Every entry in `range`, in order of key and all as of one instant, a page at a time. A backup
+    /// reads whole partitions this way, so that no request is large however large they are.
+    fn scan_pages(&self, partition: Partition, range: Range<Bytes>) -> BoxStream<'_, Result<Page>> {
+        stream::once(self.scan(partition, range, usize::MAX)).boxed()
+    }
 
     /// Applies all of `change` or none of it. An error means that it was not applied and never
     /// will be; any doubt is [`Verdict::Unknown`]. The one exception is etcd's: it applies the

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tessera_metadata::{MemoryEngine, Metadata, SqliteEngine, conformance};
+use tessera_metadata::{MemoryEngine, Metadata, Partition, SqliteEngine, conformance};
 
 #[tokio::test]
 async fn memory_conforms() {
@@ -15,6 +15,8 @@ async fn sqlite_conforms() {
     let folder = tempfile::tempdir().unwrap();
     let open = || Arc::new(SqliteEngine::open(folder.path().join("metadata.db")).unwrap());
     conformance::run(open(), open()).await;
+    let metadata = Metadata::new(open(), conformance::PARTITIONS);
+    assert!(conformance::pages_are_of_one_instant(&metadata, Partition(15)).await > 2);
 }
 
 #[tokio::test]

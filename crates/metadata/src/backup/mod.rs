@@ -77,12 +77,11 @@ pub async fn create(
     passes.extend(targets.iter().map(|table| (0..identity.partitions, range_of(table), &[][..])));
     for (partitions, range, left_out) in passes {
         let scan = |partition| {
-            let entries = engine.scan(partition, range.clone(), usize::MAX);
-            async move { Result::Ok((partition, entries.await?)) }
+            engine.scan_pages(partition, range.clone()).map_ok(move |page| (partition, page))
         };
-        let scans = partitions.map(Partition).map(scan);
-        let mut partitions = stream::iter(scans).buffered(PARTITIONS_AT_ONCE);
-        while let Some((partition, mut entries)) = partitions.try_next().await? {
+        let scans = stream::iter(partitions.map(Partition));
+        let mut pages = scans.flat_map_unordered(PARTITIONS_AT_ONCE, scan);
+        while let Some((partition, mut entries)) = pages.try_next().await? {
             for (key, entry) in &entries {
                 record::verified(partition, key, &entry.value)?;
             }

@@ -27,7 +27,7 @@ const MAX_BATCH_OPERATIONS: usize = MAX_TXN_OPERATIONS - 8;
 const MAX_SCANS: usize = 16;
 
 /// A long scan should not be mistaken for a frozen member, and repeated on the others.
-const SCAN_GRACE: Duration = Duration::from_millis(750);
+pub(super) const SCAN_GRACE: Duration = Duration::from_millis(750);
 
 const KEY_PREFIX_BYTES: usize = 3;
 const VALUE_PREFIX_BYTES: usize = 17;
@@ -182,11 +182,11 @@ fn transaction(partition: Partition, change: &Change) -> TxnRequest {
     request
 }
 
-fn stored_key(partition: Partition, key: &[u8]) -> Bytes {
+pub(super) fn stored_key(partition: Partition, key: &[u8]) -> Bytes {
     [b"p", &partition.0.to_be_bytes()[..], key].concat().into()
 }
 
-fn entries(response: ResponseOp) -> Result<Vec<(Bytes, Entry)>> {
+pub(super) fn entries(response: ResponseOp) -> Result<Vec<(Bytes, Entry)>> {
     let malformed = || Error::DamagedStore { cause: "etcd returned a malformed entry".into() };
     let entry = |KeyValue { key, value, .. }| match value.first_chunk::<VALUE_PREFIX_BYTES>() {
         Some(&[version @ .., 1]) if key.len() >= KEY_PREFIX_BYTES => {

@@ -18,6 +18,7 @@ mod joined;
 mod lane;
 pub(crate) mod member;
 mod metrics;
+mod pages;
 mod roster;
 mod unanimous;
 pub(crate) mod wire;
@@ -30,6 +31,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future;
+use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
@@ -44,7 +46,7 @@ use self::lane::Lane;
 pub use self::member::EtcdTls;
 use self::member::Member;
 use self::metrics::Metrics;
-use crate::engine::{Change, Engine, Entry, Verdict};
+use crate::engine::{Change, Engine, Entry, Page, Verdict};
 use crate::{BucketedEngine, Error, Partition, ProgressWitness, Result};
 
 /// How long a group may take: many elections, or a restart of all its members.
@@ -186,6 +188,10 @@ impl Engine for EtcdEngine {
         }
         let call = self.lanes(partition).scans.call((partition, range, limit, self.freshness));
         timeout(CALL_DEADLINE, call).await.map_err(|_| too_slow())??
+    }
+
+    fn scan_pages(&self, partition: Partition, range: Range<Bytes>) -> BoxStream<'_, Result<Page>> {
+        pages::pages(&self.lanes(partition).group, partition, range)
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {

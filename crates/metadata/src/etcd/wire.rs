@@ -154,9 +154,11 @@ impl RequestOp {
         self
     }
 
-    /// The same read, of the store as it was at `revision`.
+    /// The same read, of the store as it was at `revision`, unless it already names one.
     pub(crate) fn at_revision(mut self, revision: i64) -> Self {
-        if let Some(Request::Range(range)) = &mut self.request {
+        if let Some(Request::Range(range)) = &mut self.request
+            && range.revision == 0
+        {
             range.revision = revision;
         }
         self

@@ -22,6 +22,8 @@ use std::thread::JoinHandle;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE as KEEP_LOG;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior, params};
@@ -31,10 +33,11 @@ use tokio::task::JoinSet;
 
 use self::tally::Tally;
 use self::turns::Turns;
-use crate::engine::{Change, Engine, Entry, Verdict};
+use crate::engine::{Change, Engine, Entry, Page, Verdict};
 use crate::{Error, Partition, ProgressWitness, Result, Version};
 
 const MAX_READERS: usize = 16;
+const PAGE_ENTRIES: usize = 512;
 const MAX_WAITING_CHANGES: usize = 1024;
 const MAX_CHANGES_PER_SYNC: usize = 256;
 
@@ -169,19 +172,32 @@ impl Engine for SqliteEngine {
         range: Range<Bytes>,
         limit: usize,
     ) -> Result<Vec<(Bytes, Entry)>> {
-        let limit = i64::try_from(limit).unwrap_or(i64::MAX);
-        self.read(move |connection| {
-            let mut scan = connection.prepare_cached(
-                "SELECT version, value, key FROM entries
-                 WHERE part = ? AND key >= ? AND key < ? ORDER BY key LIMIT ?",
-            )?;
-            let bounds = params![partition.0, &range.start[..], &range.end[..], limit];
-            let rows =
-                scan.query_map(bounds, |row| Ok((row.get::<_, Vec<u8>>(2)?.into(), entry(row)?)))?;
-            let found = rows.collect::<rusqlite::Result<Vec<_>>>()?;
-            versions::confirm_range(connection, partition, &range, limit, &found).map(|()| found)
-        })
-        .await
+        self.read(move |connection| scan(connection, partition, &range, limit)).await
+    }
+
+    fn scan_pages(&self, partition: Partition, range: Range<Bytes>) -> BoxStream<'_, Result<Page>> {
+        // One connection keeps one read transaction open from the first page to the last.
+        let pages = stream::try_unfold(Some((None, range)), move |cursor| {
+            let readers = self.readers.clone();
+            tessera_runtime::compute(move || {
+                let Some((open, range)) = cursor else { return Ok(None) };
+                let begin = || {
+                    let idle = readers.idle.lock().pop();
+                    let connection = idle.map_or_else(|| connect(&readers.path), Ok)?;
+                    connection.execute_batch("BEGIN").map(|()| connection)
+                };
+                let connection = open.map_or_else(begin, Ok)?;
+                let page = scan(&connection, partition, &range, PAGE_ENTRIES)?;
+                let Some((last, _)) = page.get(PAGE_ENTRIES - 1) else {
+                    connection.execute_batch("COMMIT")?;
+                    readers.idle.lock().push(connection);
+                    return Ok(Some((page, None)));
+                };
+                let rest = Bytes::from([last, &[0][..]].concat())..range.end;
+                Ok(Some((page, Some((Some(connection), rest)))))
+            })
+        });
+        pages.map_err(sqlite_error).boxed()
     }
 
     async fn use_witness(&self, witness: Arc<dyn ProgressWitness>) -> Result<()> {
@@ -235,6 +251,23 @@ fn prepare(writer: &Connection, tallied: i64) -> rusqlite::Result<i64> {
         writer.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?;
     }
     Ok(lost)
+}
+
+fn scan(
+    connection: &Connection,
+    partition: Partition,
+    range: &Range<Bytes>,
+    limit: usize,
+) -> rusqlite::Result<Page> {
+    let limit = i64::try_from(limit).unwrap_or(i64::MAX);
+    let mut scan = connection.prepare_cached(
+        "SELECT version, value, key FROM entries
+         WHERE part = ? AND key >= ? AND key < ? ORDER BY key LIMIT ?",
+    )?;
+    let bounds = params![partition.0, &range.start[..], &range.end[..], limit];
+    let rows = scan.query_map(bounds, |row| Ok((row.get::<_, Vec<u8>>(2)?.into(), entry(row)?)))?;
+    let found = rows.collect::<rusqlite::Result<Vec<_>>>()?;
+    versions::confirm_range(connection, partition, range, limit, &found).map(|()| found)
 }
 
 fn entry(row: &Row<'_>) -> rusqlite::Result<Entry> {

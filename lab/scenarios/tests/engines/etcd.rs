@@ -15,7 +15,9 @@ async fn three_groups_conform_and_know_their_places() -> Result<()> {
         Cluster::temporary(Shape { etcd_groups: 3, ..ONE_ETCD_GROUP }, Options::default()).await?;
     let connect = || EtcdEngine::connect(cluster.etcd_config());
     let (one, other) = tokio::try_join!(connect(), connect())?;
-    conformance::run(one, other).await;
+    conformance::run(one.clone(), other).await;
+    let metadata = Metadata::new(one, conformance::PARTITIONS);
+    assert!(conformance::pages_are_of_one_instant(&metadata, Partition(15)).await > 2);
 
     let groups = cluster.etcd_config().groups;
     for order in [&[1, 0, 2][..], &[0, 1]] {
