@@ -19,6 +19,7 @@ pub struct Alias {
 
 impl Record for Alias {
     const TABLE: &'static str = "name-alias";
+    const REPEATABLE: bool = true;
 }
 
 /// Which spellings of a name an alias covers.

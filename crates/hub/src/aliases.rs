@@ -2,6 +2,7 @@
 
 use tessera_accounts::Caller;
 use tessera_catalog::{Alias, RepositoryName};
+use tessera_migration::Migration;
 
 use crate::access::is_visible;
 use crate::{Hub, Result, hold};
@@ -31,13 +32,40 @@ impl Hub {
                     wanted.is_some() && found.authority.legacy_id() == wanted.as_deref();
                 return Ok((is_wanted && is_visible(caller, &found)).then_some(found.name));
             }
-            let mut alias = hold(|| self.catalog.alias(&name)).await?;
-            if let Some(migration) = migration.filter(|_| alias.is_none()) {
-                alias = hold(|| migration.learn_alias(&name)).await?;
-            }
-            let Some(Alias { to, legacy_id }) = alias else { break };
+            let Some(Alias { to, legacy_id }) = self.alias(&name, migration).await? else { break };
             (name, wanted) = (to, wanted.or(Some(legacy_id)));
         }
         Ok(None)
+    }
+
+    /// The repository whose name differs from this one only in case, if case does not matter to it.
+    /// This leaves the record of `name` itself alone, since a creation has just relied on it.
+    pub(crate) async fn other_spelling(
+        &self,
+        name: &RepositoryName,
+    ) -> Result<Option<RepositoryName>> {
+        let alias = self.alias(name, self.migration()).await?;
+        let is_a_spelling =
+            |alias: &Alias| alias.to.to_string().eq_ignore_ascii_case(&name.to_string());
+        let Some(Alias { to, legacy_id }) = alias.filter(is_a_spelling) else { return Ok(None) };
+        let mut found = hold(|| self.catalog.lookup(&to)).await?;
+        if let Some(migration) = self.migration() {
+            found = hold(|| migration.confirm(&to, found.clone())).await?;
+        }
+        let exists =
+            found.is_some_and(|it| !it.deleted && it.authority.legacy_id() == Some(&legacy_id));
+        Ok(exists.then_some(to))
+    }
+
+    /// The stored alias, or else one that the legacy hub tells us of now.
+    async fn alias(
+        &self,
+        name: &RepositoryName,
+        migration: Option<&Migration>,
+    ) -> Result<Option<Alias>> {
+        match (hold(|| self.catalog.alias(name)).await?, migration) {
+            (None, Some(migration)) => hold(|| migration.learn_alias(name)).await,
+            (stored, _) => Ok(stored),
+        }
     }
 }

@@ -42,9 +42,7 @@ impl Hub {
             return Ok(repository);
         }
         // An old name may be used again, but another spelling of a name that is in use may not.
-        if let Some(other) = self.new_name(caller, name).await?
-            && other.to_string().eq_ignore_ascii_case(&name.to_string())
-        {
+        if let Some(other) = self.other_spelling(name).await? {
             return Err(CatalogError::RepositoryExists(other).into());
         }
         // It would hide a legacy repository of this name, if the store has just been given a hub.

@@ -124,6 +124,43 @@ async fn only_a_plain_denial_means_that_a_repository_does_not_exist() {
 }
 
 #[tokio::test]
+async fn only_a_redirect_to_the_same_route_of_another_name_is_a_rename() {
+    let (hub, _) = hub(|_, request, before| {
+        let to =
+            |location| (StatusCode::TEMPORARY_REDIRECT, [("location", location)]).into_response();
+        match (before, request.uri().path()) {
+            (0, _) => to("/sso/login"),
+            (1, _) => to("/api/models/ada/model/maintenance"),
+            (_, "/api/models/ada/model") if before > 2 => to("/api/models/lab/new"),
+            (2, _) => axum::Json(json!({ "_id": "1", "id": "ada/model", "private": false }))
+                .into_response(),
+            _ => {
+                axum::Json(json!({ "_id": "1", "id": "lab/new", "private": false })).into_response()
+            }
+        }
+    })
+    .await;
+    assert_eq!(hub.repository(&name()).await.unwrap().id, "1");
+    assert_eq!(hub.repository(&name()).await.unwrap_err().absent(), Some(Absent::Repository));
+    assert_eq!(hub.moved_to(&name()).await.unwrap().unwrap().name.owner_and_name(), "lab/new");
+}
+
+#[tokio::test]
+async fn a_page_deep_in_a_history_takes_three_requests() {
+    let (hub, requests) = hub(|url, request, _| {
+        let page = request.uri().query().and_then(|query| query.strip_prefix("p="));
+        let page: usize = page.map_or(0, |page| page.parse().unwrap());
+        let commits = (page * 50..page * 50 + 50).map(|at| json!({ "id": format!("{at:040}") }));
+        let next = format!("<{url}{}?p={}>; rel=\"next\"", request.uri().path(), page + 1);
+        ([("link", next)], axum::Json(Vec::from_iter(commits))).into_response()
+    })
+    .await;
+    let page = hub.commits_from(&Credential::Operator, &name(), "main", 49_998, 2).await.unwrap();
+    assert_eq!(page.items[0].id.to_string(), format!("{:040}", 49_998));
+    assert_eq!(requests.load(SeqCst), 3);
+}
+
+#[tokio::test]
 async fn a_write_is_sent_once_and_its_error_says_what_is_known() {
     let delete =
         async |hub: &HttpHub| hub.write(&Credential::Operator, &name(), &Write::Delete).await;

@@ -130,19 +130,12 @@ impl Migration {
         }
     }
 
-    /// Where the legacy hub redirects a name that stands for nothing here. It is waited for on the
-    /// same terms as in [`Self::confirm`].
+    /// Where the legacy hub redirects a name that stands for nothing here. Once its listing is
+    /// complete the hub may have been turned off, and is no longer waited for.
     pub async fn learn_alias(&self, name: &RepositoryName) -> Result<Option<Alias>> {
-        let control = self.recent_control().await?;
-        if control.verified.is_some() {
-            return Ok(None);
-        }
-        if !control.estate_is_known() {
-            return self.aliases.learn(name).await;
-        }
-        match timeout(CLAIM_TIMEOUT, self.aliases.learn(name)).await {
-            Ok(Err(Error::Legacy(_))) | Err(_) => Ok(None),
-            Ok(alias) => alias,
+        match self.recent_control().await?.estate_is_known() {
+            true => self.aliases.learn_unless_silent(name).await,
+            false => self.aliases.learn(name).await,
         }
     }
 

@@ -5,11 +5,18 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tessera_catalog::{Alias, Case, Catalog, Repository, RepositoryName};
 use tessera_legacy::LegacyHub;
+use tokio::time::{Instant, timeout};
 
-use crate::Result;
+use crate::adopt::CLAIM_TIMEOUT;
+use crate::{Error, Result};
+
+/// A hub that gave no answer is not asked again for this long, so that a missing name is not slow.
+const SILENCE_REMEMBERED: Duration = Duration::from_secs(10);
 
 pub(crate) struct Aliases {
     catalog: Catalog,
@@ -17,11 +24,17 @@ pub(crate) struct Aliases {
     /// Only a yes is remembered, because one false "not found" would otherwise cost every later
     /// repository its other spellings.
     hub_ignores_case: AtomicBool,
+    last_silence: Mutex<Option<Instant>>,
 }
 
 impl Aliases {
     pub(crate) fn new(catalog: Catalog, legacy: Arc<dyn LegacyHub>) -> Self {
-        Self { catalog, legacy, hub_ignores_case: AtomicBool::new(false) }
+        Self {
+            catalog,
+            legacy,
+            hub_ignores_case: AtomicBool::new(false),
+            last_silence: Mutex::default(),
+        }
     }
 
     /// Asks the legacy hub where a name leads, and stores the answer if it leads to another.
@@ -32,6 +45,20 @@ impl Aliases {
         let case = if self.ignores_case(&alias).await? { Case::Any } else { Case::Exact };
         self.catalog.put_alias(name, case, &alias).await?;
         Ok(Some(alias))
+    }
+
+    /// The same, for a hub that may have been turned off. No answer counts as no alias.
+    pub(crate) async fn learn_unless_silent(&self, name: &RepositoryName) -> Result<Option<Alias>> {
+        if self.last_silence.lock().is_some_and(|at| at.elapsed() < SILENCE_REMEMBERED) {
+            return Ok(None);
+        }
+        match timeout(CLAIM_TIMEOUT, self.learn(name)).await {
+            Ok(Err(Error::Legacy(_))) | Err(_) => {
+                *self.last_silence.lock() = Some(Instant::now());
+                Ok(None)
+            }
+            Ok(alias) => alias,
+        }
     }
 
     /// Lets a repository that is about to switch be named in any case, if the legacy hub does.

@@ -55,8 +55,10 @@ impl HttpHub {
     fn new_name(&self, reply: &Response) -> Option<RepositoryName> {
         let target = target(reply)?;
         let ((old, old_route), (new, new_route)) = (self.split(reply.url())?, self.split(&target)?);
+        let is_api = |url: &Url| url.path().starts_with(self.url(["api", ""]).path());
         // The rest of the path may be escaped in another way, so only the route's name is compared.
-        (old != new && old.kind() == new.kind() && old_route == new_route).then_some(new)
+        let is_same_route = is_api(reply.url()) == is_api(&target) && old_route == new_route;
+        (old != new && old.kind() == new.kind() && is_same_route).then_some(new)
     }
 
     /// The repository that one of the hub's URLs names, and the segment that follows the name.

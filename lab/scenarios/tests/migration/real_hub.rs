@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use lab_cluster::{LEGACY_TOKEN, Liar, Lie, Node};
 use lab_driver::{Client, Edit, Protocol, Repository};
 use lab_legacy_hub::{GitBackedHub, GitRepository, Options, Quirks};
-use lab_scenarios::eventually;
+use lab_scenarios::{Kind, RealClient, User, eventually};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -156,6 +156,7 @@ async fn a_listing_of_history_that_spans_the_switch_neither_skips_nor_repeats() 
     let link =
         first.headers()["link"].to_str()?.split(['<', '>']).nth(1).context("a link")?.to_owned();
     let mut listed: Vec<Value> = first.json().await?;
+    ensure!(site.log("main", 4).await? == git.log("main")?);
 
     site.finish_migrating().await?;
     listed.extend(site.ada.list(&link).await?);
@@ -343,6 +344,28 @@ async fn old_names_and_names_in_the_wrong_case_outlive_the_hub() -> Result<()> {
     site.model.create(false).await?;
     site.model.commit("main", &[Edit::Inline("a", b"anew")]).await?;
     ensure_file(&site.model, "main", "a", b"anew").await
+}
+
+#[tokio::test]
+async fn real_clients_read_and_write_by_an_old_name_that_is_first_used_after_verification()
+-> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").large(WEIGHTS, &weights(0)).make()?;
+    site.hub.rename(ID, "ada/new")?;
+    site.migrate(&["start"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    site.migrate(&["verify"]).await?;
+    ensure!(redirect(&site.ada, Method::GET, &format!("/api/models/{ID}")).await?.is_some());
+    site.hub.turn_off();
+
+    let user = User { endpoint: site.node.url.clone(), name: "ada".into(), token: ADA.into() };
+    for (seed, kind) in [(1, Kind::OLD), (2, Kind::NEW)] {
+        let client = RealClient::new(kind, &user)?;
+        ensure!(client.download(ID, WEIGHTS).await.context(kind)? == weights(0));
+        client.upload(ID, &[("more.bin", &weights(seed))]).await.context(kind)?;
+        ensure_file(&site.ada.model("ada/new"), "main", "more.bin", &weights(seed)).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
