@@ -12,7 +12,7 @@ use std::time::Duration;
 use tessera_catalog::{Alias, Authority, Repository, RepositoryName, RepositoryRecord};
 use tessera_legacy::{self as legacy, Absent, Credential};
 use tessera_metadata::Transaction;
-use tessera_runtime::Timestamp;
+use tessera_runtime::{Timestamp, fault};
 use tokio::time::timeout;
 
 use crate::authority::{is_legacy, is_switched};
@@ -215,7 +215,11 @@ impl Migration {
             purges.pass_on(record.id).await?;
             return self.replace(name, None, record).await;
         };
-        let formers = self.formers(name).await?;
+        let mut formers = self.formers(name).await?;
+        if fault::planted("BUG_DELETED_ADOPTED_AGAIN") {
+            self.metadata.delete(&self.former_key(name, &theirs.id)).await?;
+            formers.clear();
+        }
         let same = formers.iter().find(|former| former.value.legacy_id() == theirs.id);
         if same.is_some_and(|same| same.value.deleted) {
             return Ok(Some(tombstone.clone()));

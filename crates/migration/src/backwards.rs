@@ -19,6 +19,7 @@ use tessera_catalog::{
 };
 use tessera_legacy::Absent;
 use tessera_metadata::{Key, MAX_OPERATIONS, Transaction, Versioned};
+use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 
 use crate::import::{Import, Occasion};
@@ -87,7 +88,9 @@ impl Migration {
     ) -> Result<()> {
         let mut details = Vec::new();
         for commit in BTreeSet::from_iter(listing.acknowledged.iter().map(|it| it.1.commit)) {
-            if !self.import_by_id(seen, occasion, commit).await? {
+            if !fault::planted("BUG_ONLY_REFS_IMPORTED")
+                && !self.import_by_id(seen, occasion, commit).await?
+            {
                 details.push(format!("the legacy hub has lost commit {commit}"));
             }
         }
@@ -158,6 +161,7 @@ impl Migration {
         let imported = listing.imported.values().map(|it| &it.value);
         // The hub itself rewrites and deletes the refs that are neither branches nor tags.
         let imported = imported.filter(|it| !matches!(it.0, RefName::Other(_)));
+        let imported = imported.filter(|_| !fault::planted("BUG_IMPORT_FORGOTTEN"));
         let imported = imported.map(|it| (&it.0, it.1.commit, Some(it.2)));
         let acknowledged = listing.acknowledged.iter().map(|(_, it)| it);
         let acknowledged = acknowledged.map(|it| (&it.name, it.commit, it.deletions_ended));
@@ -165,6 +169,7 @@ impl Migration {
         let mut owed = BTreeMap::<&RefName, BTreeSet<CommitId>>::new();
         for (name, commit, deletions_ended) in imported.chain(acknowledged) {
             let holds = match deletions_ended {
+                Some(_) if fault::planted("BUG_ANY_DELETION_EXCUSES") => begun.deletions(name) == 0,
                 Some(ended) => begun.deletions(name) == ended,
                 // Before the start, a ref may have been deleted or rewritten directly. But a `main`
                 // that has merely fallen behind is far more likely to be a stale answer.
@@ -249,6 +254,9 @@ impl Migration {
         name: &RepositoryName,
         details: Vec<String>,
     ) -> Result<()> {
+        if fault::planted("BUG_LISTING_BELIEVED") {
+            return Ok(());
+        }
         let obstacles = details.into_iter().map(|it| Obstacle::new(Reason::WentBackwards, it));
         self.require_waived(name, obstacles.collect()).await
     }

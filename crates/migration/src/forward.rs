@@ -278,6 +278,7 @@ impl Migration {
         entry: &LogEntry,
         has_landed: bool,
     ) -> Result<Option<Repository>> {
+        let has_landed = has_landed || fault::planted("BUG_REFUSED_DELETION_RETIRES");
         let deleted = has_landed && matches!(write, Write::Delete);
         // If ours had gone already, this deleted a later one. Its record stays, to explain that.
         let struck_another = deleted && patiently(|| self.give_up(to)).await?;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{Authority, Repository, RepositoryName, RepositoryRecord};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction, Versioned};
-use tessera_runtime::{Timestamp, random};
+use tessera_runtime::{Timestamp, fault, random};
 
 use crate::authority::is_legacy;
 use crate::import::Strand;
@@ -142,7 +142,10 @@ impl Migration {
     pub(crate) async fn put_aside(&self, ours: &Repository) -> Result<Option<Repository>> {
         let (tombstone, former) = ended(ours, false);
         let mut transaction = self.catalog.setting_aside(ours, &tombstone);
-        transaction.put(&self.former_key(&ours.name, former.legacy_id()), &former);
+        match fault::planted("BUG_DENIAL_RETIRES") {
+            true => self.store.retire(&mut transaction, ours.id),
+            false => transaction.put(&self.former_key(&ours.name, former.legacy_id()), &former),
+        }
         let replaced = self.commit_record(&ours.name, transaction, tombstone).await?;
         if replaced.is_some() {
             let (repository, id) = (&ours.name, former.legacy_id());

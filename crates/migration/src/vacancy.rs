@@ -7,6 +7,7 @@
 use futures::TryStreamExt;
 use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_legacy::{Absent, Credential, Listed, all_pages};
+use tessera_runtime::fault;
 use tokio::time::timeout;
 
 use crate::adopt::CLAIM_TIMEOUT;
@@ -22,7 +23,8 @@ impl Migration {
         creator: &Credential,
         name: &RepositoryName,
     ) -> Result<()> {
-        if !self.denials(name, &[Cause::BeforeTheStart, Cause::Unexplained]).await?.is_empty() {
+        let denials = self.denials(name, &[Cause::BeforeTheStart, Cause::Unexplained]).await?;
+        if !denials.is_empty() && !fault::planted("BUG_BORN_OVER_SET_ASIDE") {
             return Err(Error::NameSetAside(name.clone()));
         }
         let control = self.recent_control().await?;

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use tessera_catalog::{Acknowledged, CommitId, RefChange, RefName, Repository};
 use tessera_legacy::Write;
 use tessera_metadata::{Key, Transaction};
-use tessera_runtime::random;
+use tessera_runtime::{fault, random};
 use tessera_store::RepositoryId;
 
 use crate::set_aside::Deletion;
@@ -103,7 +103,9 @@ impl LogEntry {
     /// Adds to `transaction` what must be on record before the write is sent.
     pub(crate) fn before_sending(&self, transaction: &mut Transaction) {
         self.deletion.iter().for_each(|key| transaction.put(key, &Deletion));
-        self.put_change(transaction, false);
+        if !fault::planted("BUG_DELETION_RECORDED_LATE") {
+            self.put_change(transaction, false);
+        }
         if let (Some((name, _)), Some((_, false)), Some(head)) =
             (&self.reference, &self.change, self.commit)
         {
@@ -117,6 +119,7 @@ impl LogEntry {
         self.put_change(&mut transaction, true);
         if let (Some((name, ended)), None | Some((_, true)), Some(commit)) =
             (&self.reference, &self.change, made.or(self.commit))
+            && !fault::planted("BUG_ACK_UNRECORDED")
         {
             self.put_commit(&mut transaction, name, commit, *ended);
         }

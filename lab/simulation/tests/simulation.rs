@@ -145,6 +145,15 @@ fn every_bug_of_the_models_has_a_counterpart() {
         "BUG_LINK_IN_PLACE",
     ];
     assert!(of_the_trash.iter().all(|bug| named.remove(*bug)), "a model has lost a bug");
+    // Branches that are deleted, and lies about one repository, are scripted in two scenarios.
+    for scenarios in ["backwards", "denials"] {
+        let path =
+            format!("{}/../scenarios/tests/migration/{scenarios}.rs", env!("CARGO_MANIFEST_DIR"));
+        for bug in fs::read_to_string(path).unwrap().split('"').filter(|it| it.starts_with("BUG_"))
+        {
+            assert!(named.remove(bug), "{bug} is in no model");
+        }
+    }
     let of_these_models =
         BUGS.iter().filter(|(_, story)| ![Story::Damage, Story::Mistakes].contains(story));
     assert_eq!(named, of_these_models.map(|(bug, _)| (*bug).to_owned()).collect());

@@ -13,12 +13,57 @@ use crate::{Draft, Error, Hub, Result, hold};
 
 /// The legacy hub takes a commit as one request, so it has to be in memory as a whole.
 const MAX_INLINE_BYTES: u64 = 256 << 20;
+/// A commit that loses this many races for its branch is sent with no condition, since its sender
+/// asked for none and would not try again.
+const MAX_GUARDED_ATTEMPTS: usize = 4;
 
 impl Forwarding {
     /// The caller must have been admitted to `to` already.
     async fn write(&self, caller: &Caller, to: &Repository, write: &Write) -> Result<Forwarded> {
         let outcome = self.migration.write(&credential_of(caller), to, write).await;
         outcome.map_err(|error| conceal(caller, &to.name, error.into()))
+    }
+
+    /// Like [`Self::write`], but keeps a commit's private bytes out of the next repository of that
+    /// name, which may be public.
+    ///
+    /// The legacy hub goes by names, and before `migrate start` a name can get a new repository
+    /// while the commit is on its way. The hub's only condition is `parentCommit`, so a commit that
+    /// has none is given the present head of its branch, which another repository does not have.
+    async fn commit(
+        &self,
+        caller: &Caller,
+        to: &Repository,
+        write: &mut Write,
+    ) -> Result<Forwarded> {
+        let is_inline = |change: &legacy::Change| matches!(change, legacy::Change::Inline { .. });
+        let branch = match write {
+            Write::Commit(new) if new.parent.is_none() && new.changes.iter().any(is_inline) => {
+                (to.private && !to.seen_since_start).then(|| new.branch.clone())
+            }
+            _ => None,
+        };
+        for branch in branch.iter().cycle().take(MAX_GUARDED_ATTEMPTS) {
+            let asked = self.migration.legacy().revision(&Credential::Operator, &to.name, branch);
+            // If the hub has no such branch, or cannot be reached, the write itself deals with that.
+            let Ok(legacy::Repository { id, commit: Some(head), .. }) = asked.await else { break };
+            if to.authority.legacy_id() != Some(&id) {
+                return Err(CatalogError::RepositoryNotFound(to.name.clone()).into());
+            }
+            set_parent(write, Some(head.to_string()));
+            let outcome = self.write(caller, to, write).await;
+            set_parent(write, None);
+            if !matches!(&outcome, Err(Error::Legacy(refusal)) if refusal.status() == Some(412)) {
+                return outcome;
+            }
+        }
+        self.write(caller, to, write).await
+    }
+}
+
+fn set_parent(write: &mut Write, parent: Option<String>) {
+    if let Write::Commit(new) = write {
+        new.parent = parent;
     }
 }
 
@@ -82,14 +127,14 @@ impl Hub {
     ) -> Result<CommitId> {
         let (caller, name, id) =
             (draft.caller.clone(), draft.repository.name.clone(), draft.repository.id);
-        let write = Write::Commit(self.spell_commit(&mut draft).await?);
-        let mut outcome = forwarding.write(&caller, &draft.repository, &write).await;
+        let mut write = Write::Commit(self.spell_commit(&mut draft).await?);
+        let mut outcome = forwarding.commit(&caller, &draft.repository, &mut write).await;
         if matches!(&outcome, Err(Error::Legacy(refusal)) if refusal.status() == Some(400)) {
             // A gateway may have died between the two stores, unknown to a client that had seen the root.
             let large: Vec<_> =
                 puts(&draft).filter(|(_, file)| file.lfs).map(|(_, file)| file.sha256).collect();
             if self.mirror(id, &large).await? {
-                outcome = forwarding.write(&caller, &draft.repository, &write).await;
+                outcome = forwarding.commit(&caller, &draft.repository, &mut write).await;
             }
         }
         let missed = match outcome? {

@@ -75,6 +75,10 @@ impl<'a> Import<'a> {
     /// Extends the pass to objects that no commit names. Returns the size of all objects.
     pub(crate) async fn want_all_objects(&mut self) -> Result<u64> {
         self.objects = self.migration.legacy_objects(&self.repository.name).await?;
+        if self.objects.is_empty() {
+            // Nothing else tells of an object that no commit names, and asking again costs little.
+            self.objects = self.migration.legacy_objects(&self.repository.name).await?;
+        }
         Ok(self.objects.iter().map(|stored| stored.object.size).sum())
     }
 

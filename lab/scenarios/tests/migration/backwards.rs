@@ -2,17 +2,23 @@
 
 use anyhow::{Result, ensure};
 use lab_cluster::Lie;
-use lab_driver::Edit;
-use lab_scenarios::overtake;
+use lab_driver::{Content, Edit, Protocol};
+use lab_scenarios::{eventually, overtake};
 
-use crate::world::{NOTE, Setup, World, ensure_file, ensure_head, texts, write_note};
+use crate::world::{
+    NOTE, Setup, World, catching, ensure_file, ensure_head, texts, weights, write_note,
+};
 
 const ID: &str = "ada/model";
 
-#[tokio::test]
-async fn one_false_listing_under_the_seal_moves_no_ref_back() -> Result<()> {
+catching!(
+    one_false_listing_under_the_seal_moves_no_ref_back,
+    catches_believing_it: "BUG_LISTING_BELIEVED" => "nothing was blocked",
+    catches_forgetting_the_import: "BUG_IMPORT_FORGOTTEN" => "nothing was blocked"
+);
+async fn one_false_listing_under_the_seal_moves_no_ref_back(setup: Setup<'_>) -> Result<()> {
     for is_empty in [false, true] {
-        let (mut world, liar) = World::with_liar(Setup::default()).await?;
+        let (mut world, liar) = World::with_liar(setup).await?;
         let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
         direct.create_branch("side", "main").await?;
         let stale = direct.refs().await?;
@@ -32,20 +38,30 @@ async fn one_false_listing_under_the_seal_moves_no_ref_back() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn a_listing_that_lacks_an_acknowledged_write_blocks_the_switch() -> Result<()> {
-    for write in ["commit", "tag", "deletion"] {
-        let (world, liar) = World::with_liar(Setup::default()).await?;
+catching!(
+    a_listing_that_lacks_an_acknowledged_write_blocks_the_switch,
+    catches_no_record: "BUG_ACK_UNRECORDED" => "nothing was blocked",
+    catches_an_old_excuse: "BUG_ANY_DELETION_EXCUSES" => "nothing was blocked"
+);
+async fn a_listing_that_lacks_an_acknowledged_write_blocks_the_switch(
+    setup: Setup<'_>,
+) -> Result<()> {
+    for write in ["commit", "tag", "deletion", "commit to a branch made again"] {
+        let (world, liar) = World::with_liar(setup).await?;
         let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
         direct.create_branch("side", "main").await?;
         let imported = world.worker.gates.close("worker-sealing")?;
         world.migrate(&["start"]).await?;
         imported.reached().await?;
+        if write.ends_with("made again") {
+            model.delete_branch("side").await?;
+            model.create_branch("side", "main").await?;
+        }
         let stale = direct.refs().await?;
         match write {
-            "commit" => drop(model.commit("side", &[Edit::Inline(NOTE, b"second")]).await?),
             "tag" => model.create_tag("v1", "main").await?,
-            _ => model.delete_branch("side").await?,
+            "deletion" => model.delete_branch("side").await?,
+            _ => drop(model.commit("side", &[Edit::Inline(NOTE, b"second")]).await?),
         }
         let refs = model.refs().await?;
         let lying = liar.tell(Lie::refs(ID, stale));
@@ -92,10 +108,14 @@ async fn the_operator_can_accept_a_branch_that_was_deleted_behind_the_gateways()
     Ok(())
 }
 
-#[tokio::test]
-async fn the_commits_of_a_branch_that_is_deleted_before_the_switch_still_read_by_id() -> Result<()>
-{
-    let mut world = World::start().await?;
+catching!(
+    the_commits_of_a_branch_that_is_deleted_before_the_switch_still_read_by_id,
+    catches_importing_only_refs: "BUG_ONLY_REFS_IMPORTED" => "was lost"
+);
+async fn the_commits_of_a_branch_that_is_deleted_before_the_switch_still_read_by_id(
+    setup: Setup<'_>,
+) -> Result<()> {
+    let mut world = World::with(setup).await?;
     let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
     let mut commits = Vec::new();
     let cases = [("a", &model, &model), ("b", &model, &direct), ("c", &direct, &model)];
@@ -109,6 +129,7 @@ async fn the_commits_of_a_branch_that_is_deleted_before_the_switch_still_read_by
     world.switch_all().await?;
     world.turn_off().await?;
     for (commit, branch) in commits {
+        ensure!(model.resolve(&commit, NOTE).await.is_ok(), "a commit of {branch} was lost");
         ensure_file(&model, &commit, NOTE, branch.as_bytes()).await?;
     }
     Ok(())
@@ -148,5 +169,46 @@ async fn two_commits_with_one_parent_are_not_both_acknowledged_across_a_deletion
     };
     let (late, ()) = overtake(on_its_way, commit("late"), rival).await?;
     ensure!(late.is_err(), "both were acknowledged");
+    Ok(())
+}
+
+catching!(
+    a_deletion_whose_gateway_dies_still_explains_the_missing_branch,
+    catches_recording_it_late: "BUG_DELETION_RECORDED_LATE" => "the truth was refused"
+);
+async fn a_deletion_whose_gateway_dies_still_explains_the_missing_branch(
+    setup: Setup<'_>,
+) -> Result<()> {
+    let mut world = World::with(setup).await?;
+    let model = world.old_model(ID).await?;
+    model.create_branch("side", "main").await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    let landed = world.gateway.gates.close("write-after-forward")?;
+    let die = async {
+        world.gateway.process.kill();
+        Ok(())
+    };
+    ensure!(overtake(landed, model.delete_branch("side"), die).await?.0.is_err());
+    world.gateway.process.restart().await?;
+    world.migrate(&["start"]).await?;
+    eventually("it switches", async || {
+        let status = world.migrate(&["status", ID]).await?;
+        ensure!(!status.to_string().contains("went-backwards"), "the truth was refused");
+        Ok(status["stage"] == "switched")
+    })
+    .await
+}
+
+#[tokio::test]
+async fn one_empty_list_of_large_files_hides_no_uncommitted_upload() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    let content = Content::from(weights(1));
+    let pointer = content.pointer().await;
+    world.direct(ID).upload(Protocol::WholeFile, "main", &pointer, &content).await?;
+    let lying = liar.tell(Lie::no_large_files(ID).once());
+    world.switch_all().await?;
+    ensure!(lying.times() == 1 && model.batch_download(&pointer).await.is_ok(), "it was lost");
     Ok(())
 }

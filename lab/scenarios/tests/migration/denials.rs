@@ -2,13 +2,13 @@
 
 use anyhow::{Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, LEGACY_TOKEN, Lie};
-use lab_driver::{Client, Content, Protocol, Repository};
+use lab_driver::{Client, Content, Edit, Protocol, Repository};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{eventually, overtake};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::world::{BOB, NOTE, Setup, WEIGHTS, World, ensure_file, texts, weights};
+use crate::world::{BOB, NOTE, Setup, WEIGHTS, World, catching, ensure_file, texts, weights};
 
 const ID: &str = "ada/model";
 const SECRET: &str = "secret.bin";
@@ -37,10 +37,15 @@ async fn set_aside(world: &World) -> Result<Vec<Value>> {
     Ok(serde_json::from_value(world.migrate(&["set-aside"]).await?)?)
 }
 
-#[tokio::test]
-async fn a_denied_repository_keeps_its_files_and_its_purges_and_returns() -> Result<()> {
+catching!(
+    a_denied_repository_keeps_its_files_and_its_purges_and_returns,
+    catches_retiring_it: "BUG_DENIAL_RETIRES" => "a purged file came back"
+);
+async fn a_denied_repository_keeps_its_files_and_its_purges_and_returns(
+    setup: Setup<'_>,
+) -> Result<()> {
     for lie in [Lie::no_repository(ID).once(), Lie::no_repository(ID), Lie::other_incarnation(ID)] {
-        let (mut world, liar) = World::with_liar(Setup::default()).await?;
+        let (mut world, liar) = World::with_liar(setup).await?;
         let model = used_model(&world).await?;
         let stored = collect(&world).await?;
 
@@ -73,10 +78,15 @@ async fn a_purge_made_while_the_hub_shows_a_false_id_still_holds_afterwards() ->
     ensure_as_it_was(&model).await
 }
 
-#[tokio::test]
-async fn a_denial_after_the_start_blocks_the_migration_until_the_hub_is_right() -> Result<()> {
+catching!(
+    a_denial_after_the_start_blocks_the_migration_until_the_hub_is_right,
+    catches_a_birth_over_it: "BUG_BORN_OVER_SET_ASIDE" => "it was shadowed"
+);
+async fn a_denial_after_the_start_blocks_the_migration_until_the_hub_is_right(
+    setup: Setup<'_>,
+) -> Result<()> {
     for lie in [Lie::no_repository(ID), Lie::other_incarnation(ID)] {
-        let (mut world, liar) = World::with_liar(Setup::default()).await?;
+        let (mut world, liar) = World::with_liar(setup).await?;
         let model = used_model(&world).await?;
         world.migrate(&["start", "--no-switch"]).await?;
         world.wait().await?;
@@ -87,7 +97,10 @@ async fn a_denial_after_the_start_blocks_the_migration_until_the_hub_is_right() 
         world.blocked_by("denied").await?;
         ensure!(collect(&world).await? == stored, "our copy was collected");
         ensure!(texts(&set_aside(&world).await?.into(), "cause") == ["unexplained"]);
-        ensure!(model.create(false).await.is_err_and(|error| error.status() == Some(409)));
+        ensure!(
+            model.create(false).await.is_err_and(|error| error.status() == Some(409)),
+            "it was shadowed"
+        );
         lying.end();
 
         world.wait().await?;
@@ -156,9 +169,14 @@ async fn only_the_operator_gives_up_a_repository_that_was_deleted_directly() -> 
     Ok(model.create(false).await?)
 }
 
-#[tokio::test]
-async fn a_deletion_through_a_gateway_frees_the_copy_and_no_stale_answer_undoes_it() -> Result<()> {
-    let (world, liar) = World::with_liar(Setup::default()).await?;
+catching!(
+    a_deletion_through_a_gateway_frees_the_copy_and_no_stale_answer_undoes_it,
+    catches_adopting_it_again: "BUG_DELETED_ADOPTED_AGAIN" => "came back"
+);
+async fn a_deletion_through_a_gateway_frees_the_copy_and_no_stale_answer_undoes_it(
+    setup: Setup<'_>,
+) -> Result<()> {
+    let (world, liar) = World::with_liar(setup).await?;
     let model = used_model(&world).await?;
     // The hub confirms the deletion and goes on showing the repository, as a stale replica would.
     let _stale = liar.tell(Lie::refuse(|method, _| method == Method::DELETE, 200, ""));
@@ -169,9 +187,12 @@ async fn a_deletion_through_a_gateway_frees_the_copy_and_no_stale_answer_undoes_
     Ok(())
 }
 
-#[tokio::test]
-async fn a_deletion_that_the_hub_refuses_gives_up_nothing() -> Result<()> {
-    let (world, liar) = World::with_liar(Setup::default()).await?;
+catching!(
+    a_deletion_that_the_hub_refuses_gives_up_nothing,
+    catches_retiring_it: "BUG_REFUSED_DELETION_RETIRES" => "it was collected"
+);
+async fn a_deletion_that_the_hub_refuses_gives_up_nothing(setup: Setup<'_>) -> Result<()> {
+    let (world, liar) = World::with_liar(setup).await?;
     let model = used_model(&world).await?;
     let on_its_way = world.gateway.gates.close("write-before-forward")?;
     let deny = async {
@@ -233,5 +254,23 @@ async fn a_private_upload_never_lands_in_the_next_repository_of_that_name() -> R
             model.large_files().await?.is_empty() && model.resolve("main", NOTE).await.is_err()
         );
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_private_commit_never_lands_in_the_next_repository_of_that_name() -> Result<()> {
+    let world = World::start().await?;
+    let (model, direct) = (world.model(ID), world.direct(ID));
+    direct.create(true).await?;
+    // The stand-in gives equal ids to the first commits of repositories made in the same second.
+    direct.commit("main", &[Edit::Inline("other.txt", b"first")]).await?;
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let remake = async {
+        direct.delete().await?;
+        Ok(direct.create(false).await?)
+    };
+    let edits = [Edit::Inline(NOTE, b"secret")];
+    let (commit, ()) = overtake(on_its_way, model.commit("main", &edits), remake).await?;
+    ensure!(commit.is_err() && direct.resolve("main", NOTE).await.is_err(), "it landed there");
     Ok(())
 }

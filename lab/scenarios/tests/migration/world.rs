@@ -197,3 +197,28 @@ pub(crate) async fn counted(node: &Node, name: &str) -> Result<u64> {
 pub(crate) async fn first_large_file(model: &Repository) -> Result<String> {
     Ok(texts(&model.large_files().await?.into(), "fileOid").remove(0))
 }
+
+/// Makes a test of a scenario that takes a [`Setup`], and one more for each bug of
+/// `models/switch.pml` that the scenario must catch, with the words in which it must fail.
+macro_rules! catching {
+    ($name:ident $(, $catches:ident: $bug:literal => $words:literal)*) => {
+        mod $name {
+            use crate::world::Setup;
+
+            #[tokio::test]
+            async fn holds() -> anyhow::Result<()> {
+                super::$name(Setup::default()).await
+            }
+
+            $(#[tokio::test]
+            async fn $catches() -> anyhow::Result<()> {
+                match super::$name(Setup { bug: Some($bug), ..Setup::default() }).await {
+                    Err(error) if error.to_string().contains($words) => Ok(()),
+                    Err(error) => Err(error),
+                    Ok(()) => anyhow::bail!("the bug went unnoticed"),
+                }
+            })*
+        }
+    };
+}
+pub(crate) use catching;
