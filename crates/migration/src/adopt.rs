@@ -46,7 +46,8 @@ impl Migration {
         if control.verified.is_some() {
             return Ok(seen);
         }
-        if !control.estate_is_known() {
+        // A repository that is set aside may return, so no error may pass for its absence.
+        if !control.estate_is_known() || self.is_set_aside(seen.as_ref()).await? {
             return self.reconcile(name).await;
         }
         // Only a write that bypassed the gateways can have made it, and `verify` looks for those.

@@ -35,6 +35,8 @@ pub enum Error {
         "the legacy hub had a repository named {0}, and may have it again: choose another name, or ask the operator to run `tessera migrate set-aside`"
     )]
     NameSetAside(RepositoryName),
+    #[error("no repository can be made just now, because the legacy hub {0}: tell the operator")]
+    HubNotCredible(&'static str),
     #[error("{name} ({legacy_id}) is not set aside: see `tessera migrate set-aside`")]
     NotSetAside { name: RepositoryName, legacy_id: String },
     #[error("the job has been given to another worker")]
@@ -82,7 +84,7 @@ impl Error {
             Self::Blocked(_) | Self::StillNeeded(_) => ErrorKind::Conflict,
             Self::BadWaiver(_) | Self::UnfitHub(_) => ErrorKind::Invalid,
             Self::OtherIncarnation(_) => ErrorKind::Retry,
-            Self::NameSetAside(_) => ErrorKind::Conflict,
+            Self::NameSetAside(_) | Self::HubNotCredible(_) => ErrorKind::Conflict,
             Self::NotSetAside { .. } => ErrorKind::NotFound,
             Self::Legacy(error) => error.kind(),
             Self::Catalog(error) => error.kind().if_decided_afresh(),

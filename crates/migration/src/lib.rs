@@ -131,6 +131,8 @@ pub struct Shared {
     metrics: metrics::Metrics,
     /// The operator's orders, and when the reading of them began.
     control: Mutex<Option<(Arc<control::Control>, Instant)>>,
+    /// When this node last found that the legacy hub's denials can be believed.
+    found_credible: Mutex<Option<Instant>>,
     /// Whether this node has seen that no repository is left to switch.
     all_switched: tokio::sync::Mutex<bool>,
     /// Never a reason to answer: see [`Migration::likely_legacy`].
@@ -179,6 +181,7 @@ impl Migration {
             legacy,
             metrics: metrics::Metrics::default(),
             control: Mutex::new(None),
+            found_credible: Mutex::new(None),
             all_switched: tokio::sync::Mutex::default(),
             lately_forwarded: Cache::new(CACHED_ITEMS),
             tokens_asked: Cache::new(CACHED_ITEMS),

@@ -3,18 +3,22 @@
 //! A switched repository would hide the legacy one for good, so one `RepoNotFound` is not enough.
 //! The denial must also agree with our own records, with what the creator's token is shown, and
 //! with a listing of the hub: either the one that the workers have finished, or one made now.
+//! And the hub must not be hiding other repositories from the operator's token.
 
 use futures::TryStreamExt;
 use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_legacy::{Absent, Credential, Listed, all_pages};
 use tessera_runtime::fault;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::adopt::CLAIM_TIMEOUT;
+use crate::authority::is_legacy;
 use crate::{Cause, Error, Migration, Result};
 
 /// Two are enough: an ordinary user's token is unlikely to write for two accounts taken at random.
 const ACCOUNTS_TRIED: usize = 2;
+/// How many of our own records are looked through for a repository that the hub ought to list.
+const RECORDS_TRIED: usize = 100;
 
 impl Migration {
     /// Fails unless a name that the legacy hub has just denied is really free there.
@@ -32,13 +36,19 @@ impl Migration {
             None
         } else if control.estate_is_known() {
             // The finished listing did not hold it, and the hub may have been turned off since.
-            let asked = timeout(CLAIM_TIMEOUT, self.shown_to(creator, name)).await;
-            asked.ok().and_then(Result::ok).flatten()
+            let asked = async {
+                let credible = self.require_lately_credible(name);
+                tokio::try_join!(biased; self.shown_to(creator, name), credible)
+            };
+            match timeout(CLAIM_TIMEOUT, asked).await {
+                Ok(Err(Error::Legacy(_))) | Err(_) => None,
+                Ok(answers) => answers?.0,
+            }
         } else {
             let (to_creator, listed, ()) = tokio::try_join!(biased;
                 self.shown_to(creator, name),
                 self.listed_id(name),
-                self.require_operator(name),
+                self.require_credible(name),
             )?;
             to_creator.or(listed)
         };
@@ -80,21 +90,51 @@ impl Migration {
         Ok(None)
     }
 
-    /// Fails if the operator's token may not write to a repository that it sees. Such a token is not
-    /// an operator's, so its denials say nothing of private repositories.
-    async fn require_operator(&self, name: &RepositoryName) -> Result<()> {
+    /// The same as [`Self::require_credible`], but content with a success of a moment ago.
+    async fn require_lately_credible(&self, name: &RepositoryName) -> Result<()> {
+        let last = *self.found_credible.lock();
+        if last.is_none_or(|last| last.elapsed() >= self.settings.token_lifetime) {
+            self.require_credible(name).await?;
+            *self.found_credible.lock() = Some(Instant::now());
+        }
+        Ok(())
+    }
+
+    /// Fails if the hub's denials mean nothing just now: because the operator's token may not write
+    /// to a repository that it sees, or because the hub lists nothing although it has repositories.
+    async fn require_credible(&self, name: &RepositoryName) -> Result<()> {
+        let page = self.legacy.repositories(name.kind(), None, None).await?;
+        if page.items.is_empty() && page.next.is_none() && self.should_list_any(name).await? {
+            return Err(Error::HubNotCredible("lists none of the repositories that it had"));
+        }
         let mut tried = Vec::<RepositoryName>::new();
-        for listed in self.legacy.repositories(name.kind(), None, None).await?.items {
+        for listed in page.items {
             if let Listed::Repository(theirs) = listed
                 && tried.len() < ACCOUNTS_TRIED
                 && tried.iter().all(|other| other.owner() != theirs.name.owner())
             {
                 if self.legacy.refuses_operator(&theirs.name).await? {
-                    return Err(tessera_legacy::Error::OperatorRejected.into());
+                    return Err(Error::HubNotCredible("does not treat our token as an operator's"));
                 }
                 tried.push(theirs.name);
             }
         }
         Ok(())
+    }
+
+    /// Whether the hub has shown a repository of this kind since the start that nobody has deleted.
+    async fn should_list_any(&self, name: &RepositoryName) -> Result<bool> {
+        let ours = self.catalog.list(name.kind(), None, None, RECORDS_TRIED).await?;
+        if ours.iter().any(|ours| is_legacy(ours) && ours.seen_since_start) {
+            return Ok(true);
+        }
+        for aside in self.set_aside().await? {
+            if aside.repository.kind() == name.kind()
+                && !self.denials(&aside.repository, &[Cause::Unexplained]).await?.is_empty()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

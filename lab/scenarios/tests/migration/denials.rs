@@ -234,6 +234,43 @@ async fn no_repository_is_born_over_one_that_the_hub_falsely_denies() -> Result<
 }
 
 #[tokio::test]
+async fn no_repository_is_born_while_the_hub_hides_others_from_the_operator() -> Result<()> {
+    for is_other_private in [false, true] {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        world.direct("lab/other").create(is_other_private).await?;
+        world.direct(ID).create(true).await?;
+        // Workers list the hub to its end without this repository, as a lesser token would.
+        let unlisted = liar.tell(Lie::unlisted(ID));
+        world.migrate(&["start", "--no-switch"]).await?;
+        world.wait().await?;
+        unlisted.end();
+
+        let _demoted = liar.tell(Lie::demoted(LEGACY_TOKEN, BOB));
+        let operator = Client::new(&world.gateway.url).token(ADMIN_TOKEN).model(ID);
+        ensure!(operator.create(false).await.is_err(), "it was shadowed");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hub_that_fails_is_not_taken_to_deny_a_repository_that_is_set_aside() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    let denial = liar.tell(Lie::no_repository(ID));
+    world.migrate(&["start", "--repository", ID]).await?;
+    world.blocked_by("denied").await?;
+    world.migrate(&["pause"]).await?;
+    // Unlike the denial, this refusal does not say that the repository is missing.
+    let _failure = liar.tell(Lie::refuse(|_, path| path.contains(ID), 400, ""));
+    denial.end();
+    let answer = model.refs().await;
+    ensure!(!answer.is_err_and(|error| error.code() == Some("RepoNotFound")), "it was denied");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_private_upload_never_lands_in_the_next_repository_of_that_name() -> Result<()> {
     for protocol in Protocol::BOTH {
         let world = World::start().await?;
