@@ -31,6 +31,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [A hub that is real git](real-hubs.md) | That the first page of a history shows whether it holds a merge. |
 | | [What `verify` proves](verifying.md) | That a hub which lists nothing wrong has nothing wrong. |
 | | [Which legacy hub a node has](attachment.md) | That one flag could say both "stop asking the hub" and "turn it off". |
+| | [When the legacy hub denies a repository, or goes backwards](absence.md) | That a hub which answers is telling the truth. |
 | | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
 | Collecting | [Collection](collection.md) | |

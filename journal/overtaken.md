@@ -58,6 +58,8 @@ lacks the commit too, and agrees with what the switch saw, the commit came befor
 The second condition matters: a deletion that itself crossed the switch has had no effect here, and must not excuse
 the loss of a commit. `switch.pml` has no branches to delete, so this too rests on argument and a scenario.
 
+Both rules were later found to be too generous, and the model now has deletions: see [absence.md](absence.md).
+
 ## What is left
 
 - A commit that the switch missed, in a repository that is deleted before its gateway looks, is

@@ -39,7 +39,7 @@ async fn set_aside(world: &World) -> Result<Vec<Value>> {
 
 catching!(
     a_denied_repository_keeps_its_files_and_its_purges_and_returns,
-    catches_retiring_it: "BUG_DENIAL_RETIRES" => "a purged file came back"
+    catches_retiring_it: "BUG_DENIAL_RETIRES" => "was collected"
 );
 async fn a_denied_repository_keeps_its_files_and_its_purges_and_returns(
     setup: Setup<'_>,
