@@ -46,8 +46,11 @@ impl Hub {
         id: RepositoryId,
         access: Access,
     ) -> Result<Repository> {
-        let found = hold(|| self.catalog.find(id)).await?.ok_or(Error::RightsEnded)?;
-        self.readmit(token, found, access).await
+        let mut found = hold(|| self.catalog.find(id)).await?;
+        if let (None, Some(migration)) = (&found, self.migration()) {
+            found = hold(|| migration.bring_back(id)).await?;
+        }
+        self.readmit(token, found.ok_or(Error::RightsEnded)?, access).await
     }
 
     /// Like [`Self::reopen`] for making a root, which is acknowledged whatever deletion follows. So

@@ -13,6 +13,7 @@ use tessera_catalog::{Alias, Authority, Repository, RepositoryName, RepositoryRe
 use tessera_legacy::{self as legacy, Absent, Credential};
 use tessera_metadata::Transaction;
 use tessera_runtime::{Timestamp, fault};
+use tessera_store::RepositoryId;
 use tokio::time::timeout;
 
 use crate::authority::{is_legacy, is_switched};
@@ -110,6 +111,18 @@ impl Migration {
     pub async fn has_left(&self, repository: &Repository) -> Result<bool> {
         let now = self.reconcile(&repository.name).await?;
         Ok(now.is_none_or(|now| !is_legacy(&now) || now.id != repository.id))
+    }
+
+    /// Gives an incarnation its name back, if it is set aside and the legacy hub shows it again.
+    /// Whoever finds an incarnation gone calls this first, so that no request is refused because
+    /// of a false answer that somebody else was given.
+    pub async fn bring_back(&self, id: RepositoryId) -> Result<Option<Repository>> {
+        let Some(name) = self.catalog.name_of(id).await? else { return Ok(None) };
+        let mut now = self.catalog.lookup(&name).await?.filter(|now| now.id == id);
+        if now.as_ref().is_some_and(|now| now.deleted) && self.is_set_aside(now.as_ref()).await? {
+            now = self.confirm(&name, now).await?;
+        }
+        Ok(now.filter(|now| now.id == id && !now.deleted))
     }
 
     /// Whether an incarnation still has its name, on whichever side has authority.

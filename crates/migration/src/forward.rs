@@ -214,8 +214,13 @@ impl Migration {
             if is_switched(&seen) {
                 return Ok(None);
             }
-            let seen = seen.filter(|seen| creates || !seen.deleted && seen.id == to.id);
-            let seen = seen.ok_or_else(|| CatalogError::RepositoryNotFound(name.clone()))?;
+            let Some(seen) = seen.filter(|seen| creates || !seen.deleted && seen.id == to.id)
+            else {
+                match patiently(|| self.bring_back(to.id)).await? {
+                    Some(_) => continue,
+                    None => return Err(CatalogError::RepositoryNotFound(name.clone()).into()),
+                }
+            };
             if let Write::DeleteRef(deleted) = write {
                 match self.legacy_refs(name).await {
                     Ok(refs) => entry.keep(refs.iter().find(|it| it.0 == *deleted).map(|it| it.1)),

@@ -1,6 +1,6 @@
 //! A legacy hub that falsely denies a repository, or shows another in its place.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, LEGACY_TOKEN, Lie};
 use lab_driver::{Client, Content, Edit, Protocol, Repository};
 use lab_scenarios::files::{MIB, noise};
@@ -268,6 +268,19 @@ async fn a_hub_that_fails_is_not_taken_to_deny_a_repository_that_is_set_aside() 
     let answer = model.refs().await;
     ensure!(!answer.is_err_and(|error| error.code() == Some("RepoNotFound")), "it was denied");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_write_under_way_is_not_refused_for_a_denial_that_has_passed() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    let content = Content::from(weights(1));
+    let pointer = content.pointer().await;
+    let actions = model.batch_upload(&pointer).await?.context("nowhere to upload")?;
+    let denial = liar.tell(Lie::no_repository(ID));
+    ensure!(model.refs().await.is_err());
+    denial.end();
+    Ok(model.client().put(&actions, &pointer, &content).await?)
 }
 
 #[tokio::test]
