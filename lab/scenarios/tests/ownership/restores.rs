@@ -57,13 +57,13 @@ async fn an_upload_after_a_restore_does_not_reuse_packs_that_were_swept_since() 
 
     new.run(&["restore", &backup]).await?;
     let node = new.start().await?;
+    // This file's root is back, and must not pass for a copy that already exists.
+    push(&node, "second.bin", &second).await?;
+    ensure_file(&node, "second.bin", &second).await?;
     let other = model_at(&node).client().model("ada/other");
     other.create(false).await?;
     other.push(Protocol::WholeFile, "main", "first.bin", first.clone()).await?;
-    lab_scenarios::ensure_file(&other, "main", "first.bin", &first).await?;
-    // This file's root is back, and must not pass for a copy that already exists.
-    push(&node, "second.bin", &second).await?;
-    ensure_file(&node, "second.bin", &second).await
+    lab_scenarios::ensure_file(&other, "main", "first.bin", &first).await
 }
 
 #[tokio::test]
