@@ -53,6 +53,10 @@ A restore follows those lines. If they end in nothing, the pack was swept, and i
 object, the restore asks for it by name, which also finds packs that a late listing leaves out. Anything else is
 missing, and needs `--give-up` with a code that is a hash of exactly those packs.
 
+One case is still judged wrongly. Healing may give a root a new manifest, and its earlier packs are then swept although the file was
+never purged. A restore of a backup from before that exits with 0, and only `check` names the file. The simulation finds it
+(`--story mistakes`, seed 9484 at the time). Healing that keeps the root's manifest would close it.
+
 ## Telling a copy from its original
 
 | Option | Against |
