@@ -138,6 +138,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
             "/api/migration/tokens" => json!({"tokens": []}),
             "/api/migration/waivers" => json!({"repository": "*", "reason": "space"}),
             "/api/migration/attach" => json!({"address": legacy.url}),
+            "/api/migration/drop" => json!({"repository": name, "legacy_id": "none"}),
             _ => json!({}),
         };
         for (method, operation) in members(operations).iter().filter(|each| each.0 != "parameters")
@@ -150,6 +151,10 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
                 "{method} {path}"
             );
             let response = request().bearer_auth(ADMIN_TOKEN).send().await?;
+            if path == "/api/migration/drop" {
+                assert_eq!(response.status(), 404, "nothing is set aside");
+                continue;
+            }
             let answer: Value = response.error_for_status()?.json().await?;
             let schema = &operation["responses"]["200"]["content"]["application/json"]["schema"];
             assert!(conforms(&answer, schema, &specification), "{method} {path}: {answer:#}");
