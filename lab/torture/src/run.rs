@@ -98,6 +98,9 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
     stage.open().await?;
     let load = Load::connect(stage.access.clone(), recorder.clone()).await?;
     let teams = load.prepare(shape, &stage.legacy_url).await?;
+    if stage.liar.is_some() {
+        load.introduce(&teams).await;
+    }
 
     eprintln!("load and faults for {}", humantime::format_duration(shape.duration));
     let mut repaired = Ok(());

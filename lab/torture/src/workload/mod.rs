@@ -186,6 +186,14 @@ impl Load {
         try_join_all(teams.collect::<Vec<_>>()).await
     }
 
+    /// Reads each repository once through a gateway. If the legacy hub denied one that no gateway had
+    /// ever seen, nothing could tell that from a free name, and its team would create it anew.
+    pub(crate) async fn introduce(self: &Arc<Self>, teams: &[Vec<Assignment>]) {
+        for Assignment { name, notes, seed, .. } in teams.iter().flatten() {
+            Client::new(self, name, notes, *seed).log().await;
+        }
+    }
+
     fn assign(&self, shape: &Shape, label: &str, random: &mut StdRng) -> Assignment {
         let kind = if random.random() { "models" } else { "datasets" };
         let traits = Traits {
