@@ -109,6 +109,20 @@ fn false_answers_and_repairs_destroy_nothing() {
     assert_keeps_every_promise(Story::Damage, &[USES_OF_FILES, &damage].concat());
 }
 
+#[test]
+fn the_operators_mistakes_and_a_restore_lose_nothing() {
+    let deeds = [
+        "empty buckets tried",
+        "copies of the store tried",
+        "restores amid faults",
+        "collections refused",
+        "objects falsely absent",
+        "purges",
+        "packs swept",
+    ];
+    assert_keeps_every_promise(Story::Mistakes, &deeds);
+}
+
 /// The first run is on a thread that has run other seeds, as in a search. The replay is not.
 #[test]
 fn a_seed_decides_every_call_and_its_time() {
@@ -180,4 +194,10 @@ fn every_bug_planted_in_collection_is_caught() {
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 fn every_bug_planted_in_migration_is_caught() {
     assert_catch_their_bugs([Story::Migration, Story::SwitchRace]);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
+fn every_bug_planted_in_healing_or_a_restore_is_caught() {
+    assert_catch_their_bugs([Story::Damage, Story::Mistakes]);
 }

@@ -34,6 +34,15 @@ async fn every_promise_is_kept_under_faults_on_the_cluster() -> Result<()> {
     keeps_every_promise("--duration 75s").await
 }
 
+#[tokio::test]
+async fn every_promise_is_kept_when_the_operator_makes_mistakes() -> Result<()> {
+    let mistakes = "empty-bucket,copied-store,frozen-through-restore";
+    keeps_every_promise(&format!(
+        "--embedded --duration 45s --stint 6s --teams 2 --faults {mistakes}"
+    ))
+    .await
+}
+
 /// Plants `bug` in every node, and expects a run without faults to fail and to name `promise`.
 async fn is_caught(bug: &str, promise: &str, arguments: &str) -> Result<()> {
     let folder = tempfile::tempdir()?;
