@@ -69,7 +69,10 @@ async fn epilogue(world: &Arc<World>, plot: &Plot) {
     }
 
     world.legacy.lock().is_off = false;
-    match timeout(FINISHING, verify(&node)).await.map(|found| found.expect("faults have stopped")) {
+    match timeout(FINISHING, verify(&node, None))
+        .await
+        .map(|found| found.expect("faults have stopped"))
+    {
         Err(_) => return world.violate(Promise::Progress, "the verification does not finish"),
         // A create or a delete that landed after the switch is rightly left to the operator.
         Ok(found) if !found.problems.is_empty() && plot.has_deletions => return,
@@ -84,10 +87,13 @@ async fn epilogue(world: &Arc<World>, plot: &Plot) {
     }
 }
 
-async fn verify(node: &Node) -> tessera_migration::Result<Verification> {
+async fn verify(
+    node: &Node,
+    inventory: Option<&[String]>,
+) -> tessera_migration::Result<Verification> {
     let migration = node.migration();
     let verdict = async {
-        let round = migration.begin_verification(&Selection::default(), None).await?;
+        let round = migration.begin_verification(&Selection::default(), inventory).await?;
         loop {
             match migration.verification(round).await? {
                 Some(verdict) => return Ok(verdict),
