@@ -73,12 +73,33 @@ Before the fixes to migration, `lies` failed in 25 of its first 127 schedules. I
 Torture, in one run of 30 s each before the fixes, reported 51 broken promises under the hub's lies, 83 after a copied store had collected,
 and 38 after a node was frozen through a restore. It also saw a node serve from an empty bucket.
 
+## What it found in the fixes
+
+We then ran the stories on the fixes as they were written. Each of these had passed its author's own tests.
+
+| Found by | What was wrong | How often |
+|---|---|---|
+| `mistakes` | A restore's write that had timed out landed after the store was open, and rolled it back. Its condition, that one key be absent, held again after a purge. | 1 schedule in 30,000 |
+| `mistakes` | A node that had missed a takeover deleted live objects, when one listing of the claims came back short. | 3 in 30,000 |
+| `outages` | An honest upload was refused, because the file's earlier root was purged and swept while it was being inspected. | 1 in 40,000 |
+| `lies` | `create` still shadowed a repository, if that was set aside between the check and the creation. | 5 or more in the first 750 |
+| `lies` | A repository that was set aside was answered with a 404 or a 403 when the hub merely failed. | Twice in the first 230 |
+| Torture | A replaced node answered `huggingface_hub` with a 5xx, so that it returned its older file. | Both runs |
+| Torture | While the operator's token had lost its role, a user's upload was refused with a 400 and yet took effect. | One run of one |
+
+The tests run 3,000 schedules of each story, and so would have missed the first three. Run at least 40,000 before a release.
+`simulate --plant` can also put two bugs into the new stories. `BUG_UNREAD_IS_LOST` was first caught at seeds 2,935 and 9,278 on two commits, and
+`BUG_DELETE_UNANNOUNCED` at seed 8,027. That is too slow for every run of the tests. Four other planted bugs (`DELETE_UNREAD`, `NO_READ_BACK`,
+`TRASH_IGNORES_MARKS` and `IGNORE_DELETION_LOG`) were not caught in 10,000 schedules each, and are left to scenarios.
+
 ## Wrong guesses
 
 - **That the stricter excuses would fail torture.** The first runs under them passed, embedded and on the cluster. The old rule
   hid nothing in those runs, but it would have.
 - **That every refusal of an honest request is a bug.** The first run complained of two that are not: an inline commit whose file is purged
   under it, and a duplicate whose `main` someone else has made first. Both are now allowed, but only when that rival was at work.
+- **That a lie can always be seen through.** The first `lies` story let clients create a name that the hub had denied every time. Nothing can
+  tell that from a free name, so the story now creates only names that a gateway has seen.
 
 ## What is still not covered
 
