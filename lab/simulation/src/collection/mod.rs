@@ -123,10 +123,12 @@ impl Plot {
 
         let world = node.world();
         let mut objects: Vec<_> = at_once(world.bucket.list("").try_collect());
-        // The bucket's claim is empty, and stays.
-        objects.retain(|(_, bytes)| *bytes > 0);
-        let records =
-            all::<PackRecord>(world).len() + all::<Pin>(world).len() + all::<Intent>(world).len();
+        // The bucket's claim, which is empty, and its log of deletions are meant to stay.
+        objects.retain(|(name, bytes)| *bytes > 0 && !name.starts_with("deletions/"));
+        let records = all::<PackRecord>(world).len()
+            + all::<Pin>(world).len()
+            + all::<Intent>(world).len()
+            + all::<tessera_store::Trashed>(world).len();
         if records > 0 || !objects.is_empty() {
             world.violate(Promise::Progress, format!("{records} records and {objects:?} are left"));
         }
