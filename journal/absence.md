@@ -46,6 +46,10 @@ After the start a new repository is born switched, and would hide a legacy one f
 own records, with what the creator's own token is shown, and with a listing. The operator's token must also be allowed
 to write to what it sees, and the listing must not be empty while we know of repositories.
 
+We first let the creation collide with whatever record it found afterwards, and judged the race with a second denial
+too narrow to matter. The simulation met it on its first seed. The name is now claimed on condition of the record that
+was checked.
+
 That leaves a hub which has never shown the repository to us, hides it on every route, and gives no other sign of being
 wrong. No read can tell that from the truth. The simulation's story of lies, whose estate has one or two repositories,
 reaches this case. Forwarding the creation would get a 409 from a hub that only hides the repository. We did not do

@@ -9,7 +9,9 @@
 
 use std::time::Duration;
 
-use tessera_catalog::{Alias, Authority, Repository, RepositoryName, RepositoryRecord};
+use tessera_catalog::{
+    Alias, Authority, Error as CatalogError, Repository, RepositoryName, RepositoryRecord,
+};
 use tessera_legacy::{self as legacy, Absent, Credential};
 use tessera_metadata::Transaction;
 use tessera_runtime::{Timestamp, fault};
@@ -59,7 +61,7 @@ impl Migration {
     }
 
     /// The name's record, if the repository should be made on the legacy hub. If not, it is to be
-    /// born switched, and any that the legacy hub has is now in the catalog, to be collided with.
+    /// born switched, and the legacy hub has no more say over the name.
     pub async fn prepare_to_create(
         &self,
         creator: &Credential,
@@ -82,23 +84,26 @@ impl Migration {
                 Err(Error::OtherIncarnation(name)) => return Err(Error::NameSetAside(name)),
                 now => now?,
             };
-            if now.is_none_or(|now| now.deleted && !now.authority.is_switched()) {
-                self.require_vacant(creator, name).await?;
+            if is_switched(&now) {
+                return Ok(None);
             }
-            return Ok(None);
+            // The caller must not be left to collide with it, since it may be set aside meanwhile.
+            if now.as_ref().is_some_and(is_legacy) {
+                return Err(CatalogError::RepositoryExists(name.clone()).into());
+            }
+            self.require_vacant(creator, name).await?;
+            // The name is claimed on condition that nothing has been adopted or set aside since.
+            let claim = self.tombstone(name, Authority::Switched { legacy_id: None });
+            return self
+                .replace(name, now.as_ref(), claim)
+                .await?
+                .map(|_| None)
+                .ok_or(Error::Contended);
         }
         if seen.is_none() {
             // The record goes first. It is a tombstone until the legacy hub has the repository.
             let authority = Authority::Legacy { legacy_id: String::new(), breaks: 0 };
-            let (id, created_at) = (self.catalog.new_id(name), Timestamp::now());
-            let record = RepositoryRecord {
-                id,
-                private: true,
-                created_at,
-                authority,
-                deleted: true,
-                seen_since_start: false,
-            };
+            let record = self.tombstone(name, authority);
             seen = match self.replace(name, None, record).await? {
                 None => self.catalog.lookup(name).await?,
                 written => written,
@@ -273,6 +278,19 @@ impl Migration {
         }
     }
 
+    /// A record that says who answers for a name, while it stands for no repository.
+    fn tombstone(&self, name: &RepositoryName, authority: Authority) -> RepositoryRecord {
+        let (id, created_at) = (self.catalog.new_id(name), Timestamp::now());
+        RepositoryRecord {
+            id,
+            private: true,
+            created_at,
+            authority,
+            deleted: true,
+            seen_since_start: false,
+        }
+    }
+
     fn record_for(&self, theirs: &legacy::Repository, started: bool) -> RepositoryRecord {
         RepositoryRecord {
             id: self.catalog.new_id(&theirs.name),
@@ -284,7 +302,7 @@ impl Migration {
         }
     }
 
-    /// Writes a name's first record, or a new one for the same incarnation.
+    /// Writes a name's first record, one in a tombstone's place, or a new one for the same incarnation.
     async fn replace(
         &self,
         name: &RepositoryName,
@@ -293,7 +311,10 @@ impl Migration {
     ) -> Result<Option<Repository>> {
         match seen {
             None => self.catalog.list_name(name).await?,
-            Some(seen) => assert!(seen.id == record.id && !record.deleted, "this would retire it"),
+            Some(seen) => assert!(
+                seen.deleted || seen.id == record.id && !record.deleted,
+                "this would retire it"
+            ),
         }
         self.commit_record(name, self.catalog.replacing(name, seen, &record), record).await
     }
