@@ -84,6 +84,7 @@ We then ran the stories on the fixes as they were written. Each of these had pas
 | `outages` | An honest upload was refused, because the file's earlier root was purged and swept while it was being inspected. | 1 in 40,000 |
 | `lies` | `create` still shadowed a repository, if that was set aside between the check and the creation. | 5 or more in the first 750 |
 | `lies` | A repository that was set aside was answered with a 404 or a 403 when the hub merely failed. | Twice in the first 230 |
+| `lies` | A repository that was set aside and returned during its switch lost its record of progress, and `verify` then failed for ever. | 2 in 3,000 |
 | Torture | A replaced node answered `huggingface_hub` with a 5xx, so that it returned its older file. | Both runs |
 | Torture | While the operator's token had lost its role, a user's upload was refused with a 400 and yet took effect. | One run of one |
 
