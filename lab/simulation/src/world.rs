@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tessera_catalog::{Catalog, RepositoryName};
+use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_metadata::{MemoryEngine, Metadata};
 use tessera_objects::{MemoryBucket, Objects};
 use tessera_store::Store;
@@ -89,10 +89,10 @@ impl World {
         self.rot.has_begun() || self.falsehoods.told() > 0
     }
 
-    /// Whether the catalog has a record of this name at this instant.
-    pub(crate) fn has_record_of(&self, name: &RepositoryName) -> bool {
+    /// The catalog's record of this name at this instant, which may be a tombstone.
+    pub(crate) fn record_of(&self, name: &RepositoryName) -> Option<Repository> {
         let store = Store::new(self.truth.clone(), Objects::in_memory(), Default::default());
-        at_once(Catalog::new(store).lookup(name)).is_some()
+        at_once(Catalog::new(store).lookup(name))
     }
 
     /// Runs the part of a story in which faults strike.

@@ -113,7 +113,7 @@ impl History {
         let places = self.files.iter().map(|file| Place { name: to, file });
         let sent: Vec<_> = places.map(|place| (place, self.send(place, Step::Set))).collect();
         let announce = async {
-            while !world.has_record_of(to) {
+            while world.record_of(to).is_none_or(|record| record.deleted) {
                 sleep(world.climate.stall()).await;
             }
             self.add_repository(to);

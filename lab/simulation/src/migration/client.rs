@@ -61,7 +61,7 @@ impl Plot {
                 if world.falsehoods.told() > lies_told => {}
             // A finished listing that hid the name is believed when the hub does not answer in time.
             Err((ErrorKind::NotFound, _))
-                if lies_told > 0 && !world.has_record_of(&ledger.name) => {}
+                if lies_told > 0 && world.record_of(&ledger.name).is_none() => {}
             Err((_, error)) => world.violate(Promise::Saved, format!("{what}: {error}")),
         }
     }
@@ -154,7 +154,7 @@ async fn purge(node: &Node, ledger: &Ledger) -> Result<()> {
 async fn create(node: &Node, ledger: &Ledger) -> Result<()> {
     let (world, era) = (node.world(), ledger.era());
     // If the hub denies a name that it has never shown, nobody can tell that from a new name.
-    let is_unseen = !world.has_record_of(&ledger.name)
+    let is_unseen = world.record_of(&ledger.name).is_none()
         && world.legacy.lock().repositories.contains_key(&ledger.name);
     if is_unseen && world.falsehoods.are_possible() {
         return Ok(());
