@@ -86,7 +86,8 @@ We then ran the stories on the fixes as they were written. Each of these had pas
 | `lies` | A repository that was set aside was answered with a 404 or a 403 when the hub merely failed. | Twice in the first 230 |
 | `lies` | A repository that was set aside and returned during its switch lost its record of progress, and `verify` then failed for ever. | 2 in 3,000 |
 | Torture | A replaced node answered `huggingface_hub` with a 5xx, so that it returned its older file. | Both runs |
-| Torture | While the operator's token had lost its role, a user's upload was refused with a 400 and yet took effect. | One run of one |
+| Torture | While the hub refused the operator's token, a user's upload was refused with a 400 and yet took effect. | Every run that had this lie |
+| Torture | During that same lie, `create` of a repository that had just been deleted was answered with "already exists". | One run |
 
 The tests run 3,000 schedules of each story, and so would have missed the first three. Run at least 40,000 before a release.
 `simulate --plant` can also put two bugs into the new stories. `BUG_UNREAD_IS_LOST` was first caught at seeds 2,935 and 9,278 on two commits, and
