@@ -12,7 +12,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction};
-use tessera_runtime::Timestamp;
+use tessera_runtime::{Timestamp, charge};
 use tessera_store::RepositoryId;
 
 use crate::{Catalog, CommitId, Error, Head, RefName, Result, TreeId};
@@ -113,6 +113,13 @@ impl Commit {
         CommitId(*key.suffix().last_chunk().expect("a commit's key ends with its id"))
     }
 
+    /// Charges the request for keeping this commit's text, and returns the length of that text.
+    async fn charge_for_page(&self) -> usize {
+        let text_bytes = self.title.len() + self.message.len();
+        charge(2 * text_bytes).await;
+        text_bytes
+    }
+
     /// What a ref to this commit holds.
     pub fn head(&self, id: CommitId) -> Head {
         Head { commit: id, height: self.height, tree: self.tree, date: self.date }
@@ -156,14 +163,27 @@ impl Catalog {
         from: HistoryCursor,
         limit: usize,
     ) -> Result<(Vec<(CommitId, Commit)>, Option<HistoryCursor>)> {
-        let (mut page, mut place) = (Vec::new(), Some(from));
+        self.history_within(repository, from, limit, usize::MAX).await
+    }
+
+    /// The same, but the page also ends once its titles and messages come to `text_bytes`.
+    pub async fn history_within(
+        &self,
+        repository: RepositoryId,
+        from: HistoryCursor,
+        limit: usize,
+        text_bytes: usize,
+    ) -> Result<(Vec<(CommitId, Commit)>, Option<HistoryCursor>)> {
+        let (mut page, mut place, mut room) = (Vec::new(), Some(from), text_bytes);
         while page.len() < limit
+            && room > 0
             && let Some(HistoryCursor { commit, skip, mut next }) = place
         {
             let found = self.stored_commit(repository, commit).await?;
             let Merge { runs, rest } =
                 found.merge.clone().unwrap_or(Merge { runs: Vec::new(), rest: found.parent });
             if skip == 0 {
+                room = room.saturating_sub(found.charge_for_page().await);
                 page.push((commit, found));
                 next = None;
             }
@@ -176,13 +196,14 @@ impl Catalog {
                 }
                 let (mut id, first) = next.take().map_or((newest, start), |next| (next, skip));
                 for position in first..end {
-                    if page.len() == limit {
+                    if page.len() == limit || room == 0 {
                         let place = HistoryCursor { commit, skip: position, next: Some(id) };
                         return Ok((page, Some(place)));
                     }
                     let merged = self.stored_commit(repository, id).await?;
                     let parent = merged.parent.unwrap_or(id);
                     if position >= skip {
+                        room = room.saturating_sub(merged.charge_for_page().await);
                         page.push((id, merged));
                     }
                     id = parent;

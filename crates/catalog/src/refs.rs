@@ -63,8 +63,9 @@ impl Catalog {
     /// A repository's branches, then its tags and then its other refs, each by name.
     pub async fn refs(&self, repository: RepositoryId) -> Result<Vec<(RefName, Head)>> {
         let records = self.metadata.scan_all(repository.key::<Ref>());
-        let live = records.try_filter_map(|(key, record)| {
-            std::future::ready(Ok(record.value.0.map(|head| (RefName::in_key(&key), head))))
+        let live = records.try_filter_map(|(key, record)| async move {
+            tessera_runtime::charge(key.suffix().len() + 2 * size_of::<(RefName, Head)>()).await;
+            Ok(record.value.0.map(|head| (RefName::in_key(&key), head)))
         });
         Ok(live.try_collect().await?)
     }

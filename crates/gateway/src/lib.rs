@@ -13,53 +13,78 @@ mod bridge;
 mod chunk_api;
 mod error;
 mod lfs;
+mod limits;
 mod renamed;
 mod request;
 
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::StatusCode;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use tessera_hub::Hub;
-use tessera_runtime::Pool;
 
 pub use crate::api::stale::guard_refusal;
 use crate::error::Error;
+use crate::limits::Limits;
 pub use crate::request::shown_token;
 
 /// What can be set.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Settings {
     /// How clients spell this hub's address. Without it, each request's own `Host` is used.
     pub public_url: Option<String>,
+    /// Memory for the bodies and replies of all requests together, apart from the bytes of files.
+    pub request_memory_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { public_url: None, request_memory_bytes: 2 << 30 }
+    }
 }
 
 /// What every handler shares.
 struct Gateway {
     hub: Hub,
     settings: Settings,
-    /// Admits the commits that are large enough for their memory to matter.
-    large_commits: Pool,
-    shard_memory_kib: Pool,
+    limits: Limits,
 }
 
 type Shared = Arc<Gateway>;
 
 /// Every route that clients use.
 pub fn router(hub: Hub, settings: Settings) -> Router {
-    let large_commits = Pool::new(api::LARGE_COMMITS_AT_ONCE);
-    let shard_memory_kib = Pool::new(chunk_api::SHARD_MEMORY_KIB);
-    let gateway = Arc::new(Gateway { hub, settings, large_commits, shard_memory_kib });
+    let limits = Limits::new(settings.request_memory_bytes);
+    let gateway = Arc::new(Gateway { hub, settings, limits });
     Router::new()
         .merge(api::routes(&gateway))
         .merge(lfs::routes())
         .merge(bridge::routes())
         .merge(chunk_api::routes())
-        .route_layer(from_fn_with_state(gateway.clone(), renamed::redirect))
+        .route_layer(from_fn_with_state(gateway.clone(), around_routes))
         .method_not_allowed_fallback(async || {
             Error::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
         })
         .fallback(async || Error::new(StatusCode::NOT_FOUND, "this hub serves no such route"))
         .with_state(gateway)
+}
+
+/// What is done around every route. It is one layer, since each costs a dozen allocations.
+async fn around_routes(
+    State(gateway): State<Shared>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    // A download is streamed, and the store bounds its memory.
+    if route.as_str().starts_with("/content/") {
+        return next.run(request).await;
+    }
+    let answer = async |request| {
+        renamed::redirect(State(gateway.clone()), route, request, next).await.into_response()
+    };
+    gateway.limits.apply(request, answer).await
 }

@@ -10,9 +10,15 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::de::DeserializeOwned;
 use tessera_hub::{Caller, DEFAULT_BRANCH, Kind, RepositoryName};
+use tessera_runtime::{Holder, identify};
 
 use crate::Shared;
 use crate::error::{Error, Result};
+
+/// The longest name in DNS, and a port. Some replies repeat the host thousands of times.
+const MAX_HOST_BYTES: usize = 260;
+/// Clients send a few dozen at most.
+const MAX_QUERY_PAIRS: usize = 256;
 
 /// The two patterns for a route under `/api/models/OWNER/NAME`.
 pub(crate) fn api_paths(rest: &str) -> [String; 2] {
@@ -45,7 +51,16 @@ impl FromRequestParts<Shared> for Asking {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
-        Ok(Self(gateway.hub.authenticate(shown_token(&parts.headers).as_deref()).await?))
+        let caller = gateway.hub.authenticate(shown_token(&parts.headers).as_deref()).await?;
+        count_against(&caller);
+        Ok(Self(caller))
+    }
+}
+
+/// Counts the request against the caller's account. One without an account stays with its address.
+pub(crate) fn count_against(caller: &Caller) {
+    if !caller.is_anonymous() {
+        identify(Holder::account(caller.name()));
     }
 }
 
@@ -105,7 +120,7 @@ impl FromRequestParts<Shared> for BaseUrl {
         }
         let header = |name: &str| parts.headers.get(name).and_then(|value| value.to_str().ok());
         let is_host = |host: &&str| {
-            !host.is_empty()
+            (1..=MAX_HOST_BYTES).contains(&host.len())
                 && host
                     .bytes()
                     .all(|byte| byte.is_ascii_alphanumeric() || b"-._:[]".contains(&byte))
@@ -146,7 +161,8 @@ impl FromRequestParts<Shared> for Query {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, _: &Shared) -> Result<Self, Infallible> {
-        Ok(Self::parse(parts.uri.query().unwrap_or_default().as_bytes()))
+        let pairs = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
+        Ok(Self(pairs.into_owned().take(MAX_QUERY_PAIRS).collect()))
     }
 }
 

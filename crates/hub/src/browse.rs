@@ -8,10 +8,15 @@ use tessera_catalog::{
     RepositoryName, Snapshot,
 };
 use tessera_chunking::Hash;
+use tessera_runtime::charge;
 
 use crate::forwarded::There;
 use crate::repositories::summarise;
 use crate::{Error, FileInfo, Hub, Info, Item, Page, Result, TreeEntry};
+
+const FILES_AT_ONCE: usize = 2000;
+/// What a file takes, apart from its path, in all the forms that it has on the way to a reply.
+const LISTED_FILE_BYTES: usize = 400;
 
 impl Hub {
     /// A repository at `revision`, with all its files if `with_files`.
@@ -45,7 +50,14 @@ impl Hub {
         with_files: bool,
     ) -> Result<Info> {
         let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
-        let mut files = if with_files { tree.files("", "", usize::MAX).await? } else { Vec::new() };
+        let (mut files, mut from) = (Vec::new(), with_files.then(String::new));
+        while let Some(first) = from {
+            let page = tree.files("", &first, FILES_AT_ONCE).await?;
+            charge(page.iter().map(|(path, _)| path.len() + LISTED_FILE_BYTES).sum()).await;
+            let last = page.get(FILES_AT_ONCE - 1);
+            from = last.map(|(path, _)| format!("{path}\0"));
+            files.extend(page);
+        }
         if snapshot.may_hide_files() {
             let contents: Vec<_> = files.iter().map(|(_, file)| file.sha256).collect();
             let mut hashes = self.catalog.file_hashes(&snapshot, &contents).await?.into_iter();

@@ -24,6 +24,7 @@ use crate::{ContentTicket, Error, Hub, Result, hold};
 const PURPOSE: &str = "chunk API";
 /// Long, because a renewed pass looks like a new upload, and leaves the old one's pins to expire.
 const PASS_LIFETIME: Duration = Duration::from_secs(6 * 3600);
+const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Signed, it lets its holder use the chunk API in one repository, for as long as the token may.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -179,8 +180,9 @@ impl Hub {
             return Ok(());
         }
         let repository = self.reopen_to_store(pass.token, pass.repository).await?;
-        let accepted = self.store.accept(&upload, files).await;
-        match self.believe_refusal(&repository, accepted.map_err(Error::from)).await {
+        let accepted = self.store.accept_unless(&upload, files, self.revoked(pass.token)).await;
+        let accepted = accepted.map_err(Error::from).and_then(|it| it.ok_or(Error::RightsEnded));
+        match self.believe_refusal(&repository, accepted).await {
             Err(Error::Store(
                 error @ (StoreError::NotGranted { .. }
                 | StoreError::Gone { .. }
@@ -194,9 +196,28 @@ impl Hub {
             Err(error) => Err(error),
             Ok(rooted) => {
                 let rooted: Vec<_> = rooted.into_iter().map(|(sha256, _)| sha256).collect();
-                self.mirror(pass.repository, &rooted).await?;
+                tokio::select! {
+                    biased;
+                    mirrored = self.mirror(pass.repository, &rooted) => mirrored?,
+                    () = self.revoked(pass.token) => return Err(Error::RightsEnded),
+                };
                 self.store.end_upload(&upload, files).await.ok();
                 Ok(())
+            }
+        }
+    }
+
+    /// Who the pass was issued to, or nobody if that token has ended.
+    pub async fn holder_of(&self, pass: &Pass) -> Result<Caller> {
+        Ok(hold(|| self.accounts.caller(pass.token)).await?.unwrap_or_else(Caller::anonymous))
+    }
+
+    /// Returns once the token has been revoked or has expired, so that long work for it can stop.
+    pub(crate) async fn revoked(&self, token: TokenId) {
+        loop {
+            tokio::time::sleep(REVOCATION_CHECK_INTERVAL).await;
+            if let Ok(None) = self.accounts.caller(token).await {
+                return;
             }
         }
     }

@@ -15,7 +15,7 @@ use tessera_catalog::{
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::Error::Unsettled;
-use tessera_runtime::background;
+use tessera_runtime::{background, charge};
 use tessera_store::{Claim, Error as StoreError, Origin, RepositoryId, WriteOptions};
 
 use crate::{Error, Hub, Result, hold};
@@ -29,6 +29,8 @@ const MAX_PATHS_BYTES: usize = 16 << 20;
 const BUFFER_BYTES: usize = 16 << 20;
 const MAX_PURGED_BYTES: usize = 64 << 20;
 const WRITES_AT_ONCE: usize = 32;
+/// What one operation takes in all the steps of a commit, apart from its path and content.
+const OPERATION_BYTES: usize = 1024;
 const ROOTS_AT_ONCE: usize = 1000;
 
 /// What a commit says of itself.
@@ -67,6 +69,9 @@ pub struct Draft {
     /// that a commit which is refused brings none of them back.
     pub(crate) purged: BTreeMap<Sha256, Bytes>,
     unstored_bytes: usize,
+    purged_bytes: usize,
+    /// The most that the inline files in memory have come to.
+    charged_bytes: usize,
     paths_bytes: usize,
 }
 
@@ -109,6 +114,8 @@ impl Hub {
             unstored: BTreeMap::new(),
             purged: BTreeMap::new(),
             unstored_bytes: 0,
+            purged_bytes: 0,
+            charged_bytes: 0,
             paths_bytes: 0,
         })
     }
@@ -130,6 +137,7 @@ impl Hub {
                 Change::DeleteFolder(path.trim_end_matches('/').to_owned())
             }
         };
+        charge(OPERATION_BYTES + 4 * change.path().len()).await;
         draft.paths_bytes += change.path().len();
         draft.proposal.changes.push(change);
         if draft.proposal.changes.len() > MAX_OPERATIONS || draft.paths_bytes > MAX_PATHS_BYTES {
@@ -190,6 +198,9 @@ impl Hub {
         }
         let (file, content) = background(move || (File::inline(&content), content)).await;
         draft.unstored_bytes += content.len();
+        let kept_bytes = draft.unstored_bytes + draft.purged_bytes;
+        charge(kept_bytes.saturating_sub(draft.charged_bytes)).await;
+        draft.charged_bytes = draft.charged_bytes.max(kept_bytes);
         draft.unstored.insert(file.sha256, content);
         Ok(file)
     }
@@ -198,7 +209,8 @@ impl Hub {
         draft.unstored_bytes = 0;
         let files = std::mem::take(&mut draft.unstored);
         draft.purged.extend(self.write_inline(draft.repository.id, files, Origin::Draft).await?);
-        if draft.purged.values().map(Bytes::len).sum::<usize>() > MAX_PURGED_BYTES {
+        draft.purged_bytes = draft.purged.values().map(Bytes::len).sum();
+        if draft.purged_bytes > MAX_PURGED_BYTES {
             return Err(too_large(
                 "a commit",
                 "64 MiB of inline files that were purged",

@@ -11,6 +11,9 @@ use tessera_legacy::Write;
 use crate::forwarded::{Side, There};
 use crate::{Hub, LogEntry, Page, Result, hold};
 
+/// A page of history has fewer commits than were asked for, if their messages are long.
+const PAGE_TEXT_BYTES: usize = 4 << 20;
+
 impl Hub {
     /// Every branch, then every tag.
     pub async fn refs(
@@ -91,7 +94,8 @@ impl Hub {
     ) -> Result<Page<LogEntry>> {
         let commit = snapshot.head.commit;
         let from = cursor.map_or(commit.into(), |cursor| HistoryCursor { commit, ..cursor });
-        let (commits, next) = self.catalog.history(snapshot.repository, from, limit).await?;
+        let (commits, next) =
+            self.catalog.history_within(snapshot.repository, from, limit, PAGE_TEXT_BYTES).await?;
         let next = next.map(|next| next.to_string());
         let entry = |(id, Commit { title, message, authors, date, .. })| LogEntry {
             id,

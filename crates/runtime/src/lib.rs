@@ -3,10 +3,12 @@
 //! Code that keeps a promise reads the clock, draws random numbers and leaves its thread only
 //! through this crate. Inside [`simulation::enter`] all three become functions of a seed.
 
+mod budget;
 mod buffer;
 mod clock;
 mod error;
 mod gate;
+mod meter;
 mod patience;
 mod pool;
 mod reserve;
@@ -16,10 +18,12 @@ mod throttle;
 pub mod fault;
 pub mod simulation;
 
+pub use budget::{Budget, Charge, Holder, SharedHolder};
 pub use buffer::Buffer;
 pub use clock::Timestamp;
 pub use error::ErrorKind;
 pub use gate::{Gate, Turn};
+pub use meter::{Meter, OverBudget, charge, identify};
 pub use patience::patiently;
 pub use pool::{Pool, Share};
 pub use reserve::Reserve;

@@ -73,6 +73,7 @@ struct Shared {
     settings: Settings,
     reading: read::Reading,
     memory: write::Memory,
+    verifying: chunked::Turns,
     leads: write::Leads,
     /// Each whole file that is being cut holds a clone.
     bodies: Arc<()>,
@@ -99,6 +100,7 @@ impl Store {
                 settings.block_cache_bytes,
                 settings.disk_cache.clone(),
             ),
+            verifying: chunked::Turns::new(),
             leads: write::Leads::default(),
             bodies: Arc::default(),
             metrics: metrics::Metrics::default(),

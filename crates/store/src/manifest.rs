@@ -90,6 +90,16 @@ impl Store {
         manifest: &Manifest,
         range: Range<u64>,
     ) -> Result<Vec<PlacedRun>> {
+        self.first_runs(manifest, range, usize::MAX).await
+    }
+
+    /// The first `most` of those runs.
+    pub(crate) async fn first_runs(
+        &self,
+        manifest: &Manifest,
+        range: Range<u64>,
+        most: usize,
+    ) -> Result<Vec<PlacedRun>> {
         let mut runs = Vec::new();
         match manifest {
             Manifest::Embedded(_) => {}
@@ -98,7 +108,7 @@ impl Store {
                 let index = self.index(pack).await?;
                 let mut offset = range.start;
                 while let Some((number, start)) =
-                    index.page_at(offset).filter(|_| offset < range.end)
+                    index.page_at(offset).filter(|_| offset < range.end && runs.len() < most)
                 {
                     let page = self.page(pack, number).await?;
                     overlapping(&page, start, &range, &mut runs);
@@ -106,6 +116,7 @@ impl Store {
                 }
             }
         }
+        runs.truncate(most);
         Ok(runs)
     }
 

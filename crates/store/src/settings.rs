@@ -51,7 +51,7 @@ impl Default for Settings {
             read_depth_bytes: u64::MAX,
             upload_memory_bytes: 4096 * MIB,
             spool_directory: std::env::temp_dir(),
-            upload_disk_bytes: 16384 * MIB,
+            upload_disk_bytes: 32768 * MIB,
             pack_bytes: 64 * MIB,
             rewrite_percent: 0,
             inspect_reused: false,

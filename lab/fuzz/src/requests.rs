@@ -98,7 +98,8 @@ impl Site {
             signer,
             tessera_hub::Settings { url_lifetime: LONGEST_REQUEST },
         );
-        let settings = tessera_gateway::Settings { public_url: Some("/".into()) };
+        let settings =
+            tessera_gateway::Settings { public_url: Some("/".into()), ..Default::default() };
         let weights: Vec<_> = (0..2_500_u32).flat_map(u32::to_le_bytes).collect();
         let routes = router(hub, settings);
         let mut site = Self { routes, weights, content: String::new(), is_changed: false };

@@ -1,6 +1,7 @@
 //! A revision's files: all at once, a folder at a time, or by path.
 
-use axum::Json;
+use std::sync::Arc;
+
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
@@ -12,16 +13,19 @@ use super::paging::Paging;
 use crate::Shared;
 use crate::body::{Small, parse_json};
 use crate::error::{Error, Result};
+use crate::limits::{json_reply, try_charge};
 use crate::request::{Asking, Query, Target};
 
 const MAX_PATHS: usize = 10_000;
+/// A listing repeats the title for each entry. The list of commits has all of it.
+const MAX_TITLE_CHARACTERS: usize = 256;
 
 pub(super) async fn info(
     State(gateway): State<Shared>,
     Asking(caller): Asking,
     Target { name, revision, .. }: Target,
     query: Query,
-) -> Result<Json<RepositoryJson>> {
+) -> Result<Response> {
     let with_files =
         query.get("expand").is_none() || query.all("expand").any(|field| field == "siblings");
     let info = hold(|| gateway.hub.info(&caller, &name, &revision, with_files)).await?;
@@ -30,7 +34,7 @@ pub(super) async fn info(
         info.files.into_iter().map(|(path, file)| Sibling::new(path, blobs.then_some(file)));
     let mut reply = RepositoryJson::from(info.summary);
     reply.siblings = with_files.then(|| siblings.collect());
-    Ok(Json(reply))
+    Ok(json_reply(&reply).await)
 }
 
 pub(super) async fn tree(
@@ -40,13 +44,15 @@ pub(super) async fn tree(
     paging: Paging,
 ) -> Result<Response> {
     let place = (target.revision.as_str(), target.path.trim_end_matches('/'));
-    let (recursive, limit) = (paging.query.is_set("recursive"), paging.limit(1000));
+    let (recursive, limit) = (paging.query.is_set("recursive"), paging.limit(1000).await);
     let page =
         hold(|| gateway.hub.tree(&caller, &target.name, place, recursive, paging.cursor(), limit))
             .await?;
     let expand = paging.query.is_set("expand");
     let last_commit = last_commit(&gateway, &caller, &target, expand).await?;
-    Ok(paging.reply(page, |entry| EntryJson::from(entry).with_last_commit(last_commit.clone())))
+    Ok(paging
+        .reply(page, |entry| EntryJson::from(entry).with_last_commit(last_commit.clone()))
+        .await)
 }
 
 /// The file system of huggingface_hub needs a `lastCommit` to date a file, and in 0.16 to open one.
@@ -56,13 +62,14 @@ async fn last_commit(
     caller: &Caller,
     target: &Target,
     is_wanted: bool,
-) -> Result<Option<Value>> {
+) -> Result<Option<Arc<Value>>> {
     if !is_wanted {
         return Ok(None);
     }
     let log = hold(|| gateway.hub.history(caller, &target.name, &target.revision, None, 1)).await?;
     Ok(log.items.first().map(|commit| {
-        json!({ "id": commit.id.to_string(), "title": commit.title, "date": date(commit.date) })
+        let title: String = commit.title.chars().take(MAX_TITLE_CHARACTERS).collect();
+        Arc::new(json!({ "id": commit.id.to_string(), "title": title, "date": date(commit.date) }))
     }))
 }
 
@@ -85,7 +92,7 @@ pub(super) async fn paths_info(
     Asking(caller): Asking,
     target: Target,
     Small(body): Small,
-) -> Result<Json<Vec<EntryJson>>> {
+) -> Result<Response> {
     let (paths, expand) = if body.trim_ascii_start().starts_with(b"{") {
         match parse_json(&body)? {
             PathsRequest { paths: Paths::Many(paths), expand } => (paths, expand == true),
@@ -98,9 +105,10 @@ pub(super) async fn paths_info(
     if paths.len() > MAX_PATHS {
         return Err(Error::too_large("ask about at most 10,000 paths at a time"));
     }
+    try_charge(paths.len() * 512).await?;
     let entries =
         hold(|| gateway.hub.paths_info(&caller, &target.name, &target.revision, &paths)).await?;
     let last_commit = last_commit(&gateway, &caller, &target, expand).await?;
     let describe = |entry| EntryJson::from(entry).with_last_commit(last_commit.clone());
-    Ok(Json(entries.into_iter().map(describe).collect()))
+    Ok(json_reply(&entries.into_iter().map(describe).collect::<Vec<_>>()).await)
 }

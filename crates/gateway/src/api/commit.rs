@@ -1,7 +1,7 @@
 //! The steps of a commit that use this API: `validate-yaml`, `preupload`, and the commit itself.
 
 use axum::Json;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::State;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -13,12 +13,9 @@ use tessera_hub::{Access, Announced, Caller, hold};
 use super::lines::{Line, Lines};
 use crate::body::{Incoming, JsonBody};
 use crate::error::{Error, Result};
+use crate::limits::try_charge;
 use crate::request::{Asking, BaseUrl, Query, Target};
 use crate::{Gateway, Shared};
-
-/// Each may hold some 50 MB: a line, its decoded file, and the files waiting to be stored.
-pub(crate) const LARGE_COMMITS_AT_ONCE: u32 = 16;
-const LARGE_COMMIT_BYTES: u64 = 1 << 20;
 
 /// Model cards are only files here, so every one is valid.
 pub(super) async fn validate_yaml(body: Body) -> Json<Value> {
@@ -52,6 +49,7 @@ pub(super) async fn preupload(
         size,
         sample: STANDARD.decode(sample).unwrap_or_default(),
     };
+    try_charge(request.files.len() * 1024).await?;
     let files: Vec<_> = request.files.into_iter().map(announce).collect();
     let placements = hold(|| gateway.hub.preupload(&caller, &name, &revision, &files)).await?;
     let answers = files.iter().zip(placements).map(|(file, placement)| {
@@ -73,10 +71,8 @@ pub(super) async fn commit(
     query: Query,
     body: Body,
 ) -> Result<Json<Value>> {
-    let large = body.size_hint().upper().is_none_or(|bytes| bytes > LARGE_COMMIT_BYTES);
     let mut body = Incoming::new(body);
-    let outcome =
-        take_commit(&gateway, &caller, &target, &query, large, Lines::new(&mut body)).await;
+    let outcome = take_commit(&gateway, &caller, &target, &query, Lines::new(&mut body)).await;
     body.drain().await;
     let id = outcome?.to_string();
     let url = format!("{}/commit/{id}", base.web(&target.name));
@@ -88,18 +84,14 @@ async fn take_commit(
     caller: &Caller,
     target: &Target,
     query: &Query,
-    large: bool,
     mut lines: Lines<'_>,
 ) -> Result<CommitId> {
     refuse_pull_requests(query)?;
     let hub = &gateway.hub;
-    let _admitted = if large {
-        // Only someone who may write gets to take a place, or to make us read a long line.
+    if caller.is_anonymous() {
+        // This refuses, before a long line has been read for somebody who could never write.
         hub.open(caller, &target.name, Access::Write).await?;
-        Some(gateway.large_commits.take(caller.name().as_bytes(), 1).await)
-    } else {
-        None
-    };
+    }
     let misplaced = || Error::invalid("a commit has one `header`, on its first line");
     let Some(Line::Header(header)) = lines.next().await? else { return Err(misplaced()) };
     let mut draft = hub.begin_commit(caller, &target.name, &target.revision, header).await?;

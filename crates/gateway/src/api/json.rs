@@ -1,5 +1,7 @@
 //! How the API spells what several routes return.
 
+use std::sync::Arc;
+
 use serde::Serialize;
 use tessera_catalog::lfs_pointer;
 use tessera_chunking::{Hash, Sha256};
@@ -123,11 +125,11 @@ pub(super) struct EntryJson {
     #[serde(skip_serializing_if = "Option::is_none")]
     xet_hash: Option<Hash>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    last_commit: Option<serde_json::Value>,
+    last_commit: Option<Arc<serde_json::Value>>,
 }
 
 impl EntryJson {
-    pub(super) fn with_last_commit(self, last_commit: Option<serde_json::Value>) -> Self {
+    pub(super) fn with_last_commit(self, last_commit: Option<Arc<serde_json::Value>>) -> Self {
         Self { last_commit, ..self }
     }
 }

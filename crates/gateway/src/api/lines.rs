@@ -9,8 +9,9 @@ use serde::Deserialize;
 use tessera_chunking::Sha256;
 use tessera_hub::{CommitHeader, MAX_INLINE_BYTES, Operation};
 
-use crate::body::{Incoming, broke_off, parse_json};
+use crate::body::{Incoming, parse_json};
 use crate::error::{Error, Result};
+use crate::limits::try_charge;
 
 /// The largest inline file in base64, and room for its path.
 const MAX_LINE_BYTES: usize = MAX_INLINE_BYTES / 3 * 4 + (16 << 10);
@@ -38,15 +39,21 @@ impl<'a> Lines<'a> {
         line.clear();
         loop {
             let end = self.unread.iter().position(|byte| *byte == b'\n');
-            line.extend_from_slice(
-                &self.unread.split_to(end.map_or(self.unread.len(), |end| end + 1)),
-            );
-            if line.len() > MAX_LINE_BYTES {
+            let part = self.unread.split_to(end.map_or(self.unread.len(), |end| end + 1));
+            let length = line.len() + part.len();
+            if length > MAX_LINE_BYTES {
                 let advice = "an inline file is limited to 10 MiB: upload it with Git LFS or Xet";
                 return Err(Error::too_large(advice));
             }
+            if length > line.capacity() {
+                let capacity = (2 * line.capacity()).clamp(length, MAX_LINE_BYTES);
+                // The line itself, its text once it is unescaped, and the file that it decodes to.
+                try_charge(3 * (capacity - line.capacity())).await?;
+                line.reserve_exact(capacity - line.len());
+            }
+            line.extend_from_slice(&part);
             if end.is_none()
-                && let Some(piece) = self.body.next().await.map_err(broke_off)?
+                && let Some(piece) = self.body.next_to_keep().await?
             {
                 self.unread = piece;
             } else if !line.trim_ascii().is_empty() {

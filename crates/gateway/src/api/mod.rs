@@ -18,8 +18,6 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{delete, get, post, put};
 use tessera_hub::Kind;
 
-pub(crate) use commit::LARGE_COMMITS_AT_ONCE;
-
 use crate::Shared;
 use crate::request::{api_paths, web_paths};
 

@@ -23,19 +23,21 @@ pub(super) async fn list(
     target: Target,
     paging: Paging,
 ) -> Result<Response> {
+    let limit = paging.limit(1000).await;
     let page =
-        hold(|| gateway.hub.lfs_files(&caller, &target.name, paging.cursor(), paging.limit(1000)))
-            .await?;
-    Ok(paging.reply(page, |file| {
-        json!({
-            "fileOid": file.sha256,
-            "oid": File::lfs(file.sha256, file.size).blob.to_string(),
-            "size": file.size,
-            "filename": file.path,
-            "ref": file.reached_by.map(|name| name.short().to_owned()),
-            "pushedAt": date(file.pushed_at),
+        hold(|| gateway.hub.lfs_files(&caller, &target.name, paging.cursor(), limit)).await?;
+    Ok(paging
+        .reply(page, |file| {
+            json!({
+                "fileOid": file.sha256,
+                "oid": File::lfs(file.sha256, file.size).blob.to_string(),
+                "size": file.size,
+                "filename": file.path,
+                "ref": file.reached_by.map(|name| name.short().to_owned()),
+                "pushedAt": date(file.pushed_at),
+            })
         })
-    }))
+        .await)
 }
 
 #[derive(Deserialize)]

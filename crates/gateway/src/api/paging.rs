@@ -1,18 +1,21 @@
 //! Paged replies: a JSON array, and a `Link` to the next page.
 
-use axum::Json;
 use axum::extract::FromRequestParts;
 use axum::http::header::LINK;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tessera_hub::Page;
+use tessera_runtime::charge;
 
 use crate::Shared;
 use crate::error::{Error, Result};
+use crate::limits::json_reply;
 use crate::request::{BaseUrl, Query};
 
 const LARGEST_PAGE: usize = 1000;
+/// What an item takes while it is gathered and spelt out, if it has the longest path.
+const ITEM_BYTES: usize = 2560;
 
 pub(super) struct Paging {
     pub(super) query: Query,
@@ -24,13 +27,15 @@ impl Paging {
         self.query.get("cursor")
     }
 
-    /// What the client wished for, within reason.
-    pub(super) fn limit(&self, default: usize) -> usize {
+    /// What the client wished for, within reason. The memory for so many items is charged.
+    pub(super) async fn limit(&self, default: usize) -> usize {
         let wished = self.query.get("limit").and_then(|limit| limit.parse().ok());
-        wished.unwrap_or(default).clamp(1, LARGEST_PAGE)
+        let limit = wished.unwrap_or(default).clamp(1, LARGEST_PAGE);
+        charge(limit * ITEM_BYTES).await;
+        limit
     }
 
-    pub(super) fn reply<T, J: Serialize>(
+    pub(super) async fn reply<T, J: Serialize>(
         &self,
         page: Page<T>,
         spell: impl FnMut(T) -> J,
@@ -42,7 +47,8 @@ impl Paging {
                 .finish();
             [(LINK, format!("<{}?{query}>; rel=\"next\"", self.url))]
         });
-        (link, Json(page.items.into_iter().map(spell).collect::<Vec<_>>())).into_response()
+        let items: Vec<_> = page.items.into_iter().map(spell).collect();
+        (link, json_reply(&items).await).into_response()
     }
 }
 

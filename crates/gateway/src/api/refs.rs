@@ -13,6 +13,7 @@ use super::paging::Paging;
 use crate::Shared;
 use crate::body::JsonBody;
 use crate::error::Result;
+use crate::limits::try_charge;
 use crate::request::{Asking, Query, Target};
 
 pub(super) async fn list(
@@ -22,6 +23,7 @@ pub(super) async fn list(
     query: Query,
 ) -> Result<Json<Value>> {
     let refs = hold(|| gateway.hub.refs(&caller, &target.name)).await?;
+    try_charge(refs.len() * 3072).await?;
     let under = |folder: &str| -> Value {
         let listed = refs.iter().filter_map(|(name, commit)| {
             let full_name = name.to_string();
@@ -44,9 +46,9 @@ pub(super) async fn history(
     Target { name, revision, .. }: Target,
     paging: Paging,
 ) -> Result<Response> {
+    let limit = paging.limit(100).await;
     let page =
-        hold(|| gateway.hub.history(&caller, &name, &revision, paging.cursor(), paging.limit(100)))
-            .await?;
+        hold(|| gateway.hub.history(&caller, &name, &revision, paging.cursor(), limit)).await?;
     Ok(paging.reply(page, |commit| {
         json!({
             "id": commit.id.to_string(),
@@ -55,7 +57,7 @@ pub(super) async fn history(
             "date": date(commit.date),
             "authors": commit.authors.iter().map(|user| json!({ "user": user })).collect::<Vec<_>>(),
         })
-    }))
+    }).await)
 }
 
 #[derive(Deserialize)]

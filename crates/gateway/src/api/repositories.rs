@@ -143,9 +143,8 @@ pub(super) async fn list(
 ) -> Result<Response> {
     let text = |key| paging.query.get(key).map(str::to_owned);
     let filter = Filter { kind, owner: text("author"), search: text("search") };
-    let page = hold(|| {
-        gateway.hub.list_repositories(&caller, &filter, paging.cursor(), paging.limit(1000))
-    })
-    .await?;
-    Ok(paging.reply(page, RepositoryJson::from))
+    let limit = paging.limit(1000).await;
+    let page =
+        hold(|| gateway.hub.list_repositories(&caller, &filter, paging.cursor(), limit)).await?;
+    Ok(paging.reply(page, RepositoryJson::from).await)
 }

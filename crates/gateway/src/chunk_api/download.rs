@@ -15,11 +15,13 @@ use super::pass::Shown;
 use crate::Shared;
 use crate::bridge::{Wanted, content_range, respond, unsatisfiable};
 use crate::error::{Error, Result};
+use crate::limits::try_charge;
 use crate::request::{BaseUrl, Path, Query};
 
-/// How much of a file one chunk list covers. No chunk but a file's last is under 8 KiB, so even
-/// the longest list has about 65,536 entries.
+/// How much of a file one chunk list covers. It covers less if the chunks are tiny.
 const LISTED_BYTES: u64 = 512 << 20;
+/// A reconstruction takes at most 2 KiB of memory for each segment of 16 MiB.
+const FILE_BYTES_PER_ANSWER_BYTE: u64 = 8 << 10;
 
 pub(super) async fn reconstruction_v1(
     gateway: State<Shared>,
@@ -55,6 +57,7 @@ async fn reconstruction<Answer: From<V1> + Serialize>(
         // Clients page past the end, and take this for the end.
         Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(ticket.size)),
     };
+    try_charge(((range.end - range.start) / FILE_BYTES_PER_ANSWER_BYTE) as usize).await?;
     let content = base.content(&gateway.hub.sign_content(&ticket));
     let (segments, offset_into_first_range) = Segment::covering(ticket.size, range);
     let mut answer = V1 { offset_into_first_range, ..V1::default() };

@@ -14,7 +14,6 @@ use axum::routing::{get, post};
 use serde::Deserialize;
 use tessera_chunking::Hash;
 
-pub(crate) use self::shard::SHARD_MEMORY_KIB;
 use crate::Shared;
 use crate::request::api_paths;
 

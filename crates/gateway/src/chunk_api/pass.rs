@@ -10,7 +10,7 @@ use tessera_hub::{Access, Caller, IssuedPass, Pass};
 
 use crate::Shared;
 use crate::error::{Error, Result};
-use crate::request::{Asking, BaseUrl, Target, shown_token};
+use crate::request::{Asking, BaseUrl, Target, count_against, shown_token};
 
 /// No account can be called `-`.
 pub(super) const PREFIX: &str = "/-/cas";
@@ -64,6 +64,7 @@ impl FromRequestParts<Shared> for Shown {
         let pass = shown_token(&parts.headers).and_then(|signed| gateway.hub.pass(&signed).ok());
         let refusal = "this needs an unexpired token from xet-read-token or xet-write-token";
         let pass = pass.ok_or_else(|| Error::new(StatusCode::UNAUTHORIZED, refusal))?;
+        count_against(&gateway.hub.holder_of(&pass).await?);
         let session = parts.headers.get("x-xet-session-id");
         Ok(Self(pass.in_session(session.map_or(&[], |session| session.as_bytes()))))
     }

@@ -1,31 +1,35 @@
 //! Shards: the request in which a client states its files, and is told that they are saved.
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::stream;
 use serde_json::{Value, json};
-use tessera_runtime::background;
+use tessera_runtime::{Meter, background};
 use tessera_store::{StatedFile, Term};
 use tessera_xet::{ListedFile, Shard};
-use tokio::task::JoinHandle;
+use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use super::pass::Shown;
 use crate::Shared;
-use crate::body::{Incoming, broke_off};
+use crate::body::Incoming;
 use crate::error::{Error, Result};
+use crate::limits::try_charge;
 
 /// Clients split shards near 64 MiB, but never one file's terms.
 const MAX_SHARD_BYTES: usize = 256 << 20;
-/// For all the shards that are being read at once.
-pub(crate) const SHARD_MEMORY_KIB: u32 = 1 << 20;
+/// What a file, a term and a pack each take until all of the shard has been verified.
+const FILE_BYTES: usize = 1024;
+const TERM_BYTES: usize = 192;
+const PACK_BYTES: usize = 1280;
 /// Far inside the five minutes of silence after which a client sends its shard again.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -65,39 +69,50 @@ fn error_frame(Error { status, message, .. }: Error) -> Value {
     json!({ "type": "error", "message": message, "retryable": retryable })
 }
 
-/// Reads a shard, and starts to accept it in a task that outlives the connection.
-async fn begin(gateway: Shared, pass: Result<Shown>, body: Body) -> Result<JoinHandle<Result<()>>> {
-    let declared_bytes = body
-        .size_hint()
-        .exact()
-        .map_or(MAX_SHARD_BYTES, |bytes| MAX_SHARD_BYTES.min(bytes as usize));
+/// Reads a shard, and starts to accept it in a task that ends if the connection does.
+async fn begin(
+    gateway: Shared,
+    pass: Result<Shown>,
+    body: Body,
+) -> Result<AbortOnDropHandle<Result<()>>> {
     let mut body = Incoming::new(body);
     let read = async {
         let Shown(pass) = pass?;
-        let repository = gateway.hub.admit_upload(&pass).await?.repository;
-        // The body, and the same again once it is parsed.
-        let _memory =
-            gateway.shard_memory_kib.take(repository.account(), (declared_bytes >> 9) as u32).await;
-        Ok::<_, Error>((pass, files(&mut body).await?))
+        gateway.hub.admit_upload(&pass).await?;
+        Ok::<_, Error>((pass, body.whole(MAX_SHARD_BYTES, "a shard is limited to 256 MiB").await?))
     };
     let read = read.await;
     body.drain().await;
-    let (pass, files) = read?;
-    let accept = async move { Ok(gateway.hub.accept_files(&pass, &files).await?) };
-    Ok(tokio::spawn(accept.in_current_span()))
+    let (pass, whole) = read?;
+    let meter = Meter::current().expect("every shard is metered");
+    // From here on a refusal is the task's, so that `/v2` sends it in a frame, which is shown.
+    let accept = async move {
+        let work =
+            async { Ok(gateway.hub.accept_files(&pass, &files(whole, &meter).await?).await?) };
+        meter.run(work).await?
+    };
+    Ok(AbortOnDropHandle::new(tokio::spawn(accept.in_current_span())))
 }
 
 /// A shard also lists its packs' chunks, but we believe only our own tables.
-async fn files(body: &mut Incoming) -> Result<Vec<StatedFile>> {
-    let mut whole = Vec::new();
-    while let Some(piece) = body.next().await.map_err(broke_off)? {
-        if whole.len() + piece.len() > MAX_SHARD_BYTES {
-            return Err(Error::too_large("a shard is limited to 256 MiB"));
-        }
-        whole.extend_from_slice(&piece);
-    }
-    let shard = background(move || Shard::parse(&whole)).await.map_err(Error::invalid)?;
-    Ok(shard.files.into_iter().map(stated).collect())
+async fn files(whole: Vec<u8>, meter: &Meter) -> Result<Vec<StatedFile>> {
+    // A record of 48 bytes becomes a value of at most 96.
+    try_charge(2 * whole.len()).await?;
+    // The closure keeps the memory charged, since it runs on even if the request is dropped.
+    let charged = meter.clone();
+    let parse = move || {
+        let _charged = charged;
+        let listed = Shard::parse(&whole)?.files;
+        drop(whole);
+        let terms = || listed.iter().flat_map(|file| &file.terms);
+        let packs = terms().map(|term| &term.pack).collect::<HashSet<_>>().len();
+        let bytes = listed.len() * FILE_BYTES + terms().count() * TERM_BYTES + packs * PACK_BYTES;
+        Ok::<_, tessera_xet::Error>((listed.into_iter().map(stated).collect(), bytes as u64))
+    };
+    let (files, bytes) = background(parse).await.map_err(Error::invalid)?;
+    meter.add(bytes.saturating_sub(meter.bytes())).await?;
+    meter.shrink_to(bytes).await;
+    Ok(files)
 }
 
 fn stated(ListedFile { hash, terms, sha256 }: ListedFile) -> StatedFile {

@@ -20,6 +20,7 @@ use super::pass::Shown;
 use crate::Shared;
 use crate::body::Incoming;
 use crate::error::{Error, Result};
+use crate::limits::try_charge;
 use crate::request::Path;
 
 /// A client's upload waits for each answer, and can do without one.
@@ -71,7 +72,10 @@ pub(super) async fn pack(
 ) -> Result<Json<Value>> {
     let mut body = Incoming::new(body);
     let received = async {
-        Ok::<_, Error>(gateway.hub.receive_pack(&pass?.0, hash, decoded(&mut body)).await?)
+        let Shown(pass) = pass?;
+        // One batch, as it arrived and decoded. The store counts the pack itself.
+        try_charge(2 * BATCH_BYTES).await?;
+        Ok::<_, Error>(gateway.hub.receive_pack(&pass, hash, decoded(&mut body)).await?)
     }
     .await;
     body.drain().await;

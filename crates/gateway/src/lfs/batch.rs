@@ -3,21 +3,24 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{FromRequest, Request, State};
+use axum::http::StatusCode;
 use axum::http::header::{CONTENT_TYPE, USER_AGENT};
-use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
-use tessera_hub::{Error as HubError, Hub, Object, RepositoryName, hold};
+use tessera_hub::{Caller, Error as HubError, Hub, Object, RepositoryName, hold};
 
 use crate::Shared;
 use crate::body::JsonBody;
 use crate::error::{Error, Result};
-use crate::request::{BaseUrl, Target, shown_token};
+use crate::limits::try_charge;
+use crate::request::{BaseUrl, Target, count_against, shown_token};
 
 const MAX_OBJECTS: usize = 4096;
+/// What the answer for one object takes, as values and then as text.
+const ANSWER_BYTES: usize = 6 << 10;
 
 /// git-lfs waits 30 s for a batch, and the only refusal that it retries is a 429.
 const LONGEST_HOLD_FOR_GIT_LFS: Duration = Duration::from_secs(25);
@@ -47,20 +50,25 @@ pub(super) async fn batch(
     State(gateway): State<Shared>,
     base: BaseUrl,
     target: Target,
-    headers: HeaderMap,
-    JsonBody(batch): JsonBody<Batch>,
+    request: Request,
 ) -> Result<Response> {
-    if batch.hash_algo.as_deref().is_some_and(|algorithm| !matches!(algorithm, "sha256" | "")) {
-        return Err(Error::new(StatusCode::CONFLICT, "`hash_algo` must be sha256"));
-    }
-    if batch.objects.len() > MAX_OBJECTS {
-        return Err(Error::too_large("send at most 4,096 objects in a batch"));
-    }
-    let is_git_lfs =
-        headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"git-lfs/"));
-    let token = shown_token(&headers);
-    let answering = answer(&gateway.hub, token.as_deref(), &target.name, &batch, &base);
-    let objects = if is_git_lfs {
+    let agent = request.headers().get(USER_AGENT);
+    let is_git_lfs = agent.is_some_and(|agent| agent.as_bytes().starts_with(b"git-lfs/"));
+    let token = shown_token(request.headers());
+    let answering = async {
+        let caller = gateway.hub.authenticate(token.as_deref()).await?;
+        count_against(&caller);
+        let JsonBody(batch) = JsonBody::<Batch>::from_request(request, &gateway).await?;
+        if batch.hash_algo.as_deref().is_some_and(|algorithm| !matches!(algorithm, "sha256" | "")) {
+            return Err(Error::new(StatusCode::CONFLICT, "`hash_algo` must be sha256"));
+        }
+        if batch.objects.len() > MAX_OBJECTS {
+            return Err(Error::too_large("send at most 4,096 objects in a batch"));
+        }
+        try_charge(batch.objects.len() * ANSWER_BYTES).await?;
+        Ok((answer(&gateway.hub, &caller, &target.name, &batch, &base).await?, batch))
+    };
+    let (objects, batch) = if is_git_lfs {
         let busy = |_| Error::new(StatusCode::TOO_MANY_REQUESTS, "the hub is busy: try again");
         tokio::time::timeout(LONGEST_HOLD_FOR_GIT_LFS, answering).await.map_err(busy)??
     } else {
@@ -79,19 +87,18 @@ pub(super) async fn batch(
 
 async fn answer(
     hub: &Hub,
-    token: Option<&str>,
+    caller: &Caller,
     name: &RepositoryName,
     batch: &Batch,
     base: &BaseUrl,
 ) -> Result<Vec<Value>> {
-    let caller = hub.authenticate(token).await?;
     let action =
         |href: String| json!({ "href": href, "expires_in": hub.settings().url_lifetime.as_secs() });
     let objects: Vec<_> =
         batch.objects.iter().map(|given| Object { sha256: given.oid, size: given.size }).collect();
     Ok(match batch.operation {
         Direction::Upload => {
-            let offers = hold(|| hub.offer_uploads(&caller, name, &objects)).await?;
+            let offers = hold(|| hub.offer_uploads(caller, name, &objects)).await?;
             let actions = |ticket: String| {
                 let url = format!("{}/upload/{ticket}", base.0);
                 json!({ "verify": action(format!("{url}/verify")), "upload": action(url) })
@@ -103,7 +110,7 @@ async fn answer(
         }
         Direction::Download => {
             let hashes: Vec<_> = objects.iter().map(|object| object.sha256).collect();
-            let offers = hold(|| hub.offer_downloads(&caller, name, &hashes)).await?;
+            let offers = hold(|| hub.offer_downloads(caller, name, &hashes)).await?;
             let offered = |(object, offer): (Object, Option<(u64, String)>)| match offer {
                 Some((size, ticket)) => {
                     let actions = json!({ "download": action(base.content(&ticket)) });

@@ -24,7 +24,7 @@ use tessera_catalog::{BlobId, Error as CatalogError, Repository, RepositoryName}
 use tessera_chunking::Sha256;
 use tessera_legacy::{Absent, Credential, LegacyHub};
 use tessera_migration::Migration;
-use tessera_runtime::ErrorKind;
+use tessera_runtime::{Budget, ErrorKind};
 use tessera_store::FileId;
 
 pub(crate) use writes::credential_of;
@@ -33,6 +33,8 @@ use crate::access::hidden;
 use crate::{Error, Hub, Result, hold};
 
 const CACHED_FILES: usize = 100_000;
+/// One account gets half of them.
+const COPIES_TO_LEGACY: u64 = 64;
 
 /// What a hub needs in order to forward.
 #[derive(Clone)]
@@ -45,6 +47,8 @@ pub(crate) struct Forwarding {
     trees: Arc<trees::Trees>,
     /// The SHA-256 of inline files that this node has read.
     inline_hashes: Arc<Cache<BlobId, Sha256>>,
+    /// Files that are being sent from the store to the legacy hub.
+    copies: Budget,
 }
 
 /// Which side has the answer.
@@ -81,6 +85,7 @@ impl Hub {
             (self.store.clone(), self.catalog.clone(), self.accounts.clone());
         let migration = Migration::new(store, catalog, accounts, legacy, settings);
         let forwarding = Forwarding {
+            copies: Budget::new(COPIES_TO_LEGACY),
             inline_hashes: Cache::new(CACHED_FILES).into(),
             migration,
             sizes: Cache::new(CACHED_FILES).into(),

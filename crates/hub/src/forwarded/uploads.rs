@@ -15,7 +15,7 @@ use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use tessera_catalog::Repository;
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Body};
-use tessera_runtime::fault;
+use tessera_runtime::{Holder, fault};
 use tessera_store::{Claim, RepositoryId, Root, WriteOptions};
 
 use super::Forwarding;
@@ -143,6 +143,8 @@ impl Hub {
         object: Object,
         root: Root,
     ) -> Result<()> {
+        let mut copy = forwarding.copies.open(Holder::account(repository.id.account()));
+        copy.grow(1).await;
         fault::gate("upload-between-stores").await;
         let body = self
             .store

@@ -172,6 +172,8 @@ pub(super) async fn body(mut reply: Response, silence: Duration) -> Result<Bytes
         if body.len() + piece.len() > MAX_REPLY_BYTES {
             return Err(Error::unknown("its reply is too long"));
         }
+        // The text, what it is parsed into, and what is made of that for a client.
+        tessera_runtime::charge(4 * piece.len()).await;
         body.extend_from_slice(&piece);
     }
     Ok(body.freeze())

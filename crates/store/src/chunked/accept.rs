@@ -4,7 +4,9 @@
 //! all computed again from stored chunks before a root is made.
 
 use std::collections::BTreeMap;
+use std::future::{pending, ready};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, Sha256, Sha256Hasher, TreeHasher, verification_hash};
@@ -20,6 +22,7 @@ use crate::{Claim, Error, FileId, Origin, Result, Root, Store};
 /// How often a file is secured if a timer keeps ending its upload.
 const MAX_ATTEMPTS: usize = 3;
 const TABLES_AT_ONCE: usize = 32;
+const CHUNKS_BETWEEN_YIELDS: usize = 512;
 const CHUNKS_PER_DIGEST_STEP: usize = 32;
 
 /// A file, as a client describes it.
@@ -64,25 +67,44 @@ impl Store {
         upload: &Upload,
         files: &[StatedFile],
     ) -> Result<Vec<(Sha256, Root)>> {
+        Ok(self.accept_unless(upload, files, pending()).await?.expect("nothing stops it"))
+    }
+
+    /// The same, but if `stop` returns before all are verified, this gives `None` and makes no root.
+    pub async fn accept_unless(
+        &self,
+        upload: &Upload,
+        files: &[StatedFile],
+        stop: impl Future<Output = ()> + Send,
+    ) -> Result<Option<Vec<(Sha256, Root)>>> {
         const FILES_AT_ONCE: usize = 8;
-        let verifying: Vec<_> = files.iter().map(|file| self.verify(upload, file)).collect();
-        let (mut verified, mut failure) = (Vec::new(), None);
-        for outcome in stream::iter(verifying).buffered(FILES_AT_ONCE).collect::<Vec<_>>().await {
+        let (mut verified, mut failure, has_failed) = (Vec::new(), None, AtomicBool::new(false));
+        // A future takes kilobytes, so each is made only when its turn comes. After a failure no
+        // more are begun, and those that have begun finish, so that their pins can be dropped.
+        let mut outcomes = stream::iter(0..files.len())
+            .take_while(|_| ready(!has_failed.load(Ordering::Relaxed)))
+            .map(|number| self.verify(upload, &files[number]))
+            .buffered(FILES_AT_ONCE)
+            .take_until(stop)
+            .boxed();
+        while let Some(outcome) = outcomes.next().await {
             match outcome {
                 Ok(file) => verified.push(file),
                 Err(error) => failure = failure.or(Some(error)),
             }
+            has_failed.store(failure.is_some(), Ordering::Relaxed);
         }
-        if let Some(error) = failure {
+        drop(outcomes);
+        if verified.len() < files.len() {
             for file in verified {
                 self.abandon(file.secured).await;
             }
-            return Err(error);
+            return failure.map_or(Ok(None), Err);
         }
-        let committing =
-            files.iter().zip(verified).map(|(file, it)| self.commit_file(upload, file, it));
-        let rooted = stream::iter(committing.collect::<Vec<_>>()).buffered(FILES_AT_ONCE);
-        Ok(rooted.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+        let rooted = stream::iter(verified.into_iter().enumerate())
+            .map(|(number, file)| self.commit_file(upload, &files[number], file))
+            .buffered(FILES_AT_ONCE);
+        Ok(Some(rooted.try_collect::<Vec<_>>().await?.into_iter().flatten().collect()))
     }
 
     /// Makes one file's root. If a timer has ended the upload meanwhile, only this file is secured
@@ -119,11 +141,13 @@ impl Store {
         // Grants come first, so that no other error tells a stranger whether a pack exists.
         let named = named_chunks(&file.terms)?;
         self.require_grants(upload.grantee, &named).await?;
-        let (draft, samples) = self.draft(file).await?;
+        let stated: usize = file.terms.iter().map(|term| term.chunks.len()).sum();
+        let repeats = (stated / named.values().map(ChunkSet::len).sum::<usize>().max(1)) as u64;
+        let (draft, samples) = self.draft(upload, file, repeats).await?;
         let claim = Claim { size: draft.root.size, sha256: file.sha256 };
         let secured = self.secure(upload.repository, upload.id, draft).await?;
         let digest = futures::try_join!(
-            self.digest(upload, &secured.root),
+            self.digest(upload, &secured.root, repeats),
             self.inspect_unsent(upload, named)
         );
         match digest.and_then(|(sha256, ())| claim.check_sha256(sha256).map(|()| sha256)) {
@@ -151,13 +175,19 @@ impl Store {
     }
 
     /// Checks the terms and the file hash against our own tables, and builds the manifest.
-    async fn draft(&self, file: &StatedFile) -> Result<(Draft, Samples)> {
+    async fn draft(
+        &self,
+        upload: &Upload,
+        file: &StatedFile,
+        repeats: u64,
+    ) -> Result<(Draft, Samples)> {
         let (mut runs, mut tree, mut samples) =
             (ManifestBuilder::new(), TreeHasher::new(), Samples::default());
-        let mut size = 0;
+        let (mut size, mut unbroken_chunks) = (0, 0);
         for terms in file.terms.chunks(TABLES_AT_ONCE) {
             let packs: Vec<_> = terms.iter().map(|term| self.open_pack(&term.pack)).collect();
             for (term, pack) in terms.iter().zip(futures::future::try_join_all(packs).await?) {
+                let _turn = self.0.verifying.take(upload.repository, repeats).await;
                 let wrong = Error::WrongTerm { pack: term.pack };
                 if pack
                     .plain_span(term.chunks.clone())
@@ -178,8 +208,12 @@ impl Store {
                     samples.consider(&entry.hash, size);
                     size += u64::from(entry.plain_bytes);
                 }
+                unbroken_chunks += entries.len();
+                if unbroken_chunks > CHUNKS_BETWEEN_YIELDS {
+                    unbroken_chunks = 0;
+                    tokio::task::yield_now().await;
+                }
             }
-            tokio::task::yield_now().await;
         }
         if tree.file_hash() != file.file_hash {
             return Err(Error::WrongFileHash {
@@ -191,14 +225,17 @@ impl Store {
     }
 
     /// A file's SHA-256: by reading it, unless this repository has seen the same chunks before.
-    async fn digest(&self, upload: &Upload, root: &Root) -> Result<Sha256> {
+    async fn digest(&self, upload: &Upload, root: &Root, repeats: u64) -> Result<Sha256> {
         if let Some(sha256) = self.sha256_of(upload.repository, &root.file_hash).await? {
             return Ok(sha256);
         }
         let mut steps = self.read(root, 0..root.size).try_chunks(CHUNKS_PER_DIGEST_STEP);
         let (mut hasher, mut next) = (Sha256Hasher::new(), steps.try_next().await);
         while let Some(chunks) = next.map_err(|failed| failed.1)? {
+            // The turn ends with the hashing, so a slow object store keeps nobody else waiting.
+            let turn = self.0.verifying.take(upload.repository, repeats).await;
             let hashing = background(move || {
+                let _turn = turn;
                 chunks.iter().for_each(|chunk| hasher.update(chunk));
                 hasher
             });

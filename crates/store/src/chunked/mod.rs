@@ -10,6 +10,7 @@ mod grant;
 mod guess;
 mod offer;
 mod receive;
+mod turns;
 
 use std::collections::BTreeSet;
 
@@ -22,6 +23,7 @@ pub use self::accept::{StatedFile, Term};
 pub use self::expected::Expected;
 pub use self::grant::{Grant, Grantee};
 pub use self::offer::OfferedPack;
+pub(crate) use self::turns::Turns;
 use crate::{Pin, Pinned, RepositoryId, Result, Store, UploadId};
 
 /// One upload of chunks.

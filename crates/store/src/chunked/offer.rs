@@ -19,6 +19,8 @@ use crate::{FileId, Pinned, RepositoryId, Result, Store};
 const MAX_LISTED_CHUNKS: u32 = 512 << 10;
 /// They must fit in one pin.
 const MAX_PACKS: usize = 8192;
+/// Of one stretch. Only a file of tiny chunks has more.
+const MAX_RUNS: usize = 1 << 16;
 const LOADS_AT_ONCE: usize = 32;
 
 /// A pack, as far as a client may know it.
@@ -78,6 +80,8 @@ impl Store {
                 let earlier = chosen.get(&pack);
                 let cost = listed(&chunks).saturating_sub(earlier.map_or(0, listed));
                 if cost <= room && (earlier.is_some() || chosen.len() < MAX_PACKS) {
+                    // The table's entry, and the chunk in each form that it has in an answer.
+                    tessera_runtime::charge(192 * cost as usize).await;
                     room -= cost;
                     let all = chosen.entry(pack).or_default();
                     *all = all.union(&chunks);
@@ -91,7 +95,7 @@ impl Store {
     async fn chunks_in(&self, stretch: Stretch) -> Result<BTreeMap<Hash, ChunkSet>> {
         let (FileId { repository, sha256 }, mut chunks) = (stretch.file, BTreeMap::new());
         if let Some(root) = self.root(repository, &sha256).await?
-            && let Ok(runs) = self.runs(&root.manifest, stretch.range).await
+            && let Ok(runs) = self.first_runs(&root.manifest, stretch.range, MAX_RUNS).await
         {
             chunks_of(&runs, &mut chunks);
         }

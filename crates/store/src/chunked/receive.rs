@@ -28,7 +28,7 @@ impl Store {
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
         let turn = self.0.memory.turn(upload.id).await;
-        let (mut batches, mut filling) = (pin!(batches), Filling::new(self));
+        let (mut batches, mut filling) = (pin!(batches), Filling::new(self, upload.repository));
         if turn.is_none() {
             filling.move_to_disk().await?;
         }

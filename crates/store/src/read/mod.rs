@@ -105,7 +105,7 @@ impl Store {
         const EXPECTED_BYTES: u64 = 256 << 20;
         let range = range.start..range.end.min(range.start + EXPECTED_BYTES);
         let mut packs = Vec::new();
-        for placed in self.runs(&root.manifest, range).await? {
+        for placed in self.first_runs(&root.manifest, range, plan::MAX_PIECES).await? {
             if packs.len() < EXPECTED_PACKS && !packs.contains(&placed.run.pack) {
                 packs.push(placed.run.pack);
             }
@@ -114,6 +114,7 @@ impl Store {
     }
 
     /// The hashes and lengths of the chunks that overlap `range`, and where the first one starts.
+    /// A list ends after about 65,536 chunks, which is 512 MiB of the smallest that Xet cuts.
     pub async fn list_chunks(
         &self,
         root: &Root,
@@ -123,10 +124,17 @@ impl Store {
             let only = (!bytes.is_empty()).then(|| (Hash::of_chunk(bytes), bytes.len() as u32));
             return Ok((0, only.into_iter().collect()));
         }
-        let pieces = self.plan(&root.manifest, range.clone()).await?;
-        let start = range.start - pieces.first().map_or(0, |piece| piece.within.start as u64);
-        let entries = pieces.iter().map(|piece| piece.entry());
-        Ok((start, entries.map(|entry| (entry.hash, entry.plain_bytes)).collect()))
+        let (mut start, mut rest, mut chunks) = (range.start, range, Vec::new());
+        while !rest.is_empty() && chunks.len() < 1 << 16 {
+            let pieces = self.plan(&root.manifest, rest.clone()).await?;
+            // Only the very first piece can begin inside its chunk.
+            start -= pieces[0].within.start as u64;
+            rest.start += pieces.iter().map(|piece| piece.within.len() as u64).sum::<u64>();
+            tessera_runtime::charge(4 * size_of::<(Hash, u32)>() * pieces.len()).await;
+            chunks.extend(pieces.iter().map(|it| (it.entry().hash, it.entry().plain_bytes)));
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok((start, chunks))
     }
 }
 
@@ -162,6 +170,7 @@ impl Reader {
             task.await.ok();
         }
         let mut pieces = self.store.plan(&self.manifest, batch.clone()).await?;
+        let batch = start..start + pieces.iter().map(|it| it.within.len() as u64).sum::<u64>();
         // Its last chunk might be gone from the cache by the next batch, so all of it goes now.
         let last = pieces.last_mut().expect("a batch is not empty");
         let rest =

@@ -10,6 +10,9 @@ use super::OpenPack;
 use crate::manifest::PlacedRun;
 use crate::{Error, Manifest, Result, Store};
 
+/// Ordinary chunks make this many pieces of 64 MiB. But a client may cut its file into single bytes.
+pub(super) const MAX_PIECES: usize = 1024;
+
 /// Some or all of one chunk.
 pub(crate) struct Piece {
     pub(crate) pack: Arc<OpenPack>,
@@ -24,9 +27,10 @@ impl Piece {
 }
 
 impl Store {
-    /// The pieces that, in order, are exactly `range` of the file.
+    /// The pieces that, in order, are exactly `range` of the file, or else the first [`MAX_PIECES`]
+    /// of them.
     pub(super) async fn plan(&self, manifest: &Manifest, range: Range<u64>) -> Result<Vec<Piece>> {
-        let runs = self.runs(manifest, range.clone()).await?;
+        let runs = self.first_runs(manifest, range.clone(), MAX_PIECES).await?;
         let packs =
             try_join_all(runs.iter().map(|placed| self.open_pack(&placed.run.pack))).await?;
         let mut pieces = Vec::new();
@@ -34,7 +38,8 @@ impl Store {
             cut(placed, pack, &range, &mut pieces)?;
         }
         let planned: usize = pieces.iter().map(|piece| piece.within.len()).sum();
-        assert_eq!(planned as u64, range.end - range.start, "a manifest covers its whole file");
+        let is_whole = planned as u64 == range.end - range.start;
+        assert!(is_whole || pieces.len() == MAX_PIECES, "a manifest covers its whole file");
         Ok(pieces)
     }
 }
@@ -51,7 +56,7 @@ fn cut(
     let span =
         span.ok_or_else(|| Error::damaged(&pack.hash, "its table disagrees with a manifest"))?;
     let (mut offset, end) = (range.start.max(placed.start), range.end.min(placed.end()));
-    while offset < end {
+    while offset < end && pieces.len() < MAX_PIECES {
         let in_pack = span.start + ((offset - placed.start) % u64::from(placed.run.bytes)) as u32;
         let (number, chunk) = pack.chunk_at(in_pack);
         let length = u64::from(chunk.end - in_pack).min(end - offset);

@@ -8,12 +8,12 @@ use std::io;
 use bytes::Bytes;
 use tessera_chunking::Hash;
 use tessera_formats::{Encoded, Pack, PackBuilder};
-use tessera_runtime::{Share, background, compute};
+use tessera_runtime::{Charge, Share, background, compute};
 use tokio::time::Instant;
 
 use super::memory::Reservation;
 use super::spool::Spool;
-use crate::{Error, Result, Store, UploadId};
+use crate::{Error, RepositoryId, Result, Store, UploadId};
 
 pub(crate) struct Filling {
     store: Store,
@@ -23,7 +23,7 @@ pub(crate) struct Filling {
     unsettled_bytes: usize,
     spare: Option<Reservation>,
     spool: Option<Spool>,
-    disk: Option<Reservation>,
+    disk: Charge,
 }
 
 /// The memory of a finished pack. Keep it until the pack is stored.
@@ -33,7 +33,7 @@ pub(crate) struct Held {
 }
 
 impl Filling {
-    pub(crate) fn new(store: &Store) -> Self {
+    pub(crate) fn new(store: &Store, repository: RepositoryId) -> Self {
         Self {
             store: store.clone(),
             builder: PackBuilder::new(),
@@ -41,7 +41,7 @@ impl Filling {
             unsettled_bytes: 0,
             spare: None,
             spool: None,
-            disk: None,
+            disk: store.0.memory.open_disk(repository),
         }
     }
 
@@ -65,7 +65,7 @@ impl Filling {
     pub(crate) async fn move_to_disk(&mut self) -> Result<()> {
         let (store, spool, chunks) =
             (self.store.clone(), self.spool.take(), self.builder.take_stored());
-        if !store.0.memory.take_disk(chunks.iter().map(Bytes::len).sum(), &mut self.disk) {
+        if !self.disk.try_grow(chunks.iter().map(Bytes::len).sum::<usize>() as u64) {
             return Err(Error::SpoolFull);
         }
         let write = move || {

@@ -11,15 +11,16 @@
 //!
 //! The disk has a quota, which senders keep too, so nobody waits for that either: an upload with
 //! neither spare memory nor disk is refused. Slow ones leave memory first, and so are refused first.
+//! No account may have more of the disk than it leaves free, so one cannot get the others refused.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_runtime::{Pool, Share};
+use tessera_runtime::{Budget, Charge, Holder, Pool, Share};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use crate::UploadId;
+use crate::{RepositoryId, UploadId};
 
 /// Stock clients send up to 64 packs at once, which would be 4 GiB for one upload.
 const PACKS_PER_UPLOAD: u32 = 4;
@@ -34,7 +35,7 @@ pub(crate) type Reservation = OwnedSemaphorePermit;
 pub(crate) struct Memory {
     spare: Arc<Semaphore>,
     spare_bytes: usize,
-    disk: Arc<Semaphore>,
+    disk: Budget,
     passing: Arc<Semaphore>,
     passing_bytes: usize,
     loading_kib: Pool,
@@ -48,7 +49,7 @@ impl Memory {
         Self {
             spare: Arc::new(Semaphore::new(5 * eighth)),
             spare_bytes: 5 * eighth,
-            disk: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS.min(disk_bytes as usize))),
+            disk: Budget::new(disk_bytes),
             passing: Arc::new(Semaphore::new(eighth)),
             passing_bytes: eighth,
             loading_kib: Pool::with_most_for_one(loading_kib, LOADING_KIB_PER_UPLOAD),
@@ -61,9 +62,9 @@ impl Memory {
         take(&self.spare, bytes, held)
     }
 
-    /// The same, for room on the disk.
-    pub(super) fn take_disk(&self, bytes: usize, held: &mut Option<Reservation>) -> bool {
-        take(&self.disk, bytes, held)
+    /// An empty charge for room on the disk, to the account that owns this repository.
+    pub(super) fn open_disk(&self, repository: RepositoryId) -> Charge {
+        self.disk.open(Holder::account(repository.account()))
     }
 
     /// Whether something that has gathered only `bytes` in all this time should give its spare

@@ -78,8 +78,9 @@ impl<'a> Packer<'a> {
         if !self.has_room(chunk.plain.len()) {
             self.flush(known).await?;
         }
-        let (slot, filling) =
-            self.open.get_or_insert_with(|| (known.new_slot(), Filling::new(self.store)));
+        let (slot, filling) = self.open.get_or_insert_with(|| {
+            (known.new_slot(), Filling::new(self.store, self.pins.repository))
+        });
         let place = Place { pack: *slot, number: filling.push(chunk.hash, encoded) };
         known.put(chunk.hash, place);
         self.store.0.metrics.new_bytes.inc_by(chunk.plain.len() as u64);

@@ -105,7 +105,8 @@ async fn with_neither_memory_nor_disk_an_upload_is_told_to_try_again() {
 
 #[tokio::test]
 async fn packs_on_disk_keep_to_their_quota_and_give_it_back() {
-    let upload_disk_bytes = 4 * MIB as u64;
+    // One account may have half of it.
+    let upload_disk_bytes = 8 * MIB as u64;
     let store =
         store_with(Settings { upload_memory_bytes: 1, upload_disk_bytes, ..Settings::default() });
     let send = async |seed, mib| {

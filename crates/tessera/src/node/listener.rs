@@ -1,6 +1,6 @@
 //! Accepts connections on one address, and speaks HTTP/1.1 on them, which is all that clients use.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,16 +10,21 @@ use axum::http::{HeaderValue, Request};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use ipnet::IpNet;
+use tessera_runtime::Holder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
+use tokio_util::io::{InspectReader, InspectWriter};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
+use super::connections::{Connections, Place, client_address};
 use super::tls::Tls;
 
+/// The request line and all headers together.
+const MAX_HEAD_BYTES: usize = 32 << 10;
 const BACKLOG: u32 = 8192;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -37,12 +42,17 @@ const FEW_CONNECTIONS: usize = 512;
 pub(super) struct Listener {
     socket: TcpListener,
     tls: Option<Tls>,
+    trusted_proxies: Arc<[IpNet]>,
     pub(super) address: SocketAddr,
 }
 
 impl Listener {
     /// Takes the address. Connections wait in the kernel until [`Self::serve`].
-    pub(super) async fn bind(address: &str, tls: Option<Tls>) -> Result<Self> {
+    pub(super) async fn bind(
+        address: &str,
+        tls: Option<Tls>,
+        trusted_proxies: &[IpNet],
+    ) -> Result<Self> {
         let address = tokio::net::lookup_host(address).await?.next().context("no such host")?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -50,7 +60,12 @@ impl Listener {
         socket.set_keepalive(true)?;
         socket.bind(address)?;
         let socket = socket.listen(BACKLOG)?;
-        Ok(Self { address: socket.local_addr()?, socket, tls })
+        Ok(Self {
+            address: socket.local_addr()?,
+            socket,
+            tls,
+            trusted_proxies: trusted_proxies.into(),
+        })
     }
 
     pub(super) fn url(&self) -> String {
@@ -58,29 +73,33 @@ impl Listener {
     }
 
     /// Serves until `stop`, and returns once the requests in progress then have ended.
-    ///
-    /// Connections beyond `most_connections` wait in the kernel, where they cost almost nothing.
     pub(super) async fn serve(
         self,
         router: Router,
-        most_connections: u32,
+        most_connections: usize,
         stop: CancellationToken,
     ) {
-        let (connections, places) =
-            (TaskTracker::new(), Arc::new(Semaphore::new(most_connections as usize)));
-        let accept = async || (places.clone().acquire_owned().await, self.socket.accept().await);
-        while let Some((place, accepted)) = stop.run_until_cancelled(accept()).await {
+        let (connections, places) = (TaskTracker::new(), Connections::new(most_connections));
+        while let Some(accepted) = stop.run_until_cancelled(self.socket.accept()).await {
             match accepted {
-                Ok((stream, _)) => {
+                Ok((stream, peer)) => {
+                    let place = places.admit(Holder::address(peer.ip()));
                     let are_few = connections.len() < FEW_CONNECTIONS;
                     let connection = Connection {
                         unsent_bytes: if are_few { UNSENT_BYTES_OF_FEW } else { UNSENT_BYTES },
                         tls: self.tls.clone(),
+                        peer: peer.ip(),
+                        trusted_proxies: self.trusted_proxies.clone(),
                         router: router.clone(),
                         stop: stop.child_token(),
                     };
-                    let served = connection.greet(stream);
-                    connections.spawn(async move { (served.await, place) });
+                    connections.spawn(async move {
+                        place
+                            .usage
+                            .evicted
+                            .run_until_cancelled(connection.greet(stream, &place))
+                            .await
+                    });
                 }
                 Err(error) => {
                     // Usually this means too many open files, which time may cure.
@@ -98,26 +117,34 @@ impl Listener {
 struct Connection {
     unsent_bytes: u32,
     tls: Option<Tls>,
+    peer: IpAddr,
+    trusted_proxies: Arc<[IpNet]>,
     router: Router,
     stop: CancellationToken,
 }
 
 impl Connection {
-    async fn greet(self, stream: TcpStream) {
+    async fn greet(self, stream: TcpStream, place: &Place) {
         let _ = stream.set_nodelay(true);
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(self.unsent_bytes);
-        let Some(tls) = &self.tls else { return self.converse(stream).await };
+        let Some(tls) = &self.tls else { return self.converse(stream, place).await };
         match timeout(HANDSHAKE_TIMEOUT, tls.acceptor().accept(stream)).await {
-            Ok(Ok(stream)) => self.converse(stream).await,
+            Ok(Ok(stream)) => self.converse(stream, place).await,
             Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
             Err(_) => tracing::debug!("a TLS handshake timed out"),
         }
     }
 
-    async fn converse(self, stream: impl AsyncRead + AsyncWrite + Unpin) {
-        let Self { unsent_bytes, tls, router, stop } = self;
+    async fn converse(self, stream: impl AsyncRead + AsyncWrite + Unpin, place: &Place) {
+        let Self { unsent_bytes, tls, peer, trusted_proxies, router, stop } = self;
+        let note_activity = |_: &[u8]| place.note_activity();
+        let stream = InspectReader::new(InspectWriter::new(stream, note_activity), note_activity);
+        let holder = place.usage.holder.clone();
         let service = service_fn(move |mut request: Request<_>| {
+            // The gateway replaces the address with an account, if the request shows a token.
+            holder.set(Holder::address(client_address(peer, request.headers(), &trusted_proxies)));
+            request.extensions_mut().insert(holder.clone());
             // The gateway builds its URLs the same way whether TLS ends here or at a proxy.
             if tls.is_some() {
                 request
@@ -129,6 +156,7 @@ impl Connection {
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .max_buf_size(unsent_bytes as usize)
+            .max_header_size(MAX_HEAD_BYTES)
             .header_read_timeout(IDLE_TIMEOUT)
             .serve_connection(TokioIo::new(stream), service);
         let mut connection = std::pin::pin!(connection);

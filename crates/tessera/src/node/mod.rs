@@ -1,5 +1,6 @@
 //! A node's life: bind, open the engines, serve, drain.
 
+mod connections;
 mod engines;
 mod legacy;
 mod listener;
@@ -44,7 +45,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let tls = Tls::configured(network)?;
     let bind = async |address: &str, flag: &str| {
         let hint = || format!("cannot listen on {address}; choose another address with {flag}");
-        Listener::bind(address, tls.clone()).await.with_context(hint)
+        Listener::bind(address, tls.clone(), &network.trusted_proxies).await.with_context(hint)
     };
     let operators = bind(&network.admin_listen, "--admin-listen").await?;
     let clients = bind(&network.listen, "--listen").await?;
@@ -63,7 +64,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
 
     let mut signals = StopSignals::new()?;
     let stop = CancellationToken::new();
-    let most_connections = settings.limits.max_connections;
+    let most_connections = process::possible_connections(settings.limits.max_connections);
     let mut background = JoinSet::new();
     let beating = background.spawn(admin.clone().beat());
     // It is a task of its own, because it must go on while the node drains.

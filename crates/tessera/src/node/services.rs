@@ -91,7 +91,11 @@ impl Assembly {
         let gateway = if settings.roles.contains(&Role::Gateway) {
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
-            tessera_gateway::router(hub.clone(), tessera_gateway::Settings { public_url })
+            let request_memory_bytes = settings.limits.request_memory;
+            tessera_gateway::router(
+                hub.clone(),
+                tessera_gateway::Settings { public_url, request_memory_bytes },
+            )
         } else {
             Router::new()
         };

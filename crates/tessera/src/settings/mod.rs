@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use ipnet::IpNet;
 use tessera_admin::Role;
 use tessera_runtime::ErrorKind;
 
@@ -73,6 +74,11 @@ pub(crate) struct Network {
     /// with the host's name if that is 0.0.0.0]
     #[arg(long, env = "TESSERA_NODE_URL", value_name = "URL")]
     pub(crate) node_url: Option<reqwest::Url>,
+    /// The proxies whose X-Forwarded-For is believed, as addresses or networks such as 10.0.0.0/8.
+    /// Without it, all anonymous clients behind a proxy share one address's part of the node
+    #[arg(long, env = "TESSERA_TRUSTED_PROXIES", value_name = "NETWORKS", value_delimiter = ',')]
+    #[arg(value_parser = parse_network)]
+    pub(crate) trusted_proxies: Vec<IpNet>,
     /// How long a signed URL works. Most clients never renew one, so it must outlast a download
     #[arg(long, env = "TESSERA_URL_LIFETIME", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = parse_duration)]
@@ -130,16 +136,23 @@ pub(crate) struct Limits {
     /// first [default: 16MiB with a directory, and otherwise whatever there is memory for]
     #[arg(long, env = "TESSERA_READ_DEPTH", value_name = "SIZE", value_parser = parse_bytes)]
     pub(crate) read_depth: Option<u64>,
-    /// The most connections that are served at once. A stalled download holds about 400 KiB
+    /// The most connections that are open at once. Beyond it, whoever has the most loses some. A
+    /// stalled download holds about 400 KiB
     #[arg(long, env = "TESSERA_MAX_CONNECTIONS", value_name = "COUNT", default_value = "50000")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) max_connections: u32,
+    /// Memory for the bodies and replies of requests, apart from the bytes of files. One request may
+    /// have half of it
+    #[arg(long, env = "TESSERA_REQUEST_MEMORY", value_name = "SIZE", default_value = "2GiB")]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) request_memory: u64,
     /// Memory for all uploads together. Beyond it, packs fill in the node's directory
     #[arg(long, env = "TESSERA_UPLOAD_MEMORY", value_name = "SIZE", default_value = "4GiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) upload_memory: u64,
-    /// How much those packs may take there together. Beyond it, uploads are told to try again
-    #[arg(long, env = "TESSERA_UPLOAD_DISK", value_name = "SIZE", default_value = "16GiB")]
+    /// How much those packs may take there together, and one account's half of it. Beyond that,
+    /// uploads are told to try again
+    #[arg(long, env = "TESSERA_UPLOAD_DISK", value_name = "SIZE", default_value = "32GiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) upload_disk: u64,
     /// How much a whole-file upload may add to its new bytes by storing scattered chunks again, so
@@ -207,6 +220,10 @@ pub(crate) struct Logging {
 pub(crate) enum LogFormat {
     Text,
     Json,
+}
+
+fn parse_network(text: &str) -> Result<IpNet, ipnet::AddrParseError> {
+    text.parse::<std::net::IpAddr>().map(IpNet::from).or_else(|_| text.parse())
 }
 
 fn role(name: String) -> Role {

@@ -1,0 +1,168 @@
+//! What one request may cost. Every route but those that stream a file's bytes passes through here.
+//!
+//! Invariant: a request holds no more than [`Meter::FREE_BYTES`] beyond what it has charged to the
+//! node's budget, from its first byte until its reply has been sent. Bodies are charged in `body.rs`,
+//! and listings wherever they are gathered. `journal/request-budget.md` gives the reasons.
+
+use std::io;
+use std::pin::pin;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::{pending, poll, stream};
+use serde::Serialize;
+use tessera_runtime::{Budget, Meter, OverBudget, Pool, SharedHolder, background_threads, charge};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
+
+use crate::error::{Error, Result};
+
+const PIECE_BYTES: usize = 32 << 10;
+/// A client is slow once it has taken this long, and a second more for each [`PACE_BYTES`].
+const GRACE: Duration = Duration::from_secs(10);
+const PACE_BYTES: f64 = (256 << 10) as f64;
+
+pub(crate) struct Limits {
+    memory: Budget,
+    /// Heavy requests run on a quarter of the threads at most, and their holders take turns.
+    heavy_turns: Pool,
+}
+
+impl Limits {
+    pub(crate) fn new(memory_bytes: u64) -> Self {
+        let threads = background_threads().div_ceil(4) as u32;
+        Self { memory: Budget::new(memory_bytes), heavy_turns: Pool::new(threads) }
+    }
+
+    /// Answers a request under a meter of its own.
+    pub(crate) async fn apply<F: Future<Output = Response>>(
+        &self,
+        request: Request,
+        answer: impl FnOnce(Request) -> F,
+    ) -> Response {
+        let holder = request.extensions().get::<SharedHolder>().cloned().unwrap_or_default();
+        let meter = Meter::new(self.memory.clone(), holder);
+        let work = pin!(answer(request));
+        let outcome = match meter.run(self.in_turns(&meter, work)).await {
+            Ok(response) => keep_charged(meter, response).await,
+            Err(refusal) => Err(refusal.into()),
+        };
+        outcome.into_response()
+    }
+
+    /// Once `work` is heavy, it needs a turn for each stretch between two of its waits.
+    async fn in_turns<F: Future + Unpin>(&self, meter: &Meter, mut work: F) -> F::Output {
+        loop {
+            let mut turn = None;
+            if meter.bytes() >= Meter::HEAVY_BYTES {
+                let holder = meter.holder().get().to_bytes();
+                turn = Some(Box::pin(self.heavy_turns.take(&holder, 1)).await);
+            }
+            if let std::task::Poll::Ready(output) = poll!(&mut work) {
+                return output;
+            }
+            drop(turn);
+            pending!();
+        }
+    }
+}
+
+impl From<OverBudget> for Error {
+    fn from(refusal: OverBudget) -> Self {
+        match refusal {
+            OverBudget::TooLarge => Self::too_large(
+                "this request needs more memory than the hub gives to one: send or ask for less \
+                 at a time, or have an operator raise --request-memory",
+            ),
+            OverBudget::Busy => Self::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "the hub has no memory to spare for this account or address: try again",
+            ),
+        }
+    }
+}
+
+/// Like [`charge`], but a refusal is returned, so that the caller can first drain its body.
+pub(crate) async fn try_charge(bytes: usize) -> Result<()> {
+    let Some(meter) = Meter::current() else { return Ok(()) };
+    Ok(meter.add(bytes as u64).await?)
+}
+
+/// A JSON reply whose text is charged before it is written.
+pub(crate) async fn json_reply(value: &impl Serialize) -> Response {
+    struct Length(usize);
+    impl io::Write for Length {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.0 += bytes.len();
+            Ok(bytes.len())
+        }
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+    let mut length = Length(0);
+    serde_json::to_writer(&mut length, value).expect("every reply can be written as JSON");
+    charge(length.0).await;
+    let mut text = Vec::with_capacity(length.0);
+    serde_json::to_writer(&mut text, value).expect("every reply can be written as JSON");
+    ([(CONTENT_TYPE, "application/json")], text).into_response()
+}
+
+/// Measures how long a client keeps charged memory waiting, while it sends or reads.
+#[derive(Default)]
+pub(crate) struct Pace {
+    waited: Duration,
+    pub(crate) bytes: usize,
+}
+
+impl Pace {
+    /// Waits for the client. It gives up only if the client is slow, has about all that it may,
+    /// and keeps someone waiting. So on a quiet node nothing depends on a client's speed.
+    pub(crate) async fn wait<T>(
+        &mut self,
+        meter: &Meter,
+        on: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (mut on, allowed) = (pin!(on), self.bytes as f64 / PACE_BYTES);
+        while self.waited < GRACE + Duration::from_secs_f64(allowed) || !meter.is_wanted_back() {
+            let began = Instant::now();
+            let outcome = timeout(Duration::from_secs(1), &mut on).await;
+            self.waited += began.elapsed();
+            if let Ok(outcome) = outcome {
+                return Some(outcome);
+            }
+        }
+        None
+    }
+}
+
+/// Keeps a long reply charged until it has been sent. A task of its own hands it to the connection
+/// in copied pieces, so that it can be freed while a client that does not read is still connected.
+async fn keep_charged(meter: Meter, response: Response) -> Result<Response> {
+    let length = response.body().size_hint().exact();
+    let Some(length) = length.filter(|length| *length > Meter::FREE_BYTES) else {
+        return Ok(response);
+    };
+    meter.add(length.saturating_sub(meter.bytes())).await?;
+    meter.shrink_to(length).await;
+    let (mut head, body) = response.into_parts();
+    let whole = to_bytes(body, usize::MAX).await.expect("a reply of known length is in memory");
+    let (sender, mut receiver) = mpsc::channel(1);
+    tokio::spawn(async move {
+        let mut pace = Pace::default();
+        for piece in whole.chunks(PIECE_BYTES) {
+            let Some(Ok(room)) = pace.wait(&meter, sender.reserve()).await else { return };
+            room.send(Ok::<_, io::Error>(Bytes::copy_from_slice(piece)));
+            pace.bytes += piece.len();
+        }
+    });
+    // With this header, a reply that ends early breaks the connection and never looks whole.
+    head.headers.insert(CONTENT_LENGTH, length.into());
+    let pieces = stream::poll_fn(move |context| receiver.poll_recv(context));
+    Ok(Response::from_parts(head, Body::from_stream(pieces)))
+}

@@ -1,0 +1,152 @@
+//! The memory of one request, counted against a [`Budget`].
+//!
+//! Code that is about to gather an amount that a client chose calls [`charge`] first, however deep
+//! it lies. That does nothing outside a request, so workers share the code at no cost. Nothing is
+//! given back before the request ends, unless [`Meter::shrink_to`] says so.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::sync::{Mutex, SetOnce};
+use tokio::time::timeout;
+
+use crate::{Budget, Charge, Holder, SharedHolder};
+
+/// Most clients never retry a refusal, but all wait, and the first gives up after five minutes.
+const LONGEST_WAIT: Duration = Duration::from_secs(240);
+
+tokio::task_local! {
+    static CURRENT: Meter;
+}
+
+/// Why a request cannot have the memory that it needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OverBudget {
+    /// It needs more than any one request may have.
+    TooLarge,
+    /// Other requests have kept the memory for minutes.
+    Busy,
+}
+
+/// One request's meter. Clones share it, and the last one gives the memory back.
+#[derive(Clone, Debug)]
+pub struct Meter(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    budget: Budget,
+    holder: SharedHolder,
+    bytes: AtomicU64,
+    charge: Mutex<Option<Charge>>,
+    refusal: SetOnce<OverBudget>,
+}
+
+impl Meter {
+    /// So much is part of what any connection may hold. An ordinary request needs no more, and so
+    /// never touches the budget or waits for it.
+    pub const FREE_BYTES: u64 = 64 << 10;
+
+    /// A request that has charged this much also takes milliseconds of a processor. It yields when it
+    /// gets there, so that whoever runs it can make it wait for a turn.
+    pub const HEAVY_BYTES: u64 = 4 << 20;
+
+    /// A meter at zero.
+    pub fn new(budget: Budget, holder: SharedHolder) -> Self {
+        let (bytes, charge, refusal) = Default::default();
+        Self(Arc::new(Shared { budget, holder, bytes, charge, refusal }))
+    }
+
+    /// The meter of the request that this task is serving.
+    pub fn current() -> Option<Self> {
+        CURRENT.try_with(Self::clone).ok()
+    }
+
+    /// Runs `work` with this as the current meter. It is dropped if a [`charge`] in it is refused.
+    pub async fn run<T>(&self, work: impl Future<Output = T>) -> Result<T, OverBudget> {
+        tokio::select! {
+            biased;
+            outcome = CURRENT.scope(self.clone(), work) => Ok(outcome),
+            refusal = self.0.refusal.wait() => Err(*refusal),
+        }
+    }
+
+    /// Who the request is counted against. A change applies only until the budget is first used.
+    pub fn holder(&self) -> &SharedHolder {
+        &self.0.holder
+    }
+
+    /// How much has been charged.
+    pub fn bytes(&self) -> u64 {
+        self.0.bytes.load(Ordering::Relaxed)
+    }
+
+    /// Gives back whatever has been charged beyond `bytes`.
+    pub async fn shrink_to(&self, bytes: u64) {
+        let mut charge = self.0.charge.lock().await;
+        self.0.bytes.fetch_min(bytes, Ordering::Relaxed);
+        charge.iter_mut().for_each(|it| it.shrink_to(bytes.saturating_sub(Self::FREE_BYTES)));
+    }
+
+    /// See [`Charge::is_wanted_back`].
+    pub fn is_wanted_back(&self) -> bool {
+        self.0.charge.try_lock().is_ok_and(|it| it.as_ref().is_some_and(Charge::is_wanted_back))
+    }
+
+    /// Charges more, and waits for it if need be.
+    pub async fn add(&self, bytes: u64) -> Result<(), OverBudget> {
+        let Shared { budget, holder, charge, .. } = &*self.0;
+        let mut charge = charge.lock().await;
+        let total = self.bytes().saturating_add(bytes);
+        let owed = total.saturating_sub(Self::FREE_BYTES);
+        if owed > budget.largest_charge() {
+            return Err(OverBudget::TooLarge);
+        }
+        if owed > 0 {
+            let charge = charge.get_or_insert_with(|| budget.open(holder.get()));
+            // It is boxed so that the many futures which may charge stay small.
+            let growing = Box::pin(timeout(LONGEST_WAIT, charge.grow(owed.min(bytes))));
+            growing.await.map_err(|_| OverBudget::Busy)?;
+        }
+        let before = self.0.bytes.swap(total, Ordering::Relaxed);
+        drop(charge);
+        if before < Self::HEAVY_BYTES && total >= Self::HEAVY_BYTES {
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+}
+
+/// Charges memory to the current request, if there is one. If that is refused, this never returns,
+/// and [`Meter::run`] drops the request's work, just as if its client had gone.
+pub async fn charge(bytes: usize) {
+    let Some(meter) = Meter::current() else { return };
+    if let Err(refusal) = meter.add(bytes as u64).await {
+        meter.0.refusal.set(refusal).ok();
+        pending().await
+    }
+}
+
+/// Counts the current request, and its connection, against this holder.
+pub fn identify(holder: Holder) {
+    CURRENT.try_with(|meter| meter.holder().set(holder)).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Budget, Meter, OverBudget, SharedHolder, charge};
+
+    #[tokio::test(start_paused = true)]
+    async fn work_is_dropped_when_its_charge_is_refused() {
+        let budget = Budget::new(8 << 20);
+        let meter = || Meter::new(budget.clone(), SharedHolder::default());
+        assert_eq!(meter().run(charge(5 << 20)).await, Err(OverBudget::TooLarge));
+        let first = meter();
+        assert_eq!(first.run(charge(4 << 20)).await, Ok(()));
+        assert_eq!(meter().run(charge(3 << 20)).await, Err(OverBudget::Busy));
+        assert_eq!(meter().run(charge(1000)).await, Ok(()));
+        drop(first);
+        assert_eq!(meter().run(charge(3 << 20)).await, Ok(()));
+    }
+}
