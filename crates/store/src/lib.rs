@@ -74,6 +74,7 @@ struct Shared {
     reading: read::Reading,
     memory: write::Memory,
     verifying: chunked::Turns,
+    partial_digests: chunked::PartialDigests,
     leads: write::Leads,
     /// Each whole file that is being cut holds a clone.
     bodies: Arc<()>,
@@ -100,6 +101,7 @@ impl Store {
                 settings.block_cache_bytes,
                 settings.disk_cache.clone(),
             ),
+            partial_digests: chunked::PartialDigests::new(1024),
             verifying: chunked::Turns::new(),
             leads: write::Leads::default(),
             bodies: Arc::default(),

@@ -46,6 +46,11 @@ impl Client {
         Repository { dataset: true, ..self.model(id) }
     }
 
+    /// The same client with no token.
+    pub fn anonymous(&self) -> Self {
+        Self { token: None, ..self.clone() }
+    }
+
     /// Any request, with the token. `path` starts with a slash, or is a whole URL.
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         let base = if path.starts_with('/') { self.url.as_str() } else { "" };

@@ -18,6 +18,7 @@
 
 mod client;
 mod content;
+mod costly;
 mod error;
 mod repository;
 mod transfer;
@@ -27,6 +28,7 @@ mod xet_upload;
 
 pub use client::Client;
 pub use content::{Content, Pointer};
+pub use costly::Costly;
 pub use error::{Error, Result};
 pub use repository::{Edit, Repository};
 pub use transfer::{Protocol, Pushed, Resolved, Sink};

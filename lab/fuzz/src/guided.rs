@@ -12,7 +12,7 @@ static TARGET: LazyLock<Target> =
     LazyLock::new(|| Target::named(&env::var("TESSERA_FUZZ_TARGET").unwrap_or_default()));
 
 libfuzzer_sys::fuzz_target!(init: sow(), |input: &[u8]| {
-    (TARGET.run)(input);
+    TARGET.check(input);
 });
 
 /// Seeds are made by today's encoders, so none has to be kept in the repository.

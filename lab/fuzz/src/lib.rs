@@ -1,9 +1,11 @@
 //! Every parser of outside bytes, as a function of a byte string that panics on a wrong answer.
+//! An input also fails if it costs far more memory than its size.
 //!
 //! The tests run each for a moment on random changes to its seeds. `cargo xtask fuzz` runs the same
 //! functions under libFuzzer and AddressSanitizer, for as long as you like.
 
 mod legacy;
+mod memory;
 mod requests;
 mod stored;
 mod xet;
@@ -31,7 +33,21 @@ pub const TARGETS: &[Target] = &[
     legacy::ANSWERS,
 ];
 
+/// What any input may cost, which is room for a few chunks and a request's fixed needs.
+const FIXED_BYTES: usize = 2 << 20;
+/// What each of its bytes may add. LZ4 expands 255 times at most.
+const BYTES_PER_BYTE: usize = 256;
+
 impl Target {
+    /// Runs one input, and panics if that took too much memory. Says whether it was accepted.
+    pub fn check(&self, input: &[u8]) -> bool {
+        memory::begin();
+        let is_accepted = (self.run)(input);
+        let (peak, size) = (memory::peak_bytes(), input.len());
+        assert!(peak <= FIXED_BYTES + BYTES_PER_BYTE * size, "{size} bytes took {peak} of memory");
+        is_accepted
+    }
+
     /// The target of that name.
     pub fn named(name: &str) -> Self {
         let names: Vec<_> = TARGETS.iter().map(|target| target.name).collect();

@@ -185,6 +185,7 @@ impl Site {
             ("lfsFile", json!({ "path": "c.bin", "algo": "sha256", "oid": oid, "size": 10_000 })),
             ("deletedFile", json!({ "path": "run/weights.bin" })),
         ]);
+        let long_title = json!({ "key": "header", "value": { "summary": "t".repeat(8000) } });
         let stories = [
             vec![range("bytes=10-9000"), range("bytes=-5,0-1,9998-")],
             vec![get("/ada/model/resolve/main/run/weights.bin")],
@@ -195,6 +196,10 @@ impl Site {
             vec![get(&format!("{API}/revision/main?blobs=true")), get("/api/models?author=ada")],
             vec![get(&format!("{API}/commits/main?limit=1")), get(&format!("{API}/lfs-files"))],
             vec![post("paths-info/main", json!({ "paths": ["run"] }))],
+            vec![
+                request(&format!("POST {API}/commit/main"), AS_OPERATOR, long_title.to_string()),
+                post("paths-info/main", json!({ "paths": vec!["run"; 500], "expand": true })),
+            ],
             vec![post("branch/a%2Fb", json!({ "startingPoint": "main" })), delete("branch/a%2Fb")],
             vec![post("tag/main", json!({ "tag": "v1" })), get(&format!("{API}/refs"))],
             vec![post("duplicate", json!({ "repository": "ada/fork" }))],
@@ -268,6 +273,7 @@ fn serve(input: &[u8]) -> bool {
         (simulate_on(&runtime, 0, Site::open()), runtime)
     });
     site.is_changed = false;
+    crate::memory::begin();
     let is_accepted = simulate_on(&runtime, 1, site.send_all(input));
     if !site.is_changed {
         *UNCHANGED.lock() = Some((site, runtime));

@@ -36,14 +36,21 @@ fn changed(seeds: Vec<Vec<u8>>) -> impl Strategy<Value = Vec<u8>> {
 fn search(target: &Target) {
     let seeds = (target.seeds)();
     for seed in &seeds {
-        assert!((target.run)(seed), "{} refuses its seed {}", target.name, seed.escape_ascii());
+        assert!(target.check(seed), "{} refuses its seed {}", target.name, seed.escape_ascii());
     }
     let config = Config { cases: CASES, failure_persistence: None, ..Config::default() };
     let outcome = TestRunner::new(config).run(&changed(seeds), |input| {
-        (target.run)(&input);
+        target.check(&input);
         Ok(())
     });
     outcome.unwrap_or_else(|failure| panic!("{}: {failure}", target.name));
+}
+
+#[test]
+#[should_panic = "of memory"]
+fn an_input_that_costs_far_more_than_its_size_fails() {
+    let run = |input: &[u8]| std::hint::black_box(input.repeat(1 << 20)).is_empty();
+    Target { name: "greedy", seeds: Vec::new, run }.check(b"small");
 }
 
 #[test]

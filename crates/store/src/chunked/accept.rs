@@ -17,13 +17,18 @@ use super::Upload;
 use crate::hint::Samples;
 use crate::manifest::Draft;
 use crate::rely::Secured;
-use crate::{Claim, Error, FileId, Origin, Result, Root, Store};
+use crate::{Claim, Error, FileId, Origin, RepositoryId, Result, Root, Store};
 
 /// How often a file is secured if a timer keeps ending its upload.
 const MAX_ATTEMPTS: usize = 3;
 const TABLES_AT_ONCE: usize = 32;
 const CHUNKS_BETWEEN_YIELDS: usize = 512;
 const CHUNKS_PER_DIGEST_STEP: usize = 32;
+
+/// How far the SHA-256 of a file has got, by its repository and file hash. Hashing stops when its
+/// client hangs up, as some do after two minutes, so their next attempt must not start from nothing.
+pub(crate) type PartialDigests =
+    quick_cache::sync::Cache<(RepositoryId, Hash), (u64, Sha256Hasher)>;
 
 /// A file, as a client describes it.
 #[derive(Clone, Debug)]
@@ -229,18 +234,23 @@ impl Store {
         if let Some(sha256) = self.sha256_of(upload.repository, &root.file_hash).await? {
             return Ok(sha256);
         }
-        let mut steps = self.read(root, 0..root.size).try_chunks(CHUNKS_PER_DIGEST_STEP);
-        let (mut hasher, mut next) = (Sha256Hasher::new(), steps.try_next().await);
+        let key = (upload.repository, root.file_hash);
+        let (mut offset, mut hasher) = self.0.partial_digests.get(&key).unwrap_or_default();
+        let mut steps = self.read(root, offset..root.size).try_chunks(CHUNKS_PER_DIGEST_STEP);
+        let mut next = steps.try_next().await;
         while let Some(chunks) = next.map_err(|failed| failed.1)? {
             // The turn ends with the hashing, so a slow object store keeps nobody else waiting.
             let turn = self.0.verifying.take(upload.repository, repeats).await;
+            offset += chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
             let hashing = background(move || {
                 let _turn = turn;
                 chunks.iter().for_each(|chunk| hasher.update(chunk));
                 hasher
             });
             (hasher, next) = futures::join!(hashing, steps.try_next());
+            self.0.partial_digests.insert(key, (offset, hasher.clone()));
         }
+        self.0.partial_digests.remove(&key);
         Ok(hasher.finish())
     }
 }

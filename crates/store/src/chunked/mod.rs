@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, Record};
 
+pub(crate) use self::accept::PartialDigests;
 pub use self::accept::{StatedFile, Term};
 pub use self::expected::Expected;
 pub use self::grant::{Grant, Grantee};

@@ -52,6 +52,24 @@ async fn send(store: &Store, upload: &Upload, name: Hash, chunks: &[Bytes]) -> R
 }
 
 #[tokio::test]
+async fn hashing_that_was_stopped_makes_no_root_and_goes_on_where_it_was() {
+    let (store, upload, part) = (store(), upload(repository("a"), 1), chunks(&noise(1, 2 * MIB)));
+    let pack = tree(&part).pack_hash();
+    send(&store, &upload, pack, &part).await.unwrap();
+    let whole = stated(pack, 0, &vec![part.clone(); 50].concat());
+    let files = [StatedFile { terms: vec![stated(pack, 0, &part).terms.remove(0); 50], ..whole }];
+    let half_read = async {
+        while store.read_bytes() < 50 * MIB as u64 {
+            tokio::task::yield_now().await;
+        }
+    };
+    assert!(store.accept_unless(&upload, &files, half_read).await.unwrap().is_none());
+    assert!(records::<Root>(&store).await.is_empty());
+    assert_eq!(Some(store.accept(&upload, &files).await.unwrap()[0].0), files[0].sha256);
+    assert!(store.read_bytes() < 125 * MIB as u64);
+}
+
+#[tokio::test]
 async fn a_sent_file_becomes_a_root_and_leaves_no_pin() {
     let (store, upload, file) = (store(), upload(repository("a"), 1), noise(1, 2 * MIB));
     let (chunks, pack) = (chunks(&file), tree(&chunks(&file)).pack_hash());

@@ -117,4 +117,10 @@ async fn packs_on_disk_keep_to_their_quota_and_give_it_back() {
     assert_eq!(send(2, 3).await.unwrap_err().kind(), ErrorKind::Retry);
     send(3, 2).await.unwrap();
     send(4, 2).await.unwrap();
+
+    stall_a_pack(&store, upload(), 2).await;
+    assert_eq!(send(5, 1).await.unwrap_err().kind(), ErrorKind::Retry);
+    let (other, (name, chunks)) =
+        (Upload { repository: repository("b"), ..upload() }, chunks(6, 1));
+    store.receive_pack(&other, name, stream::iter([Ok::<_, Infallible>(chunks)])).await.unwrap();
 }

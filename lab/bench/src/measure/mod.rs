@@ -1,6 +1,7 @@
 //! Benchmarks of one thing each, one to a file. Each prints its figures beside their targets.
 
 mod archivers;
+mod attacks;
 mod client;
 mod codec;
 mod collection;
@@ -46,6 +47,8 @@ pub struct Args {
 enum Benchmark {
     /// What chains of checkpoints take in Tessera, restic and borg.
     Archivers(archivers::Args),
+    /// Honest pulls and pushes, and the node's memory, while others try to exhaust it.
+    Attacks(attacks::Args),
     /// `tessera push` and `pull` against hf_xet.
     Client(client::Args),
     /// One core's speed at cutting, hashing and compressing, and the sizes that result.
@@ -96,6 +99,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     args.tessera.as_deref().map(lab_cluster::choose_tessera).transpose()?;
     let table = match args.benchmark {
         Benchmark::Archivers(args) => archivers::run(args).await?,
+        Benchmark::Attacks(args) => attacks::run(args).await?,
         Benchmark::Client(args) => client::run(args).await?,
         Benchmark::Codec(args) => codec::run(args)?,
         Benchmark::Collection(args) => collection::run(args).await?,

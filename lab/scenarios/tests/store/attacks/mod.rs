@@ -1,5 +1,6 @@
 //! Mallory has a valid account, and has learnt every hash of Ada's private file.
 
+mod exhaustion;
 mod hashes;
 mod hoarding;
 mod routes;

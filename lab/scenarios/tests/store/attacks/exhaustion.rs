@@ -1,0 +1,180 @@
+//! No request costs a node much more than it cost to send, and none keeps others waiting.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use lab_cluster::Node;
+use lab_driver::{Costly, Protocol, Repository};
+use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{ensure_file, eventually};
+use reqwest::Method;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::{Scene, assert_refused};
+
+/// Well short of the five minutes after which the node ends a silent request.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A node with these settings, and Mallory's public repository on it.
+async fn start(settings: &[(&str, &str)]) -> Result<(Scene, Repository)> {
+    let options = settings.iter().fold(Node::options(), |it, (name, value)| it.env(name, value));
+    let scene = Scene::on(options.start().await?).await?;
+    let den = scene.client(&["mallory"]).await?.model("mallory/den");
+    den.create(false).await?;
+    Ok((scene, den))
+}
+
+async fn push_and_pull(scene: &Scene) -> Result<()> {
+    for (seed, protocol) in (5..).zip(Protocol::BOTH) {
+        let bytes = noise(seed, 2 * MIB);
+        timeout(PATIENCE, scene.model.push(protocol, "main", "next", bytes.clone())).await??;
+        timeout(PATIENCE, ensure_file(&scene.model, "main", "next", &bytes)).await??;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_listing_does_not_repeat_a_long_title() -> Result<()> {
+    let (_scene, den) = start(&[]).await?;
+    assert!(Costly::repeated_title(&den).await?.send().await?.len() < 4 * MIB);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_page_of_long_messages_is_short_and_loses_no_commit() -> Result<()> {
+    let (_scene, den) = start(&[]).await?;
+    let before = den.commits("main").await?.len();
+    assert!(Costly::long_messages(&den, 50).await?.send().await?.len() < 32 * MIB);
+    assert_eq!(den.commits("main").await?.len(), before + 50);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_of_one_byte_chunks_is_listed_in_pages_and_reads_whole() -> Result<()> {
+    let (_scene, den) = start(&[]).await?;
+    let (bytes, chunk_list) = Costly::tiny_chunks(&den, 20).await?;
+    assert_eq!(chunk_list.send().await?.len(), 8 + 36 * 65_536);
+    ensure_file(&den, "main", "tiny", &bytes).await
+}
+
+#[tokio::test]
+async fn what_would_not_fit_in_memory_once_parsed_is_refused_with_the_reason() -> Result<()> {
+    let (scene, den) = start(&[("TESSERA_REQUEST_MEMORY", "64MiB")]).await?;
+    for request in [Costly::nested_json(&den), Costly::empty_files(&den, 100_000).await?] {
+        assert_refused(request.send().await, 413, "--request-memory");
+    }
+    push_and_pull(&scene).await
+}
+
+#[tokio::test]
+async fn silent_shards_stall_nobody() -> Result<()> {
+    let (scene, den) = start(&[]).await?;
+    let other = scene.client(&["trudy"]).await?.model("trudy/den");
+    other.create(false).await?;
+    let mut silent = Vec::new();
+    for model in [&den, &den, &other, &other] {
+        let shard = Costly::empty_files(model, 1).await?;
+        silent.push(shard.leave_open(scene.node.address, 255 * MIB).await?);
+        model.refs().await?;
+    }
+    push_and_pull(&scene).await
+}
+
+#[tokio::test]
+async fn unfinished_bodies_give_way_and_are_told_why() -> Result<()> {
+    let (scene, den) = start(&[("TESSERA_REQUEST_MEMORY", "16MiB")]).await?;
+    let unfinished = (0..20).map(|_| {
+        let (request, node) = (Costly::nested_json(&den), scene.node.address);
+        tokio::spawn(async move {
+            let mut status = [0; 12];
+            request.leave_open(node, 1).await?.read_exact(&mut status).await?;
+            anyhow::Ok(status)
+        })
+    });
+    let first_to_end = futures::future::select_all(unfinished);
+    push_and_pull(&scene).await?;
+    assert_eq!(&timeout(PATIENCE, first_to_end).await?.0??, b"HTTP/1.1 503");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reply_that_is_not_read_gives_way() -> Result<()> {
+    let (scene, den) = start(&[("TESSERA_REQUEST_MEMORY", "128MiB")]).await?;
+    let history = Costly::long_messages(&den, 32).await?;
+    let mut unread = Vec::new();
+    // Each reply has 24 MiB, so the later ones can begin only once earlier ones are cut off.
+    for _ in 0..5 {
+        let mut connection = history.leave_open(scene.node.address, 0).await?;
+        timeout(PATIENCE, connection.read_u8()).await??;
+        unread.push(connection);
+    }
+    let mut rest = Vec::new();
+    timeout(PATIENCE, unread[0].read_to_end(&mut rest)).await??;
+    assert!(rest.len() < 24 * MIB);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_address_that_hoards_connections_loses_only_its_own() -> Result<()> {
+    let settings = [("TESSERA_MAX_CONNECTIONS", "50"), ("TESSERA_TRUSTED_PROXIES", "127.0.0.0/8")];
+    let (scene, _) = start(&settings).await?;
+    let ask = async |connection: &mut TcpStream, client: &str| {
+        let head = format!("HEAD / HTTP/1.1\r\nHost: hub\r\nX-Forwarded-For: {client}\r\n\r\n");
+        connection.write_all(head.as_bytes()).await?;
+        anyhow::Ok(timeout(PATIENCE, connection.read(&mut [0; 4096])).await?? > 0)
+    };
+    let mut modest = TcpStream::connect(scene.node.address).await?;
+    assert!(ask(&mut modest, "192.0.2.1").await?);
+    let mut hoard = Vec::new();
+    for _ in 0..200 {
+        let connection = hoard.push_mut(TcpStream::connect(scene.node.address).await?);
+        assert!(ask(connection, "192.0.2.2").await?);
+    }
+    assert!(ask(&mut modest, "192.0.2.1").await?);
+    assert_eq!(hoard[0].read(&mut [0]).await?, 0);
+    push_and_pull(&scene).await
+}
+
+#[tokio::test]
+async fn a_huge_head_is_refused() -> Result<()> {
+    let (scene, _) = start(&[]).await?;
+    let request = scene.ada.request(Method::GET, "/api/models").header("x-a", "a".repeat(40_000));
+    assert_eq!(Scene::status(request).await?, 431);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_shard_whose_sender_has_gone_makes_no_file() -> Result<()> {
+    let (scene, den) = start(&[]).await?;
+    let gate = scene.node.gates.close("after-pin")?;
+    let vast = Costly::vast_file(&den, 1).await?;
+    let connection = vast.leave_open(scene.node.address, 0).await?;
+    gate.reached().await?;
+    drop(connection);
+    let open_requests = || scene.node.operator.counter("tessera_http_open_requests");
+    eventually("the node has noticed", async || Ok(open_requests().await? == 0)).await?;
+    gate.open();
+    // This takes as many turns as the first would, and twice as many steps.
+    Costly::vast_file(&den, 2).await?.send().await?;
+    assert_eq!(den.large_files().await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_shard_stops_when_its_token_is_revoked() -> Result<()> {
+    let (scene, den) = start(&[]).await?;
+    let whoami = den.client().get("/api/whoami-v2").await?;
+    let id = whoami["auth"]["accessToken"]["displayName"].as_str().unwrap();
+    let vast = Costly::vast_file(&den, 1).await?;
+    let gate = scene.node.gates.close("after-pin")?;
+    let revoke = async {
+        gate.reached().await?;
+        scene.node.operator.run(&["token", "revoke", id]).await
+    };
+    let (outcome, revoked) = tokio::join!(timeout(PATIENCE, vast.send()), revoke);
+    revoked?;
+    assert_refused(outcome?, 403, "has ended");
+    Ok(())
+}
