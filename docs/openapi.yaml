@@ -116,7 +116,9 @@ paths:
       - { name: name, in: path, required: true, schema: { type: string } }
       - { name: user, in: path, required: true, schema: { type: string } }
     put:
-      summary: Add a member
+      summary: Add a member, or change their role
+      parameters:
+        - { name: role, in: query, schema: { type: string, enum: [read, write], default: write } }
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
@@ -531,6 +533,7 @@ components:
         read_only: { type: boolean }
         limits: { type: array, items: { type: string } }
         adopted: { type: boolean }
+        unknown_limits: { type: boolean }
         created_at: { type: integer }
         expires_at: { type: [integer, "null"] }
     Organisation:
@@ -539,6 +542,7 @@ components:
       properties:
         name: { type: string }
         members: { type: array, items: { type: string } }
+        readers: { type: array, items: { type: string } }
     NewCollection:
       description: What is left out comes from the node's settings, except the rate, which then has no limit.
       type: object
@@ -824,3 +828,6 @@ components:
         user: { type: string }
         read_only: { type: boolean }
         organisations: { type: array, items: { type: string } }
+        read_organisations: { type: array, items: { type: string } }
+        limits: { type: array, items: { type: string } }
+        same_accounts: { type: boolean }

@@ -1,12 +1,10 @@
 //! Users and organisations, which share one set of names.
 
-use std::collections::BTreeSet;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
 
-use crate::{Accounts, Error, MAX_ATTEMPTS, Result};
+use crate::{Access, Accounts, Error, MAX_ATTEMPTS, Result, Roles};
 
 /// Under these names, a model's URL could be read as something else.
 const RESERVED: [&str; 6] = ["-", ".", "..", "api", "datasets", "models"];
@@ -16,8 +14,8 @@ const RESERVED: [&str; 6] = ["-", ".", "..", "api", "datasets", "models"];
 pub enum Account {
     /// Holds tokens.
     User {
-        /// The user has the same rights in these accounts as in their own.
-        organisations: BTreeSet<String>,
+        /// The organisations that the user has joined here.
+        roles: Roles,
     },
     /// Holds no tokens: its members act for it.
     Organisation,
@@ -60,34 +58,30 @@ impl Accounts {
         .await
     }
 
-    /// Adds a user to an organisation, making either if need be.
-    pub async fn add_member(&self, organisation: &str, user: &str) -> Result<()> {
+    /// Gives a user this role in an organisation, making either if need be.
+    pub async fn add_member(&self, organisation: &str, user: &str, role: Access) -> Result<()> {
         self.create_organisation(organisation).await?;
-        self.change_organisations(user, |joined| _ = joined.insert(organisation.to_owned())).await
+        self.change_organisations(user, |roles| roles.set(organisation, Some(role))).await
     }
 
     /// Takes a user out of an organisation, whether they joined it here or on the legacy hub.
     /// While that hub lives, remove them there too, or revalidation will bring them back.
     pub async fn remove_member(&self, organisation: &str, user: &str) -> Result<()> {
-        self.change_organisations(user, |joined| _ = joined.remove(organisation)).await?;
+        self.change_organisations(user, |roles| roles.set(organisation, None)).await?;
         self.leave_adopted(organisation, user).await
     }
 
-    async fn change_organisations(
-        &self,
-        user: &str,
-        change: impl Fn(&mut BTreeSet<String>),
-    ) -> Result<()> {
+    async fn change_organisations(&self, user: &str, change: impl Fn(&mut Roles)) -> Result<()> {
         self.change_account(user, |account| {
-            let mut organisations = match account {
-                None => BTreeSet::new(),
-                Some(Account::User { organisations }) => organisations.clone(),
+            let mut roles = match account {
+                None => Roles::default(),
+                Some(Account::User { roles }) => roles.clone(),
                 Some(Account::Organisation) => {
                     return Err(Error::NotAUser(user.to_owned()));
                 }
             };
-            change(&mut organisations);
-            Ok(Account::User { organisations })
+            change(&mut roles);
+            Ok(Account::User { roles })
         })
         .await
     }
@@ -115,7 +109,7 @@ impl Accounts {
         Err(Error::Contended)
     }
 
-    fn account_key(&self, name: &str) -> Key<Account> {
+    pub(crate) fn account_key(&self, name: &str) -> Key<Account> {
         Key::new(self.metadata.partition_of(name.as_bytes())).with(name)
     }
 }

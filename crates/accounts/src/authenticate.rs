@@ -9,7 +9,7 @@ use tessera_chunking::Sha256;
 use tokio::time::Instant;
 
 use crate::caller::{Member, Who};
-use crate::{Account, Accounts, Caller, Result, TokenId};
+use crate::{Account, Accounts, Caller, Result, Roles, TokenId};
 
 /// For how long a node may go on trusting a token that was revoked through another node.
 pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
@@ -50,6 +50,8 @@ impl Accounts {
         let id = TokenId::of(hash);
         let who = if self.operators.contains(&hash) {
             Some(Who::Operator(id))
+        } else if self.legacy_operator == Some(hash) {
+            Some(Who::LegacyOperator(id))
         } else {
             self.member(id).await?.filter(|member| member.token.hash == hash).map(Who::User)
         };
@@ -63,6 +65,8 @@ impl Accounts {
             Some(Who::Anonymous)
         } else if self.operators.iter().any(|hash| TokenId::of(*hash) == id) {
             Some(Who::Operator(id))
+        } else if self.legacy_operator.map(TokenId::of) == Some(id) {
+            Some(Who::LegacyOperator(id))
         } else {
             self.member(id).await?.map(Who::User)
         };
@@ -79,12 +83,13 @@ impl Accounts {
         let Some(token) = self.token(id).await?.filter(|token| token.is_valid()) else {
             return Ok(None);
         };
-        let adopted = token.adoption.as_ref().map(|adoption| adoption.organisations.clone());
-        let mut organisations = adopted.unwrap_or_default();
-        if let Some(Account::User { organisations: joined }) = self.account(&token.user).await? {
-            organisations.extend(joined);
-        }
-        let member = Arc::new(Member { token, organisations });
+        let is_namesake =
+            token.adoption.as_ref().is_some_and(|it| it.unshared.contains(&token.user));
+        let joined = match self.account(&token.user).await? {
+            Some(Account::User { roles }) if !is_namesake => roles,
+            _ => Roles::default(),
+        };
+        let member = Arc::new(Member { token, joined });
         self.recent.members.insert(id, (member.clone(), read_at));
         if self.recent.changes.load(Ordering::SeqCst) != changes {
             self.recent.members.remove(&id);

@@ -1,9 +1,10 @@
 //! The rules of access, all of them.
 //!
 //! Anyone may read a public repository. Reading a private one, or writing to any, takes a token
-//! whose user owns it or belongs to the organisation that does, and whose scope covers it.
+//! whose user owns it or has that role in the organisation that does, and whose scope covers it.
+//! While the legacy hub has authority over a repository, it is asked about its own tokens as well.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -12,15 +13,25 @@ use serde::{Deserialize, Serialize};
 use tessera_runtime::Timestamp;
 
 use crate::account::check_name;
-use crate::{Error, Result, Token, TokenId};
+use crate::{Error, Result, Roles, Token, TokenId};
 
 /// What someone wants to do, or may do. Writing includes reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Access {
     /// List and download.
     Read,
     /// Upload, commit, create and delete.
     Write,
+}
+
+/// Where a repository was made, which says whose account its owner's name means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// In Tessera.
+    Here,
+    /// On the legacy hub, whether or not it has switched since.
+    Legacy,
 }
 
 /// How much of its user's rights a token has. It never has more than the user.
@@ -83,13 +94,27 @@ impl fmt::Debug for Caller {
 pub(crate) enum Who {
     Anonymous,
     Operator(TokenId),
+    LegacyOperator(TokenId),
     User(Arc<Member>),
 }
 
 #[derive(Debug)]
 pub(crate) struct Member {
     pub(crate) token: Token,
-    pub(crate) organisations: BTreeSet<String>,
+    /// The organisations that the user has joined here, and not on the legacy hub.
+    pub(crate) joined: Roles,
+}
+
+impl Member {
+    fn role(&self, owner: &str, origin: Origin) -> Option<Access> {
+        let own = (self.token.user == owner).then_some(Access::Write);
+        let by_token = match &self.token.adoption {
+            Some(adoption) if origin == Origin::Here && adoption.unshared.contains(owner) => None,
+            Some(adoption) => own.or(adoption.role_in(owner)),
+            None => own,
+        };
+        by_token.max(self.joined.get(owner))
+    }
 }
 
 impl Caller {
@@ -103,7 +128,7 @@ impl Caller {
         matches!(self.who, Who::Anonymous)
     }
 
-    /// Whether they showed an operator's token.
+    /// Whether they showed the token of Tessera's operator. That of the legacy hub's does not count.
     pub fn is_operator(&self) -> bool {
         matches!(self.who, Who::Operator(_))
     }
@@ -112,7 +137,7 @@ impl Caller {
     pub fn token_id(&self) -> TokenId {
         match &self.who {
             Who::Anonymous => TokenId::ANONYMOUS,
-            Who::Operator(id) => *id,
+            Who::Operator(id) | Who::LegacyOperator(id) => *id,
             Who::User(member) => member.token.id(),
         }
     }
@@ -131,41 +156,51 @@ impl Caller {
     pub fn name(&self) -> &str {
         match &self.who {
             Who::Anonymous => "anonymous",
-            Who::Operator(_) => "operator",
+            Who::Operator(_) | Who::LegacyOperator(_) => "operator",
             Who::User(member) => &member.token.user,
         }
     }
 
-    /// The organisations to which they belong.
-    pub fn organisations(&self) -> impl Iterator<Item = &str> {
-        self.member().into_iter().flat_map(|member| &member.organisations).map(String::as_str)
+    /// The organisations to which they belong here or on the legacy hub, with their role in each.
+    pub fn roles(&self) -> BTreeMap<String, Access> {
+        let Some(member) = self.member() else { return BTreeMap::new() };
+        let adopted = member.token.adoption.as_ref().map(|it| it.roles()).unwrap_or_default();
+        let names = adopted.iter().chain(member.joined.iter()).map(|(name, _)| name);
+        names.filter_map(|it| Some((it.to_owned(), member.role(it, Origin::Legacy)?))).collect()
     }
 
-    /// Whether they may read `repository`, written `models/OWNER/NAME`.
-    pub fn may_read(&self, repository: &str, private: bool) -> bool {
-        !private || self.holds(Access::Read, repository)
+    /// Whether they have this access to `repository`, written `models/OWNER/NAME`, even if it is
+    /// private. To create or delete it they must be able to write.
+    pub fn may(&self, access: Access, repository: &str, origin: Origin) -> bool {
+        !self.token().is_some_and(Token::has_unknown_limits)
+            && self.may_at_most(access, repository, origin)
     }
 
-    /// Whether they may create, change or delete `repository`, written `models/OWNER/NAME`.
-    pub fn may_write(&self, repository: &str) -> bool {
-        self.holds(Access::Write, repository)
-    }
-
-    fn holds(&self, access: Access, repository: &str) -> bool {
+    /// Like [`Self::may`], but ignores limits that only the legacy hub knows. So a yes counts only
+    /// if that hub is asked too.
+    pub fn may_at_most(&self, access: Access, repository: &str, origin: Origin) -> bool {
         let (Some(member), Some(owner)) = (self.member(), repository.split('/').nth(1)) else {
-            return self.is_operator();
+            return matches!(self.who, Who::Operator(_) | Who::LegacyOperator(_));
         };
         let Scope { access: most, limits, .. } = &member.token.scope;
-        (member.token.user == owner || member.organisations.contains(owner))
+        member.role(owner, origin) >= Some(access)
             && access <= *most
             && (limits.is_empty()
                 || limits.iter().any(|limit| limit.0 == owner || limit.0 == repository))
     }
 
+    /// Whether their token is the legacy hub's, and this access could only come from there.
+    pub fn relies_on_legacy_hub(&self, access: Access, owner: &str) -> bool {
+        self.member().is_some_and(|Member { token, joined }| {
+            token.adoption.is_some()
+                && (token.has_unknown_limits() || joined.get(owner) < Some(access))
+        })
+    }
+
     fn member(&self) -> Option<&Member> {
         match &self.who {
             Who::User(member) => Some(member),
-            Who::Anonymous | Who::Operator(_) => None,
+            Who::Anonymous | Who::Operator(_) | Who::LegacyOperator(_) => None,
         }
     }
 }

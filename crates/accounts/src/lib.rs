@@ -6,9 +6,12 @@
 //! [`Signer`]'s signature instead.
 
 mod account;
+mod adoption;
 mod authenticate;
 mod caller;
 mod error;
+mod roles;
+mod sealed;
 mod signer;
 mod token;
 
@@ -18,17 +21,21 @@ use tessera_chunking::Sha256;
 use tessera_metadata::Metadata;
 
 pub use account::Account;
+pub use adoption::{Adoption, Extent, Vouched};
 pub use authenticate::REVOCATION_DELAY;
-pub use caller::{Access, Caller, Limit, Scope};
+pub use caller::{Access, Caller, Limit, Origin, Scope};
 pub use error::{Error, Result};
+pub use roles::Roles;
+pub use sealed::SealedToken;
 pub use signer::Signer;
-pub use token::{Adoption, Token, TokenId};
+pub use token::{Token, TokenId};
 
 /// The accounts and their tokens. Clones are cheap, and share one cache.
 #[derive(Clone)]
 pub struct Accounts {
     metadata: Metadata,
     operators: Arc<[Sha256]>,
+    legacy_operator: Option<Sha256>,
     recent: Arc<authenticate::Recent>,
 }
 
@@ -37,7 +44,15 @@ impl Accounts {
     pub fn new<'a>(metadata: Metadata, operator_tokens: impl IntoIterator<Item = &'a str>) -> Self {
         let operators = operator_tokens.into_iter().filter(|secret| !secret.is_empty());
         let operators = operators.map(|secret| Sha256::of(secret.as_bytes())).collect();
-        Self { metadata, operators, recent: Arc::default() }
+        Self { metadata, operators, legacy_operator: None, recent: Arc::default() }
+    }
+
+    /// Lets the legacy hub's operator token read and write every repository, as it could there.
+    /// It may not operate Tessera.
+    #[must_use]
+    pub fn with_legacy_operator(self, token: Option<&str>) -> Self {
+        let token = token.filter(|secret| !secret.is_empty());
+        Self { legacy_operator: token.map(|secret| Sha256::of(secret.as_bytes())), ..self }
     }
 }
 

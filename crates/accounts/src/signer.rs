@@ -56,7 +56,8 @@ impl Signer {
             Some((signed, signature)) if self.signature(purpose, signed) == *signature => signed,
             _ => return Err(Error::BadSignature),
         };
-        match postcard::from_bytes::<(u8, Timestamp, T)>(signed) {
+        // As in a stored record, a last field that an earlier release did not write reads as empty.
+        match postcard::from_bytes::<(u8, Timestamp, T)>(&[signed, &[0]].concat()) {
             Ok((FORMAT, expires, value)) if Timestamp::now() < expires => Ok(value),
             Ok((FORMAT, ..)) => Err(Error::Expired),
             _ => Err(Error::BadSignature),

@@ -3,7 +3,6 @@
 //! A token's record is never deleted, so that neither a late write nor a second adoption can
 //! bring a revoked token back.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -13,7 +12,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Outcome, Record};
 use tessera_runtime::{Timestamp, random};
 
-use crate::{Access, Accounts, Error, MAX_ATTEMPTS, Result, Scope};
+use crate::{Accounts, Adoption, Error, Extent, MAX_ATTEMPTS, Result, Scope};
 
 /// Names a token without granting anything: the first eight bytes of its hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -74,17 +73,6 @@ pub struct Token {
     pub adoption: Option<Adoption>,
 }
 
-/// What the legacy hub last said of one of its tokens.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Adoption {
-    /// The user's organisations there.
-    pub organisations: BTreeSet<String>,
-    /// When it said so.
-    pub checked_at: Timestamp,
-    /// It no longer knows the token. Unlike revocation, a later adoption undoes this.
-    pub disowned: bool,
-}
-
 impl Record for Token {
     const TABLE: &'static str = "token";
 }
@@ -93,6 +81,11 @@ impl Token {
     /// Its id.
     pub fn id(&self) -> TokenId {
         TokenId::of(self.hash)
+    }
+
+    /// Whether the legacy hub allows it less than its scope says, in some way that we do not know.
+    pub fn has_unknown_limits(&self) -> bool {
+        self.adoption.as_ref().is_some_and(|adoption| adoption.extent == Extent::Unknown)
     }
 
     /// Whether presenting it now would work.
@@ -132,43 +125,6 @@ impl Accounts {
         revoked.map(drop).ok_or(Error::TokenNotFound(id))
     }
 
-    /// Records the legacy hub's word that the token with this hash is `user`'s. A token that was
-    /// made or revoked here stays as it is. If its `access` is not known, it keeps what it had, and
-    /// a new one may write.
-    pub async fn adopt(
-        &self,
-        hash: Sha256,
-        user: &str,
-        organisations: BTreeSet<String>,
-        access: Option<Access>,
-    ) -> Result<()> {
-        let now = Timestamp::now();
-        let adoption = Adoption { organisations, checked_at: now, disowned: false };
-        self.change_token(TokenId::of(hash), |old| match old {
-            Some(old) if old.hash != hash || old.revoked || old.adoption.is_none() => Some(old),
-            old => Some(Token {
-                hash,
-                user: user.to_owned(),
-                scope: Scope {
-                    access: access
-                        .or(old.as_ref().map(|old| old.scope.access))
-                        .unwrap_or(Access::Write),
-                    ..Scope::everything()
-                },
-                created_at: old.map_or(now, |old| old.created_at),
-                revoked: false,
-                adoption: Some(adoption.clone()),
-            }),
-        })
-        .await
-        .map(drop)
-    }
-
-    /// Records that the legacy hub no longer knows an adopted token.
-    pub async fn disown(&self, id: TokenId) -> Result<()> {
-        self.change_adoption(id, |adoption| adoption.disowned = true).await
-    }
-
     /// One token's record, valid or not.
     pub async fn token(&self, id: TokenId) -> Result<Option<Token>> {
         Ok(self.metadata.get(&self.token_key(id)).await?.map(|found| found.value))
@@ -186,29 +142,8 @@ impl Accounts {
         Ok(tokens)
     }
 
-    pub(crate) async fn leave_adopted(&self, organisation: &str, user: &str) -> Result<()> {
-        for token in self.tokens().await? {
-            if token.user == user {
-                let leave =
-                    |adoption: &mut Adoption| _ = adoption.organisations.remove(organisation);
-                self.change_adoption(token.id(), leave).await?;
-            }
-        }
-        Ok(())
-    }
-
-    async fn change_adoption(&self, id: TokenId, change: impl Fn(&mut Adoption)) -> Result<()> {
-        self.change_token(id, |old| {
-            let mut token = old?;
-            change(token.adoption.as_mut()?);
-            Some(token)
-        })
-        .await
-        .map(drop)
-    }
-
     /// Stores and returns what `change` makes of the record. `None` stores nothing.
-    async fn change_token(
+    pub(crate) async fn change_token(
         &self,
         id: TokenId,
         change: impl Fn(Option<Token>) -> Option<Token>,

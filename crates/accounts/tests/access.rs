@@ -1,10 +1,11 @@
 //! Tokens grant what they should, and stop when they should.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proptest::prelude::{any, prop_assert, proptest};
-use tessera_accounts::{Access, Accounts, Error, REVOCATION_DELAY, Scope, Signer, TokenId};
+use tessera_accounts::{
+    Access, Accounts, Error, Origin, REVOCATION_DELAY, Scope, Signer, TokenId, Vouched,
+};
 use tessera_chunking::Sha256;
 use tessera_metadata::Metadata;
 use tessera_runtime::{Timestamp, simulation};
@@ -14,7 +15,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 #[tokio::test]
 async fn a_scope_narrows_a_users_rights_and_never_widens_them() {
     let accounts = Accounts::new(Metadata::in_memory(4), []);
-    accounts.add_member("lab", "ada").await.unwrap();
+    accounts.add_member("lab", "ada", Access::Write).await.unwrap();
     let repositories = ["models/ada/a", "datasets/ada/a", "models/lab/b", "models/bob/c"];
     // For each repository, were it private: `w` to write, `r` only to read, `-` for neither.
     for (access, limits, expected) in [
@@ -28,14 +29,17 @@ async fn a_scope_narrows_a_users_rights_and_never_widens_them() {
         let scope = Scope { access, limits, expires: None };
         let (_, secret) = accounts.create_token("ada", scope).await.unwrap();
         let caller = accounts.authenticate(&secret).await.unwrap().unwrap();
-        let rights =
-            repositories.map(|name| match (caller.may_read(name, true), caller.may_write(name)) {
+        let rights = repositories.map(|name| {
+            match (
+                caller.may(Access::Read, name, Origin::Here),
+                caller.may(Access::Write, name, Origin::Here),
+            ) {
                 (_, true) => 'w',
                 (true, false) => 'r',
                 (false, false) => '-',
-            });
+            }
+        });
         assert_eq!(String::from_iter(rights), expected);
-        assert!(caller.may_read("models/bob/c", false));
     }
 }
 
@@ -75,11 +79,12 @@ async fn tokens_and_signatures_expire() {
 async fn adoption_undoes_disowning_but_not_revocation() {
     let accounts = Accounts::new(Metadata::in_memory(4), []);
     let hash = Sha256::of(b"hf_old");
-    let adopt =
-        || accounts.adopt(hash, "ada", BTreeSet::from(["lab".to_owned()]), Some(Access::Write));
+    let roles = [("lab".to_owned(), None)].into();
+    let vouched = Vouched { user: "ada".into(), roles, ..Vouched::default() };
+    let adopt = || accounts.adopt(hash, &vouched);
     let may_write = async || {
         let caller = accounts.authenticate("hf_old").await.unwrap();
-        caller.map(|caller| caller.may_write("models/lab/a"))
+        caller.map(|caller| caller.may(Access::Write, "models/lab/a", Origin::Here))
     };
     adopt().await.unwrap();
     assert_eq!(may_write().await, Some(true));
@@ -98,7 +103,11 @@ async fn adoption_undoes_disowning_but_not_revocation() {
 async fn an_empty_setting_makes_nobody_an_operator() {
     let accounts = Accounts::new(Metadata::in_memory(4), ["", "root"]);
     assert!(accounts.authenticate("").await.unwrap().is_none());
-    assert!(accounts.authenticate("root").await.unwrap().unwrap().may_write("models/a/b"));
+    assert!(accounts.authenticate("root").await.unwrap().unwrap().may(
+        Access::Write,
+        "models/a/b",
+        Origin::Here
+    ));
 }
 
 #[test]

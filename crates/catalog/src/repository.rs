@@ -72,6 +72,9 @@ pub struct RepositoryRecord {
     /// Whether the legacy hub has shown this incarnation since `migrate start`. From then on, only
     /// a deletion through a gateway can rightly end it.
     pub seen_since_start: bool,
+    /// Whether the legacy hub lets only approved users read its files. A switch turns this into
+    /// `private`.
+    pub gated: bool,
 }
 
 impl Record for RepositoryRecord {
@@ -226,6 +229,7 @@ impl Catalog {
                 authority,
                 deleted: false,
                 seen_since_start: false,
+                gated: false,
             };
             let mut transaction = self.replacing(name, seen.as_ref(), &record);
             self.store.require_alive(&mut transaction, id);

@@ -83,6 +83,10 @@ impl From<HubError> for Error {
             HubError::HiddenFromAnonymous(_) => {
                 (reply.status, reply.code) = (StatusCode::UNAUTHORIZED, Some("RepoNotFound"));
             }
+            HubError::Gated { anonymous, .. } => {
+                reply.status = if anonymous { StatusCode::UNAUTHORIZED } else { reply.status };
+                reply.code = Some("GatedRepo");
+            }
             HubError::WrongObjectSize { stored, .. } => reply.true_size = Some(stored),
             HubError::TokenNeeded => reply.status = StatusCode::UNAUTHORIZED,
             HubError::TooLarge { .. } => reply.status = StatusCode::PAYLOAD_TOO_LARGE,

@@ -1,15 +1,22 @@
 //! The doors. Every operation enters a repository through one of them.
 //!
 //! To someone who may not read it, a repository looks exactly as if it did not exist.
+//!
+//! Until a repository switches, the legacy hub decides what its own tokens may do there.
 
 use std::future::ready;
 
-use tessera_accounts::{Access, Caller, TokenId};
+use tessera_accounts::{Access, Caller, Origin, SealedToken, TokenId};
 use tessera_catalog::{Error as CatalogError, Located, Repository, RepositoryName, Snapshot};
+use tessera_migration::Permit;
 use tessera_store::RepositoryId;
 
 use crate::forwarded::{Side, There};
 use crate::{Error, Hub, Result, hold};
+
+/// The token for which a pass or a URL was signed.
+#[derive(Clone, Copy)]
+pub(crate) struct Holder<'a>(pub(crate) TokenId, pub(crate) &'a SealedToken);
 
 impl Hub {
     /// Who is asking. A token that does not work counts as none, so that a stale one left in a
@@ -35,14 +42,73 @@ impl Hub {
         if let Some(forwarding) = self.forwarding_for(found.as_ref())? {
             found = hold(|| forwarding.migration.confirm(name, found.clone())).await?;
         }
-        admit(caller, name, found, access)
+        self.admit(caller, name, found, access).await
+    }
+
+    /// Refuses unless the caller may see `found`, and has this access to it.
+    pub(crate) async fn admit(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        found: Option<Repository>,
+        access: Access,
+    ) -> Result<Repository> {
+        let is_for_the_hub = |it: &&Repository| {
+            !it.deleted
+                && !it.authority.is_switched()
+                && caller.relies_on_legacy_hub(access, name.owner())
+        };
+        let Some((repository, migration)) =
+            found.as_ref().filter(is_for_the_hub).zip(self.migration())
+        else {
+            return admit_by_our_rules(caller, name, found, access);
+        };
+        let is_restricted = repository.private || repository.gated;
+        // A refusal to write is told only to someone who may read.
+        for asked in [Access::Write, Access::Read] {
+            let permit = match asked {
+                Access::Write if access == Access::Read => continue,
+                Access::Write if !caller.may_at_most(asked, &name.to_string(), Origin::Legacy) => {
+                    continue;
+                }
+                Access::Read if !is_restricted => Permit::Granted,
+                _ => hold(|| migration.permit(caller, repository, asked)).await?,
+            };
+            match permit {
+                Permit::Granted if asked == access => return Ok(repository.clone()),
+                Permit::Granted => {
+                    // The hub also refuses a write to a repository that it no longer has.
+                    let now = hold(|| migration.confirm_afresh(name, found.clone())).await?;
+                    return Err(match now.is_some_and(|now| !now.deleted) {
+                        true => Error::MayNotWrite(name.clone()),
+                        false => hidden(caller, name),
+                    });
+                }
+                Permit::Refused => {}
+                Permit::Ours(now) => {
+                    let same = Some(now).filter(|now| now.id == repository.id);
+                    return admit_by_our_rules(caller, name, same, access);
+                }
+            }
+        }
+        Err(refusal_to_read(caller, repository))
+    }
+
+    /// The present rights of the token for which something was signed. A legacy token is checked
+    /// with the legacy hub just as if the request had shown it.
+    pub(crate) async fn recognise(&self, Holder(id, sealed): Holder<'_>) -> Result<Caller> {
+        let caller = match self.migration().zip(self.signer.unseal(id, sealed)) {
+            Some((migration, secret)) => hold(|| migration.authenticate(&secret)).await?,
+            None => hold(|| self.accounts.caller(id)).await?,
+        };
+        caller.ok_or(Error::RightsEnded)
     }
 
     /// Checks again a right that was granted earlier and signed: the token must still work, the
     /// incarnation must still exist, and the one must still have this access to the other.
-    pub async fn reopen(
+    pub(crate) async fn reopen(
         &self,
-        token: TokenId,
+        holder: Holder<'_>,
         id: RepositoryId,
         access: Access,
     ) -> Result<Repository> {
@@ -50,17 +116,17 @@ impl Hub {
         if let (None, Some(migration)) = (&found, self.migration()) {
             found = hold(|| migration.bring_back(id)).await?;
         }
-        self.readmit(token, found.ok_or(Error::RightsEnded)?, access).await
+        self.readmit(holder, found.ok_or(Error::RightsEnded)?, access).await
     }
 
     /// Like [`Self::reopen`] for making a root, which is acknowledged whatever deletion follows. So
     /// one that has already happened on the legacy hub, behind our back, must be noticed now.
     pub(crate) async fn reopen_to_store(
         &self,
-        token: TokenId,
+        holder: Holder<'_>,
         id: RepositoryId,
     ) -> Result<Repository> {
-        let repository = self.reopen(token, id, Access::Write).await?;
+        let repository = self.reopen(holder, id, Access::Write).await?;
         let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
             return Ok(repository);
         };
@@ -71,28 +137,29 @@ impl Hub {
     /// Like [`Self::reopen`] for reading, but content with a record that was seen a moment ago.
     pub(crate) async fn reopen_to_download(
         &self,
-        token: TokenId,
+        holder: Holder<'_>,
         id: RepositoryId,
     ) -> Result<Repository> {
-        match self.served.admitted(token, id) {
-            Some(found) => self.readmit(token, found, Access::Read).await,
-            None => self.reopen(token, id, Access::Read).await,
+        match self.served.admitted(holder.0, id) {
+            Some(found) => self.readmit(holder, found, Access::Read).await,
+            None => self.reopen(holder, id, Access::Read).await,
         }
     }
 
     async fn readmit(
         &self,
-        token: TokenId,
+        holder: Holder<'_>,
         found: Repository,
         access: Access,
     ) -> Result<Repository> {
-        let caller = hold(|| self.accounts.caller(token)).await?.ok_or(Error::RightsEnded)?;
-        admit(&caller, &found.name.clone(), Some(found), access).map_err(|_| Error::RightsEnded)
+        let caller = self.recognise(holder).await?;
+        let admitted = self.admit(&caller, &found.name.clone(), Some(found), access).await;
+        admitted.map_err(|error| if error.is_refusal() { Error::RightsEnded } else { error })
     }
 
     /// Whether a token that was shown earlier may read an incarnation now.
-    pub async fn may_read(&self, token: TokenId, id: RepositoryId) -> Result<bool> {
-        match self.reopen(token, id, Access::Read).await {
+    pub(crate) async fn may_read(&self, holder: Holder<'_>, id: RepositoryId) -> Result<bool> {
+        match self.reopen(holder, id, Access::Read).await {
             Err(Error::RightsEnded) => Ok(false),
             outcome => outcome.map(|_| true),
         }
@@ -151,7 +218,7 @@ impl Hub {
         }
         let (found, snapshot) =
             located.map(|located| (located.repository, located.snapshot)).unzip();
-        let repository = admit(caller, name, found, access)?;
+        let repository = admit_by_our_rules(caller, name, found, access)?;
         let missing = || CatalogError::RevisionNotFound(revision.chars().take(255).collect());
         let snapshot = snapshot.flatten().ok_or_else(|| missing().into());
         let snapshot = self.believe_refusal(&repository, snapshot).await?;
@@ -180,7 +247,7 @@ impl Hub {
             found = hold(|| self.catalog.lookup(name)).await?;
         }
         let found = found.filter(|found| found.authority.is_switched());
-        let repository = admit(caller, name, found, Access::Read)?;
+        let repository = admit_by_our_rules(caller, name, found, Access::Read)?;
         self.believe(&repository, here(repository.id).await).await
     }
 
@@ -198,34 +265,51 @@ impl Hub {
     }
 }
 
-/// Refuses unless the caller may see `found`, and has this access to it.
-pub(crate) fn admit(
+/// Like [`Hub::admit`], where the legacy hub has no say. Only its owners pass a repository's gate.
+fn admit_by_our_rules(
     caller: &Caller,
     name: &RepositoryName,
     found: Option<Repository>,
     access: Access,
 ) -> Result<Repository> {
-    let repository =
-        found.filter(|found| is_visible(caller, found)).ok_or_else(|| hidden(caller, name))?;
-    if access == Access::Write {
-        admit_writer(caller, name)?;
+    let repository = found.filter(|found| !found.deleted).ok_or_else(|| hidden(caller, name))?;
+    let may = |access| caller.may(access, &name.to_string(), origin_of(&repository));
+    if (repository.private || repository.gated) && !may(Access::Read) {
+        return Err(refusal_to_read(caller, &repository));
+    }
+    if access == Access::Write && !may(access) {
+        return Err(refusal_to_write(caller, name));
     }
     Ok(repository)
 }
 
-/// Refuses unless the caller may write under this name, whether or not it is in use.
+/// Refuses unless the caller may make a repository of this name here, whether or not it is in use.
 pub(crate) fn admit_writer(caller: &Caller, name: &RepositoryName) -> Result<()> {
-    if caller.may_write(&name.to_string()) {
-        Ok(())
-    } else if caller.is_anonymous() {
-        Err(Error::TokenNeeded)
-    } else {
-        Err(Error::MayNotWrite(name.clone()))
+    match caller.may(Access::Write, &name.to_string(), Origin::Here) {
+        true => Ok(()),
+        false => Err(refusal_to_write(caller, name)),
     }
 }
 
+/// Whether a listing may show a repository to the caller.
 pub(crate) fn is_visible(caller: &Caller, repository: &Repository) -> bool {
-    !repository.deleted && caller.may_read(&repository.name.to_string(), repository.private)
+    let may_read = || caller.may(Access::Read, &repository.name.to_string(), origin_of(repository));
+    !repository.deleted && (!repository.private || may_read())
+}
+
+fn origin_of(repository: &Repository) -> Origin {
+    if repository.authority.legacy_id().is_some() { Origin::Legacy } else { Origin::Here }
+}
+
+fn refusal_to_read(caller: &Caller, repository: &Repository) -> Error {
+    match repository.private {
+        true => hidden(caller, &repository.name),
+        false => Error::Gated { name: repository.name.clone(), anonymous: caller.is_anonymous() },
+    }
+}
+
+fn refusal_to_write(caller: &Caller, name: &RepositoryName) -> Error {
+    if caller.is_anonymous() { Error::TokenNeeded } else { Error::MayNotWrite(name.clone()) }
 }
 
 /// What someone is told of a repository that does not exist, or that they may not see.

@@ -1,6 +1,6 @@
 //! Where to send a request that named no repository, if the legacy hub knew one by that name.
 
-use tessera_accounts::Caller;
+use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Alias, RepositoryName};
 use tessera_migration::Migration;
 
@@ -30,7 +30,13 @@ impl Hub {
             if let Some(found) = found.filter(|found| !found.deleted) {
                 let is_wanted =
                     wanted.is_some() && found.authority.legacy_id() == wanted.as_deref();
-                return Ok((is_wanted && is_visible(caller, &found)).then_some(found.name));
+                if !is_wanted || !found.private {
+                    return Ok(is_wanted.then_some(found.name));
+                }
+                return match self.admit(caller, &name, Some(found), Access::Read).await {
+                    Err(error) if error.is_refusal() => Ok(None),
+                    admitted => Ok(Some(admitted?.name)),
+                };
             }
             let Some(Alias { to, legacy_id }) = self.alias(&name, migration).await? else { break };
             (name, wanted) = (to, wanted.or(Some(legacy_id)));

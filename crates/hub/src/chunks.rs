@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::Stream;
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Caller, TokenId};
+use tessera_accounts::{Access, Caller, SealedToken, TokenId};
 use tessera_catalog::RepositoryName;
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, Record};
@@ -18,6 +18,7 @@ use tessera_store::{
     Error as StoreError, FileId, Grantee, OfferedPack, RepositoryId, StatedFile, Upload, UploadId,
 };
 
+use crate::access::Holder;
 use crate::served::Standing;
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
@@ -27,15 +28,20 @@ const PASS_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Signed, it lets its holder use the chunk API in one repository, for as long as the token may.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pass {
     repository: RepositoryId,
     token: TokenId,
     /// Only a pass to write has one.
     upload: Option<UploadId>,
+    legacy_token: SealedToken,
 }
 
 impl Pass {
+    fn holder(&self) -> Holder<'_> {
+        Holder(self.token, &self.legacy_token)
+    }
+
     /// Tells apart uploads that share a pass, as those of some clients do, by their session.
     pub fn in_session(self, session: &[u8]) -> Self {
         let derive = |upload: UploadId| Sha256::of(&[&upload.0, session].concat());
@@ -101,7 +107,11 @@ impl Hub {
         };
         let expires = Timestamp::now() + PASS_LIFETIME;
         Ok(IssuedPass {
-            pass: self.signer.sign(PURPOSE, &Pass { repository, token, upload }, expires),
+            pass: self.signer.sign(
+                PURPOSE,
+                &Pass { repository, token, upload, legacy_token: self.signer.seal(caller) },
+                expires,
+            ),
             expires,
             memory,
         })
@@ -116,7 +126,7 @@ impl Hub {
     pub async fn locate(&self, pass: &Pass, hash: &Hash) -> Result<ContentTicket> {
         let repository = pass.repository;
         let (open, sha256) = futures::try_join!(
-            self.reopen_to_download(pass.token, repository),
+            self.reopen_to_download(pass.holder(), repository),
             self.served_sha256(repository, *hash)
         )?;
         let mut size = match self.standing(repository, sha256).await? {
@@ -156,7 +166,7 @@ impl Hub {
     pub async fn offer_chunks(&self, pass: &Pass, chunk: &Hash) -> Result<Vec<OfferedPack>> {
         let upload = self.admit_upload(pass).await?;
         let may_read =
-            |other| async move { self.may_read(pass.token, other).await.unwrap_or(false) };
+            |other| async move { self.may_read(pass.holder(), other).await.unwrap_or(false) };
         Ok(self.store.offer(&upload, chunk, may_read).await?)
     }
 
@@ -179,8 +189,8 @@ impl Hub {
         if files.is_empty() {
             return Ok(());
         }
-        let repository = self.reopen_to_store(pass.token, pass.repository).await?;
-        let accepted = self.store.accept_unless(&upload, files, self.revoked(pass.token)).await;
+        let repository = self.reopen_to_store(pass.holder(), pass.repository).await?;
+        let accepted = self.store.accept_unless(&upload, files, self.revoked(pass.holder())).await;
         let accepted = accepted.map_err(Error::from).and_then(|it| it.ok_or(Error::RightsEnded));
         match self.believe_refusal(&repository, accepted).await {
             Err(Error::Store(
@@ -199,7 +209,7 @@ impl Hub {
                 tokio::select! {
                     biased;
                     mirrored = self.mirror(pass.repository, &rooted) => mirrored?,
-                    () = self.revoked(pass.token) => return Err(Error::RightsEnded),
+                    () = self.revoked(pass.holder()) => return Err(Error::RightsEnded),
                 };
                 self.store.end_upload(&upload, files).await.ok();
                 Ok(())
@@ -213,10 +223,10 @@ impl Hub {
     }
 
     /// Returns once the token has been revoked or has expired, so that long work for it can stop.
-    pub(crate) async fn revoked(&self, token: TokenId) {
+    pub(crate) async fn revoked(&self, holder: Holder<'_>) {
         loop {
             tokio::time::sleep(REVOCATION_CHECK_INTERVAL).await;
-            if let Ok(None) = self.accounts.caller(token).await {
+            if let Err(Error::RightsEnded) = self.recognise(holder).await {
                 return;
             }
         }
@@ -225,8 +235,8 @@ impl Hub {
     /// The upload that a pass is for, if its token may still write.
     pub async fn admit_upload(&self, pass: &Pass) -> Result<Upload> {
         let id = pass.upload.ok_or(Error::PassOnlyReads)?;
-        self.reopen(pass.token, pass.repository, Access::Write).await?;
-        let caller = hold(|| self.accounts.caller(pass.token)).await?.ok_or(Error::RightsEnded)?;
+        self.reopen(pass.holder(), pass.repository, Access::Write).await?;
+        let caller = self.recognise(pass.holder()).await?;
         Ok(Upload { repository: pass.repository, id, grantee: grantee(&caller) })
     }
 
@@ -244,7 +254,7 @@ impl Hub {
 fn grantee(caller: &Caller) -> Grantee {
     let mut grantee = [0; 16];
     grantee[..8].copy_from_slice(&caller.token_id().0);
-    for organisation in caller.organisations() {
+    for organisation in caller.roles().keys() {
         let hash = Sha256::of(&[&grantee, organisation.as_bytes()].concat());
         grantee[8..].copy_from_slice(&hash.0[..8]);
     }

@@ -77,6 +77,11 @@ impl Hub {
             match self.open_at(caller, (name, revision), Access::Read, question, complete).await? {
                 Side::There((repository, answer)) => {
                     expect_pass(&repository, answer.commit);
+                    // A hub may show a gated repository's README to everyone, so only a large file counts.
+                    if let Some(migration) = self.migration().filter(|_| answer.file.lfs.is_some())
+                    {
+                        migration.note_download(caller.token_id(), repository.id);
+                    }
                     return Ok(answer);
                 }
                 Side::Here(opened) => opened,

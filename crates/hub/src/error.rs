@@ -20,6 +20,8 @@ pub enum Error {
     TokenNeeded,
     #[error("this token may not write to {}: use one of its owner's, with write access", .0.owner_and_name())]
     MayNotWrite(RepositoryName),
+    #[error("repository {} is gated: send the token of a user who has been granted access", name.owner_and_name())]
+    Gated { name: RepositoryName, anonymous: bool },
     #[error(
         "the token for which this was issued has ended or lost its rights, or the repository was deleted"
     )]
@@ -67,6 +69,7 @@ impl Error {
             Self::HiddenFromAnonymous(_)
             | Self::TokenNeeded
             | Self::MayNotWrite(_)
+            | Self::Gated { .. }
             | Self::RightsEnded => ErrorKind::Denied,
             Self::EntryNotFound { .. } | Self::ObjectNotFound(_) => ErrorKind::NotFound,
             Self::WrongObjectSize { .. } | Self::InvalidParent | Self::TooLarge { .. } => {
@@ -83,6 +86,12 @@ impl Error {
             Self::Catalog(error) => error.kind(),
             Self::Store(error) => error.kind(),
         }
+    }
+
+    /// Whether it says that the caller may not have the repository, and not that we cannot tell.
+    pub(crate) fn is_refusal(&self) -> bool {
+        self.kind() == ErrorKind::Denied
+            || matches!(self, Self::Catalog(CatalogError::RepositoryNotFound(_)))
     }
 
     /// Whether it says that `revision` is a default branch that has no commit yet, as on some legacy hubs.

@@ -1,6 +1,6 @@
 //! Making, changing, deleting and listing repositories.
 
-use tessera_accounts::{Access, Caller};
+use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{Error as CatalogError, Head, Kind, Repository, RepositoryName};
 use tessera_legacy::Write;
 use tessera_migration::Attachment;
@@ -37,10 +37,24 @@ impl Hub {
         name: &RepositoryName,
         private: bool,
     ) -> Result<Repository> {
-        admit_writer(caller, name)?;
+        if let Err(refusal) = admit_writer(caller, name) {
+            // The legacy hub judges its own token, for as long as repositories are made there.
+            let is_for_the_hub = match self.migration() {
+                Some(migration)
+                    if caller.may_at_most(Access::Write, &name.to_string(), Origin::Legacy) =>
+                {
+                    !hold(|| migration.is_started()).await?
+                }
+                _ => false,
+            };
+            if !is_for_the_hub {
+                return Err(refusal);
+            }
+        }
         if let Some(repository) = self.create_there(caller, name, private).await? {
             return Ok(repository);
         }
+        admit_writer(caller, name)?;
         // An old name may be used again, but another spelling of a name that is in use may not.
         if let Some(other) = self.other_spelling(name).await? {
             return Err(CatalogError::RepositoryExists(other).into());

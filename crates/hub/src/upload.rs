@@ -10,13 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Caller, TokenId};
+use tessera_accounts::{Access, Caller, SealedToken, TokenId};
 use tessera_catalog::{File, RepositoryName, Snapshot, check_path};
 use tessera_legacy::Object;
 use tessera_runtime::Timestamp;
 use tessera_store::{Claim, Origin, RepositoryId, Root, WriteOptions};
 use tokio::time::{Instant, timeout_at};
 
+use crate::access::Holder;
 use crate::forwarded::There;
 use crate::{Error, FileInfo, Hub, Result};
 
@@ -77,6 +78,14 @@ pub struct UploadTicket {
     pub token: TokenId,
     /// The only bytes that will be accepted.
     pub object: Object,
+    /// That token's text, if the legacy hub issued it.
+    pub legacy_token: SealedToken,
+}
+
+impl UploadTicket {
+    fn holder(&self) -> Holder<'_> {
+        Holder(self.token, &self.legacy_token)
+    }
 }
 
 impl Hub {
@@ -179,6 +188,7 @@ impl Hub {
                 repository,
                 token: caller.token_id(),
                 object,
+                legacy_token: self.signer.seal(caller),
             }))))
         });
         stream::iter(offers).buffered(CHECKS_AT_ONCE).boxed().try_collect().await
@@ -203,7 +213,7 @@ impl Hub {
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
-        let repository = self.reopen_to_store(ticket.token, ticket.repository).await?;
+        let repository = self.reopen_to_store(ticket.holder(), ticket.repository).await?;
         let stored = match self.forwarding_for(Some(&repository))? {
             Some(forwarding) => {
                 self.receive_in_both(forwarding, &repository, ticket.object, body).await
@@ -221,7 +231,7 @@ impl Hub {
 
     /// Confirms that the ticket's file has been received.
     pub async fn verify(&self, ticket: &UploadTicket) -> Result<()> {
-        let repository = self.reopen(ticket.token, ticket.repository, Access::Write).await?;
+        let repository = self.reopen(ticket.holder(), ticket.repository, Access::Write).await?;
         let root = self.store.root(repository.id, &ticket.object.sha256).await?;
         self.believe_refusal(&repository, check_against(ticket.object, root.as_ref())).await?;
         self.mirror(repository.id, &[ticket.object.sha256]).await.map(drop)

@@ -14,6 +14,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use tessera_accounts::Access;
 use tessera_catalog::{CommitId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 
@@ -22,7 +23,7 @@ pub use files::{Files, LARGE_TREE_FILES, Listing, list_files};
 pub use http::{Deadlines, HttpHub, SetupError};
 pub use model::{
     Change, Commit, Content, Credential, Cursor, Entry, File, Folder, Identity, Listed, NewCommit,
-    Object, OtherRefs, Page, Probe, Repository, Resolved, StoredObject, Write,
+    Object, OtherRefs, Page, Probe, Repository, Resolved, Role, StoredObject, Write,
 };
 
 /// The bytes of a file, on their way in or out.
@@ -50,8 +51,17 @@ pub trait LegacyHub: Send + Sync + 'static {
     /// Whose the operator's token is, or `None` if the hub does not say.
     async fn operator(&self) -> Result<Option<Identity>>;
 
-    /// Tries a user's token on one repository of each account that its holder acts for.
-    async fn probe(&self, token: &str, holder: &Identity) -> Result<Probe>;
+    /// Whether the hub lets a credential download a repository's large files, or upload to it.
+    async fn allows(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        access: Access,
+    ) -> Result<bool>;
+
+    /// Tries a user's token on a few repositories of one owner, of which `also` is one.
+    async fn probe(&self, token: &str, owner: &str, also: Option<&RepositoryName>)
+    -> Result<Probe>;
 
     /// Whether the operator's token is forbidden to write here, as a true one never is.
     async fn refuses_operator(&self, repository: &RepositoryName) -> Result<bool>;

@@ -1,7 +1,10 @@
 //! What is asked of the legacy hub and what it answers, free of its wire format.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessera_accounts::Access;
 use tessera_catalog::{BlobId, CommitId, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
@@ -22,17 +25,28 @@ pub enum Credential {
 pub struct Identity {
     /// The user's name.
     pub user: String,
-    /// The organisations that they belong to.
-    pub organisations: Vec<String>,
+    /// The organisations that they belong to, each with their role in it if the hub says.
+    pub organisations: BTreeMap<String, Option<Role>>,
     /// Whether the hub says that the token may not write. Not every hub says.
     pub reads_only: bool,
+    /// Whether the hub says that the token has rights of its own choosing, as a fine-grained one has.
+    pub is_limited: bool,
+}
+
+/// What a token may do in the repositories of one owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// The same in all of them.
+    Everywhere(Access),
+    /// Not the same in all of them, or less than reading.
+    Limited,
 }
 
 /// What trying a user's token has shown.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Probe {
-    /// Whether it was forbidden to write everywhere. `None` if there was nowhere to try.
-    pub reads_only: Option<bool>,
+    /// `None` if there was nowhere to try.
+    pub role: Option<Role>,
     /// A repository that it sees, and the operator's token does not.
     pub hidden_from_operator: Option<RepositoryName>,
 }

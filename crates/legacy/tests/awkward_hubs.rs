@@ -180,3 +180,58 @@ async fn a_write_is_sent_once_and_its_error_says_what_is_known() {
     assert!(matches!(delete(&client(&url)).await, Err(Error::Unknown { .. })));
     assert!(matches!(delete(&client("http://127.0.0.1:1")).await, Err(Error::NotSent { .. })));
 }
+
+#[tokio::test]
+async fn no_revision_or_path_that_a_proxy_could_normalise_is_sent() {
+    let (hub, requests) = hub(|_, _, _| StatusCode::NOT_FOUND.into_response()).await;
+    let (operator, name) = (&Credential::Operator, &name());
+    let commit = "0".repeat(40).parse().unwrap();
+    for text in
+        ["../../../bob/secret/resolve/main", "a/..", "..\\x", "..%2Fx", "%252e%252e/x", "..;/x"]
+    {
+        let delete = Write::DeleteRef(tessera_catalog::RefName::Branch(text.to_owned()));
+        let folder = tessera_legacy::Folder { path: text, recursive: false };
+        assert!(hub.resolve(operator, name, text, "a").await.is_err());
+        assert!(hub.resolve(operator, name, "main", text).await.is_err());
+        assert!(hub.revision(operator, name, text).await.is_err());
+        assert!(hub.commits(operator, name, text, None).await.is_err());
+        assert!(hub.paths(operator, name, text, &[]).await.is_err());
+        assert!(hub.tree(operator, name, commit, folder, None).await.is_err());
+        assert!(hub.write(operator, name, &delete).await.is_err());
+        assert_eq!(requests.load(SeqCst), 0, "{text} was sent");
+    }
+    assert!(hub.resolve(operator, name, "refs/pr/1", "a..b/100%/.c").await.is_err());
+    assert_eq!(requests.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn the_operators_token_goes_to_no_other_server_that_the_hub_names() {
+    /// The same server under another hostname stands for a stranger. It fails if it gets the token.
+    fn answer(url: &str, request: Request, before: usize) -> Response {
+        let stranger = url.replace("127.0.0.1", "localhost");
+        if request.headers()["host"].as_bytes().starts_with(b"localhost") {
+            return match request.headers().contains_key("authorization") {
+                true => StatusCode::IM_A_TEAPOT.into_response(),
+                false => "[]".into_response(),
+            };
+        }
+        if request.uri().path().ends_with("/lfs-files") {
+            let next = format!("<{url}/{}/more?page=2>; rel=next", &stranger["http:/".len()..]);
+            return ([("link", next)], "[]").into_response();
+        }
+        if request.uri().path().ends_with("/more") {
+            return "[]".into_response();
+        }
+        let echo =
+            if before == 0 { json!({}) } else { json!({ "Authorization": "Bearer operator" }) };
+        let action = json!({ "href": format!("{stranger}/elsewhere"), "header": echo });
+        let actions = json!({ "upload": action, "verify": action });
+        let answer = json!({ "oid": object().sha256, "size": 20, "actions": actions });
+        axum::Json(json!({ "objects": [answer] })).into_response()
+    }
+    let ((hub, _), name) = (hub(answer).await, name());
+    for _ in ["with no headers", "with the token echoed"] {
+        hub.upload(&name, object(), stream::iter([Ok(CONTENT.into())]).boxed()).await.unwrap();
+    }
+    all_pages(|cursor| hub.objects(&name, cursor)).try_collect::<Vec<_>>().await.unwrap();
+}

@@ -207,7 +207,9 @@ impl Migration {
         started: bool,
     ) -> Result<Option<Repository>> {
         let started = started || ours.seen_since_start;
-        if (ours.private, ours.seen_since_start) == (theirs.private, started) {
+        if (ours.private, ours.gated, ours.seen_since_start)
+            == (theirs.private, theirs.gated, started)
+        {
             return Ok(Some(ours.clone()));
         }
         let record = RepositoryRecord { id: ours.id, ..self.record_for(theirs, started) };
@@ -288,6 +290,7 @@ impl Migration {
             authority,
             deleted: true,
             seen_since_start: false,
+            gated: false,
         }
     }
 
@@ -299,6 +302,7 @@ impl Migration {
             authority: Authority::Legacy { legacy_id: theirs.id.clone(), breaks: 0 },
             deleted: false,
             seen_since_start: started,
+            gated: theirs.gated,
         }
     }
 

@@ -51,6 +51,7 @@ impl Migration {
             sealed = self.catalog.lookup(&sealed.name).await?.filter(is_sealed).unwrap_or(sealed);
         }
         sealed.record.private |= hide;
+        sealed.record.gated = false;
         let legacy_id = sealed.authority.legacy_id().map(str::to_owned);
         let switched = self.step(&sealed, Authority::Switched { legacy_id }).await?;
         switched.map(drop).ok_or(Error::Overtaken)

@@ -186,7 +186,7 @@ impl Migration {
     }
 
     /// Whether `migrate start` has been given by now. Once it has, this reads nothing.
-    pub(crate) async fn is_started(&self) -> Result<bool> {
+    pub async fn is_started(&self) -> Result<bool> {
         let is_known = self.control.lock().as_ref().is_some_and(|it| it.0.started.is_some());
         Ok(is_known || self.current_control().await?.started.is_some())
     }

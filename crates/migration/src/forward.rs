@@ -118,7 +118,7 @@ impl Migration {
     }
 
     /// Frees a read that was sent on an old guess, to a hub that may have been turned off since.
-    async fn found_ended(&self, name: &RepositoryName) -> Option<Repository> {
+    pub(crate) async fn found_ended(&self, name: &RepositoryName) -> Option<Repository> {
         sleep(SECOND_THOUGHT).await;
         match self.catalog.lookup(name).await {
             Ok(Some(record)) if !is_legacy(&record) => Some(record),

@@ -28,6 +28,7 @@ mod authority;
 mod backwards;
 mod control;
 mod error;
+mod exceptions;
 mod failed_hash;
 mod forward;
 mod health;
@@ -35,6 +36,7 @@ mod import;
 mod listing;
 mod metrics;
 mod obstacle;
+mod permits;
 mod preflight;
 mod progress;
 mod purge_index;
@@ -62,7 +64,7 @@ use quick_cache::sync::Cache;
 use tessera_accounts::{Accounts, TokenId};
 use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_legacy::LegacyHub;
+use tessera_legacy::{LegacyHub, Role};
 use tessera_metadata::{Key, Metadata, Partition, Record};
 use tessera_store::Store;
 use tokio::sync::Notify;
@@ -75,6 +77,7 @@ pub use failed_hash::FailedHash;
 pub use forward::Forwarded;
 pub use health::LegacyHealth;
 pub use obstacle::{Obstacle, Reason};
+pub use permits::Permit;
 pub use report::{
     AccountStatus, Basis, Blocked, Finding, Phase, Plan, Remaining, RepositoryStatus, Stage,
     Status, Tally, Verification,
@@ -139,8 +142,10 @@ pub struct Shared {
     lately_forwarded: Cache<RepositoryName, Repository>,
     /// When this node last asked the legacy hub about a token.
     tokens_asked: Cache<TokenId, Instant>,
-    /// Whether each token that this node has tried on the legacy hub was forbidden to write.
-    tokens_probed: Cache<TokenId, bool>,
+    /// What this node found when it tried a token on an owner's repositories, and when that was.
+    tokens_probed: Cache<(TokenId, String), (Option<Role>, Instant)>,
+    permits: permits::Permits,
+    exceptions: exceptions::Exceptions,
     /// When this node last said that a repository is in demand.
     demanded: Cache<RepositoryName, Instant>,
     workers: AtomicU32,
@@ -174,6 +179,8 @@ impl Migration {
     ) -> Self {
         Self(Arc::new(Shared {
             metadata: store.metadata().clone(),
+            exceptions: exceptions::Exceptions::new(store.metadata().clone(), accounts.clone()),
+            permits: permits::Permits::default(),
             aliases: aliases::Aliases::new(catalog.clone(), legacy.clone()),
             store,
             catalog,

@@ -35,6 +35,8 @@ pub enum Reason {
     WentBackwards,
     /// A file was purged through a gateway, and then pushed to the legacy hub directly.
     PushedAfterPurge,
+    /// The legacy hub gives some token rights in the repository that Tessera cannot express.
+    UnknownRights,
 }
 
 /// How much one waiver can cover.
@@ -61,6 +63,7 @@ impl Reason {
         Self::NotFound,
         Self::WentBackwards,
         Self::PushedAfterPurge,
+        Self::UnknownRights,
     ];
 
     /// How commands and reports spell it. Waivers are stored under this, so it never changes.
@@ -102,6 +105,9 @@ impl Reason {
                 ("went-backwards", AsShown, "the legacy hub's present refs are believed")
             }
             Self::PushedAfterPurge => ("pushed-after-purge", AsShown, "the file stays purged"),
+            Self::UnknownRights => {
+                ("unknown-rights", AnyRepositories, "such tokens lose their rights in it")
+            }
         }
     }
 }

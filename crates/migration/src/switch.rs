@@ -169,14 +169,17 @@ impl Migration {
         let refs = &listing.refs;
         // An id is never reused. If the name still has it after the listing, it had it throughout.
         let import = Import::new(self, sealed, Occasion::Sealed);
-        let (there, other_refs, imported) = tokio::join!(biased;
+        let (there, other_refs, exceptions, imported) = tokio::join!(biased;
             self.incarnation_there(&sealed.name),
             self.legacy.other_refs(&sealed.name),
+            self.exceptions.of(&sealed.name),
             import.history(refs),
         );
         let there = there?.filter(|there| sealed.authority.legacy_id() == Some(&there.id));
         let there = there.ok_or(Error::Overtaken)?;
-        self.require_waived(&sealed.name, unsupported(&there, refs, &other_refs?)).await?;
+        let mut obstacles = unsupported(&there, refs, &other_refs?);
+        obstacles.extend(exceptions?.obstacle(there.private));
+        self.require_waived(&sealed.name, obstacles).await?;
         let heads = imported?.heads;
         self.check_listing(sealed, Occasion::Sealed, &listing, &heads).await?;
         self.check_described_head(sealed, described).await?;

@@ -3,20 +3,29 @@
 //! A token that the legacy hub vouches for is adopted: its hash, user and organisations are kept,
 //! so that it goes on working once the hub is off. While the hub lives, it is asked again now and then.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tessera_accounts::{Access, Caller, TokenId};
+use futures::future::try_join_all;
+use tessera_accounts::{Access, Caller, TokenId, Vouched};
+use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_legacy::Identity;
+use tessera_legacy::{Identity, Listed, Role};
 use tokio::time::{Instant, timeout};
 
+use crate::adopt::CLAIM_TIMEOUT;
 use crate::{Migration, Result};
 
 /// Every token that Tessera makes starts with this, and is never shown to the legacy hub.
 const OUR_PREFIX: &str = "tsr_";
 /// How long a request waits for the legacy hub's opinion, when it can do without.
-const OPINION_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const OPINION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Trying a token takes several requests, so the result is kept for this many token lifetimes.
+const PROBE_LIFETIMES: u32 = 20;
+/// The same, if the owner had no repository to try it on.
+const EMPTY_PROBE_LIFETIMES: u32 = 4;
+/// How many of an owner's records are looked through for one that came from the legacy hub.
+const RECORDS_TRIED: usize = 100;
 
 impl Migration {
     /// Who holds this token, whichever side issued it. `None` if nobody does.
@@ -33,7 +42,7 @@ impl Migration {
         }
         self.tokens_asked.insert(id, Instant::now());
         let (migration, token) = (self.clone(), secret.to_owned());
-        let asking = tokio::spawn(async move { migration.ask_about(&token).await });
+        let asking = tokio::spawn(async move { migration.ask_about(&token, None).await });
         // Once the hub may be off, nobody waits for it. Until it answers, its last word stands.
         if !self.is_verified().await? {
             let _unanswered = timeout(OPINION_TIMEOUT, asking).await;
@@ -45,7 +54,7 @@ impl Migration {
         if secret.starts_with(OUR_PREFIX) {
             return Ok(None);
         }
-        if let Some(Err(error)) = self.unless_off(self.ask_about(secret)).await?
+        if let Some(Err(error)) = self.unless_off(self.ask_about(secret, None)).await?
             && !self.is_verified().await?
         {
             return Err(error);
@@ -53,46 +62,129 @@ impl Migration {
         Ok(self.accounts.authenticate(secret).await?)
     }
 
-    async fn ask_about(&self, secret: &str) -> Result<()> {
+    /// Adopts or disowns a token. `refused_in` is a repository where it had less than we expected.
+    pub(crate) async fn ask_about(
+        &self,
+        secret: &str,
+        refused_in: Option<&RepositoryName>,
+    ) -> Result<()> {
         let hash = Sha256::of(secret.as_bytes());
-        match self.legacy.whoami(secret).await? {
-            Some(identity) => {
-                let probed = self.probe(secret, &identity).await?;
-                let reads_only = identity.reads_only.then_some(true).or(probed);
-                let organisations = identity.organisations.into_iter().collect();
-                let access = reads_only.map(|it| if it { Access::Read } else { Access::Write });
-                self.accounts.adopt(hash, &identity.user, organisations, access).await?;
+        let id = TokenId::of(hash);
+        let Some(identity) = self.legacy.whoami(secret).await? else {
+            return Ok(self.accounts.disown(id).await?);
+        };
+        let owners = [&identity.user].into_iter().chain(identity.organisations.keys());
+        let probes = owners.map(|owner| async move {
+            let also = refused_in.filter(|name| name.owner() == owner);
+            Result::<_>::Ok((owner.as_str(), self.probe(secret, owner, also).await?))
+        });
+        let vouched = judge(&identity, &try_join_all(probes).await?.into_iter().collect());
+        // A token stays limited, so it is noted also for an organisation that its user joins later.
+        if vouched.is_limited
+            || self.accounts.token(id).await?.is_some_and(|token| token.has_unknown_limits())
+        {
+            for owner in vouched.names() {
+                self.exceptions.note_limited(owner, id).await?;
             }
-            None => self.accounts.disown(TokenId::of(hash)).await?,
         }
-        Ok(())
+        Ok(self.accounts.adopt(hash, &vouched).await?)
     }
 
-    /// Whether the legacy hub forbids this token to write. Each node tries a token until it has
-    /// an answer, and takes the chance to see whether the operator's token sees as much.
-    async fn probe(&self, secret: &str, holder: &Identity) -> Result<Option<bool>> {
-        let id = TokenId::of(Sha256::of(secret.as_bytes()));
-        if let Some(reads_only) = self.tokens_probed.get(&id) {
-            return Ok(Some(reads_only));
+    /// What trying a token on one owner's repositories shows. Each node tries it now and then, and
+    /// takes the chance to see whether the operator's token sees as much.
+    async fn probe(
+        &self,
+        secret: &str,
+        owner: &str,
+        also: Option<&RepositoryName>,
+    ) -> Result<Option<Role>> {
+        let key = (TokenId::of(Sha256::of(secret.as_bytes())), owner.to_owned());
+        if let Some((role, at)) = self.tokens_probed.get(&key).filter(|_| also.is_none()) {
+            let lifetimes = if role.is_some() { PROBE_LIFETIMES } else { EMPTY_PROBE_LIFETIMES };
+            if at.elapsed() < self.settings.token_lifetime * lifetimes {
+                return Ok(role);
+            }
         }
-        let probe = self.legacy.probe(secret, holder).await?;
+        let probe = self.legacy.probe(secret, owner, also).await?;
         if let Some(hidden) = probe.hidden_from_operator {
             self.note_hidden(hidden).await?;
         }
-        if let Some(reads_only) = probe.reads_only {
-            self.tokens_probed.insert(id, reads_only);
+        self.tokens_probed.insert(key, (probe.role, Instant::now()));
+        Ok(probe.role)
+    }
+
+    /// To be called before an account is made here. If the legacy hub already has repositories under
+    /// that name, the operator means the same account, and its legacy tokens share in what is made here.
+    pub async fn prepare_account(&self, name: &str) -> Result<()> {
+        if self.accounts.account(name).await?.is_some() {
+            return Ok(());
         }
-        Ok(probe.reads_only)
+        for kind in Kind::ALL {
+            let ours = self.catalog.list(kind, Some(name), None, RECORDS_TRIED).await?;
+            let mut is_known = ours.iter().any(|ours| ours.authority.legacy_id().is_some());
+            if !is_known && !self.is_verified().await? {
+                // Accounts must be made while the hub is down too. The name then stays unshared.
+                let page = timeout(CLAIM_TIMEOUT, self.legacy.repositories(kind, Some(name), None));
+                let is_owned =
+                    |it: &Listed| matches!(it, Listed::Repository(it) if it.name.owner() == name);
+                is_known = matches!(page.await, Ok(Ok(page)) if page.items.iter().any(is_owned));
+            }
+            if is_known {
+                return Ok(self.accounts.share_name(name).await?);
+            }
+        }
+        Ok(())
     }
 
     /// Those of these accounts for which nobody could write once the legacy hub is off.
     pub(crate) async fn without_tokens(&self, mut owners: BTreeSet<String>) -> Result<Vec<String>> {
         for token in self.accounts.tokens().await? {
-            if let Some(caller) = self.accounts.caller(token.id()).await? {
+            if let Some(caller) = self.accounts.caller(token.id()).await?
+                && !token.has_unknown_limits()
+            {
                 owners.remove(caller.name());
-                caller.organisations().for_each(|organisation| _ = owners.remove(organisation));
+                let roles = caller.roles();
+                owners.retain(|owner| roles.get(owner) != Some(&Access::Write));
             }
         }
         Ok(owners.into_iter().collect())
+    }
+}
+
+/// Combines what the hub says of a token with what trying it has shown, and believes the lesser.
+fn judge(identity: &Identity, tried: &BTreeMap<&str, Option<Role>>) -> Vouched {
+    let access_of = |role: &Option<Role>| match role {
+        Some(Role::Everywhere(access)) => Some(*access),
+        Some(Role::Limited) | None => None,
+    };
+    let most = tried.values().filter_map(access_of).max();
+    let own = access_of(&tried[&*identity.user]);
+    // Users may write in their own account, so a token that writes only elsewhere is limited.
+    let is_limited = identity.is_limited
+        || own.is_some() && own < most
+        || tried
+            .values()
+            .chain(identity.organisations.values())
+            .any(|it| *it == Some(Role::Limited));
+    // A few repositories say nothing about the others of a limited token.
+    let shown = |access: Option<Access>| access.filter(|_| !is_limited);
+    let roles = identity.organisations.iter().map(|(name, said)| {
+        let both = [access_of(said), shown(access_of(&tried[&**name]))];
+        (name.clone(), both.into_iter().flatten().min())
+    });
+    Vouched {
+        user: identity.user.clone(),
+        roles: roles.collect(),
+        // If it was refused only in organisations, either it or its user's role may be the cause.
+        // Where the hub names the role, that explains it. Otherwise the token is taken to only read.
+        access: identity.reads_only.then_some(Access::Read).or(shown(own.or_else(|| {
+            let unexplained = identity
+                .organisations
+                .iter()
+                .filter(|(_, said)| access_of(said) != Some(Access::Read));
+            unexplained.filter_map(|(name, _)| access_of(&tried[&**name])).max()
+        }))),
+        is_limited,
+        limits: Vec::new(),
     }
 }

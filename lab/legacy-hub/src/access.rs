@@ -49,8 +49,17 @@ impl Users {
             }
         }
         let callers = users.into_iter().map(|user| {
-            let reads_only = options.read_only_tokens.contains(&user.token);
-            (user.token.clone(), Caller::User { user: user.into(), reads_only })
+            let of = |key: &str, pairs: &[String]| {
+                let values = pairs.iter().filter_map(|it| it.strip_prefix(key)?.strip_prefix(':'));
+                values.map(String::from).collect()
+            };
+            let terms = Terms {
+                reads_only: options.read_only_tokens.contains(&user.token),
+                reads_only_in: of(&user.name, &options.reading_members),
+                only_in: of(&user.token, &options.narrow_tokens),
+                guest_in: of(&user.name, &options.guests),
+            };
+            (user.token.clone(), Caller::User { user: user.into(), terms: terms.into() })
         });
         let operator = (options.operator_token.clone(), Caller::Operator);
         Ok(Self(callers.chain([operator]).collect()))
@@ -73,10 +82,21 @@ fn token(headers: &HeaderMap) -> Option<String> {
     }
 }
 
+/// How a token's rights differ from those that `whoami` suggests.
+pub(crate) struct Terms {
+    reads_only: bool,
+    /// Organisations.
+    reads_only_in: Vec<String>,
+    /// Repositories. Empty means all.
+    only_in: Vec<String>,
+    /// Repositories.
+    guest_in: Vec<String>,
+}
+
 #[derive(Clone)]
 pub(crate) enum Caller {
     Anonymous,
-    User { user: Arc<User>, reads_only: bool },
+    User { user: Arc<User>, terms: Arc<Terms> },
     Operator,
 }
 
@@ -101,14 +121,37 @@ impl Caller {
 
     pub(crate) fn require_acting_for(&self, owner: &str) -> Result<(), Refusal> {
         let name = self.name()?;
-        let reads_only = matches!(self, Self::User { reads_only: true, .. });
+        let reads_only =
+            self.has(|terms| terms.reads_only || terms.reads_only_in.iter().any(|it| it == owner));
         (self.acts_for(owner) && !reads_only).then_some(()).ok_or_else(|| {
             Refusal::new(StatusCode::FORBIDDEN, format!("{name} may not write under {owner}"))
         })
     }
 
     pub(crate) fn sees(&self, repository: &Repository) -> bool {
-        !repository.private || self.acts_for(repository.name.owner())
+        !repository.private || self.is_let_into(&repository.name)
+    }
+
+    /// Refuses to give the files of a gated repository to anyone but its owners and guests.
+    pub(crate) fn pass_gate(&self, options: &Options, name: &Name) -> Result<(), Refusal> {
+        if options.gated.contains(&name.id) && !self.is_let_into(name) {
+            let message = format!("{} has not been granted access", self.name()?);
+            return Err(Refusal::new(StatusCode::FORBIDDEN, message));
+        }
+        Ok(())
+    }
+
+    fn is_let_into(&self, name: &Name) -> bool {
+        self.acts_for(name.owner()) && self.covers(name)
+            || self.has(|terms| terms.guest_in.contains(&name.id))
+    }
+
+    fn covers(&self, name: &Name) -> bool {
+        !self.has(|terms| !terms.only_in.is_empty() && !terms.only_in.contains(&name.id))
+    }
+
+    fn has(&self, condition: impl Fn(&Terms) -> bool) -> bool {
+        matches!(self, Self::User { terms, .. } if condition(terms))
     }
 
     /// A repository that is not the caller's to see looks like one that is missing.
@@ -130,6 +173,12 @@ impl Caller {
     ) -> Result<&'a Repository, Refusal> {
         let repository = self.readable(estate, name)?;
         self.require_acting_for(name.owner())?;
+        if !self.covers(name) {
+            return Err(Refusal::new(
+                StatusCode::FORBIDDEN,
+                "This token is for another repository",
+            ));
+        }
         Ok(repository)
     }
 }

@@ -32,7 +32,7 @@ pub(crate) fn repositories(call: &Call, dataset: bool) -> Reply {
             && call.parameter("author").is_none_or(|author| author == repository.name.owner())
     });
     let items = listed.take(page_size(call)?.saturating_add(1)).map(|(number, repository)| {
-        Ok((number.to_string(), summary(repository, repository.history.head()?.as_deref())))
+        Ok((number.to_string(), summary(call, repository, repository.history.head()?.as_deref())))
     });
     let items = items.collect::<Result<Vec<_>, Refusal>>()?.into_iter();
     if call.hub.options.offset_pages {
@@ -62,7 +62,7 @@ pub(crate) fn repository(call: &Call, name: &Name, revision: Option<&str>) -> Re
         }
         sibling
     });
-    let mut answer = summary(repository, commit.as_deref());
+    let mut answer = summary(call, repository, commit.as_deref());
     answer["siblings"] = siblings.take(call.quirks().most_siblings.unwrap_or(usize::MAX)).collect();
     json_reply(answer)
 }
@@ -221,12 +221,14 @@ fn number(call: &Call, parameter: &str) -> Result<Option<usize>, Refusal> {
     call.parameter(parameter).map(str::parse).transpose().map_err(Refusal::invalid)
 }
 
-fn summary(repository: &Repository, commit: Option<&Commit>) -> Value {
+fn summary(call: &Call, repository: &Repository, commit: Option<&Commit>) -> Value {
+    let is_gated = call.hub.options.gated.contains(&repository.name.id);
     json!({
         "_id": format!("{:08x}{:016x}", repository.created_at, repository.number),
         "id": repository.name.id,
         "author": repository.name.owner(),
         "private": repository.private,
+        "gated": if is_gated { json!("manual") } else { json!(false) },
         "sha": commit.map(|commit| &commit.id),
         "createdAt": date(repository.created_at),
         "lastModified": date(commit.map_or(repository.created_at, |commit| commit.heading.date)),

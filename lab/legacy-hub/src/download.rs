@@ -29,6 +29,9 @@ pub(crate) fn resolve(
 ) -> Reply {
     let estate = call.hub.estate.read();
     let repository = call.caller.readable(&estate, name)?;
+    if path != "README.md" {
+        call.caller.pass_gate(&call.hub.options, name)?;
+    }
     let commit = repository.history.revision(revision, call.quirks())?;
     let missing = || Refusal::no_entry(path).detail("x-repo-commit", &commit.id);
     let file = commit.tree.get(path).ok_or_else(missing)?;

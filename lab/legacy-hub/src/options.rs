@@ -53,6 +53,18 @@ pub struct Options {
     /// Tokens that may not write, though `whoami` does not say so.
     #[arg(long, value_name = "TOKEN,...", value_delimiter = ',')]
     pub read_only_tokens: Vec<String>,
+    /// Members who may only read an organisation's repositories, though `whoami` does not say so.
+    #[arg(long, value_name = "USER:ORG,...", value_delimiter = ',')]
+    pub reading_members: Vec<String>,
+    /// Tokens that work in one repository only, though `whoami` does not say so.
+    #[arg(long, value_name = "TOKEN:OWNER/NAME,...", value_delimiter = ',')]
+    pub narrow_tokens: Vec<String>,
+    /// Repositories whose files, other than `README.md`, only their owners and guests may read.
+    #[arg(long, value_name = "OWNER/NAME,...", value_delimiter = ',')]
+    pub gated: Vec<String>,
+    /// Users who may read a gated or private repository that is not theirs.
+    #[arg(long, value_name = "USER:OWNER/NAME,...", value_delimiter = ',')]
+    pub guests: Vec<String>,
     /// Other legacy hubs, with the same operator's token, that share the downloads of generated
     /// files. They need no data of their own.
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]

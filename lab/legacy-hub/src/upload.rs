@@ -75,6 +75,7 @@ pub(crate) fn batch(call: &Call, name: &Name, batch: Batch) -> Reply {
         "download" => (call.caller.readable(&estate, name)?, false),
         other => return Err(Refusal::invalid(format!("No such operation: {other}"))),
     };
+    call.caller.pass_gate(&call.hub.options, name)?;
     let too_large = |size| size > call.hub.options.multipart_threshold;
     // git-lfs takes one transfer for the whole batch, so all objects go in parts or none does.
     let multipart = uploading

@@ -6,7 +6,7 @@ use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use tessera_accounts::Access;
+use tessera_accounts::{Access, Vouched};
 use tessera_chunking::Sha256;
 use tessera_migration::{
     Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Selection, SetAside, Status,
@@ -143,6 +143,15 @@ pub struct ImportedToken {
     /// Whether it may only read. One that is already known to be so stays so.
     #[serde(default)]
     pub read_only: bool,
+    /// The organisations in which they may only read. A role that is already known to be so stays so.
+    #[serde(default)]
+    pub read_organisations: BTreeSet<String>,
+    /// The accounts and repositories to which it is limited, if any.
+    #[serde(default)]
+    pub limits: Vec<String>,
+    /// Whether accounts of these names that were made here are the same as the legacy hub's.
+    #[serde(default)]
+    pub same_accounts: bool,
 }
 
 impl Selected {
@@ -284,11 +293,26 @@ async fn import_tokens(
     State(admin): State<Admin>,
     Json(imported): Json<ImportedTokens>,
 ) -> Result<Json<()>> {
-    for ImportedToken { sha256, user, organisations, read_only } in imported.tokens {
-        admin
-            .accounts
-            .adopt(sha256, &user, organisations, read_only.then_some(Access::Read))
-            .await?;
+    for token in imported.tokens {
+        let readers = token.read_organisations.into_iter().map(|name| (name, Some(Access::Read)));
+        let vouched = Vouched {
+            user: token.user,
+            roles: token
+                .organisations
+                .into_iter()
+                .map(|name| (name, None))
+                .chain(readers)
+                .collect(),
+            access: token.read_only.then_some(Access::Read),
+            is_limited: false,
+            limits: token.limits.iter().map(|limit| limit.parse()).collect::<Result<_, _>>()?,
+        };
+        if token.same_accounts {
+            for name in vouched.names() {
+                admin.accounts.share_name(name).await?;
+            }
+        }
+        admin.accounts.adopt(token.sha256, &vouched).await?;
     }
     Ok(Json(()))
 }

@@ -53,6 +53,9 @@ pub struct ListedToken {
     pub limits: Vec<String>,
     /// Whether the legacy hub issued it.
     pub adopted: bool,
+    /// Whether the legacy hub limits it in some way that only that hub knows.
+    #[serde(default)]
+    pub unknown_limits: bool,
     /// When it was made or first seen.
     pub created_at: Timestamp,
     /// When it stops working.
@@ -66,6 +69,7 @@ impl From<Token> for ListedToken {
             valid: token.is_valid(),
             read_only: token.scope.access == Access::Read,
             limits: token.scope.limits.iter().map(ToString::to_string).collect(),
+            unknown_limits: token.has_unknown_limits(),
             adopted: token.adoption.is_some(),
             created_at: token.created_at,
             expires_at: token.scope.expires,
@@ -91,6 +95,7 @@ async fn create(
             .lifetime_seconds
             .map(|seconds| Timestamp::now() + Duration::from_secs(seconds)),
     };
+    super::accounts::prepare_account(&admin, &new.user).await?;
     let (id, token) = admin.accounts.create_token(&new.user, scope).await?;
     Ok(Json(IssuedToken { id: id.to_string(), user: new.user, token }))
 }

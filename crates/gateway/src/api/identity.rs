@@ -14,7 +14,8 @@ pub(super) async fn whoami(Asking(caller): Asking) -> Result<Json<Value>> {
         return Err(HubError::TokenNeeded.into());
     }
     let reads_only = caller.token().is_some_and(|token| token.scope.access == Access::Read);
-    let organisations = caller.organisations().map(|name| json!({ "type": "org", "name": name }));
+    let organisations = (caller.roles().into_iter())
+        .map(|(name, role)| json!({ "type": "org", "name": name, "roleInOrg": role }));
     Ok(Json(json!({
         "type": "user",
         "name": caller.name(),

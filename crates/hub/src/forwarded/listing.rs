@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
-use tessera_accounts::Caller;
+use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_legacy::{self as legacy, Listed};
 use tessera_runtime::Timestamp;
@@ -131,7 +131,9 @@ impl Hub {
                 summary.commit = head.map(|head| head.commit);
                 summary.modified_at = head.map_or(summary.modified_at, |head| head.date);
             }
-            if caller.may_read(&summary.name.to_string(), summary.private) {
+            if !summary.private
+                || caller.may(Access::Read, &summary.name.to_string(), Origin::Legacy)
+            {
                 items.push(summary);
                 if items.len() == limit {
                     return Ok(Place::There { page, after });

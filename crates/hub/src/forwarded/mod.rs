@@ -4,9 +4,10 @@
 //! it puts the question, hides what was purged, and gives the answer the shape of a local one, so
 //! that no client can tell which side spoke.
 //!
-//! A read goes out in the operator's name only if the caller may read the repository even when it
-//! is private, and otherwise anonymously. So the legacy hub checks visibility in the same step as it
-//! answers, and a repository that was made again behind our back, now private, stays hidden.
+//! A read goes out with the caller's own legacy token. One of our own tokens is replaced by the
+//! operator's if it may read the repository even when that is private, and otherwise by none. So the
+//! legacy hub checks rights in the same step as it answers, and a repository that was made again
+//! behind our back, now private, stays hidden.
 
 mod bytes;
 mod inline_purges;
@@ -18,8 +19,9 @@ mod writes;
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use quick_cache::sync::Cache;
-use tessera_accounts::{Access, Caller};
+use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{BlobId, Error as CatalogError, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{Absent, Credential, LegacyHub};
@@ -130,13 +132,37 @@ impl Hub {
         if access == Access::Write {
             self.open(caller, name, access).await?;
         }
-        let is_insider = caller.may_read(&name.to_string(), true);
-        let credential = if is_insider { Credential::Operator } else { Credential::Anonymous };
-        let ask = |repository| {
-            question(There { hub: self, forwarding, repository, credential: credential.clone() })
+        let is_insider = caller.may(Access::Read, &name.to_string(), Origin::Legacy);
+        let credential = match caller.relies_on_legacy_hub(Access::Read, name.owner()) {
+            true => caller.secret().map_or(Credential::Anonymous, |it| Credential::User(it.into())),
+            false if is_insider => Credential::Operator,
+            false => Credential::Anonymous,
         };
-        let answer = hold(|| forwarding.migration.read(name, seen.clone(), ask, &complete)).await?;
-        answer.transpose().map_err(|error| conceal(caller, name, error))
+        let ask = |repository: Repository| {
+            let private = repository.private.then(|| repository.clone());
+            let credential = credential.clone();
+            question(There { hub: self, forwarding, repository, credential })
+                .map(|answer| (private, answer))
+        };
+        let complete = |(private, answer)| complete(answer).map(|answer| (private, answer));
+        let answer = hold(|| forwarding.migration.read(name, seen.clone(), ask, complete)).await?;
+        let Some((private, answer)) = answer else { return Ok(None) };
+        // Some errors arise before the hub has checked anybody's rights, such as that for a revision
+        // which no URL can hold. They would show that the name exists. And a guest must be noted.
+        let must_check = match (&answer, &credential) {
+            (_, Credential::Operator) | (Ok(_), Credential::Anonymous) => false,
+            (Ok(_), Credential::User(_)) => !is_insider,
+            (Err(error), _) if is_insider => error.kind() != ErrorKind::Retry,
+            (Err(_), _) => true,
+        };
+        if must_check
+            && private.is_some()
+            && self.admit(caller, name, private, Access::Read).await.is_err()
+        {
+            // The record may have been out of date.
+            self.open(caller, name, Access::Read).await?;
+        }
+        answer.map(Some).map_err(|error| conceal(caller, name, error))
     }
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
+use reqwest::Url;
 use reqwest::header::{ACCEPT, CONTENT_TYPE, RANGE};
-use reqwest::{RequestBuilder, Url};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::RepositoryName;
@@ -60,11 +60,6 @@ impl Action {
     pub(super) fn text(&self, name: &str) -> Option<String> {
         let value = self.header.get(name)?;
         Some(value.as_str().map_or_else(|| value.to_string(), str::to_owned))
-    }
-
-    pub(super) fn apply_headers(&self, request: RequestBuilder) -> RequestBuilder {
-        (self.header.keys().filter_map(|name| Some((name, self.text(name)?))))
-            .fold(request, |request, (name, value)| request.header(name, value))
     }
 }
 

@@ -6,7 +6,8 @@
 
 use tessera_catalog::RepositoryName;
 
-use super::{HttpHub, segment, wire};
+use super::urls::with_revision;
+use super::{HttpHub, wire};
 use crate::{Commit, Credential, Cursor, Page, Result};
 
 const LARGEST_PAGE: usize = 1000;
@@ -21,7 +22,7 @@ impl HttpHub {
         cursor: Option<Cursor>,
     ) -> Result<Page<Commit>> {
         let (url, limit) =
-            (self.api(repository, &["commits", segment(revision)?]), limit.to_string());
+            (with_revision(self.api(repository, &["commits"]), revision)?, limit.to_string());
         let first = (url, &[("limit", &*limit)][..]);
         self.page(credential, first, cursor, |commit: wire::Commit| commit.try_into()).await
     }

@@ -9,26 +9,24 @@ mod resolve;
 mod routes;
 mod transport;
 mod upload;
+mod urls;
 mod wire;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use quick_cache::sync::Cache;
 use reqwest::{RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
-use tessera_catalog::{Kind, RepositoryName};
+use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 
 use transport::Clients;
 pub use transport::Deadlines;
 
-use crate::{Absent, Credential, Cursor, Error, Page, Result};
+use crate::{Credential, Cursor, Error, Page, Result};
 
 const CACHED_URLS: usize = 16_384;
-/// What is escaped within one segment of a URL's path.
-const ESCAPED: &AsciiSet = &CONTROLS.add(b'%').add(b'/').add(b'\\');
 
 /// Why a client could not be made.
 #[derive(Debug, thiserror::Error)]
@@ -64,42 +62,17 @@ impl HttpHub {
         })
     }
 
-    /// Each segment is escaped whole, so a `/` within a revision stays within it. `Url` escapes
-    /// most other characters itself, but would silently drop tabs and line breaks.
-    fn url<'a>(&self, segments: impl IntoIterator<Item = &'a str>) -> Url {
-        let mut path = self.base.path().trim_end_matches('/').to_owned();
-        for segment in segments {
-            path.push('/');
-            path.extend(utf8_percent_encode(segment, ESCAPED));
-        }
-        let mut url = Url::clone(&self.base);
-        url.set_path(&path);
-        url
-    }
-
-    fn api(&self, repository: &RepositoryName, route: &[&str]) -> Url {
-        let start = ["api", repository.kind().plural(), repository.owner(), repository.name()];
-        self.url(start.into_iter().chain(route.iter().copied()))
-    }
-
-    fn web(&self, repository: &RepositoryName, suffix: &str, route: &[&str]) -> Url {
-        let kind = (repository.kind() == Kind::Dataset).then_some("datasets");
-        let name = format!("{}{suffix}", repository.name());
-        self.url(kind.into_iter().chain([repository.owner(), &name]).chain(route.iter().copied()))
-    }
-
-    fn file_url(&self, repository: &RepositoryName, revision: &str, path: &str) -> Result<Url> {
-        let mut route = vec!["resolve", segment(revision)?];
-        route.extend(segments_of(path)?);
-        Ok(self.web(repository, "", &route))
-    }
-
-    fn sign(&self, credential: &Credential, request: RequestBuilder) -> RequestBuilder {
-        match credential {
-            Credential::Anonymous => request,
-            Credential::Operator => request.bearer_auth(&*self.operator_token),
-            Credential::User(token) => request.bearer_auth(token),
-        }
+    /// Adds a token, unless the request goes anywhere but to the hub itself.
+    fn sign(&self, credential: &Credential, request: RequestBuilder) -> Result<RequestBuilder> {
+        let (client, request) = request.build_split();
+        let request = request.map_err(transport::network)?;
+        let is_for_the_hub = self.is_the_hub(request.url());
+        let request = RequestBuilder::from_parts(client, request);
+        Ok(match credential {
+            Credential::Operator if is_for_the_hub => request.bearer_auth(&*self.operator_token),
+            Credential::User(token) if is_for_the_hub => request.bearer_auth(token),
+            _ => request,
+        })
     }
 
     async fn send(
@@ -108,7 +81,7 @@ impl HttpHub {
         request: RequestBuilder,
         silence: Duration,
     ) -> Result<Response> {
-        let reply = transport::send(self.sign(credential, request), silence).await;
+        let reply = transport::send(self.sign(credential, request)?, silence).await;
         self.unless_moved(reply.map_err(|error| blame_setting(credential, error))?)
     }
 
@@ -145,28 +118,12 @@ impl HttpHub {
         convert: impl Fn(W) -> Result<T>,
     ) -> Result<Page<T>> {
         let request = match cursor {
-            Some(cursor) => {
-                self.clients.reads.get(self.base.join(&cursor.0).map_err(Error::unknown)?)
-            }
+            Some(cursor) => self.clients.reads.get(self.page_url(&cursor)),
             None => self.clients.reads.get(first).query(query),
         };
         let (items, next): (Vec<W>, _) = self.read(credential, request).await?;
         Ok(Page { items: items.into_iter().map(convert).collect::<Result<_>>()?, next })
     }
-}
-
-/// Refuses a revision that would vanish from a URL, and so turn one route into another.
-fn segment(revision: &str) -> Result<&str> {
-    if matches!(revision, "" | "." | "..") {
-        return Err(Error::not_found(Absent::Revision, format!("revision {revision:?} not found")));
-    }
-    Ok(revision)
-}
-
-/// The same for each part of a path.
-fn segments_of(path: &str) -> Result<Vec<&str>> {
-    let segments = path.split('/').map(segment).collect::<Result<_>>();
-    segments.map_err(|_| Error::not_found(Absent::Entry, format!("{path:?} not found")))
 }
 
 /// To a bad token the hub says that private repositories do not exist. That must not be believed.

@@ -1,56 +1,113 @@
 //! Finds out what a token may do by trying it, since `whoami` need not say. Nothing is changed.
 
 use futures::future::try_join_all;
+use tessera_accounts::Access;
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
 
 use super::{HttpHub, wire};
-use crate::{Absent, Credential, Error, Identity, Listed, Object, Probe, Repository, Result};
+use crate::{Absent, Credential, Error, Listed, Object, Probe, Refusal, Repository, Result, Role};
 
 impl HttpHub {
-    pub(super) async fn probe_token(&self, token: &str, holder: &Identity) -> Result<Probe> {
-        let user = &Credential::User(token.to_owned());
-        let owners = [&holder.user].into_iter().chain(&holder.organisations);
-        let samples = try_join_all(owners.map(|owner| self.sample(user, owner))).await?;
-        let tries = samples.iter().flatten().map(|sample| async move {
-            futures::try_join!(self.refuses_writes(user, &sample.name), self.hidden(user, sample))
-        });
-        let (refusals, hidden): (Vec<_>, Vec<_>) = try_join_all(tries).await?.into_iter().unzip();
-        Ok(Probe {
-            reads_only: refusals.into_iter().reduce(|one, other| one && other),
-            hidden_from_operator: hidden.into_iter().flatten().next(),
-        })
+    /// Two repositories are enough to expose a token that is for only one. A private repository
+    /// that is missing from the token's own listing is the likeliest to be refused, so it is tried too.
+    pub(super) async fn probe_owner(
+        &self,
+        user: &Credential,
+        owner: &str,
+        also: Option<&RepositoryName>,
+    ) -> Result<Probe> {
+        let (shown, all) =
+            futures::try_join!(self.owned(user, owner), self.owned(&Credential::Operator, owner))?;
+        let unshown = all.iter().find(|it| it.private && shown.iter().all(|own| own.id != it.id));
+        let mut names = Vec::from_iter(shown.iter().take(2).chain(unshown).map(|it| &it.name));
+        names.extend(also.filter(|also| !names.contains(also)));
+        let tries = try_join_all(names.into_iter().map(|name| self.role_in(user, name)));
+        let hidden = async {
+            match shown.first() {
+                Some(seen) if all.iter().all(|it| it.id != seen.id) => {
+                    self.hidden(user, seen).await
+                }
+                _ => Ok(None),
+            }
+        };
+        let (roles, hidden_from_operator) = futures::try_join!(tries, hidden)?;
+        let combine = |one, other| if one == other { one } else { Role::Limited };
+        Ok(Probe { role: roles.into_iter().flatten().reduce(combine), hidden_from_operator })
     }
 
-    /// Asks for leave to upload, and makes no use of it.
+    /// `None` if the answers show nothing about the token, as when the repository has been deleted.
+    async fn role_in(&self, user: &Credential, name: &RepositoryName) -> Result<Option<Role>> {
+        let Some(to_write) = self.refusal(user, name, Access::Write).await? else {
+            return Ok(Some(Role::Everywhere(Access::Write)));
+        };
+        let is_about_rights = |refusal: &Refusal| matches!(refusal.status, 403 | 404);
+        match self.refusal(user, name, Access::Read).await? {
+            None => Ok((to_write.status == 403).then_some(Role::Everywhere(Access::Read))),
+            Some(to_read) => {
+                // The user is refused both before and after the operator is let in, so it was there.
+                let is_limited = is_about_rights(&to_read)
+                    && self.ask_leave(&Credential::Operator, name, Access::Read).await?
+                    && self.refusal(user, name, Access::Read).await?.is_some();
+                Ok(is_limited.then_some(Role::Limited))
+            }
+        }
+    }
+
+    pub(super) async fn ask_leave(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        access: Access,
+    ) -> Result<bool> {
+        Ok(self.refusal(credential, repository, access).await?.is_none())
+    }
+
     pub(super) async fn refuses_writes(
         &self,
         credential: &Credential,
         repository: &RepositoryName,
     ) -> Result<bool> {
+        let refusal = self.refusal(credential, repository, Access::Write).await?;
+        Ok(refusal.is_some_and(|refusal| refusal.status == 403))
+    }
+
+    /// Asks for leave to download or upload a made-up file, and makes no use of it.
+    async fn refusal(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        access: Access,
+    ) -> Result<Option<Refusal>> {
+        let operation = if access == Access::Write { "upload" } else { "download" };
         let object = Object { sha256: Sha256::of(b"?"), size: 1 };
-        let answers = self.batch(credential, repository, "upload", &[object]).await;
+        let answers = self.batch(credential, repository, operation, &[object]).await;
         match answers.and_then(|mut answers| answers.remove(0)) {
-            Ok(_) => Ok(false),
-            Err(Error::Refused(refusal)) => Ok(refusal.status == 403),
+            Ok(_) => Ok(None),
+            // The hub has looked for the file, so it had let the caller in.
+            Err(error) if access == Access::Read && error.absent() == Some(Absent::Object) => {
+                Ok(None)
+            }
+            Err(Error::Refused(refusal)) => Ok(Some(refusal)),
             Err(error) => Err(error),
         }
     }
 
-    /// One of an owner's repositories: a private one, if their first pages have any.
-    async fn sample(&self, user: &Credential, owner: &str) -> Result<Option<Repository>> {
+    /// The first page of each kind of an owner's repositories, with the private ones first.
+    async fn owned(&self, credential: &Credential, owner: &str) -> Result<Vec<Repository>> {
         let pages = Kind::ALL.map(|kind| async move {
-            match self.list(user, kind, Some(owner), None).await {
-                Err(Error::Refused(_)) => Ok(Vec::new()),
+            match self.list(credential, kind, Some(owner), None).await {
+                Err(Error::Refused(_) | Error::OperatorRejected) => Ok(Vec::new()),
                 page => page.map(|page| page.items),
             }
         });
         let listed = try_join_all(pages).await?.into_iter().flatten();
-        let owned = listed.filter_map(|listed| match listed {
+        let mut owned = Vec::from_iter(listed.filter_map(|listed| match listed {
             Listed::Repository(found) if found.name.owner() == owner => Some(found),
             _ => None,
-        });
-        Ok(owned.max_by_key(|found| found.private))
+        }));
+        owned.sort_by_key(|found| !found.private);
+        Ok(owned)
     }
 
     /// The user sees one incarnation both before and after the operator fails to, so it was there.

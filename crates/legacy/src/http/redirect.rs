@@ -32,7 +32,7 @@ impl HttpHub {
             for _ in 0..=MAX_REDIRECTS {
                 let request = self.clients.reads.get(self.api(&name, &[]));
                 let reply =
-                    transport::send(self.sign(&Credential::Operator, request), silence).await?;
+                    transport::send(self.sign(&Credential::Operator, request)?, silence).await?;
                 if let Some(new) = self.new_name(&reply) {
                     name = new;
                     continue;
@@ -55,7 +55,7 @@ impl HttpHub {
     fn new_name(&self, reply: &Response) -> Option<RepositoryName> {
         let target = target(reply)?;
         let ((old, old_route), (new, new_route)) = (self.split(reply.url())?, self.split(&target)?);
-        let is_api = |url: &Url| url.path().starts_with(self.url(["api", ""]).path());
+        let is_api = |url: &Url| url.path().starts_with(self.url(&["api", ""]).path());
         // The rest of the path may be escaped in another way, so only the route's name is compared.
         let is_same_route = is_api(reply.url()) == is_api(&target) && old_route == new_route;
         (old != new && old.kind() == new.kind() && is_same_route).then_some(new)

@@ -63,12 +63,9 @@ impl HttpHub {
         Err(Error::unknown("it redirects without end"))
     }
 
-    /// A token is sent only to the hub itself.
     async fn head(&self, credential: &Credential, url: Url, silence: Duration) -> Result<Response> {
-        let is_the_hub = url.origin() == self.base.origin();
-        let credential = if is_the_hub { credential } else { &Credential::Anonymous };
         let request = self.clients.reads.head(url).header(ACCEPT_ENCODING, "identity");
-        transport::exchange(self.sign(credential, request), silence).await
+        transport::exchange(self.sign(credential, request)?, silence).await
     }
 }
 

@@ -8,10 +8,12 @@ use bytes::Bytes;
 use reqwest::RequestBuilder;
 use reqwest::header::CONTENT_TYPE;
 use serde_json::json;
+use tessera_accounts::Access;
 use tessera_catalog::{CommitId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 
-use super::{HttpHub, download, segment, segments_of, transport, wire};
+use super::urls::{with_path, with_revision};
+use super::{HttpHub, download, transport, wire};
 use crate::{
     Body, Commit, Credential, Cursor, Entry, Folder, Identity, LegacyHub, Listed, Object,
     OtherRefs, Page, Probe, Repository, Resolved, Result, StoredObject, Write,
@@ -31,7 +33,7 @@ impl LegacyHub for HttpHub {
             return Ok(None);
         }
         let credential = Credential::User(token.to_owned());
-        match self.get::<wire::Whoami>(&credential, self.url(["api", "whoami-v2"])).await {
+        match self.get::<wire::Whoami>(&credential, self.url(&["api", "whoami-v2"])).await {
             Err(error) if matches!(error.status(), Some(401 | 403)) => Ok(None),
             answer => Ok(Some(answer?.into())),
         }
@@ -41,8 +43,22 @@ impl LegacyHub for HttpHub {
         self.whoami(&self.operator_token).await
     }
 
-    async fn probe(&self, token: &str, holder: &Identity) -> Result<Probe> {
-        self.probe_token(token, holder).await
+    async fn allows(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        access: Access,
+    ) -> Result<bool> {
+        self.ask_leave(credential, repository, access).await
+    }
+
+    async fn probe(
+        &self,
+        token: &str,
+        owner: &str,
+        also: Option<&RepositoryName>,
+    ) -> Result<Probe> {
+        self.probe_owner(&Credential::User(token.to_owned()), owner, also).await
     }
 
     async fn refuses_operator(&self, repository: &RepositoryName) -> Result<bool> {
@@ -64,7 +80,7 @@ impl LegacyHub for HttpHub {
 
     async fn spaces(&self, cursor: Option<Cursor>) -> Result<Option<Page<String>>> {
         let (first, is_first) =
-            ((self.url(["api", "spaces"]), &[("limit", PAGE_ITEMS)][..]), cursor.is_none());
+            ((self.url(&["api", "spaces"]), &[("limit", PAGE_ITEMS)][..]), cursor.is_none());
         let name = |space: wire::Space| Ok(format!("spaces/{}", space.id));
         match self.page(&Credential::Operator, first, cursor, name).await {
             Err(error) if is_first && matches!(error.status(), Some(400 | 404 | 405)) => Ok(None),
@@ -89,7 +105,7 @@ impl LegacyHub for HttpHub {
     ) -> Result<Repository> {
         let url = match revision {
             "" => self.api(repository, &[]),
-            _ => self.api(repository, &["revision", segment(revision)?]),
+            _ => with_revision(self.api(repository, &["revision"]), revision)?,
         };
         self.get::<wire::Repository>(credential, url).await?.named(repository)
     }
@@ -139,14 +155,13 @@ impl LegacyHub for HttpHub {
         folder: Folder<'_>,
         cursor: Option<Cursor>,
     ) -> Result<Page<Entry>> {
-        let commit = commit.to_string();
-        let mut route = vec!["tree", &commit];
+        let mut url = with_revision(self.api(repository, &["tree"]), &commit.to_string())?;
         if !folder.path.is_empty() {
-            route.extend(segments_of(folder.path)?);
+            url = with_path(url, folder.path)?;
         }
         let mut query = vec![("limit", PAGE_ITEMS)];
         query.extend(folder.recursive.then_some(("recursive", "true")));
-        let first = (self.api(repository, &route), &query[..]);
+        let first = (url, &query[..]);
         self.page(credential, first, cursor, |entry: wire::Entry| entry.try_into()).await
     }
 
@@ -157,7 +172,7 @@ impl LegacyHub for HttpHub {
         revision: &str,
         paths: &[String],
     ) -> Result<Vec<Entry>> {
-        let url = self.api(repository, &["paths-info", segment(revision)?]);
+        let url = with_revision(self.api(repository, &["paths-info"]), revision)?;
         let request = self.clients.reads.post(url).json(&json!({ "paths": paths }));
         let (entries, _): (Vec<wire::Entry>, _) = self.read(credential, request).await?;
         entries.into_iter().map(Entry::try_from).collect()
@@ -250,7 +265,7 @@ impl HttpHub {
             .into_iter()
             .chain(owner.map(|owner| ("author", owner)))
             .collect();
-        let first = (self.url(["api", kind.plural()]), &query[..]);
+        let first = (self.url(&["api", kind.plural()]), &query[..]);
         self.page(credential, first, cursor, |it: wire::Repository| it.listed(kind)).await
     }
 
@@ -261,13 +276,13 @@ impl HttpHub {
             "organization": repository.owner(),
             "type": repository.kind().plural().trim_end_matches('s'),
         });
-        let api = |noun, name| segment(name).map(|name| self.api(repository, &[noun, name]));
+        let api = |noun, name| with_revision(self.api(repository, &[noun]), name);
         Ok(match write {
             Write::Create { private } => {
                 names["private"] = (*private).into();
-                client.post(self.url(["api", "repos", "create"])).json(&names)
+                client.post(self.url(&["api", "repos", "create"])).json(&names)
             }
-            Write::Delete => client.delete(self.url(["api", "repos", "delete"])).json(&names),
+            Write::Delete => client.delete(self.url(&["api", "repos", "delete"])).json(&names),
             Write::CreateRef { name: RefName::Branch(name), revision } => {
                 client.post(api("branch", name)?).json(&json!({ "startingPoint": revision }))
             }

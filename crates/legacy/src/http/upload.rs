@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt};
 use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE};
-use reqwest::{RequestBuilder, Response};
+use reqwest::{Method, RequestBuilder, Response, Url};
 use serde_json::{Value, json};
 use tessera_catalog::RepositoryName;
 use tokio::time::timeout;
@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::HttpHub;
 use super::batch::{Action, LFS_JSON};
 use super::transport;
-use crate::{Body, Error, Object, Result};
+use crate::{Body, Credential, Error, Object, Result};
 
 /// A body, dealt out in parts of exact lengths.
 struct Source {
@@ -47,17 +47,35 @@ impl HttpHub {
         if upload.header.contains_key("chunk_size") {
             self.put_parts(&upload, object, &mut source).await?;
         } else {
-            let request = upload.apply_headers(self.clients.writes.put(&upload.href));
-            self.put(request, object.size, &mut source).await?;
+            let url = upload.href.parse().map_err(Error::unknown)?;
+            self.put(self.request_for(&upload, Method::PUT, url), object.size, &mut source).await?;
         }
         if let Some(verify) = actions.verify {
-            let mut request = verify.apply_headers(self.clients.writes.post(&verify.href));
+            // The hub may call itself by another hostname, to which no token would be sent.
+            let named: Url = verify.href.parse().map_err(Error::unknown)?;
+            let mut own = self.web(repository, ".git", &["info", "lfs", "objects", "verify"]);
+            own.set_query(named.query());
+            let url = if own.path() == named.path() { own } else { named };
+            let mut request = self.request_for(&verify, Method::POST, url);
             if !verify.header.keys().any(|name| name.eq_ignore_ascii_case("authorization")) {
-                request = request.bearer_auth(&*self.operator_token);
+                request = self.sign(&Credential::Operator, request)?;
             }
             self.post(request, json!({ "oid": object.sha256, "size": object.size })).await?;
         }
         Ok(())
+    }
+
+    /// A request with the headers that an action asks for. Hubs echo the token of the batch there,
+    /// and such a header is left out unless the request goes to the hub itself.
+    fn request_for(&self, action: &Action, method: Method, url: Url) -> RequestBuilder {
+        let is_for_the_hub = self.is_the_hub(&url);
+        let headers = action.header.keys().filter_map(|name| Some((name, action.text(name)?)));
+        let is_token = |value: &str| value.split(' ').any(|word| word == &*self.operator_token);
+        headers
+            .filter(|(_, value)| is_for_the_hub || !is_token(value))
+            .fold(self.clients.writes.request(method, url), |it, (name, value)| {
+                it.header(name, value)
+            })
     }
 
     async fn put_parts(&self, upload: &Action, object: Object, source: &mut Source) -> Result<()> {

@@ -4,32 +4,44 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tessera_accounts::Access;
 use tessera_catalog::{Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
 
-use crate::{self as model, Change, Error, Listed, NewCommit, Result};
+use crate::{self as model, Change, Error, Listed, NewCommit, Result, Role};
 
 #[derive(Deserialize)]
 pub(super) struct Whoami {
     name: String,
     #[serde(default)]
-    orgs: Vec<Named>,
+    orgs: Vec<Membership>,
     #[serde(default)]
     auth: Value,
 }
 
 #[derive(Deserialize)]
-struct Named {
+#[serde(rename_all = "camelCase")]
+struct Membership {
     name: String,
+    role_in_org: Option<String>,
 }
 
 impl From<Whoami> for model::Identity {
+    /// A role that we do not know is taken to be limited, and never to be a writer's.
     fn from(Whoami { name, orgs, auth }: Whoami) -> Self {
+        let role = |role: String| match &*role {
+            "read" => Role::Everywhere(Access::Read),
+            "write" | "admin" => Role::Everywhere(Access::Write),
+            _ => Role::Limited,
+        };
+        let token = &auth["accessToken"];
         Self {
             user: name,
-            organisations: orgs.into_iter().map(|named| named.name).collect(),
-            reads_only: auth["accessToken"]["role"] == "read",
+            organisations: orgs.into_iter().map(|it| (it.name, it.role_in_org.map(role))).collect(),
+            reads_only: token["role"] == "read",
+            is_limited: !token["fineGrained"].is_null()
+                || !matches!(token["role"].as_str(), None | Some("read" | "write" | "admin")),
         }
     }
 }

@@ -70,7 +70,7 @@ impl Migration {
         let holder = self.legacy.operator().await?;
         let mut owners = BTreeSet::new();
         if let Some(holder) = &holder {
-            owners.extend(holder.organisations.iter().chain([&holder.user]).map(String::as_str));
+            owners.extend(holder.organisations.keys().chain([&holder.user]).map(String::as_str));
         }
         let mut others = Vec::new();
         for name in listed {

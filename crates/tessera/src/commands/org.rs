@@ -8,7 +8,7 @@ use tessera_admin::routes::accounts::Organisation;
 use crate::operator::Operator;
 use crate::output::{Output, table};
 
-/// Manage organisations, whose members may read and write all their repositories
+/// Manage organisations, whose members may read, or read and write, all their repositories
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tessera org add lab ada\n  tessera org list")]
 pub(crate) struct Args {
@@ -27,9 +27,17 @@ enum Verb {
         #[arg(value_parser = name)]
         organisation: String,
     },
-    /// Add a user to an organisation, making either if need be
-    #[command(after_help = "Examples:\n  tessera org add lab ada")]
-    Add(Membership),
+    /// Add a user to an organisation, making either if need be, or change their role
+    #[command(
+        after_help = "Examples:\n  tessera org add lab ada\n  tessera org add lab bob --role read"
+    )]
+    Add {
+        #[command(flatten)]
+        membership: Membership,
+        /// What they may do in its repositories
+        #[arg(long, default_value = "write", value_parser = ["read", "write"])]
+        role: String,
+    },
     /// Take a user out of an organisation
     #[command(after_help = "Examples:\n  tessera org remove lab ada")]
     Remove(Membership),
@@ -59,9 +67,9 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
         Verb::Create { organisation } => {
             (Method::PUT, organisation.clone(), format!("{organisation} is an organisation."))
         }
-        Verb::Add(Membership { organisation, user }) => {
-            let done = format!("{user} is in {organisation}.");
-            (Method::PUT, format!("{organisation}/members/{user}"), done)
+        Verb::Add { membership: Membership { organisation, user }, role } => {
+            let done = format!("{user} is in {organisation}, and may {role}.");
+            (Method::PUT, format!("{organisation}/members/{user}?role={role}"), done)
         }
         Verb::Remove(Membership { organisation, user }) => {
             let done = format!("{user} is not in {organisation}.");
@@ -69,8 +77,10 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
         }
         Verb::List => {
             let all: Vec<Organisation> = operator.get("/api/organisations").await?;
-            let rows = all.iter().map(|each| [each.name.clone(), each.members.join(", ")]);
-            output.result(&all, table(["ORGANISATION", "MEMBERS"], rows));
+            let rows = all
+                .iter()
+                .map(|each| [each.name.clone(), each.members.join(", "), each.readers.join(", ")]);
+            output.result(&all, table(["ORGANISATION", "MEMBERS", "MAY ONLY READ"], rows));
             return Ok(());
         }
     };

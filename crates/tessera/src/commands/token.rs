@@ -89,6 +89,7 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
 fn row(token: &ListedToken) -> [String; 6] {
     let may = match token {
         ListedToken { valid: false, .. } => "nothing",
+        ListedToken { unknown_limits: true, .. } => "unknown",
         ListedToken { read_only: true, .. } => "read",
         _ => "write",
     };

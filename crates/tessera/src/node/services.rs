@@ -40,8 +40,8 @@ impl Assembly {
         let store =
             Store::new(metadata.clone(), objects.clone(), store_settings(settings, &engines)?);
         let legacy = Legacy::configured(&settings.migration)?;
-        let operators = legacy.iter().map(|legacy| &*legacy.token).chain([admin_token]);
-        let accounts = Accounts::new(metadata.clone(), operators);
+        let accounts = Accounts::new(metadata.clone(), [admin_token])
+            .with_legacy_operator(legacy.as_ref().map(|legacy| &*legacy.token));
         let signer = Signer::open(&metadata).await.map_err(AdminError::from)?;
         let peers = Peers::new(&node.name, signer.clone())?;
         let for_peers = tessera_peers::routes(store.blocks().clone(), signer.clone());

@@ -11,6 +11,7 @@ mod operating;
 mod purges;
 mod real_hub;
 mod remade;
+mod rights;
 mod survival;
 mod switch;
 mod tokens;

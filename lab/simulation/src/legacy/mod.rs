@@ -11,6 +11,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use tessera_accounts::Access;
 use tessera_catalog::{CommitId, Kind as RepositoryKind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{
@@ -82,7 +83,12 @@ impl LegacyHub for Link {
 
     async fn operator(&self) -> Result<Option<Identity>> {
         let user = "operator".to_owned();
-        Ok(Some(Identity { user, organisations: Vec::new(), reads_only: false }))
+        Ok(Some(Identity {
+            user,
+            organisations: Default::default(),
+            reads_only: false,
+            is_limited: false,
+        }))
     }
 
     async fn spaces(&self, _: Option<Cursor>) -> Result<Option<Page<String>>> {
@@ -93,7 +99,11 @@ impl LegacyHub for Link {
         Ok(OtherRefs::default())
     }
 
-    async fn probe(&self, _: &str, _: &Identity) -> Result<Probe> {
+    async fn allows(&self, _: &Credential, _: &RepositoryName, _: Access) -> Result<bool> {
+        unreachable!("this hub has no users of its own")
+    }
+
+    async fn probe(&self, _: &str, _: &str, _: Option<&RepositoryName>) -> Result<Probe> {
         Ok(Probe::default())
     }
 

@@ -129,7 +129,15 @@ impl Request {
             Self::Verify => {
                 let repository = hub.open(caller, name, Access::Write).await?.id;
                 let (token, object) = (caller.token_id(), object_of(kept));
-                done(hub.verify(&UploadTicket { repository, token, object }).await?)
+                done(
+                    hub.verify(&UploadTicket {
+                        repository,
+                        token,
+                        object,
+                        legacy_token: Default::default(),
+                    })
+                    .await?,
+                )
             }
             Self::CommitInline => {
                 done(commit(node, name, Operation::Inline("note".into(), "text".into())).await?)

@@ -182,13 +182,12 @@ enum Verb {
     },
     /// Keep old tokens working that no gateway has seen yet
     ///
-    /// Each line is `TOKEN USER [ORG,ORG]`. In place of a token it may have `sha256:` and the
+    /// Each line is `TOKEN USER [ORG,ORG:read]`. In place of a token it may have `sha256:` and the
     /// token's hash. Only hashes are sent and stored.
     #[command(after_help = "Examples:\n  tessera migrate import-tokens tokens.txt")]
     ImportTokens {
-        /// These tokens may only read
-        #[arg(long)]
-        read_only: bool,
+        #[command(flatten)]
+        terms: tokens::Terms,
         /// The file, or `-` for standard input
         file: PathBuf,
     },
@@ -309,8 +308,8 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             operator.post::<()>("/api/migration/drop", &dropped).await?;
             output.result(&dropped, "Dropped. The next collections will free its space.");
         }
-        Verb::ImportTokens { file, read_only } => {
-            tokens::import(&operator, &file, read_only, output).await?
+        Verb::ImportTokens { file, terms } => {
+            tokens::import(&operator, &file, &terms, output).await?
         }
     }
     Ok(())

@@ -1,5 +1,6 @@
 //! `tessera migrate import-tokens`.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::Result;
@@ -14,10 +15,24 @@ use crate::output::Output;
 
 const TOKENS_PER_REQUEST: usize = 1000;
 
+/// What holds for every token in the file.
+#[derive(clap::Args)]
+pub(super) struct Terms {
+    /// Let them download but not upload
+    #[arg(long)]
+    read_only: bool,
+    /// Limit them to OWNER, models/OWNER/NAME or datasets/OWNER/NAME. May be repeated
+    #[arg(long, value_name = "WHERE")]
+    only: Vec<String>,
+    /// Their users and organisations are the same as those of these names that were made in Tessera
+    #[arg(long)]
+    same_accounts: bool,
+}
+
 pub(super) async fn import(
     operator: &Operator,
     file: &Path,
-    read_only: bool,
+    terms: &Terms,
     output: Output,
 ) -> Result<()> {
     let wrong =
@@ -30,10 +45,9 @@ pub(super) async fn import(
     for (number, line) in (1..).zip(text.map_err(|error| wrong(error.to_string()))?.lines()) {
         if !line.trim().is_empty() && !line.starts_with('#') {
             // The line itself is a secret, and is not quoted.
-            tokens
-                .push(parse(line, read_only).ok_or_else(|| {
-                    wrong(format!("line {number} is not `TOKEN USER [ORG,ORG]`"))
-                })?);
+            tokens.push(parse(line, terms).ok_or_else(|| {
+                wrong(format!("line {number} is not `TOKEN USER [ORG,ORG:read]`"))
+            })?);
         }
     }
     for batch in tokens.chunks(TOKENS_PER_REQUEST) {
@@ -46,7 +60,7 @@ pub(super) async fn import(
     Ok(())
 }
 
-fn parse(line: &str, read_only: bool) -> Option<ImportedToken> {
+fn parse(line: &str, terms: &Terms) -> Option<ImportedToken> {
     let (token, user, organisations) = match line.split_whitespace().collect::<Vec<_>>()[..] {
         [token, user] => (token, user, ""),
         [token, user, organisations] => (token, user, organisations),
@@ -56,6 +70,21 @@ fn parse(line: &str, read_only: bool) -> Option<ImportedToken> {
         Some(digits) => digits.parse().ok()?,
         None => Sha256::of(token.as_bytes()),
     };
-    let organisations = organisations.split_terminator(',').map(str::to_owned).collect();
-    Some(ImportedToken { sha256, user: user.to_owned(), organisations, read_only })
+    let mut token = ImportedToken {
+        sha256,
+        user: user.to_owned(),
+        organisations: BTreeSet::new(),
+        read_only: terms.read_only,
+        read_organisations: BTreeSet::new(),
+        limits: terms.only.clone(),
+        same_accounts: terms.same_accounts,
+    };
+    for membership in organisations.split_terminator(',') {
+        match membership.split_once(':').unwrap_or((membership, "write")) {
+            (name, "write") => token.organisations.insert(name.to_owned()),
+            (name, "read") => token.read_organisations.insert(name.to_owned()),
+            _ => return None,
+        };
+    }
+    Some(token)
 }

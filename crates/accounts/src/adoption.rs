@@ -1,0 +1,201 @@
+//! Tokens that the legacy hub issued, and what is known of their rights.
+//!
+//! The hub and Tessera give out names independently, so anyone can register a name there that an
+//! account already has here. A name is *shared* if both sides mean the same account by it: because
+//! the hub was seen to have it first, or because the operator said so. Under any other name, an
+//! adopted token has rights only in the repositories that came from the hub.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Record};
+use tessera_runtime::Timestamp;
+
+use crate::{Access, Accounts, Limit, Result, Roles, Scope, Token, TokenId};
+
+/// What the legacy hub last said of one of its tokens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adoption {
+    /// The organisations in which the user may write there.
+    writes: BTreeSet<String>,
+    /// When it said so.
+    pub checked_at: Timestamp,
+    /// It no longer knows the token. Unlike revocation, a later adoption undoes this.
+    pub disowned: bool,
+    /// The organisations in which the user may only read there.
+    reads: BTreeSet<String>,
+    /// The names of the user and of their organisations that mean another account here.
+    pub unshared: BTreeSet<String>,
+    /// How far the token's scope and roles can be relied on.
+    pub extent: Extent,
+}
+
+/// How well an adopted token's scope and roles describe what the legacy hub lets it do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extent {
+    /// Nothing has shown that they are wrong.
+    Whole,
+    /// The hub allows it less, in some way that we do not know. It has no rights in any repository
+    /// that Tessera has authority over. Only the operator can change this.
+    Unknown,
+    /// The operator has stated its scope, which the hub's later answers do not change.
+    Stated,
+}
+
+/// What the legacy hub, or the operator, says of a token. Where an access is `None`, the token
+/// keeps what it had, and a new one may write.
+#[derive(Clone, Debug, Default)]
+pub struct Vouched {
+    /// For whom it acts.
+    pub user: String,
+    /// The user's organisations, with the role in each.
+    pub roles: BTreeMap<String, Option<Access>>,
+    /// The most that the token may do.
+    pub access: Option<Access>,
+    /// Whether the hub allows it less than the fields above say.
+    pub is_limited: bool,
+    /// The accounts and repositories to which the operator says that it is limited, if any.
+    pub limits: Vec<Limit>,
+}
+
+/// Says that the legacy hub and Tessera mean the same account by a name.
+#[derive(Serialize, Deserialize)]
+struct SharedName;
+
+impl Record for SharedName {
+    const TABLE: &'static str = "shared-name";
+    const REPEATABLE: bool = true;
+}
+
+impl Adoption {
+    /// The user's roles on the legacy hub.
+    pub fn roles(&self) -> Roles {
+        Roles { writes: self.writes.clone(), reads: self.reads.clone() }
+    }
+
+    pub(crate) fn role_in(&self, organisation: &str) -> Option<Access> {
+        let writes = self.writes.contains(organisation).then_some(Access::Write);
+        writes.or(self.reads.contains(organisation).then_some(Access::Read))
+    }
+}
+
+impl Vouched {
+    /// The names of the user and of their organisations.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        [&self.user].into_iter().chain(self.roles.keys()).map(String::as_str)
+    }
+
+    /// The record of a token of which this is said, given the one that it had.
+    fn applied_to(&self, hash: Sha256, old: Option<Token>, unshared: BTreeSet<String>) -> Token {
+        let before = old.as_ref().and_then(|old| old.adoption.as_ref());
+        let mut roles = Roles::default();
+        for (name, role) in &self.roles {
+            let earlier = before.and_then(|before| before.role_in(name));
+            roles.set(name, role.or(earlier).or(Some(Access::Write)));
+        }
+        let mut scope = old.as_ref().map_or_else(Scope::everything, |old| old.scope.clone());
+        let access = self.access.unwrap_or(scope.access);
+        let extent = match before.map_or(Extent::Whole, |before| before.extent) {
+            _ if !self.limits.is_empty() => {
+                scope = Scope { access, limits: self.limits.clone(), expires: None };
+                Extent::Stated
+            }
+            Extent::Stated => {
+                scope.access = scope.access.min(access);
+                Extent::Stated
+            }
+            extent => {
+                scope.access = access;
+                if self.is_limited { Extent::Unknown } else { extent }
+            }
+        };
+        let (now, Roles { writes, reads }) = (Timestamp::now(), roles);
+        let adoption =
+            Adoption { writes, checked_at: now, disowned: false, reads, unshared, extent };
+        Token {
+            hash,
+            user: self.user.clone(),
+            scope,
+            created_at: old.map_or(now, |old| old.created_at),
+            revoked: false,
+            adoption: Some(adoption),
+        }
+    }
+}
+
+impl Accounts {
+    /// Records what is said of the token with this hash. A token that was made or revoked here
+    /// stays as it is.
+    pub async fn adopt(&self, hash: Sha256, vouched: &Vouched) -> Result<()> {
+        let id = TokenId::of(hash);
+        let unshared = self.unshared_names(vouched, self.token(id).await?).await?;
+        self.change_token(id, |old| match old {
+            Some(old) if old.hash != hash || old.revoked || old.adoption.is_none() => Some(old),
+            old => Some(vouched.applied_to(hash, old, unshared.clone())),
+        })
+        .await
+        .map(drop)
+    }
+
+    /// Records that the legacy hub no longer knows an adopted token.
+    pub async fn disown(&self, id: TokenId) -> Result<()> {
+        self.change_adoption(id, |adoption| adoption.disowned = true).await
+    }
+
+    /// Records that the legacy hub's account of this name is ours too. Adopted tokens gain by it
+    /// when they are next adopted.
+    pub async fn share_name(&self, name: &str) -> Result<()> {
+        Ok(self.metadata.put(&self.shared_key(name), &SharedName).await?)
+    }
+
+    /// Shares each name that has no account here, and returns those that remain unshared.
+    async fn unshared_names(
+        &self,
+        vouched: &Vouched,
+        old: Option<Token>,
+    ) -> Result<BTreeSet<String>> {
+        // Version 0.1 shared every name, and recorded none of them.
+        let was_shared = |name: &str| {
+            let Some(Token { user, adoption: Some(adoption), .. }) = &old else { return false };
+            (user == name || adoption.role_in(name).is_some()) && !adoption.unshared.contains(name)
+        };
+        let mut unshared = BTreeSet::new();
+        for name in vouched.names() {
+            let keys = (&self.shared_key(name), &self.account_key(name));
+            match self.metadata.get_together(keys).await? {
+                (Some(_), _) => {}
+                (None, Some(_)) if !was_shared(name) => _ = unshared.insert(name.to_owned()),
+                (None, _) => self.share_name(name).await?,
+            }
+        }
+        Ok(unshared)
+    }
+
+    pub(crate) async fn leave_adopted(&self, organisation: &str, user: &str) -> Result<()> {
+        let leave = |adoption: &mut Adoption| {
+            adoption.writes.remove(organisation);
+            adoption.reads.remove(organisation);
+        };
+        for token in self.tokens().await? {
+            if token.user == user {
+                self.change_adoption(token.id(), leave).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn change_adoption(&self, id: TokenId, change: impl Fn(&mut Adoption)) -> Result<()> {
+        self.change_token(id, |old| {
+            let mut token = old?;
+            change(token.adoption.as_mut()?);
+            Some(token)
+        })
+        .await
+        .map(drop)
+    }
+
+    fn shared_key(&self, name: &str) -> Key<SharedName> {
+        Key::new(self.metadata.partition_of(name.as_bytes())).with(name)
+    }
+}

@@ -1,0 +1,259 @@
+//! Nobody may do more through a gateway than the legacy hub would let them.
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{LEGACY_TOKEN, Lie};
+use lab_driver::{Client, Content, Edit, Protocol, Repository, XetSession};
+use lab_scenarios::eventually;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::world::{ADA, BOB, Setup, WEIGHTS, World, ensure_file, first_large_file, weights};
+
+const SHORT_MEMORY: &[&str] = &["--legacy-token-lifetime=100ms"];
+
+fn through(world: &World, token: &str, id: &str) -> Repository {
+    Client::new(&world.gateway.url).token(token).model(id)
+}
+
+/// Makes a private repository of Ada's on the legacy hub, with `weights(0)`.
+async fn secret(world: &World, id: &str) -> Result<()> {
+    let direct = world.direct(id);
+    direct.create(true).await?;
+    direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+    Ok(())
+}
+
+fn is_refused<T>(outcome: lab_driver::Result<T>) -> bool {
+    outcome.is_err_and(|error| matches!(error.status(), Some(401 | 403 | 404)))
+}
+
+async fn ensure_readable(model: &Repository) -> Result<()> {
+    model.batch_download(&Content::from(weights(0)).pointer().await).await?;
+    ensure_file(model, "main", WEIGHTS, &weights(0)).await
+}
+
+/// Insists that `weights(0)` can be had neither by its path nor by its hash.
+async fn ensure_closed(model: &Repository) -> Result<()> {
+    let pointer = Content::from(weights(0)).pointer().await;
+    ensure!(is_refused(model.batch_download(&pointer).await), "it was given by hash");
+    ensure!(is_refused(model.resolve("main", WEIGHTS).await), "it was given by path");
+    // A pass may be issued on the strength of a file that was resolved a moment ago.
+    let revision = model.resolve("main", "README.md").await.map_or("main".into(), |it| it.commit);
+    let url = model.api(&format!("xet-read-token/{revision}"));
+    if let Ok(session) = XetSession::open(model.client(), &url).await {
+        let status = session.reconstruction(&pointer.sha256, &(0..1)).await.err();
+        ensure!(status.and_then(|it| it.status()) == Some(403), "the chunk API let it in");
+    }
+    Ok(())
+}
+
+async fn import(world: &World, line: &str, flags: &[&str]) -> Result<()> {
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, line)?;
+    let path = file.path().to_string_lossy();
+    world.migrate(&[&["import-tokens", &path], flags].concat()).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_gated_repository_is_read_only_by_those_whom_the_hub_lets_in() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat", "--gated=ada/model", "--guests=cat:ada/model"];
+    let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    let model = world.old_model("ada/model").await?;
+    model.commit("main", &[Edit::Inline("README.md", b"Ask Ada.")]).await?;
+    let ours = world.gateway.operator.create_token("dan").await?;
+    let outsiders = [BOB, "hf_unknown", &ours].map(|token| through(&world, token, "ada/model"));
+    let guest = through(&world, "hf_cat", "ada/model");
+    for is_copied in [false, true] {
+        if is_copied {
+            world.migrate(&["start"]).await?;
+            world.blocked_by("gated").await?;
+        }
+        for outsider in &outsiders {
+            ensure_closed(outsider).await?;
+        }
+        ensure_readable(&guest).await?;
+        ensure_readable(&model).await?;
+    }
+
+    world.migrate(&["waive", "ada/model", "gated"]).await?;
+    world.wait().await?;
+    world.turn_off().await?;
+    for outsider in outsiders.iter().chain([&guest]) {
+        ensure_closed(outsider).await?;
+    }
+    ensure_readable(&model).await
+}
+
+#[tokio::test]
+async fn a_token_for_one_repository_never_reads_another_and_blocks_the_switch() -> Result<()> {
+    let legacy = &["--user=ada:hf_narrow", "--narrow-tokens=hf_narrow:ada/one"];
+    let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    secret(&world, "ada/one").await?;
+    secret(&world, "ada/two").await?;
+    let [one, two] = ["ada/one", "ada/two"].map(|id| through(&world, "hf_narrow", id));
+    ensure_closed(&two).await?;
+    ensure!(one.client().list("/api/models").await?.iter().all(|it| it["id"] != "ada/two"));
+    ensure_readable(&one).await?;
+    one.push(Protocol::Xet, "main", "more.bin", weights(1)).await?;
+
+    world.migrate(&["start"]).await?;
+    world.blocked_by("unknown-rights").await?;
+    import(&world, "hf_narrow ada", &["--only=ada/one"]).await?;
+    world.migrate(&["start", "--repository=ada/one", "--repository=ada/two"]).await?;
+    world.wait().await?;
+    world.turn_off().await?;
+    ensure_readable(&one).await?;
+    ensure_closed(&two).await?;
+    ensure!(is_refused(two.delete().await));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_limit_that_shows_only_later_is_remembered_after_the_switch() -> Result<()> {
+    let legacy = &["--user=ada:hf_narrow", "--narrow-tokens=hf_narrow:ada/one"];
+    let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    secret(&world, "ada/one").await?;
+    ensure_readable(&through(&world, "hf_narrow", "ada/one")).await?;
+    secret(&world, "ada/two").await?;
+    let two = through(&world, "hf_narrow", "ada/two");
+    ensure_closed(&two).await?;
+
+    world.migrate(&["waive", "*", "unknown-rights"]).await?;
+    world.switch_all().await?;
+    ensure_closed(&two).await
+}
+
+#[tokio::test]
+async fn a_token_that_the_hub_calls_fine_grained_has_no_rights_after_the_switch() -> Result<()> {
+    let legacy = &["--user=ada:hf_fine"];
+    let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    secret(&world, "ada/one").await?;
+    world.switch_all().await?;
+    let _fine = liar.tell(Lie::edit(
+        |_, path| path == "/api/whoami-v2",
+        |it| it["auth"] = json!({ "accessToken": { "role": "fineGrained" } }),
+    ));
+    ensure_closed(&through(&world, "hf_fine", "ada/one")).await?;
+    ensure!(is_refused(through(&world, "hf_fine", "ada/new").create(true).await));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_guest_of_a_private_repository_reads_it_and_blocks_its_switch() -> Result<()> {
+    let world =
+        World::with(Setup { legacy: &["--guests=bob:ada/one"], ..Setup::default() }).await?;
+    secret(&world, "ada/one").await?;
+    through(&world, BOB, "ada/one").resolve("main", WEIGHTS).await?;
+    world.migrate(&["start"]).await?;
+    world.blocked_by("unknown-rights").await?;
+    ensure_readable(&through(&world, BOB, "ada/one")).await
+}
+
+#[tokio::test]
+async fn a_member_who_may_only_read_neither_purges_nor_deletes() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--reading-members=cat:lab"];
+    let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    secret(&world, "lab/model").await?;
+    Client::new(&world.legacy.url).token("hf_cat").model("cat/own").create(true).await?;
+    let sha256 = first_large_file(&world.model("lab/model")).await?;
+    ensure!(is_refused(through(&world, "hf_cat", "lab/model").purge(&sha256).await));
+    world.switch_all().await?;
+    world.turn_off().await?;
+
+    import(&world, "hf_imported dan lab:read", &[]).await?;
+    world.gateway.operator.run(&["org", "add", "lab", "eve", "--role=read"]).await?;
+    let eve = world.gateway.operator.create_token("eve").await?;
+    for token in ["hf_cat", "hf_imported", &eve] {
+        let model = through(&world, token, "lab/model");
+        ensure!(is_refused(model.purge(&sha256).await) && is_refused(model.delete().await));
+        ensure_readable(&model).await?;
+    }
+    through(&world, "hf_cat", "cat/own").delete().await?;
+    world.gateway.operator.run(&["org", "add", "lab", "eve"]).await?;
+    Ok(through(&world, &eve, "lab/model").delete().await?)
+}
+
+#[tokio::test]
+async fn a_token_that_the_hub_has_revoked_loses_its_passes_and_upload_urls() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup { nodes: SHORT_MEMORY, ..Setup::default() }).await?;
+    secret(&world, "ada/one").await?;
+    world.switch_all().await?;
+    let model = world.model("ada/one");
+    let (hash, url) = model.resolve("main", WEIGHTS).await?.xet.context("no chunks on offer")?;
+    let session = XetSession::open(model.client(), &url).await?;
+    session.reconstruction(&hash, &(0..1)).await?;
+    let content = Content::from(weights(1));
+    let pointer = content.pointer().await;
+    let actions = model.batch_upload(&pointer).await?.context("it was not asked for")?;
+
+    // The token itself is never shown again.
+    let _revoked = liar.tell(Lie::demoted(ADA, "hf_unknown"));
+    eventually("the pass ends", async || {
+        Ok(is_refused(session.reconstruction(&hash, &(0..1)).await))
+    })
+    .await?;
+    ensure!(is_refused(Client::new(&world.gateway.url).verify(&actions, &pointer).await));
+    ensure!(Client::new(&world.gateway.url).put(&actions, &pointer, &content).await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_legacy_user_named_like_one_of_our_accounts_gets_none_of_its_rights() -> Result<()> {
+    let legacy = &["--user=acme:hf_acme", "--user=dan:hf_dan", "--user=eve:hf_eve:acme"];
+    let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    Client::new(&world.legacy.url).token(BOB).model("bob/old").create(true).await?;
+    world.switch_all().await?;
+    let operator = &world.gateway.operator;
+    operator.run(&["org", "add", "acme", "dan"]).await?;
+    let (dan, bob) = (operator.create_token("dan").await?, operator.create_token("bob").await?);
+    for (token, id) in [(&dan, "acme/new"), (&dan, "dan/new"), (&bob, "bob/new")] {
+        through(&world, token, id).create(true).await?;
+        through(&world, token, id).push(Protocol::Xet, "main", WEIGHTS, weights(0)).await?;
+    }
+    for token in ["hf_acme", "hf_dan", "hf_eve"] {
+        for id in ["acme/new", "dan/new"] {
+            ensure_closed(&through(&world, token, id)).await?;
+            ensure!(is_refused(through(&world, token, id).delete().await));
+        }
+    }
+    // The hub had Bob before we did, and the operator vouches for Dan.
+    ensure_readable(&through(&world, BOB, "bob/new")).await?;
+    import(&world, "hf_dan dan", &["--same-accounts"]).await?;
+    ensure_readable(&through(&world, "hf_dan", "acme/new")).await
+}
+
+#[tokio::test]
+async fn no_request_tells_a_private_name_from_one_that_is_not_in_use() -> Result<()> {
+    let world = World::start().await?;
+    secret(&world, "ada/secret").await?;
+    let routes = [
+        "/api/models/ID/revision/%09",
+        "/api/models/ID/revision/..%2Fx",
+        "/api/models/ID/revision/main",
+        "/api/models/ID/commits/%00",
+        "/api/models/ID/tree/%0A",
+        "/api/models/ID/refs",
+        "/ID/resolve/%09/a",
+        "/ID/resolve/main/..%2Fa",
+    ];
+    for (token, route) in [BOB, "hf_unknown"].into_iter().flat_map(|it| routes.map(|to| (it, to))) {
+        let answer = async |id| {
+            let client = Client::new(&world.gateway.url).token(token);
+            let reply = client.request(Method::GET, &route.replace("ID", id)).send().await?;
+            anyhow::Ok((reply.status(), reply.text().await?.replace(id, "ID")))
+        };
+        let (private, unused) = (answer("ada/secret").await?, answer("ada/unused").await?);
+        ensure!(private == unused, "{route} gives {private:?}, and not {unused:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_legacy_operators_token_does_not_operate_tessera() -> Result<()> {
+    let world = World::start().await?;
+    let admin = Client::new(&world.gateway.operator.admin_url).token(LEGACY_TOKEN);
+    ensure!(is_refused(admin.get("/api/tokens").await));
+    let minting = admin.request(Method::POST, "/api/tokens").json(&json!({ "user": "ada" }));
+    ensure!(minting.send().await?.status().is_client_error());
+    Ok(())
+}
