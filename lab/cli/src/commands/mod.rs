@@ -22,7 +22,7 @@ pub(crate) enum Command {
     /// Writes a chain of realistic checkpoints.
     Generate(generate::Args),
     /// Runs a stand-in for the legacy hub.
-    LegacyHub(legacy_hub::Args),
+    LegacyHub(Box<legacy_hub::Args>),
     /// Adds many small repositories to a stopped legacy hub.
     LegacySeed(legacy_seed::Args),
     /// Runs the real code in a seeded simulation, with faults at every call.
@@ -39,7 +39,7 @@ impl Command {
             Self::Measure(args) => lab_bench::measure::run(args).await,
             Self::Cluster(args) => cluster::run(*args).await,
             Self::Generate(args) => generate::run(args),
-            Self::LegacyHub(args) => legacy_hub::run(args).await,
+            Self::LegacyHub(args) => legacy_hub::run(*args).await,
             Self::LegacySeed(args) => legacy_seed::run(args),
             Self::Simulate(args) => simulate::run(args),
             Self::Torture(args) => torture::run(*args).await,
