@@ -13,6 +13,7 @@ mod error;
 mod health;
 mod history;
 mod legacy_gauges;
+mod phases;
 mod presence;
 mod traffic;
 
@@ -30,6 +31,7 @@ use tessera_store::Store;
 pub use audit::AuditEntry;
 pub use census::{Census, Repositories};
 pub use error::{Error, Result};
+pub use phases::SlowRequest;
 pub use presence::{Node, NodeState, Role};
 pub use traffic::Sample;
 

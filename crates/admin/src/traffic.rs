@@ -21,8 +21,10 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use tessera_runtime::ErrorKind;
+use tessera_runtime::phase::Timer;
 use tracing::Instrument;
 
+use crate::phases::Phases;
 use crate::routes::guard::audit_deletions;
 use crate::{Admin, Error};
 
@@ -95,12 +97,15 @@ pub(crate) struct Traffic {
     received_bytes: Counter,
     open_requests: Gauge,
     since_heartbeat: parking_lot::Mutex<Sample>,
+    pub(crate) phases: Phases,
 }
 
 impl Traffic {
     pub(crate) fn new(registry: &mut Registry) -> Self {
         let histogram = || Histogram::new(exponential_buckets(0.001, 2.0, 16));
+        let http = registry.sub_registry_with_prefix("http");
         let new = Self {
+            phases: Phases::new(http),
             requests: Family::default(),
             first_byte: Family::new_with_constructor(histogram as fn() -> Histogram),
             failed_bodies: Counter::default(),
@@ -109,7 +114,6 @@ impl Traffic {
             open_requests: Gauge::default(),
             since_heartbeat: Default::default(),
         };
-        let http = registry.sub_registry_with_prefix("http");
         http.register("requests", "Clients' requests answered", new.requests.clone());
         http.register("first_byte_seconds", "Wait for an answer to begin", new.first_byte.clone());
         http.register("failed_bodies", "Answers that we cut short", new.failed_bodies.clone());
@@ -135,12 +139,12 @@ impl Admin {
     pub fn observe(&self, gateway: Router) -> Router {
         // One layer, since each costs every request a dozen allocations.
         let observe = |State(admin): State<Admin>, request, next| {
-            with_id(async move {
+            with_id(async move |id| {
                 let answer = async |request| match admin.attachment.objection() {
                     Some(objection) => Error::new(ErrorKind::Retry, objection).into_response(),
                     None => audit_deletions(&admin, request, next).await,
                 };
-                count(&admin.0.traffic, request, answer).await
+                count(&admin.0.traffic, id, request, answer).await
             })
         };
         gateway
@@ -150,15 +154,17 @@ impl Admin {
 }
 
 /// Puts one id on the answer and on all that is logged for it. Clients show it with any error.
-pub(crate) async fn with_id(answer: impl Future<Output = Response>) -> Response {
-    let id = format!("{:016x}", tessera_runtime::random::<u64>());
-    let mut response = answer.instrument(tracing::error_span!("request", id)).await;
+pub(crate) async fn with_id(answer: impl AsyncFnOnce(u64) -> Response) -> Response {
+    let number = tessera_runtime::random();
+    let id = format!("{number:016x}");
+    let mut response = answer(number).instrument(tracing::error_span!("request", id)).await;
     response.headers_mut().insert("x-request-id", id.try_into().expect("digits suit a header"));
     response
 }
 
 async fn count<F: Future<Output = Response>>(
     traffic: &Arc<Traffic>,
+    id: u64,
     request: Request,
     answer: impl FnOnce(Request) -> F,
 ) -> Response {
@@ -170,12 +176,15 @@ async fn count<F: Future<Output = Response>>(
     traffic.open_requests.inc();
     let open = OpenRequest {
         traffic: traffic.clone(),
+        id,
+        timer: Timer::start(),
         is_read,
         waiting: Some((route.clone(), Instant::now())),
     };
 
     let bytes = traffic.received_bytes.clone();
-    let response = answer(request.map(|body| Body::new(Counted { body, bytes, open: None }))).await;
+    let request = request.map(|body| Body::new(Counted { body, bytes, open: None }));
+    let response = open.timer.scope(answer(request)).await;
 
     // The path is not logged, because a signed URL is a credential.
     let (Route { method, route }, status) = (route, response.status());
@@ -195,6 +204,8 @@ async fn count<F: Future<Output = Response>>(
 /// Lives until the answer's last byte has gone, or the client has.
 struct OpenRequest {
     traffic: Arc<Traffic>,
+    id: u64,
+    timer: Timer,
     is_read: bool,
     waiting: Option<(Route, Instant)>,
 }
@@ -215,6 +226,9 @@ impl Drop for OpenRequest {
     fn drop(&mut self) {
         self.stop_waiting();
         self.traffic.open_requests.dec();
+        if self.is_read {
+            self.traffic.phases.record(self.id, &self.timer);
+        }
     }
 }
 
@@ -233,7 +247,12 @@ impl HttpBody for Counted {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        let Self { body, open, .. } = &mut *self;
+        let mut poll = || Pin::new(&mut *body).poll_frame(context);
+        let frame = ready!(match open {
+            Some(open) => open.timer.poll_body(poll),
+            None => poll(),
+        });
         if let Some(Ok(frame)) = &frame {
             self.bytes.inc_by(frame.data_ref().map_or(0, |data| data.len() as u64));
         }

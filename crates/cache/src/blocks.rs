@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_objects::{Error, NoDeleting, ObjectKey, Objects};
 use tessera_runtime::Buffer;
+use tessera_runtime::phase::{Phase, inherit, timed};
 
 use crate::{DiskCache, Flights, MemoryCache, Promised};
 
@@ -92,7 +93,7 @@ impl BlockCache {
     /// The bytes of a span, in pieces. They have not been verified.
     pub async fn get(&self, span: &Span) -> Result<Vec<Bytes>, Error> {
         if let Some(keepers) = self.0.keepers.get()
-            && let Some(pieces) = keepers.ask(span).await
+            && let Some(pieces) = timed(Phase::Peer, keepers.ask(span)).await
         {
             self.0.from_peers.inc_by(span.range.end - span.range.start);
             return Ok(pieces);
@@ -119,7 +120,7 @@ impl BlockCache {
         };
         let promised: Vec<_> = span.blocks().map(promise).collect();
         if !missing.is_empty() {
-            tokio::spawn(self.clone().load(span.clone(), missing));
+            tokio::spawn(inherit(self.clone().load(span.clone(), missing)));
         }
         let mut pieces = Vec::with_capacity(promised.len());
         for (number, block) in span.blocks().zip(promised) {
@@ -136,7 +137,7 @@ impl BlockCache {
         object: &ObjectKey,
         range: Range<u64>,
     ) -> Result<Bytes, Error> {
-        let bytes = self.0.objects.get(object, range).await?;
+        let bytes = timed(Phase::ObjectStore, self.0.objects.get(object, range)).await?;
         self.0.from_objects.inc_by(bytes.len() as u64);
         Ok(bytes)
     }

@@ -12,6 +12,7 @@
 
 use std::time::Duration;
 
+use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, patiently};
 
 use crate::engine::Verdict;
@@ -58,7 +59,8 @@ impl Metadata {
         transaction.check_limits()?;
         let partition = self.checked(transaction.partition());
         let version = Version::random();
-        match self.engine().commit(partition, transaction.attempt(version)).await? {
+        let attempt = self.engine().commit(partition, transaction.attempt(version));
+        match timed(Phase::Metadata, attempt).await? {
             Verdict::Committed => Ok(Outcome::Committed(version)),
             Verdict::Conflict => Ok(Outcome::Conflict),
             Verdict::Unknown => match self.settle(&transaction, version).await {

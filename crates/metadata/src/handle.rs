@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 use prometheus_client::registry::Registry;
+use tessera_runtime::phase::{Phase, timed};
 
 use crate::engine::{Engine, Entry};
 use crate::record::decode;
@@ -59,7 +60,8 @@ impl Metadata {
     /// Records of different types from one partition, all as of one instant.
     pub async fn get_together<K: KeyTuple>(&self, keys: K) -> Result<K::Records> {
         let (partition, encoded) = keys.encode();
-        keys.decode(self.engine.get_many(self.checked(partition), encoded).await?)
+        let read = self.engine.get_many(self.checked(partition), encoded);
+        keys.decode(timed(Phase::Metadata, read).await?)
     }
 
     /// Any number of records from any partitions, in the order of `keys`. Up to
@@ -78,7 +80,9 @@ impl Metadata {
         }
         let mut found = Vec::with_capacity(keys.len());
         for calls in calls.chunks_mut(READS_AT_ONCE) {
-            found.extend(future::try_join_all(calls).await?.into_iter().flatten());
+            found.extend(
+                timed(Phase::Metadata, future::try_join_all(calls)).await?.into_iter().flatten(),
+            );
         }
         let mut records: Vec<_> = keys.iter().map(|_| None).collect();
         for (&place, entry) in places_by_partition.values().flatten().zip(found) {
@@ -100,7 +104,8 @@ impl Metadata {
         if limit == 0 || range.is_empty() {
             return Ok(Vec::new());
         }
-        let entries = self.engine.scan(partition, range, limit).await?.into_iter();
+        let entries =
+            timed(Phase::Metadata, self.engine.scan(partition, range, limit)).await?.into_iter();
         entries
             .map(|(key, entry)| {
                 let key = Key::from_bytes(partition, key.to_vec());

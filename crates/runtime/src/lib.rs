@@ -16,6 +16,7 @@ mod threads;
 mod throttle;
 
 pub mod fault;
+pub mod phase;
 pub mod simulation;
 
 pub use budget::{Budget, Charge, Holder, SharedHolder};

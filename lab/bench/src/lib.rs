@@ -4,6 +4,7 @@
 //! measure any build of Tessera. `journal/main-job.md` says what the figures mean.
 
 mod metrics;
+mod nginx;
 mod processes;
 mod site;
 

@@ -2,15 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::net::Ipv4Addr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use rustix::fs::{Advice, fadvise, statvfs};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
 
 /// The roles that surround the system. Their processor time is reported, but not held against it.
 pub(crate) const LEGACY_HUB: &str = "legacy hub";
 pub(crate) const LOAD: &str = "load";
+/// The role of a machine that serves clients.
+pub(crate) const GATEWAY: &str = "gateway";
 pub(crate) const TESSERA: &str = "tessera";
 
 /// Processes, each with its role.
@@ -65,6 +69,72 @@ fn processor_seconds(pid: u32) -> Option<f64> {
     let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
     let ticks: f64 = times.filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
     Some(ticks / rustix::param::clock_ticks_per_second() as f64)
+}
+
+/// What a whole machine has used, the kernel's work included.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct MachineUse {
+    pub(crate) cores: usize,
+    pub(crate) busy_seconds: f64,
+    /// Time in which a virtual machine had work, and its host did not run it.
+    pub(crate) stolen_seconds: f64,
+    /// Through the interface that has the machine's address.
+    pub(crate) sent_bytes: u64,
+    pub(crate) received_bytes: u64,
+}
+
+impl MachineUse {
+    /// Runs `work`, and says what the machine used meanwhile.
+    pub(crate) async fn meter<T>(
+        address: Ipv4Addr,
+        work: impl Future<Output = T>,
+    ) -> Result<(T, Self)> {
+        let interface = interface_for(address)?;
+        let before = Self::so_far(&interface)?;
+        let (outcome, after) = (work.await, Self::so_far(&interface)?);
+        let used = Self {
+            cores: after.cores,
+            busy_seconds: after.busy_seconds - before.busy_seconds,
+            stolen_seconds: after.stolen_seconds - before.stolen_seconds,
+            sent_bytes: after.sent_bytes - before.sent_bytes,
+            received_bytes: after.received_bytes - before.received_bytes,
+        };
+        Ok((outcome, used))
+    }
+
+    fn so_far(interface: &str) -> Result<Self> {
+        let numbers = |line: &str| -> Vec<u64> {
+            line.split_whitespace().filter_map(|word| word.parse().ok()).collect()
+        };
+        let (stat, devices) =
+            (fs::read_to_string("/proc/stat")?, fs::read_to_string("/proc/net/dev")?);
+        // The columns are user, nice, system, idle, iowait, irq, softirq and steal.
+        let ticks = numbers(stat.lines().next().context("/proc/stat is empty")?);
+        let seconds = |ticks: u64| ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
+        let prefix = format!("{interface}:");
+        let counts = devices.lines().find_map(|line| line.trim_start().strip_prefix(&prefix));
+        let counts = numbers(counts.context("the interface has gone")?);
+        Ok(Self {
+            cores: std::thread::available_parallelism()?.get(),
+            busy_seconds: seconds([0, 1, 2, 5, 6].map(|column| ticks[column]).iter().sum()),
+            stolen_seconds: seconds(ticks[7]),
+            received_bytes: counts[0],
+            sent_bytes: counts[8],
+        })
+    }
+}
+
+/// The interface of the most specific route to an address.
+fn interface_for(address: Ipv4Addr) -> Result<String> {
+    let (table, address) =
+        (fs::read_to_string("/proc/net/route")?, u32::from_ne_bytes(address.octets()));
+    let routes = table.lines().filter_map(|line| {
+        let columns: Vec<_> = line.split_whitespace().collect();
+        let number = |column: usize| u32::from_str_radix(columns.get(column)?, 16).ok();
+        let (destination, mask) = (number(1)?, number(7)?);
+        (address & mask == destination).then(|| (mask.count_ones(), columns[0]))
+    });
+    Ok(routes.max().map_or("lo", |(_, interface)| interface).to_owned())
 }
 
 /// The most memory that a process has ever had resident.

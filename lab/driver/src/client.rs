@@ -1,15 +1,20 @@
 //! One caller's connections to one hub.
 
+use std::ops::Range;
+use std::time::Instant;
+
 use reqwest::{Method, RequestBuilder, Response, header, redirect};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use crate::{Error, Repository, Result};
+use crate::whole_file::ranged;
+use crate::{Error, Exchange, Repository, Result, trace};
 
 /// A hub and a token. Clones share their connections.
 #[derive(Debug, Clone)]
 pub struct Client {
     pub(crate) http: reqwest::Client,
+    chunk_http: reqwest::Client,
     pub(crate) url: String,
     token: Option<String>,
 }
@@ -17,13 +22,32 @@ pub struct Client {
 impl Client {
     /// An anonymous client of the hub at `url`. It has no timeouts.
     pub fn new(url: &str) -> Self {
-        let http = reqwest::Client::builder()
-            .no_proxy()
-            .redirect(redirect::Policy::none())
-            .retry(reqwest::retry::never())
-            .user_agent("tessera-lab");
-        let http = http.build().expect("these settings are valid");
-        Self { http, url: url.trim_end_matches('/').into(), token: None }
+        let http = connections();
+        Self { chunk_http: http.clone(), http, url: url.trim_end_matches('/').into(), token: None }
+    }
+
+    /// The same caller in a new process, which has no connections yet. As in `huggingface_hub`,
+    /// the chunk protocol does not share those of the Hub API.
+    pub fn in_new_process(&self) -> Self {
+        Self { http: connections(), chunk_http: connections(), ..self.clone() }
+    }
+
+    /// The client of a chunk API at `url`.
+    pub(crate) fn for_chunks(&self, url: &str) -> Self {
+        Self { http: self.chunk_http.clone(), ..self.at(url) }
+    }
+
+    /// GETs bytes at a signed URL, with no token, and follows a redirect to another node.
+    pub(crate) async fn fetch(&self, url: &str, range: Option<&Range<u64>>) -> Result<Response> {
+        let get = |url: &str| match range {
+            Some(range) => send(ranged(self.http.get(url), range)),
+            None => send(self.http.get(url)),
+        };
+        let response = get(url).await?;
+        match text(&response, "location").filter(|_| response.status().is_redirection()) {
+            Some(node) => get(&node).await,
+            None => Ok(response),
+        }
     }
 
     /// The same client, with this token.
@@ -78,13 +102,25 @@ impl Client {
     }
 }
 
+fn connections() -> reqwest::Client {
+    // The laboratory's gateways speak plain HTTP, and loading the system's roots takes milliseconds.
+    let builder = reqwest::Client::builder().tls_certs_only([]).no_proxy();
+    let builder = builder.redirect(redirect::Policy::none()).retry(reqwest::retry::never());
+    builder.user_agent("tessera-lab").build().expect("these settings are valid")
+}
+
 /// Sends a request once. A status of 400 or more is an error.
 pub(crate) async fn send(request: RequestBuilder) -> Result<Response> {
     let (http, request) = request.build_split();
     let request = request.map_err(Error::malformed)?;
     let method = request.method().clone();
+    let sent = Instant::now();
     let response = http.execute(request).await?;
-    let status = response.status().as_u16();
+    let (status, answered) = (response.status().as_u16(), Instant::now());
+    trace::record(|| {
+        let (id, path) = (text(&response, "x-request-id"), response.url().path().to_owned());
+        Exchange { id, status, path, sent, answered }
+    });
     if status < 400 {
         return Ok(response);
     }

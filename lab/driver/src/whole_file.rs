@@ -117,18 +117,15 @@ impl Client {
         range: Range<u64>,
         sink: Sink<'_>,
     ) -> Result<()> {
-        let mut request = match file.redirected {
-            true => self.http.get(&file.url),
-            false => self.request(Method::GET, &file.url),
-        };
         let is_whole = range == (0..file.size);
-        if !is_whole {
-            if range.is_empty() {
-                return Ok(());
-            }
-            request = ranged(request, &range);
+        if !is_whole && range.is_empty() {
+            return Ok(());
         }
-        let mut response = send(request).await?;
+        let mut response = match (file.redirected, is_whole) {
+            (true, _) => self.fetch(&file.url, Some(&range).filter(|_| !is_whole)).await?,
+            (false, true) => send(self.request(Method::GET, &file.url)).await?,
+            (false, false) => send(ranged(self.request(Method::GET, &file.url), &range)).await?,
+        };
         if response.status() != if is_whole { 200 } else { 206 } {
             return Err(Error::malformed(format!("{range:?} got {}", response.status())));
         }

@@ -49,7 +49,10 @@ impl XetSession {
             access_token: String,
         }
         let token: Token = json(send(hub.request(Method::GET, token_url)).await?).await?;
-        Ok(Self { client: hub.at(&token.cas_url).token(&token.access_token), url: token.cas_url })
+        Ok(Self {
+            client: hub.for_chunks(&token.cas_url).token(&token.access_token),
+            url: token.cas_url,
+        })
     }
 
     /// Asks how to put a range of a file together.
@@ -74,7 +77,7 @@ impl XetSession {
 
     async fn fetch(&self, mut fetch: Fetch, wanted: &Range<u64>, sink: Sink<'_>) -> Result<()> {
         let bytes = *fetch.range.bytes.start()..fetch.range.bytes.end() + 1;
-        let mut response = send(ranged(self.client.http.get(&fetch.url), &bytes)).await?;
+        let mut response = self.client.fetch(&fetch.url, Some(&bytes)).await?;
         let (mut parser, mut chunks) = (Parser::new(), Vec::new());
         let mut number = fetch.range.chunks.start;
         while let Some(block) = response.chunk().await? {

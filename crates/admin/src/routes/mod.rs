@@ -10,6 +10,7 @@ pub mod tokens;
 mod estate;
 pub(crate) mod guard;
 mod metrics;
+mod requests;
 mod sharing;
 
 use axum::middleware::Next;
@@ -28,6 +29,7 @@ impl Admin {
             .merge(collection::routes())
             .merge(estate::routes())
             .merge(migration::routes())
+            .merge(requests::routes())
             .merge(sharing::routes())
             .merge(status::routes())
             .merge(tokens::routes())
@@ -40,7 +42,9 @@ impl Admin {
             .fallback(async || {
                 Error::new(ErrorKind::NotFound, "no such route; is this node an older release?")
             })
-            .layer(middleware::from_fn(|request, next: Next| traffic::with_id(next.run(request))))
+            .layer(middleware::from_fn(|request, next: Next| {
+                traffic::with_id(async |_| next.run(request).await)
+            }))
             .with_state(self.clone())
     }
 }

@@ -19,6 +19,7 @@ use quick_cache::sync::Cache;
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::{Sha256, Sha256Hasher};
 use tessera_legacy::{self as legacy, Object};
+use tessera_runtime::phase::{Phase, timed};
 use tessera_store::{FileId, RepositoryId};
 
 use super::Forwarding;
@@ -213,7 +214,7 @@ struct Relay {
 
 impl Relay {
     async fn next(&mut self) -> Result<Option<Bytes>> {
-        let piece = match self.source.try_next().await {
+        let piece = match timed(Phase::Legacy, self.source.try_next()).await {
             // The legacy hub may have been turned off by now, in which case the store has the rest.
             Err(error @ Error::Legacy(legacy::Error::WrongSize { .. })) => return Err(error),
             Err(error @ Error::Legacy(_)) => {

@@ -10,6 +10,7 @@ use reqwest::redirect::Policy;
 use reqwest::{Client, ClientBuilder, RequestBuilder, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tessera_runtime::phase::{Phase, timed};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Absent, Error, Refusal, Result};
@@ -121,7 +122,10 @@ pub(super) async fn send(request: RequestBuilder, silence: Duration) -> Result<R
 
 /// Sends a request once, and returns whatever the reply is.
 pub(super) async fn exchange(request: RequestBuilder, silence: Duration) -> Result<Response> {
-    timeout(silence, request.send()).await.map_err(|_| silent(silence))?.map_err(network)
+    timed(Phase::Legacy, timeout(silence, request.send()))
+        .await
+        .map_err(|_| silent(silence))?
+        .map_err(network)
 }
 
 /// Turns a reply that is not a success or a redirect into the error that it stands for.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use tessera_cache::{Flights, Promised, Span};
 use tessera_chunking::Hash;
+use tessera_runtime::phase::inherit;
 use tessera_runtime::{Buffer, Gate};
 use tokio::time::Instant;
 
@@ -91,7 +92,7 @@ impl Store {
         for (pack, mut numbers) in missing.into_values() {
             numbers.sort_unstable();
             for neighbours in neighbours(pack, &numbers) {
-                tokio::spawn(self.clone().deliver(pack.clone(), neighbours, due.clone()));
+                tokio::spawn(inherit(self.clone().deliver(pack.clone(), neighbours, due.clone())));
             }
         }
         Requested { chunks, began_fetch }

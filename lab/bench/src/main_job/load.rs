@@ -9,15 +9,15 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use lab_data::Checkpoint;
-use lab_driver::{Client, Content, Protocol, Repository};
+use lab_driver::{Client, Content, Protocol, Repository, Resolved};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::estate::{Estate, TOKEN, path};
 use super::record::{Class, Outcome, Record, Sample};
-use super::retry;
 use super::schedule::{Kind, Transfer, schedule};
 use super::workload::Workload;
+use super::{lateness, retry};
 use crate::processes::{LOAD, Processes};
 
 /// A transfer is given up after this long, which is far more than the largest pull is allowed.
@@ -25,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const READ_BACK_PATIENCE: Duration = Duration::from_secs(60);
 const READ_BACKS_IN_FLIGHT: usize = 8;
 const GATEWAYS_TRIED: usize = 3;
+/// The name of the one file that plain web servers have.
+pub(crate) const REFERENCE_FILE: &str = "reference";
 
 /// Which part of the schedule this machine plays.
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -38,10 +40,20 @@ pub(crate) struct Share {
     /// Repeats a pull that fails at the next gateway. For runs with faults: the main job has none.
     #[arg(long)]
     pub(crate) retries: bool,
+    /// With a value, the machines share only the pushes, or only the pulls.
+    #[arg(long, value_name = "BOOL")]
+    pub(crate) pushes: Option<bool>,
 }
 
 impl Share {
-    pub(crate) const ALL: Self = Self { index: 0, count: 1, retries: false };
+    pub(crate) const ALL: Self = Self { index: 0, count: 1, retries: false, pushes: None };
+
+    fn of(self, schedule: Vec<Transfer>) -> impl Iterator<Item = Transfer> {
+        let is_wanted = move |it: &Transfer| {
+            self.pushes.is_none_or(|pushes| pushes == matches!(it.kind, Kind::Push))
+        };
+        schedule.into_iter().filter(is_wanted).skip(self.index).step_by(self.count)
+    }
 }
 
 /// Plays the schedule from `start`, and then reads back what it pushed.
@@ -53,21 +65,45 @@ pub(crate) async fn play(
     start: Instant,
 ) -> Result<Record> {
     let client = Client::new(&gateways[0]).token(TOKEN);
-    let mine = schedule(&workload, estate).into_iter().skip(share.index).step_by(share.count);
+    let mine = share.of(schedule(&workload, estate));
     // Clients know nothing of where data lives, so gateways simply take turns.
     let job = |(transfer, turn)| {
         let urls = gateways.iter().cycle().skip(turn % gateways.len());
         let urls = urls.take(if share.retries { GATEWAYS_TRIED } else { 1 });
+        let client = client.in_new_process();
         Job::new(transfer, estate, urls.map(|url| client.at(url)).collect())
     };
-    let jobs: Vec<Job> = mine.zip(share.index..).map(job).collect();
+    play_jobs(workload, mine.zip(share.index..).map(job).collect(), start).await
+}
 
+/// Plays the schedule's pulls against plain web servers, which all have the one file `reference`.
+pub(crate) async fn play_reference(
+    workload: Workload,
+    estate: &Estate,
+    (servers, reference): (&[String], &Arc<Checkpoint>),
+    share: Share,
+    start: Instant,
+) -> Result<Record> {
+    let mine = share.of(schedule(&workload, estate));
+    let job = |(transfer, turn): (Transfer, usize)| {
+        let client = Client::new(&servers[turn % servers.len()]);
+        Job { reference: Some(reference.clone()), ..Job::new(transfer, estate, vec![client]) }
+    };
+    play_jobs(workload, mine.zip(share.index..).map(job).collect(), start).await
+}
+
+async fn play_jobs(workload: Workload, jobs: Vec<Job>, start: Instant) -> Result<Record> {
     sleep_until(start).await;
     let mut running = JoinSet::new();
     let launch = async {
         for job in jobs {
             sleep_until(start + job.transfer.start).await;
-            running.spawn(async move { (job.run(start).await, job) });
+            // Only a push is needed again. A pull's connections are closed with it.
+            running.spawn(async move {
+                let sample = job.run(start).await;
+                let is_pushed = sample.class == Class::Push && sample.outcome == Outcome::Verified;
+                (sample, is_pushed.then_some(job))
+            });
         }
         sleep_until(start + workload.duration()).await;
     };
@@ -75,7 +111,7 @@ pub(crate) async fn play(
 
     sleep_until(start + workload.aftermath()).await;
     let checked = stream::iter(running.join_all().await).map(async |(mut sample, job)| {
-        if sample.class == Class::Push && sample.outcome == Outcome::Verified {
+        if let Some(job) = job {
             sample.outcome = job.read_back().await;
         }
         sample
@@ -91,6 +127,8 @@ struct Job {
     gateways: Vec<Client>,
     checkpoint: Arc<Checkpoint>,
     in_backlog: bool,
+    /// The file that is pulled in place of `checkpoint`, from a plain web server.
+    reference: Option<Arc<Checkpoint>>,
 }
 
 impl Job {
@@ -103,6 +141,7 @@ impl Job {
             repository: gateways[0].model(&model.id),
             gateways,
             in_backlog: model.in_backlog,
+            reference: None,
             transfer,
         }
     }
@@ -111,11 +150,14 @@ impl Job {
         let Transfer { start, protocol, version, ref kind, .. } = self.transfer;
         let (due, size, path) = (run_start + start, self.checkpoint.size(), path(version));
         let lag_seconds = due.elapsed().as_secs_f64();
+        let mut stages = Vec::new();
         let (class, bytes, outcome) = match kind {
             Kind::Pull(range) => {
                 let pull = self.pull(protocol, range.clone());
                 let class = if *range == (0..size) { Class::File } else { Class::Range };
-                (class, range.end - range.start, until(due + PATIENCE, pull).await)
+                let (outcome, exchanges) = lab_driver::traced(until(due + PATIENCE, pull)).await;
+                stages = lateness::stages(&exchanges, std::time::Instant::now());
+                (class, range.end - range.start, outcome)
             }
             Kind::Push => {
                 let content = Content::Generated(self.checkpoint.clone());
@@ -135,6 +177,7 @@ impl Job {
             lag_seconds,
             seconds: due.elapsed().as_secs_f64(),
             outcome,
+            stages,
         }
     }
 
@@ -146,6 +189,9 @@ impl Job {
     }
 
     async fn pull(&self, protocol: Protocol, range: Range<u64>) -> lab_driver::Result<Outcome> {
+        if let Some(reference) = &self.reference {
+            return pull_reference(&self.repository, reference, range).await;
+        }
         let path = &path(self.transfer.version);
         let attempt = |gateway: &Client| {
             let (repository, range) = (gateway.model(self.repository.id()), range.clone());
@@ -177,13 +223,34 @@ pub(crate) async fn pull(
     if protocol == Protocol::Xet && file.xet.is_none() {
         return Ok(Outcome::Failed("the file is not offered as chunks".into()));
     }
+    read(repository, protocol, &file, expected, range).await
+}
+
+/// Pulls a range of the one file that a plain web server has, and checks it.
+pub(crate) async fn pull_reference(
+    server: &Repository,
+    expected: &Checkpoint,
+    range: Range<u64>,
+) -> lab_driver::Result<Outcome> {
+    let (commit, etag, url) = (String::new(), String::new(), format!("/{REFERENCE_FILE}"));
+    let file = Resolved { commit, etag, size: expected.size(), url, redirected: false, xet: None };
+    read(server, Protocol::WholeFile, &file, expected, range).await
+}
+
+async fn read(
+    repository: &Repository,
+    protocol: Protocol,
+    file: &Resolved,
+    expected: &Checkpoint,
+    range: Range<u64>,
+) -> lab_driver::Result<Outcome> {
     let differs = AtomicBool::new(false);
     let check = |offset, bytes: &[u8]| {
         differs.fetch_or(!expected.matches(offset, bytes), Ordering::Relaxed);
     };
-    let streamed = repository.stream(protocol, &file, range, &check).await;
+    let streamed = repository.stream(protocol, file, range, &check).await;
     if differs.into_inner() {
-        wrong("has wrong bytes")
+        Ok(Outcome::Wrong(format!("{} in {} has wrong bytes", file.etag, repository.id())))
     } else {
         streamed.map(|()| Outcome::Verified)
     }

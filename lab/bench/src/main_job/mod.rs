@@ -4,10 +4,13 @@
 //! A `workload` of a few numbers decides an `estate` and a `schedule`, so every machine works them
 //! out alike. `load` plays the users and `operate` the operator. Each makes a `record`; records
 //! merge, and `report` judges them. `search` does all this on one machine, at rising loads, and
-//! `steps` offers each part as a command of its own, for many machines.
+//! `steps` offers each part as a command of its own, for many machines. `machines` runs all of them
+//! from one layout file.
 
 pub(crate) mod estate;
+mod lateness;
 pub(crate) mod load;
+mod machines;
 pub(crate) mod operate;
 pub(crate) mod record;
 mod report;

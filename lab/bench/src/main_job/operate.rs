@@ -1,5 +1,6 @@
 //! The operator, who migrates part of the estate before the run and the backlog during it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -7,6 +8,7 @@ use lab_cluster::Operator;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::estate::Estate;
+use super::lateness::Phases;
 use super::record::{Operations, Record};
 use super::workload::Workload;
 use crate::metrics::Metrics;
@@ -37,17 +39,52 @@ pub(crate) async fn operate(
     let counted = Metrics::read(nodes).await?.since(&before);
 
     sleep_until(start + workload.aftermath()).await;
+    let phases = phases(nodes).await?;
     operator.run(&["migrate", "rate", "unlimited"]).await?;
     let finished = timeout(PATIENCE, migrate(operator, &["wait"], estate, true)).await;
     let status = operator.status().await?;
     let total = |name: &str| status[name].as_u64().with_context(|| format!("no {name} in status"));
     let operations = Operations {
         counted,
+        phases,
         logical_bytes: total("logical_bytes")?,
         stored_bytes: total("stored_bytes")?,
         finished: matches!(finished, Ok(Ok(()))),
     };
     Ok(Record { operations: Some(operations), ..Record::new(workload) })
+}
+
+/// Only watches the nodes from `start`, for a run in which nothing migrates.
+pub(crate) async fn observe(
+    workload: Workload,
+    nodes: &[Operator],
+    start: Instant,
+) -> Result<Record> {
+    let before = Metrics::read(nodes).await?;
+    sleep_until(start + workload.aftermath()).await;
+    let (counted, phases) = (Metrics::read(nodes).await?.since(&before), phases(nodes).await?);
+    let operations =
+        Operations { counted, phases, logical_bytes: 0, stored_bytes: 0, finished: true };
+    Ok(Record { operations: Some(operations), ..Record::new(workload) })
+}
+
+/// Where the nodes' latest requests spent their time. Releases before 0.2 do not say.
+async fn phases(nodes: &[Operator]) -> Result<Phases> {
+    #[derive(serde::Deserialize)]
+    struct SlowRequest {
+        id: String,
+        seconds: BTreeMap<String, f64>,
+    }
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let lists = nodes.iter().map(async |node| {
+        let request = http.get(format!("{}/api/slow-requests", node.admin_url));
+        match request.bearer_auth(&node.token).send().await? {
+            answer if answer.status() == 404 => Ok(Vec::new()),
+            answer => answer.error_for_status()?.json::<Vec<SlowRequest>>().await,
+        }
+    });
+    let requests = futures::future::try_join_all(lists).await?.into_iter().flatten();
+    Ok(requests.map(|request| (request.id, request.seconds)).collect())
 }
 
 /// Notes the processor time that daemons use while the load lasts.

@@ -6,8 +6,10 @@ use anyhow::{Result, ensure};
 use lab_driver::Protocol;
 use serde::{Deserialize, Serialize};
 
+use super::lateness::{Phases, Stage};
 use super::workload::{Workload, allowed_seconds};
 use crate::metrics::Metrics;
+use crate::processes::MachineUse;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -16,6 +18,8 @@ pub(crate) struct Record {
     /// By role, while the load lasted.
     pub(crate) processor_seconds: BTreeMap<String, f64>,
     pub(crate) operations: Option<Operations>,
+    /// By the role of the machine, where each has one.
+    pub(crate) machines: BTreeMap<String, Vec<MachineUse>>,
 }
 
 /// One pull or push.
@@ -31,6 +35,8 @@ pub(crate) struct Sample {
     pub(crate) lag_seconds: f64,
     pub(crate) seconds: f64,
     pub(crate) outcome: Outcome,
+    /// Of a pull.
+    pub(crate) stages: Vec<Stage>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +67,7 @@ impl Sample {
 pub(crate) struct Operations {
     /// What the nodes counted while the load lasted.
     pub(crate) counted: Metrics,
+    pub(crate) phases: Phases,
     /// The store's totals, once migration has ended.
     pub(crate) logical_bytes: u64,
     pub(crate) stored_bytes: u64,
@@ -70,7 +77,8 @@ pub(crate) struct Operations {
 
 impl Record {
     pub(crate) fn new(workload: Workload) -> Self {
-        Self { workload, samples: Vec::new(), processor_seconds: BTreeMap::new(), operations: None }
+        let (samples, processor_seconds, operations, machines) = Default::default();
+        Self { workload, samples, processor_seconds, operations, machines }
     }
 
     pub(crate) fn merge(mut self, other: Self) -> Result<Self> {
@@ -78,6 +86,9 @@ impl Record {
         self.samples.extend(other.samples);
         for (role, seconds) in other.processor_seconds {
             *self.processor_seconds.entry(role).or_default() += seconds;
+        }
+        for (role, machines) in other.machines {
+            self.machines.entry(role).or_default().extend(machines);
         }
         self.operations = self.operations.or(other.operations);
         Ok(self)

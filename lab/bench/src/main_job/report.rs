@@ -8,10 +8,11 @@ use lab_driver::Protocol;
 use serde::Serialize;
 
 use super::estate::Estate;
+use super::lateness::{Lateness, Phases};
 use super::record::{Class, Operations, Outcome, Record, Sample};
 use super::schedule::schedule;
 use super::workload::{LEAST_MIGRATION_SHARE, ON_TIME_SHARE, Workload, allowed_seconds, gigabits};
-use crate::processes::{LEGACY_HUB, LOAD};
+use crate::processes::{GATEWAY, LEGACY_HUB, LOAD, MachineUse};
 use crate::quantile;
 
 const ERRORS_SHOWN: usize = 3;
@@ -42,6 +43,11 @@ pub(crate) struct Report {
     /// How late the load generator began transfers. That time counts against the server.
     lag_p99_ms: f64,
     errors: Vec<String>,
+    lateness: Lateness,
+    machines: BTreeMap<String, Vec<MachineUse>>,
+    /// What all gateways sent, to anyone, for each byte that was pulled.
+    sent_per_byte_served: f64,
+    metadata_commits_per_second: f64,
 }
 
 /// Some of the transfers.
@@ -80,8 +86,12 @@ impl Row {
 
 impl Report {
     pub(crate) fn new(record: &Record) -> Self {
-        let Record { workload, samples, processor_seconds, operations } = record;
-        let (estate, seconds) = (Estate::of(workload), workload.shape.seconds as f64);
+        Self::of(record, &Estate::of(&record.workload))
+    }
+
+    pub(crate) fn of(record: &Record, estate: &Estate) -> Self {
+        let Record { workload, samples, processor_seconds, operations, machines } = record;
+        let seconds = workload.shape.seconds as f64;
         let operated = |figure: fn(&Operations) -> u64| operations.as_ref().map_or(0, figure);
         let counted = |name| operations.as_ref().map_or(0.0, |seen| seen.counted.get(name));
         let fetched_per = |name| counted("store_fetched_bytes") / counted(name).max(1.0);
@@ -100,7 +110,16 @@ impl Report {
                 Outcome::Wrong(reason) => wrong.push(reason.clone()),
             }
         }
+        let (no_phases, gateways) = (Phases::new(), machines.get(GATEWAY).into_iter().flatten());
         let mut report = Self {
+            lateness: Lateness::new(
+                samples,
+                operations.as_ref().map_or(&no_phases, |it| &it.phases),
+            ),
+            machines: machines.clone(),
+            sent_per_byte_served: gateways.map(|it| it.sent_bytes as f64).sum::<f64>()
+                / workload.read_bytes(),
+            metadata_commits_per_second: counted("store_commits") / seconds,
             workload: *workload,
             failures: Vec::new(),
             wrong_answers: wrong.len(),
@@ -119,7 +138,7 @@ impl Report {
             lag_p99_ms: quantile(samples.iter().map(|sample| sample.lag_seconds * 1e3), 0.99),
             errors: wrong.into_iter().chain(failed).take(ERRORS_SHOWN).collect(),
         };
-        report.judge(record, schedule(workload, &estate).len());
+        report.judge(record, schedule(workload, estate).len());
         report
     }
 
@@ -135,6 +154,9 @@ impl Report {
         for Row { name, on_time_share, .. } in &self.transfers[..Protocol::BOTH.len()] {
             let failure = format!("{:.1}% of {name} were on time", 100.0 * on_time_share);
             require(*on_time_share >= ON_TIME_SHARE, failure);
+        }
+        if self.workload.shape.pulls_only {
+            return;
         }
         let pushes = record.samples.iter().filter(|sample| sample.class == Class::Push);
         let failed = pushes.filter(|push| push.outcome != Outcome::Verified).count();
@@ -180,9 +202,12 @@ impl fmt::Display for Report {
         if shape.spare_legacy_hub {
             writeln!(out, "  no push went to the legacy hub, which is easier than the main job")?;
         }
+        if shape.pulls_only {
+            writeln!(out, "  there were only pulls, which is easier than the main job")?;
+        }
         let headings = "count  on time  errors   p50 ms   p99 ms   max ms  p99/allowed";
         writeln!(out, "  {:18}  {headings}", "")?;
-        for row in &self.transfers {
+        for row in self.transfers.iter().filter(|row| row.count > 0) {
             let Row { name, count, errors, p50_ms, p99_ms, most_ms, p99_of_allowance, .. } = row;
             write!(out, "  {name:18}{count:7}{:8.1}%{errors:8}", 100.0 * row.on_time_share)?;
             writeln!(out, "{p50_ms:9.1}{p99_ms:9.1}{most_ms:9.1}{p99_of_allowance:13.2}")?;
@@ -208,7 +233,33 @@ impl fmt::Display for Report {
         writeln!(out, "  busy cores  {}", cores.collect::<Vec<_>>().join(", "))?;
         writeln!(out, "  efficiency  {:.2} Gb/s per busy core", self.gbps_per_busy_core)?;
         writeln!(out, "  load lag    {:.1} ms at p99", self.lag_p99_ms)?;
+        writeln!(out, "  commits     {:.0} a second", self.metadata_commits_per_second)?;
+        self.show_machines(out)?;
+        write!(out, "{}", self.lateness)?;
         self.errors.iter().try_for_each(|error| writeln!(out, "  error       {error}"))
+    }
+}
+
+impl Report {
+    fn show_machines(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.machines.is_empty() {
+            return Ok(());
+        }
+        let (seconds, sent) = (self.workload.shape.seconds as f64, self.sent_per_byte_served);
+        writeln!(out, "  sent        {sent:.2} bytes by gateways for each one served")?;
+        writeln!(out, "  machines    cores    busy  busiest  stolen  sent Gb/s  received Gb/s")?;
+        for (role, machines) in &self.machines {
+            let sum = |part: fn(&MachineUse) -> f64| machines.iter().map(part).sum::<f64>();
+            let rate = |part| sum(part) / seconds;
+            let busiest = machines.iter().map(|it| it.busy_seconds / seconds / it.cores as f64);
+            let (cores, busiest) = (sum(|it| it.cores as f64), 100.0 * quantile(busiest, 1.0));
+            let (busy, stolen) = (rate(|it| it.busy_seconds), rate(|it| it.stolen_seconds));
+            let sent = gigabits(rate(|it| it.sent_bytes as f64));
+            let received = gigabits(rate(|it| it.received_bytes as f64));
+            write!(out, "  {role:10}{cores:7}{busy:8.1}{busiest:8.0}%{stolen:8.1}")?;
+            writeln!(out, "{sent:11.2}{received:15.2}")?;
+        }
+        Ok(())
     }
 }
 
@@ -222,7 +273,7 @@ mod tests {
 
     /// The failures of a run that was flawless until `spoil`, and migrated at this share.
     fn failures(migration_share: f64, spoil: impl FnOnce(&mut Vec<Sample>)) -> Vec<String> {
-        let shape = Shape { seconds: 20, least_estate_bytes: 1 << 30, spare_legacy_hub: false };
+        let shape = Shape { seconds: 20, least_estate_bytes: 1 << 30, ..Default::default() };
         let workload = Workload { seed: 1, gbps: 20.0, shape };
         let mut record = Record::new(workload);
         for transfer in schedule(&workload, &Estate::of(&workload)) {
@@ -235,13 +286,19 @@ mod tests {
                 lag_seconds: 0.0,
                 seconds: 2.09,
                 outcome: Outcome::Verified,
+                stages: Vec::new(),
             });
         }
         spoil(&mut record.samples);
         let counted = json!({ MIGRATED_BYTES: migration_share * workload.read_bytes() });
         let counted = serde_json::from_value(counted).unwrap();
-        record.operations =
-            Some(Operations { counted, logical_bytes: 0, stored_bytes: 0, finished: true });
+        record.operations = Some(Operations {
+            counted,
+            phases: Phases::new(),
+            logical_bytes: 0,
+            stored_bytes: 0,
+            finished: true,
+        });
         Report::new(&record).failures
     }
 

@@ -33,7 +33,9 @@ pub(crate) enum Kind {
 pub(crate) fn schedule(workload: &Workload, estate: &Estate) -> Vec<Transfer> {
     let mut dice = Dice::new(workload.seed, u64::MAX);
     let mut transfers = pulls(workload, estate, &mut dice);
-    transfers.extend(pushes(workload, estate, &mut dice));
+    if !workload.shape.pulls_only {
+        transfers.extend(pushes(workload, estate, &mut dice));
+    }
     transfers.sort_by_key(|transfer| transfer.start);
     transfers
 }
@@ -51,9 +53,12 @@ fn pulls(workload: &Workload, estate: &Estate, dice: &mut Dice) -> Vec<Transfer>
     let (mut pulls, mut bytes) = (Vec::new(), 0.0);
     while bytes < workload.read_bytes() {
         let drawn = dice.fraction() * total_weight;
-        let model = thresholds.partition_point(|&threshold| threshold < drawn);
+        let is_hot = workload.shape.hot_file && dice.below(2) == 0;
+        let model = if is_hot { 0 } else { thresholds.partition_point(|&it| it < drawn) };
         let versions = &estate.0[model].versions;
-        let version = (dice.below(2 * versions.len() as u64) as usize).min(versions.len() - 1);
+        let drawn =
+            if is_hot { usize::MAX } else { dice.below(2 * versions.len() as u64) as usize };
+        let version = drawn.min(versions.len() - 1);
         let size = versions[version].size();
         let length = match dice.below(2) {
             0 => size,
@@ -104,8 +109,7 @@ mod tests {
 
     #[test]
     fn every_load_keeps_the_proportions_of_the_main_job() {
-        let shape =
-            Shape { seconds: 20, least_estate_bytes: 8_000_000_000, spare_legacy_hub: false };
+        let shape = Shape { seconds: 20, least_estate_bytes: 8_000_000_000, ..Default::default() };
         for gbps in [2.0, 20.0, 250.0] {
             let workload = Workload { seed: 1, gbps, shape };
             let estate = Estate::of(&workload);

@@ -20,6 +20,8 @@ use crate::processes::Processes;
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Step {
+    /// On every machine of a layout: starts the cluster, runs the whole job and reports.
+    Machine(super::machines::Args),
     /// 1. Adds the estate to a stopped legacy hub, and prints how much all caches may hold.
     Seed {
         #[command(flatten)]
@@ -118,6 +120,7 @@ impl Nodes {
 impl Step {
     pub(crate) async fn run(self) -> Result<()> {
         let record = match self {
+            Self::Machine(args) => return super::machines::run(args).await,
             Self::Seed { workload, data } => {
                 let estate = Estate::of(&workload);
                 estate.seed(&data)?;

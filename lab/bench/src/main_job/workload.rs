@@ -38,7 +38,7 @@ pub(crate) struct Workload {
 }
 
 /// What stays the same from one load to the next.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, clap::Args)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 pub(crate) struct Shape {
     /// How long the load lasts.
     #[arg(long, default_value_t = 15)]
@@ -50,6 +50,12 @@ pub(crate) struct Shape {
     /// share. This is easier than the main job, and the report says so.
     #[arg(long)]
     pub(crate) spare_legacy_hub: bool,
+    /// Gives half of all pulls to one file.
+    #[arg(long)]
+    pub(crate) hot_file: bool,
+    /// Leaves out the pushes and the migration, to show what they cost.
+    #[arg(skip)]
+    pub(crate) pulls_only: bool,
 }
 
 impl Workload {

@@ -82,7 +82,7 @@ async fn suffer(victim: Victim, gbps: f64, cells: usize) -> Result<Vec<Sample>> 
     let shape = workload::Shape {
         seconds: KILLED.end + SECONDS_AFTER,
         least_estate_bytes: 8_000_000_000,
-        spare_legacy_hub: false,
+        ..Default::default()
     };
     let workload = Workload { seed: rand::random::<u32>().into(), gbps, shape };
     let estate = Estate::of(&workload);

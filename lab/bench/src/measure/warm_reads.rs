@@ -170,20 +170,9 @@ async fn fill(
 }
 
 async fn nginx(folder: &Path, file: &Checkpoint) -> Result<(Process, Server)> {
-    let (packages, address) = (lab_tools::nginx_and_wrk()?, free_address()?);
+    let address = free_address()?;
     file.write_to(std::fs::File::create(folder.join(PATH))?)?;
-    let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
-    let temporary = temporary.map(|kind| format!("{kind}_temp_path {kind};")).concat();
-    let configuration = format!(
-        "daemon off; master_process off; pid nginx.pid; events {{}}
-         http {{ access_log off; sendfile on; keepalive_requests 100000000;
-                 open_file_cache max=10; {temporary} server {{ listen {address}; root .; }} }}"
-    );
-    std::fs::write(folder.join("nginx.conf"), configuration)?;
-    let launch = Launch::new("nginx", packages.program("nginx"), folder.join("nginx.log"));
-    let launch = launch.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(folder);
-    let process =
-        launch.envs(packages.environment()).ready_when(Ready::Listening(address)).start().await?;
+    let process = crate::nginx::start(folder, address, 1).await?.remove(0);
     let (client, url) = (Client::new(&format!("http://{address}")), format!("/{PATH}"));
     let server = Server { name: "nginx", pid: process.pid(), client, url };
     Ok((process, server))

@@ -11,6 +11,7 @@ mod plan;
 mod start;
 mod tracked;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -183,6 +184,17 @@ impl Cluster {
         future::try_join_all(self.daemons_here().map(|daemon| self.kill(&daemon.name)))
             .await
             .map(drop)
+    }
+
+    /// Crashes the nodes on this machine.
+    pub async fn stop_nodes(&self) -> Result<()> {
+        let nodes = self.daemons_here().filter(|daemon| daemon.is_node());
+        future::try_join_all(nodes.map(|daemon| self.kill(&daemon.name))).await.map(drop)
+    }
+
+    /// Changes the program and the variables with which nodes are started from now on.
+    pub fn set_nodes(&mut self, program: Option<PathBuf>, environment: BTreeMap<String, String>) {
+        (self.plan.options.node_program, self.plan.options.environment) = (program, environment);
     }
 
     /// Gives a stopped daemon an empty disk. The folder itself stays, as it may be a mount point.

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::ops::Range;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -80,6 +81,8 @@ pub struct Options {
     pub etcd_flags: Vec<String>,
     /// Variables for the nodes and guards, kept so that a restart has them too.
     pub environment: BTreeMap<String, String>,
+    /// Another build of `tessera`, for the nodes.
+    pub node_program: Option<PathBuf>,
 }
 
 impl Default for Options {
@@ -94,6 +97,7 @@ impl Default for Options {
             bucketed: false,
             etcd_flags: Vec::new(),
             environment,
+            node_program: None,
         }
     }
 }
@@ -143,6 +147,10 @@ impl Role {
 }
 
 impl Daemon {
+    pub(super) fn is_node(&self) -> bool {
+        matches!(self.role, Role::Node { .. })
+    }
+
     pub(super) fn second_address(&self) -> SocketAddr {
         SocketAddr::new(self.address.ip(), self.address.port() + 1)
     }

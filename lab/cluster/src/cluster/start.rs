@@ -36,11 +36,20 @@ pub(super) struct Circumstances {
 impl Cluster {
     /// Starts whatever is not running on this machine, and waits until all of it serves.
     pub async fn up(&self) -> Result<()> {
-        let start = async |daemon| self.within_patience(daemon, false).await;
-        let is_node = |daemon: &&Daemon| matches!(daemon.role, Role::Node { .. });
-        let (nodes, engines): (Vec<_>, Vec<_>) = self.daemons_here().partition(is_node);
-        future::try_join_all(engines.into_iter().map(start)).await?;
-        future::try_join_all(nodes.into_iter().map(start)).await.map(drop)
+        self.start_engines().await?;
+        self.start_nodes().await
+    }
+
+    /// The same for everything but the nodes.
+    pub async fn start_engines(&self) -> Result<()> {
+        let engines = self.daemons_here().filter(|daemon| !daemon.is_node());
+        future::try_join_all(engines.map(|it| self.within_patience(it, false))).await.map(drop)
+    }
+
+    /// The same for the nodes.
+    pub async fn start_nodes(&self) -> Result<()> {
+        let nodes = self.daemons_here().filter(|daemon| daemon.is_node());
+        future::try_join_all(nodes.map(|it| self.within_patience(it, false))).await.map(drop)
     }
 
     /// Starts one daemon unless it is running, and waits until it serves. If it cannot serve
@@ -114,7 +123,9 @@ impl Cluster {
     pub(super) fn launch_tessera(&self, daemon: &Daemon) -> Result<Launch> {
         let variables = self.plan.options.environment.iter();
         let kept = variables.filter(|(name, _)| std::env::var_os(name).is_none());
-        Ok(Launch::new(&daemon.name, binary("tessera")?, self.log_file(&daemon.name)).envs(kept))
+        let chosen = self.plan.options.node_program.clone().filter(|_| daemon.is_node());
+        let program = chosen.map_or_else(|| binary("tessera"), Ok)?;
+        Ok(Launch::new(&daemon.name, program, self.log_file(&daemon.name)).envs(kept))
     }
 
     async fn serves(&self, daemon: &Daemon) -> bool {

@@ -93,6 +93,14 @@ impl Cluster {
         self.cell(cell).ceph(arguments).await
     }
 
+    /// Empties the memory of every storage daemon, so that the next reads come from their disks.
+    pub async fn drop_ceph_caches(&self) -> Result<()> {
+        for cell in 0..self.plan.cells {
+            self.ceph(cell, &["tell", "osd.*", "cache", "drop"]).await?;
+        }
+        Ok(())
+    }
+
     pub(super) fn cell(&self, number: usize) -> Cell<'_> {
         Cell { cluster: self, number }
     }
@@ -121,6 +129,10 @@ impl Cell<'_> {
             format!("rgw_override_bucket_index_max_shards = {}", 3 * self.osd_count() - 1),
             QUIETENED.map(|part| format!("debug_{part} = 0/0")).join("\n"),
             SETTINGS.to_owned(),
+            // A storage daemon hears `ceph tell` only if it has this socket.
+            "[osd]\nadmin_socket = $run_dir/$name.socket\n[global]".to_owned(),
+            std::env::var("TESSERA_LAB_CEPH_SETTINGS").unwrap_or_default().replace(';', "\n")
+                + "\n",
         ];
         Ok(fs::write(self.configuration_file(), configuration.join("\n"))?)
     }

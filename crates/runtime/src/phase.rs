@@ -1,0 +1,150 @@
+//! Says where a request spent its time.
+//!
+//! Code that waits for an engine or another node wraps that wait in [`timed`]. A request may have
+//! several such waits at once, and reads ahead while its client is slow. So each instant is counted
+//! once: as [`Phase::Send`] if the answer was ready to go, and otherwise as the first phase, in the
+//! order of [`Phase::ALL`], that any of the request's tasks was in.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// What a request can be waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// The legacy hub.
+    Legacy,
+    /// The metadata store.
+    Metadata,
+    /// Another gateway's cache, or its answer to a probe.
+    Peer,
+    /// The object store.
+    ObjectStore,
+    /// This node: its processor, its memory, or a fetch that another request began.
+    Queue,
+    /// The client or the network, which had not yet taken the last bytes.
+    Send,
+}
+
+impl Phase {
+    /// Every phase.
+    pub const ALL: [Self; 6] =
+        [Self::Legacy, Self::Metadata, Self::Peer, Self::ObjectStore, Self::Queue, Self::Send];
+
+    /// Its name in metrics and reports.
+    pub fn name(self) -> &'static str {
+        ["legacy", "metadata", "peer", "object_store", "queue", "send"][self as usize]
+    }
+}
+
+tokio::task_local! {
+    static CURRENT: Option<Timer>;
+}
+
+/// The phases of one request. Clones share them.
+#[derive(Clone)]
+pub struct Timer(Arc<Mutex<State>>);
+
+struct State {
+    spent: [Duration; Phase::ALL.len()],
+    /// How many waits of each phase are in progress.
+    waits: [u32; Phase::ALL.len()],
+    is_sending: bool,
+    counted_until: Instant,
+}
+
+impl Timer {
+    /// Starts to time a request.
+    pub fn start() -> Self {
+        let (spent, waits) = Default::default();
+        let state = State { spent, waits, is_sending: false, counted_until: Instant::now() };
+        Self(Arc::new(Mutex::new(state)))
+    }
+
+    /// Runs `work` as part of this request.
+    pub fn scope<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
+        CURRENT.scope(Some(self.clone()), work)
+    }
+
+    /// Polls the answer's body as part of this request. Once `poll` has given bytes, the request
+    /// is sending until it is polled again.
+    pub fn poll_body<T>(&self, poll: impl FnOnce() -> std::task::Poll<T>) -> std::task::Poll<T> {
+        self.change(|state| state.is_sending = false);
+        let polled = CURRENT.sync_scope(Some(self.clone()), poll);
+        if polled.is_ready() {
+            self.change(|state| state.is_sending = true);
+        }
+        polled
+    }
+
+    /// The time in each phase so far.
+    pub fn spent(&self) -> [(Phase, Duration); Phase::ALL.len()] {
+        let spent = self.change(|state| state.spent);
+        Phase::ALL.map(|phase| (phase, spent[phase as usize]))
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let (mut state, now) = (self.0.lock(), Instant::now());
+        let waited_for = state.waits.iter().position(|waits| *waits > 0);
+        let phase = match state.is_sending {
+            true => Phase::Send as usize,
+            false => waited_for.unwrap_or(Phase::Queue as usize),
+        };
+        let since = std::mem::replace(&mut state.counted_until, now);
+        state.spent[phase] += now - since;
+        change(&mut state)
+    }
+}
+
+/// Counts the time that `wait` takes as `phase`, if it is part of a request.
+pub async fn timed<F: Future>(phase: Phase, wait: F) -> F::Output {
+    struct Waiting(Timer, Phase);
+    impl Drop for Waiting {
+        fn drop(&mut self) {
+            self.0.change(|state| state.waits[self.1 as usize] -= 1);
+        }
+    }
+    let _waiting = current().map(|timer| {
+        timer.change(|state| state.waits[phase as usize] += 1);
+        Waiting(timer, phase)
+    });
+    wait.await
+}
+
+/// Makes a task that is about to be spawned part of the present request.
+pub fn inherit<F: Future>(task: F) -> impl Future<Output = F::Output> {
+    CURRENT.scope(current(), task)
+}
+
+fn current() -> Option<Timer> {
+    CURRENT.try_with(Clone::clone).ok().flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Poll;
+
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(5);
+
+    #[tokio::test]
+    async fn each_instant_is_counted_once_and_reading_ahead_is_not_counted() {
+        let (began, timer) = (Instant::now(), Timer::start());
+        let wait = |phase| timed(phase, async { std::thread::sleep(STEP) });
+        timer.scope(timed(Phase::ObjectStore, wait(Phase::Metadata))).await;
+        timer.scope(async { tokio::spawn(inherit(wait(Phase::Peer))).await.unwrap() }).await;
+        let _ = timer.poll_body(|| Poll::Ready(()));
+        timer.scope(wait(Phase::Legacy)).await;
+
+        let spent = timer.spent().map(|(_, spent)| spent);
+        assert!(spent.iter().sum::<Duration>() <= began.elapsed());
+        for phase in [Phase::Metadata, Phase::Peer, Phase::Send] {
+            assert!(spent[phase as usize] >= STEP, "{phase:?}");
+        }
+        assert_eq!(spent[Phase::Legacy as usize], Duration::ZERO);
+    }
+}

@@ -1,0 +1,62 @@
+//! One measurement on a cluster, as it is written after `--run`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Error, Result, bail};
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    /// The main job, on new data.
+    Main,
+    /// Only its pulls, of the last estate.
+    Pulls,
+    /// The same pulls from nginx's memory, on the gateways' machines. This is the ceiling.
+    Nginx,
+    /// One cold pull at a time, of the last estate, each followed by the same from nginx.
+    Idle,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct Run {
+    pub(super) text: String,
+    pub(super) kind: Kind,
+    pub(super) gbps: f64,
+    pub(super) hot_file: bool,
+    /// Another build of `tessera` for the nodes. It must be able to open the store as it is then.
+    pub(super) program: Option<PathBuf>,
+    /// Settings for the nodes.
+    pub(super) environment: BTreeMap<String, String>,
+}
+
+impl FromStr for Run {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (program, environment) = Default::default();
+        let mut run = Self {
+            text: text.to_owned(),
+            kind: Kind::Main,
+            gbps: 0.0,
+            hot_file: false,
+            program,
+            environment,
+        };
+        for word in text.split(',') {
+            match (word, word.split_once('=')) {
+                ("pulls", _) => run.kind = Kind::Pulls,
+                ("nginx", _) => run.kind = Kind::Nginx,
+                ("idle", _) => run.kind = Kind::Idle,
+                ("hot", _) => run.hot_file = true,
+                (_, Some(("tessera", path))) => run.program = Some(path.into()),
+                (_, Some((name, value))) => _ = run.environment.insert(name.into(), value.into()),
+                _ => run.gbps = word.parse()?,
+            }
+        }
+        if run.gbps <= 0.0 && run.kind != Kind::Idle {
+            bail!("give a load in Gb/s");
+        }
+        Ok(run)
+    }
+}

@@ -1,0 +1,55 @@
+//! The servers that surround the cluster: the legacy hub with its mirrors, and nginx.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::Result;
+use lab_cluster::{LEGACY_TOKEN, Launch, Process, Ready, binary};
+use lab_data::{Checkpoint, Recipe};
+
+use super::layout::address_of;
+use crate::main_job::estate::{Estate, USERS_FILE};
+use crate::main_job::load::REFERENCE_FILE;
+
+pub(super) const LEGACY_PORT: u16 = 7000;
+pub(super) const NGINX_PORT: u16 = 7002;
+
+pub(super) fn urls(machines: &[String], port: u16) -> Result<Vec<String>> {
+    machines.iter().map(|it| Ok(format!("http://{}:{port}", address_of(it)?))).collect()
+}
+
+/// The file that nginx serves. It is longer than any checkpoint.
+pub(super) fn reference() -> Checkpoint {
+    Recipe::new(0, 210_000_000).build()
+}
+
+/// Starts the hub with these estates, if `machine` is the first of `all`, or else a mirror.
+pub(super) async fn legacy_hub(
+    folder: &Path,
+    (machine, all): (&str, &[String]),
+    estates: impl Iterator<Item = Estate>,
+) -> Result<Process> {
+    let (data, address) =
+        (folder.join("legacy"), SocketAddr::from((address_of(machine)?, LEGACY_PORT)));
+    let mut launch = Launch::new("legacy-hub", binary("tessera-lab")?, folder.join("legacy.log"))
+        .args(["legacy-hub", "--listen", &address.to_string(), "--data"])
+        .arg(&data)
+        .env("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN);
+    if machine == all[0] {
+        estates.into_iter().try_for_each(|estate| estate.seed(&data))?;
+        launch = launch.arg("--users-file").arg(data.join(USERS_FILE));
+        if all.len() > 1 {
+            launch = launch.args(["--mirrors", &urls(&all[1..], LEGACY_PORT)?.join(",")]);
+        }
+    }
+    launch.ready_when(Ready::Listening(address)).start().await
+}
+
+/// Starts nginx with the reference file in the kernel's cache, and a process for each core.
+pub(super) async fn nginx(folder: &Path, machine: &str) -> Result<Vec<Process>> {
+    let address = SocketAddr::from((address_of(machine)?, NGINX_PORT));
+    let file = std::fs::File::create(folder.join(REFERENCE_FILE))?;
+    reference().write_to(&file)?;
+    file.sync_all()?;
+    crate::nginx::start(folder, address, std::thread::available_parallelism()?.get()).await
+}
