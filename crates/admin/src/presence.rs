@@ -66,6 +66,8 @@ pub struct Node {
     pub seen_at: Timestamp,
     /// What its clients did just before that.
     pub traffic: Sample,
+    /// Where clients can reach it directly, if downloads may be steered to it.
+    pub direct_url: Option<String>,
 }
 
 impl Record for Node {
@@ -78,7 +80,17 @@ impl Node {
     pub fn starting(name: String, roles: Vec<Role>, url: Option<String>) -> Self {
         let (version, now) = (env!("CARGO_PKG_VERSION").to_owned(), Timestamp::now());
         let (state, traffic) = (NodeState::Live, Sample::default());
-        Self { name, version, roles, url, state, started_at: now, seen_at: now, traffic }
+        Self {
+            name,
+            version,
+            roles,
+            url,
+            state,
+            started_at: now,
+            seen_at: now,
+            traffic,
+            direct_url: None,
+        }
     }
 
     pub(crate) fn is_live(&self, role: Role) -> bool {
@@ -160,13 +172,12 @@ impl Admin {
         Node { seen_at: Timestamp::now(), ..self.0.presence.node.lock().clone() }
     }
 
-    /// The name and URL of each gateway that is at work and that others can reach, and how many
-    /// workers there are.
-    pub async fn live_nodes(&self) -> Result<(Vec<(String, String)>, usize)> {
-        let nodes = self.nodes().await?;
+    /// The gateways that are at work, and how many workers there are.
+    pub async fn live_nodes(&self) -> Result<(Vec<Node>, usize)> {
+        let mut nodes = self.nodes().await?;
         let workers = nodes.iter().filter(|node| node.is_live(Role::Worker)).count();
-        let gateways = nodes.into_iter().filter(|node| node.is_live(Role::Gateway));
-        Ok((gateways.filter_map(|node| Some((node.name, node.url?))).collect(), workers))
+        nodes.retain(|node| node.is_live(Role::Gateway));
+        Ok((nodes, workers))
     }
 
     /// Every node that has been heard from lately, by name.

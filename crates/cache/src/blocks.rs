@@ -46,6 +46,10 @@ impl Span {
 
 /// The other gateways.
 pub trait Keepers: Send + Sync + 'static {
+    /// Whether downloads are sent to the gateway that caches them. Asking a keeper then only adds a
+    /// hop, except when a crowd makes many gateways read the same objects.
+    fn are_downloads_steered(&self) -> bool;
+
     /// Exactly the bytes of a span, from the keeper of its object. `None` if that is this node, or
     /// if the keeper does not answer: nobody waits for a peer.
     fn ask<'a>(&'a self, span: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>>;
@@ -91,8 +95,14 @@ impl BlockCache {
     }
 
     /// The bytes of a span, in pieces. They have not been verified.
-    pub async fn get(&self, span: &Span) -> Result<Vec<Bytes>, Error> {
-        if let Some(keepers) = self.0.keepers.get()
+    pub async fn get(&self, span: &Span, is_for_a_crowd: bool) -> Result<Vec<Bytes>, Error> {
+        let keepers = self.0.keepers.get();
+        let is_shared = is_for_a_crowd || !keepers.is_some_and(|it| it.are_downloads_steered());
+        if !is_shared && self.0.disk.is_none() {
+            // The reader caches the decoded chunks, and nobody else will ask for these blocks.
+            return Ok(vec![self.get_uncached(&span.object, span.range.clone()).await?]);
+        }
+        if let Some(keepers) = keepers.filter(|_| is_shared)
             && let Some(pieces) = timed(Phase::Peer, keepers.ask(span)).await
         {
             self.0.from_peers.inc_by(span.range.end - span.range.start);

@@ -131,6 +131,16 @@ impl Catalog {
         Ok(hashes)
     }
 
+    /// What [`Self::file_hashes`] would say of a file that is not purged, if that needs no read.
+    pub fn cached_file_hash(&self, snapshot: &Snapshot, file: Sha256) -> Option<Hash> {
+        self.memory.file_hashes.get(&(snapshot.repository, snapshot.purges, file))
+    }
+
+    /// Notes the file hash of a root that was read after the snapshot was taken.
+    pub fn cache_file_hash(&self, snapshot: &Snapshot, file: Sha256, hash: Hash) {
+        self.memory.file_hashes.insert((snapshot.repository, snapshot.purges, file), hash);
+    }
+
     fn remember(&self, repository: &Repository) -> RepositoryId {
         self.memory.likely_ids.insert(repository.name.clone(), repository.id);
         repository.id

@@ -25,6 +25,7 @@ use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use tessera_hub::Hub;
+use tessera_peers::Steering;
 
 pub use crate::api::stale::guard_refusal;
 use crate::error::Error;
@@ -36,13 +37,15 @@ pub use crate::request::shown_token;
 pub struct Settings {
     /// How clients spell this hub's address. Without it, each request's own `Host` is used.
     pub public_url: Option<String>,
+    /// Present if there may be other gateways to send downloads to.
+    pub steering: Option<Steering>,
     /// Memory for the bodies and replies of all requests together, apart from the bytes of files.
     pub request_memory_bytes: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { public_url: None, request_memory_bytes: 2 << 30 }
+        Self { public_url: None, steering: None, request_memory_bytes: 2 << 30 }
     }
 }
 

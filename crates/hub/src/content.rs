@@ -20,6 +20,16 @@ impl Hub {
         ticket: &ContentTicket,
         range: Range<u64>,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
+        self.read_with(ticket, range, false).await
+    }
+
+    /// The same, saying whether many gateways are reading this file, and should share its fetches.
+    pub async fn read_with(
+        &self,
+        ticket: &ContentTicket,
+        range: Range<u64>,
+        is_crowded: bool,
+    ) -> Result<BoxStream<'static, Result<Bytes>>> {
         let root = match self.standing(ticket.repository, ticket.sha256).await? {
             Standing::Rooted(root) if root.size == ticket.size => root,
             Standing::Rooted(root) => {
@@ -35,7 +45,10 @@ impl Hub {
             hub: self.clone(),
             file: FileId { repository: ticket.repository, sha256: ticket.sha256 },
             manifest: root.manifest.clone(),
-            source: self.store.read(&root, range.clone()),
+            source: match is_crowded {
+                true => self.store.read_with_crowd(&root, range.clone()),
+                false => self.store.read(&root, range.clone()),
+            },
             left: range,
         };
         Ok(stream::try_unfold(download, Download::next).boxed())

@@ -8,7 +8,7 @@ use tessera_accounts::{Access, Caller};
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
-use tessera_store::{FileId, RepositoryId};
+use tessera_store::RepositoryId;
 
 use crate::forwarded::{Side, There};
 use crate::{Error, FileInfo, Hub, Result};
@@ -89,11 +89,13 @@ impl Hub {
         let commit = snapshot.head.commit;
         expect_pass(&repository, commit);
         let missing = || Error::EntryNotFound { path: path.chars().take(1024).collect(), commit };
-        let found = self.files_at(&snapshot, &[path]).await;
-        let found = found.and_then(|mut found| found.pop().flatten().ok_or_else(missing));
-        let (file, info) = self.believe_refusal(&repository, found).await?;
-        let id = FileId { repository: snapshot.repository, sha256: file.sha256 };
-        self.expect_download(id, info.xet_hash, sighting);
+        let found = async {
+            let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
+            let file = tree.get(path).await?.ok_or_else(missing)?;
+            let hash = self.expect_download(&snapshot, file.sha256, sighting).await?;
+            Ok((file, FileInfo::new(file, Some(hash.ok_or_else(missing)?))))
+        };
+        let (file, info) = self.believe_refusal(&repository, found.await).await?;
         let ticket = self.sign_content(&ContentTicket {
             repository: snapshot.repository,
             sha256: file.sha256,

@@ -43,6 +43,7 @@ pub use error::{Error, Result};
 
 pub use hold::hold;
 pub use repositories::Filter;
+pub use served::RecentRoot;
 pub use tessera_accounts::{Access, Caller, TokenId};
 pub use tessera_catalog::{DEFAULT_BRANCH, Kind, Repository, RepositoryName};
 pub use tessera_legacy::{Absent, Error as LegacyError, Object};

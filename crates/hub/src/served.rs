@@ -12,15 +12,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
 use tessera_accounts::TokenId;
-use tessera_catalog::{CommitId, Repository};
+use tessera_catalog::{CommitId, Repository, Snapshot};
 use tessera_chunking::{Hash, Sha256};
 use tessera_migration::FailedHash;
 use tessera_runtime::fault;
 use tessera_store::{FileId, Purged, RepositoryId, Retired, Root};
 use tokio::time::{Instant, sleep};
 
-use crate::{Hub, Result, hold};
+use crate::{ContentTicket, Hub, Result, hold};
 
 /// For how long a gateway trusts what it has read.
 const DELETION_DELAY: Duration = Duration::from_secs(1);
@@ -42,6 +43,10 @@ impl Standing {
         if let Self::Rooted(root) = self { Some(root) } else { None }
     }
 }
+
+/// A root that one gateway has just read, for another that is about to serve the file.
+#[derive(Serialize, Deserialize)]
+pub struct RecentRoot(FileId, Arc<Root>);
 
 pub(crate) struct Served {
     roots: Cache<FileId, (Arc<Root>, Sighting)>,
@@ -122,27 +127,54 @@ impl Served {
 }
 
 impl Hub {
-    /// Notes that a path has just been resolved to a file with a root, whose download will follow.
-    pub(crate) fn expect_download(
+    /// The root of a ticket's file if this node trusts one, and for how much longer it does.
+    pub fn recent_root(&self, ticket: &ContentTicket) -> Option<(RecentRoot, Duration)> {
+        let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
+        let (root, sighting) = self.served.roots.get(&file)?;
+        let left = DELETION_DELAY.checked_sub(sighting.at.elapsed())?;
+        Some((RecentRoot(file, root), left))
+    }
+
+    /// Trusts another gateway's [`Self::recent_root`] for no longer than that gateway would.
+    pub fn accept_root(
         &self,
-        file: FileId,
-        file_hash: Option<Hash>,
-        sighting: Sighting,
+        RecentRoot(file, root): RecentRoot,
+        trusted_until: std::time::Instant,
     ) {
-        if let Some(file_hash) = file_hash {
-            self.served.aliases.insert((file.repository, file_hash), file.sha256);
+        if let Some(at) = trusted_until.checked_sub(DELETION_DELAY) {
+            let sighting = Sighting { at: at.into(), ..self.served.now() };
+            self.served.roots.insert(file, (root, sighting));
         }
-        self.served.rootless.remove(&file);
-        match self.served.roots.get(&file) {
-            Some((root, _)) => self.served.roots.insert(file, (root, sighting)),
-            None => {
-                let hub = self.clone();
-                tokio::spawn(async move {
-                    let root = hub.check(file).await.ok()?.root()?;
-                    hub.store.expect_read(&root, 0..root.size).await.ok()
-                });
+    }
+
+    /// Makes sure that the root of a file which has just been resolved is at hand for its download.
+    /// Returns the hash by which Xet clients are to ask for it, unless it has been purged.
+    pub(crate) async fn expect_download(
+        &self,
+        snapshot: &Snapshot,
+        sha256: Sha256,
+        sighting: Sighting,
+    ) -> Result<Option<Hash>> {
+        let file = FileId { repository: snapshot.repository, sha256 };
+        let cached =
+            self.catalog.cached_file_hash(snapshot, sha256).zip(self.served.roots.get(&file));
+        let hash = match cached {
+            // The snapshot shows that nothing has been purged since the hash was cached.
+            Some((hash, (root, _))) => {
+                self.served.roots.insert(file, (root, sighting));
+                self.served.rootless.remove(&file);
+                hash
             }
-        }
+            None => {
+                let Some(root) = self.check(file).await?.root() else { return Ok(None) };
+                self.catalog.cache_file_hash(snapshot, sha256, root.xet_hash(sha256));
+                let (store, expected) = (self.store.clone(), root.clone());
+                tokio::spawn(async move { store.expect_read(&expected, 0..expected.size).await });
+                root.xet_hash(sha256)
+            }
+        };
+        self.served.aliases.insert((file.repository, hash), sha256);
+        Ok(Some(hash))
     }
 
     /// The SHA-256 of the file that a Xet client knows by this hash, which may be that SHA-256.

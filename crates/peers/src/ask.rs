@@ -9,16 +9,18 @@ use tessera_runtime::Timestamp;
 use tokio::time::{Instant, timeout};
 
 use crate::members::Member;
-use crate::{PATH, PURPOSE, Peers};
+use crate::{PATH, PURPOSE, Peers, SIGNED_FOR};
 
 /// A keeper sends its headers before it looks for anything, so this times the node and not the store.
 const HEADERS_WITHIN: Duration = Duration::from_millis(400);
 /// Longer than a busy store takes, and shorter than a frozen keeper may hold up a reader.
 const SILENCE: Duration = Duration::from_secs(2);
-/// Generous, since clocks differ.
-const SIGNED_FOR: Duration = Duration::from_secs(3600);
 
 impl Keepers for Peers {
+    fn are_downloads_steered(&self) -> bool {
+        self.members.has_direct()
+    }
+
     fn ask<'a>(&'a self, span: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>> {
         Box::pin(async move {
             let keeper = self.members.keeper(span.object_digest())?;

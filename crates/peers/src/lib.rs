@@ -1,23 +1,53 @@
-//! How gateways read from one another, so that their caches add up.
+//! How gateways work together, so that their caches and their links add up.
 //!
-//! Each object has one keeper among the gateways, and the others ask it before they ask the object
-//! store. Nothing depends on this: nodes may disagree on who keeps what, and a keeper that is slow,
-//! gone or wrong costs its peers one short wait and a fetch of their own.
+//! Where clients can reach gateways directly, a download is [steered](Steering) to one that is idle
+//! and probably has its chunks. Elsewhere, and for content that a crowd wants, each object has one
+//! keeper among the gateways, and the others ask it before they ask the object store.
+//!
+//! Nothing depends on either. Nodes may disagree on who keeps what, and a peer that is slow, gone
+//! or wrong costs one short wait.
 
 mod ask;
 mod members;
 mod serve;
+mod steering;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessera_accounts::Signer;
 
 use crate::members::Members;
 pub use crate::serve::routes;
+pub use crate::steering::{Choice, Download, Steering};
 
 /// What a request for blocks is signed for.
 const PURPOSE: &str = "blocks";
 const PATH: &str = "/-/blocks";
+
+/// Generous, since clocks differ.
+const SIGNED_FOR: Duration = Duration::from_secs(3600);
+
+/// A gateway that is at work.
+#[derive(Clone, Debug)]
+pub struct Gateway {
+    /// Its name, which decides what it keeps.
+    pub name: String,
+    /// Where other nodes reach it.
+    pub url: String,
+    /// Present if downloads may be steered to it.
+    pub direct: Option<Direct>,
+}
+
+/// The addresses of a gateway that clients can reach directly.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Direct {
+    /// Where clients reach it.
+    pub url: String,
+    /// Where it answers probes.
+    pub probes: SocketAddr,
+}
 
 /// The gateways that one node knows of. Clones share them.
 #[derive(Clone)]
@@ -37,8 +67,8 @@ impl Peers {
         Ok(Self { members: Arc::new(Members::new(name)), signer, http })
     }
 
-    /// Replaces the list of live gateways, each given by name and URL. It may include this node.
-    pub fn update(&self, gateways: impl IntoIterator<Item = (String, String)>) {
+    /// Replaces the list of live gateways. It may include this node.
+    pub fn update(&self, gateways: impl IntoIterator<Item = Gateway>) {
         self.members.update(gateways);
     }
 }

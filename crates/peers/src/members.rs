@@ -10,7 +10,10 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tessera_chunking::Hash;
+use tessera_runtime::random;
 use tokio::time::Instant;
+
+use crate::{Direct, Gateway};
 
 /// For how long a peer that failed is passed over, before one request tries it again.
 const SHUN: Duration = Duration::from_secs(2);
@@ -28,6 +31,7 @@ pub(crate) struct Members {
 
 pub(crate) struct Member {
     pub(crate) url: String,
+    pub(crate) direct: Option<Direct>,
     seed: u64,
     /// How long it has lately taken to answer, and when it last did.
     delay: Mutex<Option<(Duration, Instant)>>,
@@ -72,22 +76,49 @@ impl Members {
         (delays.len() >= LEAST_COMPARED).then(|| delays[delays.len() / 2])
     }
 
-    pub(crate) fn update(&self, gateways: impl IntoIterator<Item = (String, String)>) {
+    pub(crate) fn update(&self, gateways: impl IntoIterator<Item = Gateway>) {
         let mut all = self.all.write();
         let mut earlier: HashMap<_, _> =
             all.drain(..).map(|member| (member.seed, member)).collect();
-        all.extend(gateways.into_iter().map(|(name, url)| {
+        all.extend(gateways.into_iter().map(|Gateway { name, url, direct }| {
             let seed = seed(&name);
-            let same = earlier.remove(&seed).filter(|member| member.url == url);
+            let same = earlier.remove(&seed).filter(|it| it.url == url && it.direct == direct);
             same.unwrap_or_else(|| {
                 Arc::new(Member {
                     url,
+                    direct,
                     seed,
                     delay: Mutex::default(),
                     shunned_until: Mutex::default(),
                 })
             })
         }));
+    }
+
+    pub(crate) fn is_own(&self, member: &Member) -> bool {
+        member.seed == self.own_seed
+    }
+
+    pub(crate) fn has_direct(&self) -> bool {
+        self.all.read().iter().any(|member| member.direct.is_some())
+    }
+
+    /// Of the gateways that clients can reach: the first `homes` in the rendezvous order of
+    /// `content`, and then `others` at random. This node may be among them.
+    pub(crate) fn candidates(
+        &self,
+        content: u128,
+        homes: usize,
+        others: usize,
+    ) -> Vec<Arc<Member>> {
+        let all = self.all.read();
+        let mut rest: Vec<_> = all.iter().filter(|member| member.direct.is_some()).collect();
+        let chosen = (0..rest.len().min(homes + others)).map(|place| {
+            let home = || (0..rest.len()).max_by_key(|index| score(rest[*index].seed, content));
+            let index = (place < homes).then(home).flatten();
+            rest.swap_remove(index.unwrap_or_else(|| random::<u32>() as usize % rest.len())).clone()
+        });
+        chosen.collect()
     }
 
     /// The peer to ask for an object, or `None` to fetch it here.
@@ -100,7 +131,7 @@ impl Members {
             let scored = all.iter().map(|member| (score(member.seed, object), member));
             let (best, member) =
                 scored.filter(|(score, _)| *score < ceiling).max_by_key(|(score, _)| *score)?;
-            if member.seed == self.own_seed {
+            if self.is_own(member) {
                 return None;
             }
             if member.admits() {
@@ -127,6 +158,10 @@ fn score(seed: u64, object: u128) -> u64 {
 mod tests {
     use super::*;
 
+    fn gateway(number: u32) -> Gateway {
+        Gateway { name: number.to_string(), url: number.to_string(), direct: None }
+    }
+
     fn keepers(members: &Members) -> Vec<String> {
         let digest = |n: u32| {
             u128::from_le_bytes(*Hash::of_chunk(&n.to_le_bytes()).0.first_chunk().unwrap())
@@ -137,7 +172,7 @@ mod tests {
     #[test]
     fn shares_are_even_and_only_a_lost_peers_objects_move() {
         let members = Members::new("a worker");
-        members.update((0..8).map(|n| (n.to_string(), n.to_string())));
+        members.update((0..8).map(gateway));
         let before = keepers(&members);
         for n in 0..8 {
             let share = before.iter().filter(|url| **url == n.to_string()).count();
@@ -153,7 +188,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_peer_is_passed_over_while_it_is_slower_than_the_rest_but_not_when_all_are_slow() {
         let members = Members::new("a worker");
-        members.update((0..8).map(|n| (n.to_string(), n.to_string())));
+        members.update((0..8).map(gateway));
         let keeps_any_after = async |ms_of_the_rest, own_ms| {
             let all = members.all.read().clone();
             for member in all.iter().cycle().take(400) {

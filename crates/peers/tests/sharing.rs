@@ -8,7 +8,7 @@ use tessera_accounts::Signer;
 use tessera_cache::{BlockCache, Span};
 use tessera_metadata::Metadata;
 use tessera_objects::{Cell, ObjectKey, Objects};
-use tessera_peers::{Peers, routes};
+use tessera_peers::{Gateway, Peers, routes};
 use tokio::net::TcpListener;
 
 const OBJECT_BYTES: u64 = 300_000;
@@ -43,8 +43,11 @@ async fn gateways(strangers: &[String]) -> (Objects, Vec<BlockCache>) {
     }
     for (cache, number) in caches.iter().zip(strangers.len()..) {
         let peers = Peers::new(&number.to_string(), signer.clone()).unwrap();
-        peers
-            .update(urls.iter().enumerate().map(|(number, url)| (number.to_string(), url.clone())));
+        peers.update(urls.iter().enumerate().map(|(number, url)| Gateway {
+            name: number.to_string(),
+            url: url.clone(),
+            direct: None,
+        }));
         cache.share_with(peers);
     }
     (objects, caches)
@@ -54,7 +57,7 @@ async fn assert_reads_everything(cache: &BlockCache) {
     let reads =
         (0..OBJECTS).flat_map(|object| [(object, 0..OBJECT_BYTES), (object, 65_535..131_073)]);
     join_all(reads.map(|(object, range)| async move {
-        let bytes = cache.get(&span(object, range.clone())).await.unwrap().concat();
+        let bytes = cache.get(&span(object, range.clone()), false).await.unwrap().concat();
         assert!(bytes == content(object)[range.start as usize..range.end as usize]);
     }))
     .await;

@@ -5,6 +5,7 @@
 
 mod body;
 mod range;
+mod steer;
 
 use std::ops::Range;
 
@@ -25,9 +26,10 @@ use tessera_hub::{ContentTicket, Hub};
 
 pub(crate) use self::body::{Source, respond};
 pub(crate) use self::range::{Wanted, content_range, unsatisfiable};
-use crate::Shared;
+pub(crate) use self::steer::{Served, Steerable};
 use crate::error::{Error, Result};
 use crate::request::Path;
+use crate::{Gateway, Shared};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
 
@@ -38,22 +40,23 @@ pub(crate) fn routes() -> Router<Shared> {
 async fn content(
     State(gateway): State<Shared>,
     Path(ticket): Path<String>,
+    steerable: Steerable,
     method: Method,
     request: HeaderMap,
 ) -> Result<Response> {
-    let hub = &gateway.hub;
-    let ticket = hub.content_ticket(&ticket)?;
-    match answer(hub, &ticket, &method, &request).await {
+    let ticket = gateway.hub.content_ticket(&ticket)?;
+    match answer(&gateway, &steerable, &ticket, &method, &request).await {
         // The file's pointer states a wrong size. As on the legacy hub, the true bytes are served.
         Err(Error { true_size: Some(size), .. }) => {
-            answer(hub, &ContentTicket { size, ..ticket }, &method, &request).await
+            answer(&gateway, &steerable, &ContentTicket { size, ..ticket }, &method, &request).await
         }
         response => response,
     }
 }
 
 async fn answer(
-    hub: &Hub,
+    gateway: &Gateway,
+    steerable: &Steerable,
     ticket: &ContentTicket,
     method: &Method,
     request: &HeaderMap,
@@ -61,30 +64,34 @@ async fn answer(
     let (size, etag) = (ticket.size, format!("\"{}\"", ticket.etag()));
     let resumes_another_file = request.get(IF_RANGE).is_some_and(|tag| *tag != etag);
     let wanted = if resumes_another_file { Wanted::Whole } else { Wanted::of(request, size) };
-    // HEAD must not wait for the object store, but should notice that a file was deleted.
-    let read =
-        |range: Range<u64>| hub.read(ticket, if method == Method::HEAD { 0..0 } else { range });
-
+    let range = match &wanted {
+        // HEAD must not wait for the object store, but should notice that a file was deleted.
+        _ if method == Method::HEAD => 0..0,
+        Wanted::Whole => 0..size,
+        Wanted::One(range) => range.clone(),
+        Wanted::Nothing if size > 0 => return Ok(unsatisfiable(size)),
+        Wanted::Nothing | Wanted::Several(_) => 0..0,
+    };
+    let source = match steerable.read(gateway, ticket, range).await? {
+        Served::Here(source) => source,
+        Served::Elsewhere(redirect) => return Ok(redirect),
+    };
     let mut response = match wanted {
-        Wanted::Whole => respond(StatusCode::OK, size, read(0..size).await?).await?,
+        Wanted::Whole => respond(StatusCode::OK, size, source).await?,
         // Old hf_transfer probes even an empty file with a range, and dies on a 416.
         Wanted::Nothing if size == 0 => {
-            let mut response = respond(StatusCode::OK, 0, read(0..0).await?).await?;
+            let mut response = respond(StatusCode::OK, 0, source).await?;
             response.headers_mut().insert(CONTENT_RANGE, HeaderValue::from_static("bytes */0"));
             response
         }
         Wanted::Nothing => return Ok(unsatisfiable(size)),
         Wanted::One(range) => {
-            let source = read(range.clone()).await?;
             let mut response =
                 respond(StatusCode::PARTIAL_CONTENT, range.end - range.start, source).await?;
             response.headers_mut().insert(CONTENT_RANGE, content_range(&range, size));
             response
         }
-        Wanted::Several(ranges) => {
-            drop(read(0..0).await?);
-            several(hub, ticket, ranges)
-        }
+        Wanted::Several(ranges) => several(&gateway.hub, ticket, ranges),
     };
     describe(ticket, etag, response.headers_mut());
     Ok(response)

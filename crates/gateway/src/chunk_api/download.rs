@@ -13,7 +13,7 @@ use super::Named;
 use super::framing::Segment;
 use super::pass::Shown;
 use crate::Shared;
-use crate::bridge::{Wanted, content_range, respond, unsatisfiable};
+use crate::bridge::{Served, Steerable, Wanted, content_range, respond, unsatisfiable};
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
 use crate::request::{BaseUrl, Path, Query};
@@ -81,6 +81,7 @@ async fn reconstruction<Answer: From<V1> + Serialize>(
 pub(super) async fn fetch(
     State(gateway): State<Shared>,
     Path((ticket, number, _)): Path<(String, u64, String)>,
+    steerable: Steerable,
     request: HeaderMap,
 ) -> Result<Response> {
     let ticket = gateway.hub.content_ticket(&ticket)?;
@@ -91,7 +92,11 @@ pub(super) async fn fetch(
         Wanted::One(range) => (StatusCode::PARTIAL_CONTENT, range),
         Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(segment.wire_bytes())),
     };
-    let plain = gateway.hub.read(&ticket, segment.in_file(&Segment::chunks_in(&wire))).await?;
+    let range = segment.in_file(&Segment::chunks_in(&wire));
+    let plain = match steerable.read(&gateway, &ticket, range).await? {
+        Served::Here(plain) => plain,
+        Served::Elsewhere(redirect) => return Ok(redirect),
+    };
     let mut response =
         respond(status, wire.end - wire.start, segment.frame(wire.clone(), plain)).await?;
     if status == StatusCode::PARTIAL_CONTENT {

@@ -64,11 +64,20 @@ impl Store {
         let length =
             entry.ok_or_else(|| Error::damaged(&pack.hash, "a chunk is missing"))?.plain_bytes;
         let piece = Piece { pack, number, within: 0..length as usize };
-        self.request(&[piece], Interest::New, Instant::now()).chunks.remove(0).wait().await
+        self.request(&[piece], Interest::New, (Instant::now(), Route::Cached))
+            .chunks
+            .remove(0)
+            .wait()
+            .await
     }
 
     /// Finds each piece's chunk in the cache or on its way, and starts fetching the rest.
-    pub(super) fn request(&self, pieces: &[Piece], interest: Interest, at: Instant) -> Requested {
+    pub(super) fn request(
+        &self,
+        pieces: &[Piece],
+        interest: Interest,
+        (at, route): (Instant, Route),
+    ) -> Requested {
         let reading = &self.0.reading;
         let mut missing: BTreeMap<Hash, (&Arc<OpenPack>, Vec<u32>)> = BTreeMap::new();
         let (mut chunks, due) = (Vec::with_capacity(pieces.len()), LazyCell::new(|| Due::new(at)));
@@ -92,14 +101,19 @@ impl Store {
         for (pack, mut numbers) in missing.into_values() {
             numbers.sort_unstable();
             for neighbours in neighbours(pack, &numbers) {
-                tokio::spawn(inherit(self.clone().deliver(pack.clone(), neighbours, due.clone())));
+                tokio::spawn(inherit(self.clone().deliver(
+                    pack.clone(),
+                    neighbours,
+                    due.clone(),
+                    route,
+                )));
             }
         }
         Requested { chunks, began_fetch }
     }
 
     /// Fetches chunks, and hands them to the cache and to whoever waits for them.
-    async fn deliver(self, pack: Arc<OpenPack>, numbers: Arc<[u32]>, due: Due) {
+    async fn deliver(self, pack: Arc<OpenPack>, numbers: Arc<[u32]>, due: Due, route: Route) {
         let Reading { chunks: cache, fetching, .. } = &self.0.reading;
         let entries = pack.table.entries();
         let plain_bytes: u64 =
@@ -109,7 +123,9 @@ impl Store {
         let _memory = due.queue(|at| fetching.memory.enter(2 * plain_bytes, at)).await;
 
         let fetched = self
-            .with_pack(pack.clone(), |pack, route| self.fetch(pack, numbers.clone(), route, &due))
+            .with_pack(pack.clone(), route, |pack, route| {
+                self.fetch(pack, numbers.clone(), route, &due)
+            })
             .await;
         for (position, &number) in numbers.iter().enumerate() {
             let chunk =
@@ -162,7 +178,8 @@ impl Store {
     pub(super) async fn fetch_span(&self, span: &Span, route: Route) -> Result<Vec<Bytes>> {
         self.0.metrics.fetches.inc();
         Ok(match route {
-            Route::Cached => self.blocks().get(span).await?,
+            Route::Cached => self.blocks().get(span, false).await?,
+            Route::ForACrowd => self.blocks().get(span, true).await?,
             Route::Direct => {
                 vec![self.blocks().get_uncached(&span.object, span.range.clone()).await?]
             }

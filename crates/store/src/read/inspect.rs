@@ -30,7 +30,11 @@ impl Store {
         let mut is_sound = true;
         for (pack, chunks) in needed.iter().filter(|_| self.0.settings.inspect_reused) {
             let read = |pack, _| self.read_back(pack, chunks);
-            match async { self.with_pack(self.open_pack(pack).await?, read).await }.await {
+            match async {
+                self.with_pack(self.open_pack(pack).await?, super::Route::Cached, read).await
+            }
+            .await
+            {
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
                     is_sound = false;
                 }

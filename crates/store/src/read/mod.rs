@@ -29,13 +29,14 @@ use quick_cache::sync::Cache;
 use tessera_cache::MemoryCache;
 use tessera_chunking::Hash;
 use tessera_formats::{Index, Page};
+use tessera_runtime::phase::inherit;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::ahead::ReadAhead;
 use self::due::Timetable;
 use self::fetch::{Fetching, Interest};
 pub(crate) use self::open::OpenPack;
-use self::open::OpenPacks;
+use self::open::{OpenPacks, Route};
 use crate::{Manifest, Result, Root, Settings, Store};
 
 /// The most tables that are loaded for a read that may never come.
@@ -77,6 +78,24 @@ impl Store {
     ///
     /// While an engine is unavailable the stream stalls; it fails only when patience runs out.
     pub fn read(&self, root: &Root, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
+        self.read_by(Route::Cached, root, range)
+    }
+
+    /// The same, for a file that many gateways are reading. They share its fetches.
+    pub fn read_with_crowd(
+        &self,
+        root: &Root,
+        range: Range<u64>,
+    ) -> BoxStream<'static, Result<Bytes>> {
+        self.read_by(Route::ForACrowd, root, range)
+    }
+
+    fn read_by(
+        &self,
+        route: Route,
+        root: &Root,
+        range: Range<u64>,
+    ) -> BoxStream<'static, Result<Bytes>> {
         assert!(range.start <= range.end && range.end <= root.size, "{range:?} of {}", root.size);
         if let Manifest::Embedded(bytes) = &root.manifest {
             let bytes = bytes.slice(range.start as usize..range.end as usize);
@@ -87,6 +106,7 @@ impl Store {
         let reader = Reader {
             store: self.clone(),
             _counted: streams.clone(),
+            route,
             manifest: root.manifest.clone(),
             ahead: ReadAhead::new(range.clone(), share_bytes, *read_ahead_bytes),
             timetable: Timetable::new(range.clone()),
@@ -141,6 +161,7 @@ impl Store {
 struct Reader {
     store: Store,
     _counted: Arc<()>,
+    route: Route,
     manifest: Manifest,
     remaining: Range<u64>,
     ahead: ReadAhead,
@@ -178,7 +199,8 @@ impl Reader {
         last.within.end += rest as usize;
         let batch = start..batch.end + rest;
         let interest = if is_short { Interest::New } else { Interest::Counted };
-        let requested = self.store.request(&pieces, interest, self.timetable.due_at(start));
+        let requested =
+            self.store.request(&pieces, interest, (self.timetable.due_at(start), self.route));
         if requested.began_fetch {
             self.ahead.was_too_early(batch.end);
         }
@@ -205,7 +227,7 @@ impl Reader {
     /// Starts to bring a range into the cache. Any error is met again by the batch that needs it.
     fn prefetch(&self, range: Range<u64>) -> Option<AbortOnDropHandle<()>> {
         let (store, manifest) = (self.store.clone(), self.manifest.clone());
-        let due = self.timetable.due_at(range.start);
+        let due = (self.timetable.due_at(range.start), self.route);
         let mut prefetch = Box::pin(async move {
             if let Ok(pieces) = store.plan(&manifest, range).await {
                 store.request(&pieces, Interest::New, due);
@@ -213,6 +235,6 @@ impl Reader {
         });
         // With the tables at hand there is nothing to wait for, and a task would be wasted.
         let waits = (&mut prefetch).now_or_never().is_none();
-        waits.then(|| AbortOnDropHandle::new(tokio::spawn(prefetch)))
+        waits.then(|| AbortOnDropHandle::new(tokio::spawn(inherit(prefetch))))
     }
 }

@@ -26,6 +26,8 @@ const LEAST_CACHE_BYTES: u64 = 16 << 20;
 #[derive(Clone, Copy)]
 pub(super) enum Route {
     Cached,
+    /// Through the object's keeper, so that many gateways cause one fetch.
+    ForACrowd,
     /// After a failure, so that no fault of a cache is taken for damage to the pack.
     Direct,
 }
@@ -120,13 +122,14 @@ impl Store {
     pub(super) async fn with_pack<T, F>(
         &self,
         known: Arc<OpenPack>,
+        first_route: Route,
         read: impl Fn(Arc<OpenPack>, Route) -> F,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let pack = known.hash;
-        if let Ok(found) = read(known, Route::Cached).await {
+        if let Ok(found) = read(known, first_route).await {
             return Ok(found);
         }
         let read = &read;

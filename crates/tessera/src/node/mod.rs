@@ -13,6 +13,8 @@ mod tls;
 mod witness;
 
 use std::io::Write;
+use std::net::UdpSocket;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
@@ -30,6 +32,9 @@ use self::services::Assembly;
 use self::tls::Tls;
 use crate::output::Output;
 use crate::settings::{ADMIN_TOKEN_FILE, Settings, secret};
+
+/// How long a client that has just been redirected to this node may take to arrive.
+const REDIRECT_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     start_logging(&settings.logging)?;
@@ -54,10 +59,17 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let default_name = || format!("{}:{}", process::host_name(), operators.address.port());
     let name = settings.name.clone().unwrap_or_else(default_name);
     let gateway_url = settings.roles.contains(&Role::Gateway).then(|| node_url(settings, &clients));
-    let node = Node::starting(name.clone(), settings.roles.clone(), gateway_url);
+    let direct_url = network.direct_url.as_ref().filter(|_| gateway_url.is_some());
+    let direct_url = direct_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
+    let probes = direct_url.as_ref().map(|_| UdpSocket::bind(clients.address)).transpose();
+    let probes = probes.with_context(|| format!("cannot listen for UDP on {}", clients.address))?;
+    let drain_delay =
+        network.drain_delay.max(probes.as_ref().map_or(Duration::ZERO, |_| REDIRECT_TIME));
+    let node =
+        Node { direct_url, ..Node::starting(name.clone(), settings.roles.clone(), gateway_url) };
     // A node must start on a full disk too, so that it can serve reads and be collected.
-    let Assembly { gateway, admin, mut workers, watch } =
-        Reserve::open_to(Assembly::new(settings, node, &admin_token)).await?;
+    let Assembly { gateway, admin, steering, mut workers, watch } =
+        Reserve::open_to(Assembly::new(settings, node, &admin_token, probes)).await?;
 
     let gateway = refuse_once_replaced(gateway, &watch);
     let for_operators = refuse_once_replaced(admin.router(), &watch);
@@ -84,6 +96,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
         Ok(error) = taken_over => {
             tracing::error!(%error, "this node refuses every request from now on");
             workers.abort_all();
+            steering.set_available(false);
             beating.abort();
             signals.next().await;
             Err(AdminError::from(error).into())
@@ -92,10 +105,11 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
 
     tracing::info!("draining; a second signal stops at once");
     admin.start_draining();
-    // Workers survive a crash at any point, so they can simply be dropped.
-    workers.abort_all();
     let drain = async {
-        sleep(network.drain_delay).await;
+        // Workers survive a crash at any point, so they can simply be dropped.
+        workers.shutdown().await;
+        steering.set_available(false);
+        sleep(drain_delay).await;
         stop.cancel();
         if timeout(network.drain_timeout, serving).await.is_err() {
             tracing::warn!("some requests outlasted drain_timeout, and are cut off");

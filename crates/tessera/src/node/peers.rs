@@ -1,24 +1,57 @@
 //! Keeps a node's list of peers up to date, from their heartbeats.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use tessera_admin::Admin;
+use futures::future::join_all;
+use reqwest::Url;
+use tessera_admin::{Admin, Node};
 use tessera_migration::Migration;
-use tessera_peers::Peers;
+use tessera_peers::{Direct, Gateway, Peers, Steering};
+use tokio::net::lookup_host;
+use tokio::time::timeout;
 
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Every node reads every heartbeat, so a large cluster looks less often. It need not hurry: a peer
 /// that has failed is passed over at once, without this list.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(100);
 
-pub(super) async fn follow(admin: Admin, peers: Peers, migration: Option<Migration>) {
+/// A node that cannot read the heartbeats this quickly would keep downloads waiting too.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub(super) async fn follow(
+    admin: Admin,
+    peers: Peers,
+    steering: Steering,
+    migration: Option<Migration>,
+) {
     loop {
         let mut pause = LEAST_PAUSE;
-        if let Ok((gateways, workers)) = admin.live_nodes().await {
+        let mut read = pin!(admin.live_nodes());
+        let nodes = match timeout(PATIENCE, &mut read).await {
+            Ok(nodes) => nodes,
+            Err(_) => {
+                steering.set_available(false);
+                read.await
+            }
+        };
+        steering.set_available(nodes.is_ok());
+        if let Ok((gateways, workers)) = nodes {
             pause += PAUSE_PER_NODE * gateways.len().max(workers) as u32;
             migration.iter().for_each(|migration| migration.set_workers(workers));
-            peers.update(gateways);
+            peers.update(join_all(gateways.into_iter().map(as_peer)).await.into_iter().flatten());
         }
         tokio::time::sleep(pause).await;
     }
+}
+
+async fn as_peer(Node { name, url, direct_url, .. }: Node) -> Option<Gateway> {
+    let url = url?;
+    let direct = async {
+        let (direct_url, parsed) = (direct_url?, Url::parse(&url).ok()?);
+        let place = format!("{}:{}", parsed.host_str()?, parsed.port_or_known_default()?);
+        let probes = lookup_host(place).await.ok()?.min_by_key(|it| (it.is_ipv6(), *it))?;
+        Some(Direct { url: direct_url, probes })
+    };
+    Some(Gateway { direct: direct.await, name, url })
 }

@@ -1,5 +1,6 @@
 //! Puts a node together from its parts. This is the one place that knows them all.
 
+use std::net::UdpSocket;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -12,7 +13,7 @@ use tessera_collector::Collector;
 use tessera_hub::Hub;
 use tessera_migration::Attachment;
 use tessera_ownership::Watch;
-use tessera_peers::Peers;
+use tessera_peers::{Peers, Steering};
 use tessera_store::Store;
 use tokio::task::JoinSet;
 
@@ -25,6 +26,7 @@ pub(super) struct Assembly {
     /// What clients reach. It has only probes, unless the node is a gateway.
     pub(super) gateway: Router,
     pub(super) admin: Admin,
+    pub(super) steering: Steering,
     /// Background work, which is aborted when the node stops.
     pub(super) workers: JoinSet<()>,
     /// Says when another store has taken the cells over.
@@ -32,7 +34,12 @@ pub(super) struct Assembly {
 }
 
 impl Assembly {
-    pub(super) async fn new(settings: &Settings, node: Node, admin_token: &str) -> Result<Self> {
+    pub(super) async fn new(
+        settings: &Settings,
+        node: Node,
+        admin_token: &str,
+        probes: Option<UdpSocket>,
+    ) -> Result<Self> {
         let metrics_token =
             secret("TESSERA_METRICS_TOKEN", settings.network.metrics_token_file.as_deref())?;
         let engines = Engines::configured(settings)?;
@@ -88,13 +95,22 @@ impl Assembly {
                 workers.spawn(async move { attachment.while_admitted(|| migration.work()).await });
             }
         }
+        let steering = Steering::new(peers.clone());
+        if let Some(socket) = probes {
+            let hub = hub.clone();
+            steering.answer_probes(socket, move |root, until| hub.accept_root(root, until))?;
+        }
         let gateway = if settings.roles.contains(&Role::Gateway) {
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
             let request_memory_bytes = settings.limits.request_memory;
             tessera_gateway::router(
                 hub.clone(),
-                tessera_gateway::Settings { public_url, request_memory_bytes },
+                tessera_gateway::Settings {
+                    public_url,
+                    steering: Some(steering.clone()),
+                    request_memory_bytes,
+                },
             )
         } else {
             Router::new()
@@ -114,17 +130,22 @@ impl Assembly {
             attachment,
         };
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
-        workers.spawn(super::peers::follow(admin.clone(), peers, migration));
+        workers.spawn(super::peers::follow(admin.clone(), peers, steering.clone(), migration));
         let gateway = admin.observe(gateway).merge(for_peers);
-        Ok(Self { gateway, admin, workers, watch: Watch::new(metadata, objects) })
+        Ok(Self { gateway, admin, steering, workers, watch: Watch::new(metadata, objects) })
     }
 }
 
 fn store_settings(settings: &Settings, engines: &Engines) -> Result<tessera_store::Settings> {
     let limits = &settings.limits;
     let keeps_blocks = engines.has_cells() && settings.roles.contains(&Role::Gateway);
-    let decoded_percent =
-        limits.cache_decoded_percent.unwrap_or(if keeps_blocks { 40 } else { 100 });
+    let decoded_percent = limits.cache_decoded_percent.unwrap_or(
+        match (keeps_blocks, &settings.network.direct_url) {
+            (false, _) => 100,
+            (true, Some(_)) => 85,
+            (true, None) => 40,
+        },
+    );
     let cache_bytes = limits.cache_memory / 100 * decoded_percent;
     let disk = (keeps_blocks && limits.cache_disk > 0)
         .then(|| DiskCache::create(&settings.data, limits.cache_disk));

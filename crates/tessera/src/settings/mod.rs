@@ -74,6 +74,10 @@ pub(crate) struct Network {
     /// with the host's name if that is 0.0.0.0]
     #[arg(long, env = "TESSERA_NODE_URL", value_name = "URL")]
     pub(crate) node_url: Option<reqwest::Url>,
+    /// Where clients can reach this gateway without the load balancer. With it, other gateways
+    /// redirect downloads here, and probe its load by UDP on the --listen port
+    #[arg(long, env = "TESSERA_DIRECT_URL", value_name = "URL")]
+    pub(crate) direct_url: Option<reqwest::Url>,
     /// The proxies whose X-Forwarded-For is believed, as addresses or networks such as 10.0.0.0/8.
     /// Without it, all anonymous clients behind a proxy share one address's part of the node
     #[arg(long, env = "TESSERA_TRUSTED_PROXIES", value_name = "NETWORKS", value_delimiter = ',')]
@@ -115,7 +119,7 @@ pub(crate) struct Limits {
     #[arg(value_parser = parse_bytes)]
     pub(crate) cache_memory: u64,
     /// How much of that holds decoded chunks. The rest holds compressed blocks, each once in the
-    /// cluster [default: 40, or 100 with a directory, whose blocks the kernel caches]
+    /// cluster [default: 40; 85 with --direct-url; 100 with a directory, whose blocks the kernel caches]
     #[arg(long, env = "TESSERA_CACHE_DECODED_PERCENT", value_name = "PERCENT")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=100))]
     pub(crate) cache_decoded_percent: Option<u64>,

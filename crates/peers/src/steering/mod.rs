@@ -1,0 +1,193 @@
+//! Chooses the gateway that serves a download, so that its bytes reach the client in one hop.
+//!
+//! Each piece of content has two *homes*, by rendezvous hashing, where its chunks are likely to be
+//! cached. The gateway that receives a download probes them and three others. It takes a home if
+//! one is idle, and otherwise the least loaded of all, itself included. So popular content spreads.
+//!
+//! Invariant: a download is sent only to a gateway that has just answered a probe for it. Most
+//! clients do not survive a redirect to one that is dead.
+
+mod load;
+mod probe;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessera_runtime::phase::{Phase, timed};
+use tokio::time::timeout;
+
+pub use self::load::Download;
+use self::load::Load;
+use self::probe::{Answer, Round};
+use crate::Peers;
+use crate::members::Member;
+
+const HOMES: usize = 2;
+const RANDOM_CANDIDATES: usize = 3;
+/// A gateway whose [load](Load::now) is below this takes a download without delaying any other.
+const IDLE_LOAD: f32 = 0.6;
+/// A gateway that takes longer to answer is too busy, or too far away.
+const ANSWER_WITHIN: Duration = Duration::from_millis(8);
+/// For a shorter download, a redirect takes longer than a warm cache saves.
+const SHORT_BYTES: u64 = 1 << 20;
+/// With this many downloads of one piece of content under way, the next is part of a crowd.
+const CROWD: u32 = 3;
+
+/// Where a download is to be served.
+pub struct Choice {
+    /// The URL of another gateway, or `None` for this one.
+    pub elsewhere: Option<String>,
+    /// Whether many are downloading the same content, so that gateways should share its fetches.
+    pub is_crowded: bool,
+}
+
+/// One gateway's part in steering. Clones share it.
+#[derive(Clone)]
+pub struct Steering {
+    peers: Peers,
+    load: Arc<Load>,
+    is_available: Arc<AtomicBool>,
+}
+
+impl Steering {
+    /// Steers to those of `peers` that clients can reach. None is steered here until [`Self::answer_probes`].
+    pub fn new(peers: Peers) -> Self {
+        Self { peers, load: Load::new(), is_available: Arc::default() }
+    }
+
+    /// Starts the thread that answers other gateways' probes. `accept` is given what one of them
+    /// knows of a download that it is sending here, and the time until which that may be trusted.
+    pub fn answer_probes<H: DeserializeOwned>(
+        &self,
+        socket: std::net::UdpSocket,
+        accept: impl Fn(H, Instant) + Send + 'static,
+    ) -> std::io::Result<()> {
+        let shared = (self.peers.signer.clone(), self.load.clone(), self.is_available.clone());
+        let answer = move || probe::answer_for_ever(&socket, shared, accept);
+        std::thread::Builder::new().name("probes".into()).spawn(answer).map(drop)
+    }
+
+    /// Says whether downloads may be steered here. Probes are not answered while they may not.
+    pub fn set_available(&self, is_available: bool) {
+        self.is_available.store(is_available, Ordering::Relaxed);
+    }
+
+    /// Counts a download of `content` towards this gateway's load.
+    pub fn begin(&self, content: u128) -> Download {
+        self.load.begin(content)
+    }
+
+    /// Chooses a gateway for a download of `bytes`. If it is another, it is sent what `knowledge`
+    /// then returns, and for how long that may be trusted.
+    pub async fn choose<H: Serialize>(
+        &self,
+        content: u128,
+        bytes: u64,
+        knowledge: impl FnOnce() -> Option<(H, Duration)>,
+    ) -> Choice {
+        let (own_load, own_downloads) = self.load.now(content);
+        let mut choice = Choice { elsewhere: None, is_crowded: own_downloads >= CROWD };
+        let is_short = bytes < SHORT_BYTES;
+        if is_short && own_load < IDLE_LOAD {
+            return choice;
+        }
+        let members = &self.peers.members;
+        let candidates = members.candidates(content, HOMES, RANDOM_CANDIDATES);
+        let mut loads = Loads {
+            all: candidates.iter().map(|it| members.is_own(it).then_some(own_load)).collect(),
+            homes: if is_short { 0 } else { HOMES.min(candidates.len()) },
+        };
+        if loads.is_decided() {
+            return choice;
+        }
+        let address = |member: &Member| member.direct.as_ref().expect("candidates have one").probes;
+        let others = candidates.iter().enumerate().filter(|(_, it)| !members.is_own(it));
+        let others: Vec<_> = others.map(|(number, member)| (number, address(member))).collect();
+        let Ok(round) = Round::begin(&self.peers.signer, &others, content).await else {
+            return choice;
+        };
+
+        let mut answers: Vec<Answer> = Vec::new();
+        let hear = async {
+            while !loads.is_decided()
+                && let Ok(answer) = round.next_answer().await
+            {
+                loads.all[answer.candidate] = Some(answer.load);
+                answers.push(answer);
+            }
+        };
+        timed(Phase::Peer, timeout(ANSWER_WITHIN, hear)).await.ok();
+        choice.is_crowded |= answers.iter().map(|answer| answer.downloads).sum::<u32>() >= CROWD;
+
+        let best = loads.best(own_load);
+        if let Some(answer) = answers.iter().find(|answer| Some(answer.candidate) == best) {
+            let member = &candidates[answer.candidate];
+            if let Some(knowledge) = knowledge() {
+                round.hand_over((address(member), answer), knowledge).await;
+            }
+            choice.elsewhere = member.direct.as_ref().map(|direct| direct.url.clone());
+        }
+        choice
+    }
+}
+
+/// What the candidates have answered so far. The first `homes` of them are homes.
+struct Loads {
+    all: Vec<Option<f32>>,
+    homes: usize,
+}
+
+impl Loads {
+    /// Whether no further answer could change the choice.
+    fn is_decided(&self) -> bool {
+        let first_not_busy =
+            self.all[..self.homes].iter().find(|it| it.is_none_or(|it| it < IDLE_LOAD));
+        matches!(first_not_busy, Some(Some(_))) || self.all.iter().all(Option::is_some)
+    }
+
+    /// The candidate to use, or `None` for this gateway.
+    fn best(&self, own_load: f32) -> Option<usize> {
+        let answered =
+            self.all.iter().enumerate().filter_map(|(number, it)| Some((number, (*it)?)));
+        let least = answered.clone().min_by(|a, b| a.1.total_cmp(&b.1))?;
+        // Where every gateway holds many slow downloads none is idle, and a home must still win.
+        let acceptable = IDLE_LOAD.max(least.1.min(own_load) * 1.25);
+        let home =
+            answered.into_iter().find(|(number, load)| *number < self.homes && *load < acceptable);
+        home.or(Some(least).filter(|(_, load)| *load < own_load)).map(|(number, _)| number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn loads(all: &[f32]) -> Loads {
+        Loads {
+            all: all.iter().map(|load| Some(*load).filter(|it| *it >= 0.0)).collect(),
+            homes: 2,
+        }
+    }
+
+    /// A negative load stands for a candidate that has not answered.
+    #[test]
+    fn an_idle_home_comes_first_and_then_the_least_loaded_that_answered() {
+        assert_eq!(loads(&[0.5, 0.1, 0.0]).best(0.0), Some(0));
+        assert_eq!(loads(&[-1.0, 0.5, 0.0]).best(0.0), Some(1));
+        assert_eq!(loads(&[2.0, 2.0, 0.7, 0.3]).best(1.0), Some(3));
+        assert_eq!(loads(&[2.0, 2.0, 0.7, -1.0]).best(0.2), None);
+        assert_eq!(loads(&[-1.0, -1.0]).best(9.0), None);
+        assert_eq!(loads(&[52.0, 48.0, 47.0]).best(50.0), Some(0));
+    }
+
+    #[test]
+    fn the_wait_ends_once_the_first_idle_home_is_known() {
+        assert!(loads(&[0.1, -1.0, -1.0]).is_decided());
+        assert!(loads(&[2.0, 0.1, -1.0]).is_decided());
+        assert!(!loads(&[-1.0, 0.1, 0.1]).is_decided());
+        assert!(!loads(&[2.0, 2.0, -1.0]).is_decided());
+    }
+}

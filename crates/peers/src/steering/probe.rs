@@ -1,0 +1,147 @@
+//! The datagrams by which gateways ask each other's load, and the thread that answers them.
+//!
+//! They are UDP, so that a gateway needs no connection to each peer, and no answer waits behind a
+//! download's bytes. Each is signed, but not encrypted. Any may be lost.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tessera_accounts::Signer;
+use tessera_runtime::{Timestamp, random};
+use tokio::net::UdpSocket;
+
+use super::load::{Load, SAMPLE_INTERVAL};
+use crate::SIGNED_FOR;
+
+const REQUEST: &str = "probe";
+const ANSWER: &str = "answer to a probe";
+const LARGEST_DATAGRAM_BYTES: usize = 8 << 10;
+
+#[derive(Serialize, Deserialize)]
+enum Request<H> {
+    Probe {
+        round: u64,
+        candidate: usize,
+        content: u128,
+    },
+    /// What the sender has read about a download that it is redirecting here.
+    Handover {
+        knowledge: H,
+        trusted_until: Moment,
+    },
+}
+
+/// A time on one process's monotonic clock. It means nothing to any other.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Moment {
+    process: u64,
+    since_start: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Answer {
+    round: u64,
+    pub(super) candidate: usize,
+    pub(super) load: f32,
+    /// How many downloads of the content that was asked about it is serving.
+    pub(super) downloads: u32,
+    pub(super) sent_at: Moment,
+}
+
+/// One round of probes, on a socket of its own.
+pub(super) struct Round<'a> {
+    socket: UdpSocket,
+    signer: &'a Signer,
+    id: u64,
+}
+
+impl<'a> Round<'a> {
+    /// Asks each candidate about its load and about `content`.
+    pub(super) async fn begin(
+        signer: &'a Signer,
+        candidates: &[(usize, SocketAddr)],
+        content: u128,
+    ) -> io::Result<Self> {
+        let any: SocketAddr = match candidates.first() {
+            Some((_, SocketAddr::V6(_))) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+            _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
+        };
+        let round = Self { socket: UdpSocket::bind(any).await?, signer, id: random() };
+        for &(candidate, address) in candidates {
+            round
+                .send(&Request::<()>::Probe { round: round.id, candidate, content }, address)
+                .await;
+        }
+        Ok(round)
+    }
+
+    pub(super) async fn next_answer(&self) -> io::Result<Answer> {
+        let mut buffer = [0; 256];
+        loop {
+            let length = self.socket.recv(&mut buffer).await?;
+            let answer = verified::<Answer>(self.signer, ANSWER, &buffer[..length]);
+            if let Some(answer) = answer.filter(|answer| answer.round == self.id) {
+                return Ok(answer);
+            }
+        }
+    }
+
+    /// Tells a peer what it may trust for `trusted_for` from now. That time is counted from when
+    /// the peer sent `answer`, which is earlier, so the two nodes' clocks need not agree.
+    pub(super) async fn hand_over<H: Serialize>(
+        &self,
+        (address, answer): (SocketAddr, &Answer),
+        (knowledge, trusted_for): (H, Duration),
+    ) {
+        let since_start = answer.sent_at.since_start + trusted_for;
+        let trusted_until = Moment { since_start, ..answer.sent_at };
+        self.send(&Request::Handover { knowledge, trusted_until }, address).await;
+    }
+
+    async fn send<H: Serialize>(&self, request: &Request<H>, address: SocketAddr) {
+        let text = self.signer.sign(REQUEST, request, Timestamp::now() + SIGNED_FOR);
+        // To the caller, one that cannot be sent is the same as one that is lost.
+        self.socket.send_to(text.as_bytes(), address).await.ok();
+    }
+}
+
+/// Answers probes while `is_available`, for as long as the process lives.
+pub(super) fn answer_for_ever<H: DeserializeOwned>(
+    socket: &std::net::UdpSocket,
+    (signer, load, is_available): (Signer, Arc<Load>, Arc<AtomicBool>),
+    accept: impl Fn(H, Instant),
+) {
+    let (process, started) = (random(), Instant::now());
+    socket.set_read_timeout(Some(SAMPLE_INTERVAL)).expect("the interval is not zero");
+    let mut buffer = [0; LARGEST_DATAGRAM_BYTES];
+    loop {
+        load.sample();
+        let Ok((length, sender)) = socket.recv_from(&mut buffer) else { continue };
+        match verified::<Request<H>>(&signer, REQUEST, &buffer[..length]) {
+            Some(Request::Probe { round, candidate, content })
+                if is_available.load(Ordering::Relaxed) =>
+            {
+                let (load, downloads) = load.now(content);
+                let sent_at = Moment { process, since_start: started.elapsed() };
+                let answer = Answer { round, candidate, load, downloads, sent_at };
+                let text = signer.sign(ANSWER, &answer, Timestamp::now() + SIGNED_FOR);
+                socket.send_to(text.as_bytes(), sender).ok();
+            }
+            Some(Request::Handover { knowledge, trusted_until })
+                if trusted_until.process == process =>
+            {
+                accept(knowledge, started + trusted_until.since_start)
+            }
+            _ => {}
+        }
+    }
+}
+
+fn verified<T: DeserializeOwned>(signer: &Signer, purpose: &str, datagram: &[u8]) -> Option<T> {
+    signer.verify(purpose, str::from_utf8(datagram).ok()?).ok()
+}
