@@ -38,6 +38,14 @@ paths:
           description: Done
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Point" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/slow-requests:
+    get:
+      summary: This node's latest 16,384 reads that took 2 ms or more, newest first
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/SlowRequest" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/estate:
     get:
       summary: The largest accounts and repositories; null until the first count has ended
@@ -433,6 +441,7 @@ components:
         version: { type: string }
         roles: { type: array, items: { type: string, enum: [gateway, worker] } }
         url: { type: [string, "null"] }
+        direct_url: { type: [string, "null"] }
         state: { type: string, enum: [live, draining, silent] }
         started_at: { type: integer }
         seen_at: { type: integer }
@@ -450,6 +459,20 @@ components:
         missed_bytes: { type: integer }
         open_requests: { type: integer }
         first_byte_buckets: { type: array, items: { type: integer } }
+    SlowRequest:
+      description: A read that has ended, by its X-Request-Id, and the seconds that it spent in each phase.
+      type: object
+      properties:
+        id: { type: string }
+        seconds:
+          type: object
+          properties:
+            legacy: { type: number }
+            metadata: { type: number }
+            peer: { type: number }
+            object_store: { type: number }
+            queue: { type: number }
+            send: { type: number }
     Point:
       description: All nodes' traffic at one time.
       type: object

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit **`ffbc4bd`**: the first that had the store, migration, collection and the cluster
+The baseline is commit **`ffbc4bd`**: the first that had the store, migration, collection and the cluster
 together. It has private caches only, reads through etcd's log, and no speed work. Later versions are measured
 against it; [performance](../docs/performance.md) has the comparison.
 

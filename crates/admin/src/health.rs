@@ -10,7 +10,7 @@ use futures::future;
 use tessera_metadata::{Key, Partition};
 use tokio::time::timeout;
 
-use crate::{Admin, Node, NodeState, Role};
+use crate::{Admin, Node, Role};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 /// For a question that a probe can do without.
@@ -31,24 +31,15 @@ pub(crate) fn cluster_probes() -> Router<Admin> {
     Router::new().route("/health/cluster", get(cluster)).route("/health/removable", get(removable))
 }
 
-/// One partition is enough: if an etcd group is down, no other node would do any better.
 async fn ready(State(admin): State<Admin>) -> Verdict {
-    if admin.this_node().state == NodeState::Draining {
-        return Err(refusal("this node is draining"));
-    }
-    if let Some(problem) = admin.name_problem() {
-        return Err(refusal(problem));
-    }
     // Only a node without a legacy hub can become wrong because another node has started.
     if admin.migration.is_none() {
         let _last_result_stands = timeout(SHORT_PATIENCE, admin.attachment.check()).await;
     }
-    if let Some(objection) = admin.attachment.objection() {
+    if let Some(objection) = admin.objection() {
         return Err(refusal(objection));
     }
-    let partitions = admin.store.metadata().partitions().take(TRIED_PARTITIONS);
-    let reads = partitions.map(|partition| Box::pin(admin.read_from(partition)));
-    future::select_ok(reads).await.map(|_| "ready\n").map_err(refusal)
+    admin.reach_metadata().await.map(|()| "ready\n").map_err(refusal)
 }
 
 async fn cluster(State(admin): State<Admin>) -> Verdict {
@@ -73,6 +64,20 @@ fn refusal(reason: impl std::fmt::Display) -> (StatusCode, String) {
 }
 
 impl Admin {
+    /// Why clients should not be sent to this node, as far as it knows without asking an engine.
+    pub fn objection(&self) -> Option<String> {
+        let draining = self.is_draining().then(|| "this node is draining".to_owned());
+        draining.or_else(|| self.name_problem()).or_else(|| self.attachment.objection())
+    }
+
+    /// Fails unless the metadata store answers. One partition is enough: if an etcd group is down,
+    /// no other node would do any better.
+    pub async fn reach_metadata(&self) -> Result<(), String> {
+        let partitions = self.store.metadata().partitions().take(TRIED_PARTITIONS);
+        let reads = partitions.map(|partition| Box::pin(self.read_from(partition)));
+        future::select_ok(reads).await.map(drop)
+    }
+
     /// What is wrong with either engine or with the legacy hub, as seen from this node.
     pub(crate) async fn problems(&self) -> Vec<String> {
         let (engines, legacy) = tokio::join!(self.engine_problems(), self.legacy_problems());

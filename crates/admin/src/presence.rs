@@ -159,6 +159,10 @@ impl Admin {
         self.0.presence.node.lock().state = NodeState::Draining;
     }
 
+    pub(crate) fn is_draining(&self) -> bool {
+        self.0.presence.node.lock().state == NodeState::Draining
+    }
+
     /// Takes this node off the list. If that fails, it shows as silent for an hour.
     pub async fn leave(&self) {
         if self.name_problem().is_some() {

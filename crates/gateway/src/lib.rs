@@ -37,7 +37,7 @@ pub use crate::request::shown_token;
 pub struct Settings {
     /// How clients spell this hub's address. Without it, each request's own `Host` is used.
     pub public_url: Option<String>,
-    /// Present if there may be other gateways to send downloads to.
+    /// Present if this gateway may send downloads to others.
     pub steering: Option<Steering>,
     /// Memory for the bodies and replies of all requests together, apart from the bytes of files.
     pub request_memory_bytes: u64,

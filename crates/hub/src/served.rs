@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::TokenId;
@@ -59,6 +60,8 @@ pub(crate) struct Served {
     /// A file hash means the same bytes for ever.
     aliases: Cache<(RepositoryId, Hash), Sha256>,
     deletions: AtomicU64,
+    /// When the last of them was.
+    deleted_at: Mutex<Option<Instant>>,
     is_only_gateway: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
@@ -78,12 +81,14 @@ impl Served {
             commits: Cache::new(SERVED_FILES),
             aliases: Cache::new(SERVED_FILES),
             deletions: AtomicU64::new(0),
+            deleted_at: Mutex::default(),
             is_only_gateway: Box::new(is_only_gateway),
         }
     }
 
     /// Makes a deletion, or a change of visibility, through this node take effect here at once.
     pub(crate) fn forget(&self, repository: RepositoryId) {
+        *self.deleted_at.lock() = Some(Instant::now());
         self.deletions.fetch_add(1, Ordering::SeqCst);
         self.roots.retain(|file, _| file.repository != repository);
     }
@@ -104,6 +109,17 @@ impl Served {
     fn is_recent(&self, sighting: Sighting) -> bool {
         sighting.at.elapsed() < DELETION_DELAY
             && sighting.deletions == self.deletions.load(Ordering::SeqCst)
+    }
+
+    /// Keeps a root that another gateway began to read no earlier than `at`. Its message may be late
+    /// or repeated, so it never replaces a later read, and never undoes a deletion through this node.
+    fn accept(&self, file: FileId, root: Arc<Root>, at: Instant) {
+        let sighting = Sighting { at, ..self.now() };
+        let is_outdated = self.deleted_at.lock().is_some_and(|deleted_at| at <= deleted_at)
+            || self.roots.peek(&file).is_some_and(|(_, known)| at <= known.at);
+        if self.is_recent(sighting) && !is_outdated {
+            self.roots.insert(file, (root, sighting));
+        }
     }
 
     pub(crate) fn admit(&self, token: TokenId, repository: &Repository, sighting: Sighting) {
@@ -130,7 +146,8 @@ impl Hub {
     /// The root of a ticket's file if this node trusts one, and for how much longer it does.
     pub fn recent_root(&self, ticket: &ContentTicket) -> Option<(RecentRoot, Duration)> {
         let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
-        let (root, sighting) = self.served.roots.get(&file)?;
+        let (root, sighting) =
+            self.served.roots.get(&file).filter(|(_, seen)| self.served.is_recent(*seen))?;
         let left = DELETION_DELAY.checked_sub(sighting.at.elapsed())?;
         Some((RecentRoot(file, root), left))
     }
@@ -142,8 +159,7 @@ impl Hub {
         trusted_until: std::time::Instant,
     ) {
         if let Some(at) = trusted_until.checked_sub(DELETION_DELAY) {
-            let sighting = Sighting { at: at.into(), ..self.served.now() };
-            self.served.roots.insert(file, (root, sighting));
+            self.served.accept(file, root, at.into());
         }
     }
 

@@ -76,6 +76,12 @@ impl Watch {
         Ok(())
     }
 
+    /// Whether the store has not been replaced, and some cell has answered in its last turn or two.
+    pub fn is_freshly_confirmed(&self) -> bool {
+        self.objects.check_not_taken_over().is_ok()
+            && self.confirmed_at.borrow().elapsed() < self.round() + 2 * INTERVAL
+    }
+
     /// How long it takes to ask every cell once.
     fn round(&self) -> Duration {
         INTERVAL * self.objects.cells().len() as u32

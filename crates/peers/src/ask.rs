@@ -18,7 +18,7 @@ const SILENCE: Duration = Duration::from_secs(2);
 
 impl Keepers for Peers {
     fn are_downloads_steered(&self) -> bool {
-        self.members.has_direct()
+        self.members.are_downloads_steered()
     }
 
     fn ask<'a>(&'a self, span: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>> {

@@ -20,7 +20,7 @@ use tessera_accounts::Signer;
 
 use crate::members::Members;
 pub use crate::serve::routes;
-pub use crate::steering::{Choice, Download, Steering};
+pub use crate::steering::{Choice, Content, Download, Steering};
 
 /// What a request for blocks is signed for.
 const PURPOSE: &str = "blocks";

@@ -99,8 +99,13 @@ impl Members {
         member.seed == self.own_seed
     }
 
-    pub(crate) fn has_direct(&self) -> bool {
-        self.all.read().iter().any(|member| member.direct.is_some())
+    /// Whether this gateway takes part in steering. For a worker, whether any gateway does.
+    pub(crate) fn are_downloads_steered(&self) -> bool {
+        let all = self.all.read();
+        match all.iter().find(|member| self.is_own(member)) {
+            Some(own) => own.direct.is_some(),
+            None => all.iter().any(|member| member.direct.is_some()),
+        }
     }
 
     /// Of the gateways that clients can reach: the first `homes` in the rendezvous order of

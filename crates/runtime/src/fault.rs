@@ -25,12 +25,7 @@ pub fn planted(bug: &'static str) -> bool {
 /// `name.reached` beside it and waits.
 #[inline]
 pub async fn gate(name: &'static str) {
-    static GATES: LazyLock<Option<PathBuf>> =
-        LazyLock::new(|| std::env::var_os("TESSERA_GATES").map(PathBuf::from));
-    if !cfg!(debug_assertions) {
-        return;
-    }
-    let Some(folder) = GATES.as_ref() else { return };
+    let Some(folder) = gates() else { return };
     let closed = folder.join(name);
     if closed.exists() {
         std::fs::write(folder.join(format!("{name}.reached")), "").expect("gates are writable");
@@ -38,4 +33,17 @@ pub async fn gate(name: &'static str) {
     while closed.exists() {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
+}
+
+/// Whether a test has closed the named gate, for code that then goes another way and does not wait.
+#[inline]
+pub fn is_closed(name: &'static str) -> bool {
+    gates().is_some_and(|folder| folder.join(name).exists())
+}
+
+#[inline]
+fn gates() -> Option<&'static PathBuf> {
+    static GATES: LazyLock<Option<PathBuf>> =
+        LazyLock::new(|| std::env::var_os("TESSERA_GATES").map(PathBuf::from));
+    if cfg!(debug_assertions) { GATES.as_ref() } else { None }
 }

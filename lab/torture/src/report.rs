@@ -82,6 +82,8 @@ impl Report {
         report.counts.insert("operations", history.operations.len() as u64);
         report.counts.insert("faults", history.faults.len() as u64);
         report.counts.insert("reads of large files", reads_of_large_files(history));
+        let steered = history.operations.iter().filter(|it| it.steered_to.is_some());
+        report.counts.insert("steered downloads", steered.count() as u64);
         report.require("switches", history.real_switches());
         for kind in REQUIRED {
             if report.operations.get(kind).is_none_or(|tally| tally.succeeded == 0) {

@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use tessera_chunking::Hash;
 use tessera_hub::ContentTicket;
-use tessera_peers::Choice;
+use tessera_peers::{Choice, Content};
 
 use super::Source;
 use crate::Gateway;
@@ -62,9 +62,7 @@ impl Steerable {
         let Some(steering) = gateway.settings.steering.as_ref().filter(|_| bytes > 1) else {
             return Ok(Served::Here(hub.read(ticket, range).await?));
         };
-        let stretch = (range.start / STRETCH_BYTES).to_le_bytes();
-        let content = Hash::of_chunk(&[&ticket.repository.as_bytes()[..], &stretch].concat());
-        let content = u128::from_le_bytes(*content.as_bytes().first_chunk().expect("it is longer"));
+        let content = content_at(ticket, range.start);
         let choice = match self.uri.query() {
             Some(STEERED) => Choice { elsewhere: None, is_crowded: false },
             Some(STEERED_IN_A_CROWD) => Choice { elsewhere: None, is_crowded: true },
@@ -83,4 +81,14 @@ impl Steerable {
         let source = hub.read_with(ticket, range, choice.is_crowded).await?;
         Ok(Served::Here(source.inspect(move |_| _ = &download).boxed()))
     }
+}
+
+/// A client that fetches many files of one repository at once is not a crowd.
+fn content_at(ticket: &ContentTicket, offset: u64) -> Content {
+    let stretch = (offset / STRETCH_BYTES).to_le_bytes();
+    let digest = |name: &[u8]| {
+        let hash = Hash::of_chunk(&[name, &stretch].concat());
+        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+    };
+    Content { similar: digest(ticket.repository.as_bytes()), exact: digest(&ticket.sha256.0) }
 }

@@ -11,11 +11,11 @@ mod load;
 mod probe;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tessera_runtime::fault;
 use tessera_runtime::phase::{Phase, timed};
 use tokio::time::timeout;
 
@@ -23,7 +23,6 @@ pub use self::load::Download;
 use self::load::Load;
 use self::probe::{Answer, Round};
 use crate::Peers;
-use crate::members::Member;
 
 const HOMES: usize = 2;
 const RANDOM_CANDIDATES: usize = 3;
@@ -35,6 +34,15 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(8);
 const SHORT_BYTES: u64 = 1 << 20;
 /// With this many downloads of one piece of content under way, the next is part of a crowd.
 const CROWD: u32 = 3;
+
+/// What a download reads, as two hashes.
+#[derive(Clone, Copy)]
+pub struct Content {
+    /// The same for downloads that are likely to share chunks. It decides the homes.
+    pub similar: u128,
+    /// The same only for downloads of the same bytes. Several of those are a crowd.
+    pub exact: u128,
+}
 
 /// Where a download is to be served.
 pub struct Choice {
@@ -49,53 +57,56 @@ pub struct Choice {
 pub struct Steering {
     peers: Peers,
     load: Arc<Load>,
-    is_available: Arc<AtomicBool>,
+    direct_url: Arc<str>,
 }
 
 impl Steering {
-    /// Steers to those of `peers` that clients can reach. None is steered here until [`Self::answer_probes`].
-    pub fn new(peers: Peers) -> Self {
-        Self { peers, load: Load::new(), is_available: Arc::default() }
+    /// For the gateway that clients reach at `direct_url`. It steers to those of `peers` that have
+    /// such a URL too. Nothing is steered here until [`Self::answer_probes`].
+    pub fn new(peers: Peers, direct_url: String) -> Self {
+        Self { peers, load: Load::new(), direct_url: direct_url.into() }
     }
 
-    /// Starts the thread that answers other gateways' probes. `accept` is given what one of them
-    /// knows of a download that it is sending here, and the time until which that may be trusted.
+    /// Starts the thread that answers other gateways' probes, whenever `is_available` says that a
+    /// download would be served here. `accept` is given what one of them knows of a download that
+    /// it is sending here, and the time until which that may be trusted.
     pub fn answer_probes<H: DeserializeOwned>(
         &self,
         socket: std::net::UdpSocket,
+        is_available: impl Fn() -> bool + Send + 'static,
         accept: impl Fn(H, Instant) + Send + 'static,
     ) -> std::io::Result<()> {
-        let shared = (self.peers.signer.clone(), self.load.clone(), self.is_available.clone());
-        let answer = move || probe::answer_for_ever(&socket, shared, accept);
+        let steering = self.clone();
+        let answer = move || probe::answer_for_ever(&socket, &steering, is_available, accept);
         std::thread::Builder::new().name("probes".into()).spawn(answer).map(drop)
     }
 
-    /// Says whether downloads may be steered here. Probes are not answered while they may not.
-    pub fn set_available(&self, is_available: bool) {
-        self.is_available.store(is_available, Ordering::Relaxed);
-    }
-
     /// Counts a download of `content` towards this gateway's load.
-    pub fn begin(&self, content: u128) -> Download {
-        self.load.begin(content)
+    pub fn begin(&self, content: Content) -> Download {
+        self.load.begin(content.exact)
     }
 
     /// Chooses a gateway for a download of `bytes`. If it is another, it is sent what `knowledge`
     /// then returns, and for how long that may be trusted.
     pub async fn choose<H: Serialize>(
         &self,
-        content: u128,
+        content: Content,
         bytes: u64,
         knowledge: impl FnOnce() -> Option<(H, Duration)>,
     ) -> Choice {
-        let (own_load, own_downloads) = self.load.now(content);
+        let (own_load, own_downloads) = self.load.now(content.exact);
+        // A test needs a redirect for certain, however busy its machine is.
+        let (own_load, patience) = match fault::is_closed("serving-in-place") {
+            true => (f32::MAX, Duration::from_secs(1)),
+            false => (own_load, ANSWER_WITHIN),
+        };
         let mut choice = Choice { elsewhere: None, is_crowded: own_downloads >= CROWD };
         let is_short = bytes < SHORT_BYTES;
         if is_short && own_load < IDLE_LOAD {
             return choice;
         }
         let members = &self.peers.members;
-        let candidates = members.candidates(content, HOMES, RANDOM_CANDIDATES);
+        let candidates = members.candidates(content.similar, HOMES, RANDOM_CANDIDATES);
         let mut loads = Loads {
             all: candidates.iter().map(|it| members.is_own(it).then_some(own_load)).collect(),
             homes: if is_short { 0 } else { HOMES.min(candidates.len()) },
@@ -103,10 +114,10 @@ impl Steering {
         if loads.is_decided() {
             return choice;
         }
-        let address = |member: &Member| member.direct.as_ref().expect("candidates have one").probes;
+        let direct = |number: usize| candidates[number].direct.as_ref().expect("each has one");
         let others = candidates.iter().enumerate().filter(|(_, it)| !members.is_own(it));
-        let others: Vec<_> = others.map(|(number, member)| (number, address(member))).collect();
-        let Ok(round) = Round::begin(&self.peers.signer, &others, content).await else {
+        let others: Vec<_> = others.map(|(number, _)| (number, direct(number))).collect();
+        let Ok(round) = Round::begin(&self.peers.signer, &others, content.exact).await else {
             return choice;
         };
 
@@ -119,16 +130,16 @@ impl Steering {
                 answers.push(answer);
             }
         };
-        timed(Phase::Peer, timeout(ANSWER_WITHIN, hear)).await.ok();
+        timed(Phase::Peer, timeout(patience, hear)).await.ok();
         choice.is_crowded |= answers.iter().map(|answer| answer.downloads).sum::<u32>() >= CROWD;
 
         let best = loads.best(own_load);
         if let Some(answer) = answers.iter().find(|answer| Some(answer.candidate) == best) {
-            let member = &candidates[answer.candidate];
+            let chosen = direct(answer.candidate);
             if let Some(knowledge) = knowledge() {
-                round.hand_over((address(member), answer), knowledge).await;
+                round.hand_over((chosen.probes, answer), knowledge).await;
             }
-            choice.elsewhere = member.direct.as_ref().map(|direct| direct.url.clone());
+            choice.elsewhere = Some(chosen.url.clone());
         }
         choice
     }

@@ -2,11 +2,12 @@
 //!
 //! They are UDP, so that a gateway needs no connection to each peer, and no answer waits behind a
 //! download's bytes. Each is signed, but not encrypted. Any may be lost.
+//!
+//! Any may also be recorded and sent again. A repeated probe changes nothing, an answer counts only
+//! in the round that asked for it, and a handover ends at a fixed time in one process.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
@@ -15,8 +16,9 @@ use tessera_accounts::Signer;
 use tessera_runtime::{Timestamp, random};
 use tokio::net::UdpSocket;
 
-use super::load::{Load, SAMPLE_INTERVAL};
-use crate::SIGNED_FOR;
+use super::Steering;
+use super::load::SAMPLE_INTERVAL;
+use crate::{Direct, SIGNED_FOR};
 
 const REQUEST: &str = "probe";
 const ANSWER: &str = "answer to a probe";
@@ -28,12 +30,12 @@ enum Request<H> {
         round: u64,
         candidate: usize,
         content: u128,
+        /// Where the download would be sent. A gateway that has inherited a dead one's address, or
+        /// that was restarted with another URL, must not vouch for it.
+        direct_url: String,
     },
     /// What the sender has read about a download that it is redirecting here.
-    Handover {
-        knowledge: H,
-        trusted_until: Moment,
-    },
+    Handover { knowledge: H, trusted_until: Moment },
 }
 
 /// A time on one process's monotonic clock. It means nothing to any other.
@@ -64,18 +66,20 @@ impl<'a> Round<'a> {
     /// Asks each candidate about its load and about `content`.
     pub(super) async fn begin(
         signer: &'a Signer,
-        candidates: &[(usize, SocketAddr)],
+        candidates: &[(usize, &Direct)],
         content: u128,
     ) -> io::Result<Self> {
-        let any: SocketAddr = match candidates.first() {
-            Some((_, SocketAddr::V6(_))) => (Ipv6Addr::UNSPECIFIED, 0).into(),
-            _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
+        let addresses = || candidates.iter().map(|(_, direct)| direct.probes.ip());
+        let own: IpAddr = match addresses().next() {
+            Some(first) if addresses().all(|address| address.is_loopback()) => first,
+            Some(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
         };
-        let round = Self { socket: UdpSocket::bind(any).await?, signer, id: random() };
-        for &(candidate, address) in candidates {
-            round
-                .send(&Request::<()>::Probe { round: round.id, candidate, content }, address)
-                .await;
+        let round = Self { socket: UdpSocket::bind((own, 0)).await?, signer, id: random() };
+        for &(candidate, direct) in candidates {
+            let direct_url = direct.url.clone();
+            let probe = Request::<()>::Probe { round: round.id, candidate, content, direct_url };
+            round.send(&probe, direct.probes).await;
         }
         Ok(round)
     }
@@ -113,18 +117,20 @@ impl<'a> Round<'a> {
 /// Answers probes while `is_available`, for as long as the process lives.
 pub(super) fn answer_for_ever<H: DeserializeOwned>(
     socket: &std::net::UdpSocket,
-    (signer, load, is_available): (Signer, Arc<Load>, Arc<AtomicBool>),
+    steering: &Steering,
+    is_available: impl Fn() -> bool,
     accept: impl Fn(H, Instant),
 ) {
+    let (signer, load) = (&steering.peers.signer, &steering.load);
     let (process, started) = (random(), Instant::now());
     socket.set_read_timeout(Some(SAMPLE_INTERVAL)).expect("the interval is not zero");
     let mut buffer = [0; LARGEST_DATAGRAM_BYTES];
     loop {
         load.sample();
         let Ok((length, sender)) = socket.recv_from(&mut buffer) else { continue };
-        match verified::<Request<H>>(&signer, REQUEST, &buffer[..length]) {
-            Some(Request::Probe { round, candidate, content })
-                if is_available.load(Ordering::Relaxed) =>
+        match verified::<Request<H>>(signer, REQUEST, &buffer[..length]) {
+            Some(Request::Probe { round, candidate, content, direct_url })
+                if direct_url == *steering.direct_url && is_available() =>
             {
                 let (load, downloads) = load.now(content);
                 let sent_at = Moment { process, since_start: started.elapsed() };

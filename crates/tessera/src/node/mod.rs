@@ -1,5 +1,6 @@
 //! A node's life: bind, open the engines, serve, drain.
 
+mod availability;
 mod connections;
 mod engines;
 mod legacy;
@@ -16,7 +17,7 @@ use std::io::Write;
 use std::net::UdpSocket;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tessera_admin::{Error as AdminError, Node, Role};
 use tessera_runtime::Reserve;
@@ -59,8 +60,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let default_name = || format!("{}:{}", process::host_name(), operators.address.port());
     let name = settings.name.clone().unwrap_or_else(default_name);
     let gateway_url = settings.roles.contains(&Role::Gateway).then(|| node_url(settings, &clients));
-    let direct_url = network.direct_url.as_ref().filter(|_| gateway_url.is_some());
-    let direct_url = direct_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
+    let direct_url = direct_url(settings)?;
     let probes = direct_url.as_ref().map(|_| UdpSocket::bind(clients.address)).transpose();
     let probes = probes.with_context(|| format!("cannot listen for UDP on {}", clients.address))?;
     let drain_delay =
@@ -68,7 +68,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let node =
         Node { direct_url, ..Node::starting(name.clone(), settings.roles.clone(), gateway_url) };
     // A node must start on a full disk too, so that it can serve reads and be collected.
-    let Assembly { gateway, admin, steering, mut workers, watch } =
+    let Assembly { gateway, admin, mut workers, watch } =
         Reserve::open_to(Assembly::new(settings, node, &admin_token, probes)).await?;
 
     let gateway = refuse_once_replaced(gateway, &watch);
@@ -96,7 +96,6 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
         Ok(error) = taken_over => {
             tracing::error!(%error, "this node refuses every request from now on");
             workers.abort_all();
-            steering.set_available(false);
             beating.abort();
             signals.next().await;
             Err(AdminError::from(error).into())
@@ -105,10 +104,9 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
 
     tracing::info!("draining; a second signal stops at once");
     admin.start_draining();
+    // Workers survive a crash at any point, so they can simply be dropped.
+    workers.abort_all();
     let drain = async {
-        // Workers survive a crash at any point, so they can simply be dropped.
-        workers.shutdown().await;
-        steering.set_available(false);
         sleep(drain_delay).await;
         stop.cancel();
         if timeout(network.drain_timeout, serving).await.is_err() {
@@ -134,6 +132,25 @@ fn node_url(settings: &Settings, clients: &Listener) -> String {
         }
         None => clients.url(),
     }
+}
+
+/// Where clients reach this node directly, if it is a gateway that takes part in steering.
+fn direct_url(settings: &Settings) -> Result<Option<String>> {
+    let network = &settings.network;
+    let is_gateway = settings.roles.contains(&Role::Gateway);
+    let Some(url) = network.direct_url.as_ref().filter(|_| is_gateway) else { return Ok(None) };
+    ensure!(
+        matches!(url.scheme(), "http" | "https") && url.query().or(url.fragment()).is_none(),
+        "--direct-url must be an HTTP or HTTPS address with no query, such as https://node-1.example"
+    );
+    // A signed URL is a credential, and some clients also send their token after a redirect.
+    let clients_use_tls = network.tls_certificate.is_some()
+        || network.public_url.as_ref().is_some_and(|url| url.scheme() == "https");
+    ensure!(
+        url.scheme() == "https" || !clients_use_tls,
+        "clients reach this store with TLS, so --direct-url must begin with https://"
+    );
+    Ok(Some(url.as_str().trim_end_matches('/').to_owned()))
 }
 
 /// The operator's token from the settings, or else one that is made once and kept beside the data.

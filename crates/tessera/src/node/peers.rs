@@ -1,42 +1,23 @@
 //! Keeps a node's list of peers up to date, from their heartbeats.
 
-use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::join_all;
 use reqwest::Url;
 use tessera_admin::{Admin, Node};
 use tessera_migration::Migration;
-use tessera_peers::{Direct, Gateway, Peers, Steering};
+use tessera_peers::{Direct, Gateway, Peers};
 use tokio::net::lookup_host;
-use tokio::time::timeout;
 
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Every node reads every heartbeat, so a large cluster looks less often. It need not hurry: a peer
 /// that has failed is passed over at once, without this list.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(100);
 
-/// A node that cannot read the heartbeats this quickly would keep downloads waiting too.
-const PATIENCE: Duration = Duration::from_secs(1);
-
-pub(super) async fn follow(
-    admin: Admin,
-    peers: Peers,
-    steering: Steering,
-    migration: Option<Migration>,
-) {
+pub(super) async fn follow(admin: Admin, peers: Peers, migration: Option<Migration>) {
     loop {
         let mut pause = LEAST_PAUSE;
-        let mut read = pin!(admin.live_nodes());
-        let nodes = match timeout(PATIENCE, &mut read).await {
-            Ok(nodes) => nodes,
-            Err(_) => {
-                steering.set_available(false);
-                read.await
-            }
-        };
-        steering.set_available(nodes.is_ok());
-        if let Ok((gateways, workers)) = nodes {
+        if let Ok((gateways, workers)) = admin.live_nodes().await {
             pause += PAUSE_PER_NODE * gateways.len().max(workers) as u32;
             migration.iter().for_each(|migration| migration.set_workers(workers));
             peers.update(join_all(gateways.into_iter().map(as_peer)).await.into_iter().flatten());

@@ -18,6 +18,7 @@ use tessera_store::Store;
 use tokio::task::JoinSet;
 
 use super::Engines;
+use super::availability::Availability;
 use super::legacy::Legacy;
 use super::only_gateway::GatewayLocks;
 use crate::settings::{Settings, secret};
@@ -26,7 +27,6 @@ pub(super) struct Assembly {
     /// What clients reach. It has only probes, unless the node is a gateway.
     pub(super) gateway: Router,
     pub(super) admin: Admin,
-    pub(super) steering: Steering,
     /// Background work, which is aborted when the node stops.
     pub(super) workers: JoinSet<()>,
     /// Says when another store has taken the cells over.
@@ -95,11 +95,7 @@ impl Assembly {
                 workers.spawn(async move { attachment.while_admitted(|| migration.work()).await });
             }
         }
-        let steering = Steering::new(peers.clone());
-        if let Some(socket) = probes {
-            let hub = hub.clone();
-            steering.answer_probes(socket, move |root, until| hub.accept_root(root, until))?;
-        }
+        let steering = node.direct_url.clone().map(|url| Steering::new(peers.clone(), url));
         let gateway = if settings.roles.contains(&Role::Gateway) {
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
@@ -108,7 +104,7 @@ impl Assembly {
                 hub.clone(),
                 tessera_gateway::Settings {
                     public_url,
-                    steering: Some(steering.clone()),
+                    steering: steering.clone(),
                     request_memory_bytes,
                 },
             )
@@ -120,7 +116,7 @@ impl Assembly {
             store.blocks().share_with(peers.clone());
         }
         let services = Services {
-            hub,
+            hub: hub.clone(),
             store,
             accounts,
             catalog,
@@ -130,9 +126,19 @@ impl Assembly {
             attachment,
         };
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
-        workers.spawn(super::peers::follow(admin.clone(), peers, steering.clone(), migration));
+        workers.spawn(super::peers::follow(admin.clone(), peers, migration));
+        let watch = Watch::new(metadata, objects);
+        if let Some((steering, socket)) = steering.zip(probes) {
+            let availability = Availability::new(admin.clone(), watch.clone());
+            workers.spawn(availability.clone().keep_checking());
+            steering.answer_probes(
+                socket,
+                move || availability.is_available(),
+                move |root, until| hub.accept_root(root, until),
+            )?;
+        }
         let gateway = admin.observe(gateway).merge(for_peers);
-        Ok(Self { gateway, admin, steering, workers, watch: Watch::new(metadata, objects) })
+        Ok(Self { gateway, admin, workers, watch })
     }
 }
 

@@ -74,8 +74,8 @@ pub(crate) struct Network {
     /// with the host's name if that is 0.0.0.0]
     #[arg(long, env = "TESSERA_NODE_URL", value_name = "URL")]
     pub(crate) node_url: Option<reqwest::Url>,
-    /// Where clients can reach this gateway without the load balancer. With it, other gateways
-    /// redirect downloads here, and probe its load by UDP on the --listen port
+    /// Where clients can reach this gateway without the load balancer. Gateways that have one
+    /// redirect downloads to each other, and probe each other's load by UDP on the --listen port
     #[arg(long, env = "TESSERA_DIRECT_URL", value_name = "URL")]
     pub(crate) direct_url: Option<reqwest::Url>,
     /// The proxies whose X-Forwarded-For is believed, as addresses or networks such as 10.0.0.0/8.

@@ -1,7 +1,7 @@
 //! Which fault excuses which failure. `docs/promises.md` has the same rules as a table.
 //!
 //! A fault excuses nothing before it struck or after its repair. A struck node excuses only the
-//! requests that were sent to it. A struck member of an engine excuses only those that need that
+//! requests that were sent or steered to it. A struck member of an engine excuses only those that need that
 //! engine in a way that cannot be waited out. No fault excuses wrong bytes or a lost write.
 
 use clap::ValueEnum;
@@ -38,7 +38,7 @@ impl<'a> Circumstances<'a> {
         let ran_out_of_patience = end_us - start_us >= PATIENCE.as_micros() as u64;
         self.faults.iter().any(|fault| match &*fault.role {
             "all" => true,
-            "node" => self.was_sent_to_the_victim_of(fault) || self.may_have_been_ended_by(fault),
+            "node" => self.depended_on_the_victim_of(fault) || self.may_have_been_ended_by(fault),
             "legacy-hub" => self.may_need_the_legacy_hub(),
             // A write may lose its reply with the member. A read must be asked of another.
             "etcd" => is_write(call) || ran_out_of_patience,
@@ -65,7 +65,12 @@ impl<'a> Circumstances<'a> {
     /// Whether a wrong clock may have ended a signed URL, a token or an open upload early.
     pub(super) fn excuse_an_expiry(&self) -> bool {
         self.faults.iter().filter(|fault| is_clock_jump(fault)).any(|fault| match &*fault.role {
-            "node" => self.was_sent_to_the_victim_of(fault) || self.may_have_been_ended_by(fault),
+            // One node signs a URL, and the node that it steers to reads it.
+            "node" => {
+                self.was_sent_to_the_victim_of(fault)
+                    || self.was_steered_to_the_victim_of(fault)
+                    || self.may_have_been_ended_by(fault)
+            }
             "legacy-hub" => self.may_need_the_legacy_hub(),
             role => role == "all",
         })
@@ -77,6 +82,22 @@ impl<'a> Circumstances<'a> {
             (fault.role == "all" || self.was_sent_to_the_victim_of(fault))
                 && !fault.kind.ends_with("partition")
         })
+    }
+
+    /// Once a download has been steered, it depends on the node that it was steered to, and no
+    /// longer on the gateway. But nothing may be steered to a node that is already dead or frozen.
+    fn depended_on_the_victim_of(&self, fault: &Fault) -> bool {
+        if self.operation.steered_to.is_none() {
+            return self.was_sent_to_the_victim_of(fault);
+        }
+        let is_silenced = [Kind::Kill, Kind::Pause].iter().any(|kind| fault.kind == kind.name());
+        let was_silent_before =
+            is_silenced && fault.start_us + CLOCK_SLACK_US < self.operation.start_us;
+        self.was_steered_to_the_victim_of(fault) && !was_silent_before
+    }
+
+    fn was_steered_to_the_victim_of(&self, fault: &Fault) -> bool {
+        self.operation.steered_to.as_ref().is_some_and(|node| fault.servers.contains(node))
     }
 
     fn was_sent_to_the_victim_of(&self, fault: &Fault) -> bool {

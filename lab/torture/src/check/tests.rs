@@ -39,6 +39,7 @@ fn history_under(fault: Option<&str>, steps: &[Step]) -> History {
             repository,
             server,
             second_server: None,
+            steered_to: None,
             start_us,
             end_us,
             audit,
@@ -294,6 +295,21 @@ fn a_struck_node_excuses_only_its_own_requests_and_only_while_it_is_struck() {
     assert!(!is_excused(read(1), |history| {
         (history.operations[1].start_us, history.operations[1].end_us) = (2_000_000, 2_000_001);
     }));
+}
+
+#[test]
+fn a_steered_download_is_excused_only_by_a_later_fault_of_the_node_that_it_was_steered_to() {
+    let steered = |from: &str, to: &str, start_us| {
+        is_excused(fetch(None), |history| {
+            history.faults[0].end_us = 9_000_000;
+            let fetch = &mut history.operations[1];
+            (fetch.server, fetch.steered_to) = (from.into(), Some(to.into()));
+            (fetch.start_us, fetch.end_us) = (start_us, start_us + 1);
+        })
+    };
+    assert!(steered("other", "", 10));
+    assert!(!steered("", "other", 10));
+    assert!(!steered("other", "", 2_000_000));
 }
 
 #[test]

@@ -46,6 +46,9 @@ pub struct Operation {
     /// The address to which the second half of an upload was sent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub second_server: Option<String>,
+    /// The address to which the last request of a download was redirected, if it was.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub steered_to: Option<String>,
     /// Before the first byte was sent.
     pub start_us: u64,
     /// After the last byte was received, or the client gave up.

@@ -183,6 +183,7 @@ impl Wire {
     /// Opens a URL that needs no token, from its first byte to its last if they are given.
     pub(super) async fn open(&self, url: &str, range: Option<(u64, u64)>) -> Step<Response> {
         let mut url = url.to_owned();
+        *self.steered_to.lock() = None;
         for _ in 0..=MAX_REDIRECTS {
             let mut request = self.http.get(&url);
             if let Some((first, last)) = range {
@@ -194,6 +195,9 @@ impl Wire {
             }
             let reply = receive(response).await?;
             url = reply.header("location").ok_or_else(|| malformed(reply.status))?.to_owned();
+            if url.contains("?steered") {
+                *self.steered_to.lock() = url.split('/').nth(2).map(str::to_owned);
+            }
         }
         Err(malformed("more redirects than git-lfs follows"))
     }

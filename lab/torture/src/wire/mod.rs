@@ -8,9 +8,11 @@ mod fallback;
 mod files;
 mod repository;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use reqwest::header::HeaderMap;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde_json::Value;
@@ -33,6 +35,8 @@ pub(crate) struct Wire {
     pub token: Option<String>,
     /// Such as `models/owner/name`.
     pub repository: String,
+    /// The node to which the latest request for bytes was steered, if it was. Clones share it.
+    pub steered_to: Arc<Mutex<Option<String>>>,
 }
 
 struct Reply {

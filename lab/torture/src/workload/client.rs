@@ -101,6 +101,7 @@ impl Client {
             repository: self.repository.clone(),
             server: address_of(&begun.wire.server),
             second_server: begun.second_server.as_deref().map(address_of),
+            steered_to: begun.wire.steered_to.lock().take(),
             start_us: begun.start_us,
             end_us: self.load.recorder.now_us(),
             audit: self.audit,

@@ -141,7 +141,8 @@ impl Load {
         let user = async |token: &String| {
             let asked = access.gateways.iter().map(async |gateway| {
                 let (http, server, token) = (http.clone(), gateway.clone(), Some(token.clone()));
-                let user = Wire { http, server, token, repository: String::new() }.user().await;
+                let (repository, steered_to) = Default::default();
+                let user = Wire { http, server, token, repository, steered_to }.user().await;
                 user.map_err(|answer| anyhow!("{gateway} does not know the token: {answer:?}"))
             });
             anyhow::Ok(try_join_all(asked).await?.swap_remove(0))
@@ -301,6 +302,7 @@ impl Load {
             server: server.to_owned(),
             token: Some(self.access.owner_token.clone()),
             repository: repository.to_owned(),
+            steered_to: Arc::default(),
         }
     }
 

@@ -1,0 +1,102 @@
+//! Which requests are redirected, and what the URL that they are sent to is good for.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{ADMIN_TOKEN, Node, Ready};
+use lab_driver::Protocol;
+use lab_scenarios::files::ensure_same;
+use lab_scenarios::{Direction, Kind, RealClient, User, eventually};
+use tempfile::TempDir;
+use tokio::time::timeout;
+
+use crate::{MODEL, PATH, SIZE, Site, file, get, redirect_of, restart_with, status_of};
+
+#[tokio::test]
+async fn both_protocols_are_redirected_once_and_keep_their_ranges() -> Result<()> {
+    let site = Site::start().await?;
+    let _would_steer_again = site.target.gates.close("serving-in-place")?;
+    for protocol in Protocol::BOTH {
+        eventually("the bytes come from the target", async || {
+            let before = site.relay.count(Direction::Received);
+            let bytes = site.model.pull_range(protocol, "main", PATH, 7..SIZE as u64 - 7).await?;
+            ensure_same(&bytes, &file()[7..SIZE - 7]).context(protocol)?;
+            Ok(site.relay.count(Direction::Received) - before >= bytes.len() as u64)
+        })
+        .await?;
+    }
+    assert_eq!(status_of(&site.steered_url().await?).await?, 200);
+    Ok(())
+}
+
+/// Both would retry at the node that they were sent to, even if it had died.
+#[tokio::test]
+async fn wget_and_the_first_request_of_hf_transfer_are_served_in_place() -> Result<()> {
+    let site = Site::start().await?;
+    let user =
+        User { endpoint: site.front.url.clone(), name: "ada".into(), token: ADMIN_TOKEN.into() };
+    ensure_same(&RealClient::new(Kind::Wget, &user)?.download(MODEL, PATH).await?, &file())?;
+    assert_eq!(site.relay.count(Direction::Sent), 0);
+    let first_byte = get(&site.public_url().await?)?.header("range", "bytes=0-0");
+    assert_eq!(redirect_of(first_byte).await?, None);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_gateway_with_no_direct_url_neither_redirects_nor_is_redirected_to() -> Result<()> {
+    let mut site = Site::start().await?;
+    let plain = Node::options().beside(&site.front).start().await?;
+    let _would_steer = plain.gates.close("serving-in-place")?;
+    let url = site.model.at(&plain.url).resolve("main", PATH).await?.url;
+    assert_eq!(redirect_of(get(&url)?).await?, None);
+
+    site.target.process.launch.environment.retain(|(name, _)| name != "TESSERA_DIRECT_URL");
+    site.target.process.restart().await?;
+    site.ensure_served_in_place().await
+}
+
+#[tokio::test]
+async fn the_target_needs_no_metadata_until_a_purge_ends_the_url_and_the_root() -> Result<()> {
+    let site = Site::start().await?;
+    let (metadata, mut url) = (site.target.gates.close("download-before-recheck")?, String::new());
+    // A root is trusted for a second, which a busy machine may take to follow the redirect.
+    eventually("a root that was handed over is used", async || {
+        url = site.steered_url().await?;
+        Ok(matches!(timeout(Duration::from_secs(2), status_of(&url)).await, Ok(Ok(200))))
+    })
+    .await?;
+    metadata.open();
+
+    let url = site.steered_url().await?;
+    site.model.purge(&site.sha256).await?;
+    assert_eq!(status_of(&url).await?, 404);
+    Ok(())
+}
+
+#[tokio::test]
+async fn downloads_are_steered_over_tls_and_never_away_from_it() -> Result<()> {
+    let (mut site, folder) = (Site::start().await?, TempDir::new()?);
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    let (chain, key) = (folder.path().join("chain.pem"), folder.path().join("key.pem"));
+    std::fs::write(&chain, made.cert.pem())?;
+    std::fs::write(&key, made.signing_key.serialize_pem())?;
+    for node in [&mut site.front, &mut site.target] {
+        let launch = node.process.launch.clone().ready_when(Ready::Listening(node.address));
+        node.process.launch =
+            launch.env("TESSERA_TLS_CERTIFICATE", &chain).env("TESSERA_TLS_KEY", &key);
+        let refusal = node.process.restart().await.err().map(|error| error.to_string());
+        ensure!(refusal.is_some_and(|text| text.contains("must begin with https://")));
+        restart_with(node, "TESSERA_DIRECT_URL", &format!("https://{}", node.address)).await?;
+    }
+
+    let trusted = reqwest::Certificate::from_der(made.cert.der())?;
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([trusted]).build()?;
+    let url = format!("https://{}/{MODEL}/resolve/main/{PATH}", site.front.address);
+    eventually("a download is steered", async || {
+        let answer = client.get(&url).send().await?.error_for_status()?;
+        let is_steered =
+            answer.url().as_str().starts_with(&format!("https://{}/", site.target.address));
+        ensure_same(&answer.bytes().await?, &file()).map(|()| is_steered)
+    })
+    .await
+}
