@@ -30,6 +30,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Migrating | [Taking over](migration.md) | That forks which move together deduplicate by themselves. |
 | | [A hub that is real git](real-hubs.md) | That the first page of a history shows whether it holds a merge. |
 | | [What `verify` proves](verifying.md) | That a hub which lists nothing wrong has nothing wrong. |
+| | [Rights that come from the legacy hub](legacy-rights.md) | That `whoami` says what a token may do. |
 | | [Which legacy hub a node has](attachment.md) | That one flag could say both "stop asking the hub" and "turn it off". |
 | | [When the legacy hub denies a repository, or goes backwards](absence.md) | That a hub which answers is telling the truth. |
 | | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |

@@ -50,9 +50,20 @@ impl Hub {
         &self,
         caller: &Caller,
         name: &RepositoryName,
-        found: Option<Repository>,
+        mut found: Option<Repository>,
         access: Access,
     ) -> Result<Repository> {
+        let relies_on_being_public = |it: &mut Repository| {
+            it.seen_since_start
+                && !(it.deleted || it.authority.is_switched() || it.private || it.gated)
+                && !caller.may(Access::Read, &name.to_string(), Origin::Legacy)
+        };
+        if let Some(migration) = self.migration()
+            && let Some(public) = found.take_if(relies_on_being_public)
+        {
+            let recheck = || migration.recheck_visibility(caller.token_id(), public.clone());
+            found = Some(hold(recheck).await?);
+        }
         let is_for_the_hub = |it: &&Repository| {
             !it.deleted
                 && !it.authority.is_switched()

@@ -8,7 +8,7 @@
 
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, TokenId};
-use tessera_catalog::Repository;
+use tessera_catalog::{Repository, RepositoryRecord};
 use tessera_legacy::Credential;
 use tessera_store::RepositoryId;
 use tokio::time::{Instant, timeout};
@@ -98,6 +98,34 @@ impl Migration {
     /// spares the question that its client's next request would cause.
     pub fn note_download(&self, token: TokenId, repository: RepositoryId) {
         self.permits.granted.insert((token, repository, Access::Read), Instant::now());
+    }
+
+    /// The record of a public repository, corrected if the legacy hub has restricted it since. After
+    /// the start nothing else would notice that in time to refuse a request by hash.
+    ///
+    /// The hub is not asked if it has just given this token a file, and is not waited for.
+    pub async fn recheck_visibility(&self, token: TokenId, ours: Repository) -> Result<Repository> {
+        let is_recent = |token| {
+            let granted = self.permits.granted.get(&(token, ours.id, Access::Read));
+            granted.is_some_and(|at| at.elapsed() < self.settings.token_lifetime)
+        };
+        if is_recent(token) || is_recent(TokenId::ANONYMOUS) {
+            return Ok(ours);
+        }
+        match timeout(OPINION_TIMEOUT, self.legacy.repository(&ours.name)).await {
+            Ok(Ok(theirs)) if theirs.private || theirs.gated => {
+                self.reconcile(&ours.name).await?;
+                let (private, gated) = (theirs.private, theirs.gated);
+                Ok(Repository {
+                    record: RepositoryRecord { private, gated, ..ours.record },
+                    ..ours
+                })
+            }
+            _ => {
+                self.note_download(TokenId::ANONYMOUS, ours.id);
+                Ok(ours)
+            }
+        }
     }
 
     /// Makes the next [`Self::permit`] to write ask the hub, for a write that cannot be undone.

@@ -85,6 +85,21 @@ async fn a_gated_repository_is_read_only_by_those_whom_the_hub_lets_in() -> Resu
 }
 
 #[tokio::test]
+async fn a_repository_that_is_gated_after_it_was_copied_is_not_given_by_hash() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("ada/model").await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    let gate = |model: &mut serde_json::Value| model["gated"] = json!("manual");
+    let _gated = liar.tell(Lie::edit(|_, path| path.ends_with("ada/model"), gate));
+    let pointer = Content::from(weights(0)).pointer().await;
+    for token in ["hf_unknown", BOB] {
+        ensure!(is_refused(through(&world, token, "ada/model").batch_download(&pointer).await));
+    }
+    ensure_readable(&world.model("ada/model")).await
+}
+
+#[tokio::test]
 async fn a_token_for_one_repository_never_reads_another_and_blocks_the_switch() -> Result<()> {
     let legacy = &["--user=ada:hf_narrow", "--narrow-tokens=hf_narrow:ada/one"];
     let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;

@@ -1,0 +1,58 @@
+# Rights that come from the legacy hub
+
+## The problem
+
+Version 0.1 asked the legacy hub one question about a token, `whoami`, and then applied its own rule: a user may do everything in
+their account and their organisations. It then acted with the operator's token. An attack on that version showed that the hub's rule
+is narrower in ways that `whoami` need not show. A token for one repository read another, a member who could only read purged a
+file, and anyone could fetch a gated file by its hash. It also showed three faults of our own making. A pass outlived the revocation
+of its token, since only a request that showed the token made us ask the hub again. A name that was registered on the hub got the
+rights of our account of that name. And a revision full of `..%2F` reached another repository, once a proxy had normalised the path.
+
+Our checks missed all this because our stand-in for the hub had exactly our own rule. It now has gates, guests, members who only
+read, and tokens for one repository, and its `whoami` mentions none of them.
+
+## Who decides
+
+| Option | Why not, or why |
+|---|---|
+| Parse everything that `whoami` says. | The hub is not obliged to say anything. We use what it says, but only to narrow rights. |
+| Ask the hub on every request, for ever. | It adds a round trip to every read, and the hub is meant to be turned off. |
+| Try every token on every repository before a switch. | We store only hashes, so a worker has no token to try. |
+| Store each yes, and use it after the switch. | It grows with tokens times repositories, and nobody could take one back. |
+| **Ask until the switch, and block the switch where our rule is known to differ.** | Chosen. |
+
+A forwarded read carries the user's own token, which costs nothing. A request that the hub would not see is preceded by one LFS batch
+about a made-up file. A node remembers the yes for 30 s, and a resolve of a large file counts as one, so a pull needs no such batch
+and a push needs one. A resolve of a small file does not count, because a hub may show a gated repository's README to everyone.
+
+What decides after the switch is learnt by trying the token on two of each owner's repositories, and on one that its listing lacks.
+That is four listings for each owner and one or two batches for each repository, repeated by a node every ten minutes while the token
+is in use, or every two if the owner has no repository. If the hub later refuses what the record allows, the token is tried again,
+on that repository too. Differing answers mark it as limited for good, because a later sample might miss the limit. A refusal
+counts only if the operator is let in between two refusals of the user, so a deletion or a false 404 does not mark a token.
+
+A sample proves nothing about the other repositories. A token that is refused only in a repository that it was never tried on,
+and that the hub neither calls fine-grained nor leaves out of its listing, gains that repository at the switch. Only the operator
+can know of such a token, and `import-tokens --only` is how they say so.
+
+## Passes
+
+To ask the hub about a token we need its text. Shorter passes would have ended long uploads, and upload URLs are never renewed.
+Storing the text would have made the database a list of passwords. Keeping it in memory would work on one node only. So the pass or
+URL carries the text, encrypted with the store's secret, and its use is treated like a request that shows the token. The price is
+that the signing secret together with a logged upload URL reveals a legacy token.
+
+## Names
+
+The first plan was to refuse any legacy token whose name has an account here. That is wrong, because operators are told to run
+`token create ada` for the legacy user Ada. Comparing creation dates would have rested on two clocks. So the order of events decides:
+a name is shared if the hub was seen to have it before the account was made. Under any other name a legacy token keeps its
+rights in the repositories that came from the hub, and has none in the rest. Tessera can express that exactly, so it blocks nothing.
+
+## URLs
+
+Escaping `/` was right for the hub, and wrong for a proxy in front of it. The functions that build a route now take only
+`&'static str`, so text from a request must pass through one of two functions that refuse anything which decodes to a dot segment.
+The one function that adds a token checks the URL's origin. Writing it exposed a second leak: a `Link` whose path began with `//`
+was joined to the hub's URL as if it named a host, and the next page was asked of that host with the operator's token.
