@@ -135,6 +135,37 @@ paths:
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
+  /api/quotas:
+    get:
+      summary: List the quotas, each with an estimate of its use
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Usage" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/quotas/{account}:
+    parameters:
+      - { name: account, in: path, required: true, schema: { type: string } }
+    get:
+      summary: Count what an account stores now, whether or not it has a quota
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/Usage" } } }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      summary: Set an account's quota
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [limit_bytes], properties: { limit_bytes: { type: integer } } } } }
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      summary: Remove an account's quota
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
   /api/collection:
     get:
       summary: How collection is going
@@ -519,6 +550,14 @@ components:
         size: { type: integer }
         created_at: { type: integer }
         origins: { type: array, items: { type: integer } }
+    Usage:
+      description: The lengths of the distinct files of each of an account's repositories, and its quota.
+      type: object
+      properties:
+        account: { type: string }
+        limit_bytes: { type: [integer, "null"] }
+        used_bytes: { type: integer }
+        counted_at: { type: integer }
     AuditEntry:
       description: One action. It has no status while it runs, or if it was interrupted.
       type: object

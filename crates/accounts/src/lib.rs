@@ -7,6 +7,7 @@
 
 mod account;
 mod adoption;
+mod audit;
 mod authenticate;
 mod caller;
 mod error;
@@ -22,6 +23,7 @@ use tessera_metadata::Metadata;
 
 pub use account::Account;
 pub use adoption::{Adoption, Extent, Vouched};
+pub use audit::{AuditEntry, AuditLog};
 pub use authenticate::REVOCATION_DELAY;
 pub use caller::{Access, Caller, Limit, Origin, Scope};
 pub use error::{Error, Result};

@@ -6,7 +6,6 @@
 //! Each file of [`routes`] holds a few routes with their request and answer types, which the
 //! command line shares.
 
-mod audit;
 mod census;
 mod dashboard;
 mod error;
@@ -23,16 +22,16 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
-use tessera_accounts::Accounts;
+use tessera_accounts::{Accounts, AuditLog};
 use tessera_catalog::Catalog;
 use tessera_collector::{Collector, Options};
 use tessera_store::Store;
 
-pub use audit::AuditEntry;
 pub use census::{Census, Repositories};
 pub use error::{Error, Result};
 pub use phases::SlowRequest;
 pub use presence::{Node, NodeState, Role};
+pub use tessera_accounts::AuditEntry;
 pub use traffic::Sample;
 
 /// The parts of a node that operators act on.
@@ -43,6 +42,8 @@ pub struct Services {
     pub store: Store,
     /// Users and tokens.
     pub accounts: Accounts,
+    /// Who changed or deleted what.
+    pub audit_log: AuditLog,
     /// Repositories.
     pub catalog: Catalog,
     /// Collection, check and scrub.

@@ -8,9 +8,11 @@
 //! | `chunk_api/` | Xet: tokens, deduplication, packs, shards and reconstructions |
 
 mod api;
+mod audit;
 mod body;
 mod bridge;
 mod chunk_api;
+mod cross_site;
 mod error;
 mod lfs;
 mod limits;
@@ -39,13 +41,15 @@ pub struct Settings {
     pub public_url: Option<String>,
     /// Present if this gateway may send downloads to others.
     pub steering: Option<Steering>,
+    /// Where users' purges, deletions and changes of visibility are recorded.
+    pub audit_log: Option<tessera_accounts::AuditLog>,
     /// Memory for the bodies and replies of all requests together, apart from the bytes of files.
     pub request_memory_bytes: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { public_url: None, steering: None, request_memory_bytes: 2 << 30 }
+        Self { public_url: None, steering: None, audit_log: None, request_memory_bytes: 2 << 30 }
     }
 }
 

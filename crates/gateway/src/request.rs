@@ -13,6 +13,7 @@ use tessera_hub::{Caller, DEFAULT_BRANCH, Kind, RepositoryName};
 use tessera_runtime::{Holder, identify};
 
 use crate::Shared;
+use crate::cross_site::refuse_forgery;
 use crate::error::{Error, Result};
 
 /// The longest name in DNS, and a port. Some replies repeat the host thousands of times.
@@ -51,6 +52,7 @@ impl FromRequestParts<Shared> for Asking {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
+        refuse_forgery(parts)?;
         let caller = gateway.hub.authenticate(shown_token(&parts.headers).as_deref()).await?;
         count_against(&caller);
         Ok(Self(caller))

@@ -3,7 +3,10 @@
 //! Stock clients reuse packs that they remember without asking, and if one has been collected no
 //! error makes them forget it. But they keep a separate memory for each chunk-API URL. So that URL
 //! holds an *epoch*, and a refusal starts a new one: the user's next attempt then succeeds.
+//! The URL also changes with the repository and with each purge in it, so that clients forget the
+//! offers that a purge or a deletion has ended before they can be refused for using them.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -90,19 +93,7 @@ impl Hub {
         let (upload, memory) = match access {
             Access::Read => (None, "read".to_owned()),
             Access::Write => {
-                let key = self.epoch_key(token);
-                let epoch = hold(|| async {
-                    self.store.metadata().get(&key).await.map_err(StoreError::from)
-                })
-                .await?;
-                (
-                    Some(UploadId::random()),
-                    format!(
-                        "{}-{:x}",
-                        hex::encode(grantee(caller).0),
-                        epoch.map_or(0, |epoch| epoch.value.0)
-                    ),
-                )
+                (Some(UploadId::random()), hold(|| self.memory(caller, repository)).await?)
             }
         };
         let expires = Timestamp::now() + PASS_LIFETIME;
@@ -115,6 +106,17 @@ impl Hub {
             expires,
             memory,
         })
+    }
+
+    /// The part of the URL that selects which of its memories an uploading client uses.
+    async fn memory(&self, caller: &Caller, repository: RepositoryId) -> Result<String> {
+        let key = self.epoch_key(caller.token_id());
+        let (epoch, purges) =
+            futures::join!(self.store.metadata().get(&key), self.store.purges_version(repository));
+        let epoch = epoch.map_err(StoreError::from)?.map_or(0, |epoch| epoch.value.0);
+        let purges = purges?.map_or([0; 16], |version| version.0);
+        let state = Sha256::of(&[grantee(caller).0, *repository.as_bytes(), purges].concat());
+        Ok(format!("{}-{epoch:x}", hex::encode(&state.0[..16])))
     }
 
     /// The pass that a request shows, if it is ours and has not expired.
@@ -190,7 +192,17 @@ impl Hub {
             return Ok(());
         }
         let repository = self.reopen_to_store(pass.holder(), pass.repository).await?;
-        let accepted = self.store.accept_unless(&upload, files, self.revoked(pass.holder())).await;
+        let failure = OnceLock::new();
+        let may_read = async |other| {
+            let outcome = self.may_read(pass.holder(), other).await;
+            outcome.map_err(|error| drop(failure.set(error))).unwrap_or(false)
+        };
+        let accepted =
+            self.store.accept_unless(&upload, files, &may_read, self.revoked(pass.holder())).await;
+        // Failing to find out whether a file may be read is no reason to make the client start again.
+        if let (Err(_), Some(error)) = (&accepted, failure.into_inner()) {
+            return Err(error);
+        }
         let accepted = accepted.map_err(Error::from).and_then(|it| it.ok_or(Error::RightsEnded));
         match self.believe_refusal(&repository, accepted).await {
             Err(Error::Store(

@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::access::Holder;
 use crate::forwarded::There;
-use crate::{Error, FileInfo, Hub, Result};
+use crate::{Error, FileInfo, Hub, Result, hold};
 
 const PURPOSE: &str = "upload";
 
@@ -120,7 +120,12 @@ impl Hub {
             );
             placements.push(placement);
         }
-        self.store.expect(repository, &expected).await;
+        let sizes: Vec<_> = files.iter().map(|file| (file.size, None)).collect();
+        let (room, ()) = futures::join!(
+            self.store.require_room(repository, &sizes),
+            self.store.expect(repository, &expected)
+        );
+        room?;
         Ok(placements)
     }
 
@@ -162,7 +167,11 @@ impl Hub {
         let opened = self.open(caller, name, Access::Write).await?;
         let repository = opened.id;
         let hashes: Vec<_> = objects.iter().map(|object| object.sha256).collect();
-        let roots = self.store.roots(repository, &hashes).await?;
+        let sizes: Vec<_> = objects.iter().map(|it| (it.size, Some(it.sha256))).collect();
+        let (roots, ()) = futures::try_join!(
+            self.store.roots(repository, &hashes),
+            self.store.require_room(repository, &sizes)
+        )?;
         let mirrored = match roots.iter().any(Option::is_some) {
             true => self.are_mirrored(&opened, objects).await?,
             false => vec![false; objects.len()],
@@ -214,6 +223,8 @@ impl Hub {
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
         let repository = self.reopen_to_store(ticket.holder(), ticket.repository).await?;
+        let size = [(ticket.object.size, Some(ticket.object.sha256))];
+        hold(|| self.store.require_room(repository.id, &size)).await?;
         let stored = match self.forwarding_for(Some(&repository))? {
             Some(forwarding) => {
                 self.receive_in_both(forwarding, &repository, ticket.object, body).await

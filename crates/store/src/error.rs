@@ -37,7 +37,7 @@ pub enum Error {
     TooLarge,
     #[error("a term in pack {pack} does not match the chunks that it names")]
     WrongTerm { pack: Hash },
-    #[error("chunks of pack {pack} were neither sent with this token nor offered to it")]
+    #[error("chunks of pack {pack} were not sent with this token")]
     NotGranted { pack: Hash },
     #[error("the file has too many separate runs of chunks: {0}")]
     TooFragmented(Arc<tessera_formats::Error>),
@@ -45,11 +45,15 @@ pub enum Error {
     NoRoot { sha256: Sha256 },
     #[error("the file with SHA-256 {sha256} was permanently deleted")]
     Purged { sha256: Sha256 },
+    #[error(
+        "storage quota exceeded: {account} stores {used} of {limit} bytes, and this needs {needed} more. Delete files or repositories for good, or ask an operator to raise the quota"
+    )]
+    OverQuota { account: Arc<str>, limit: u64, used: u64, needed: u64 },
     #[error("the repository was deleted")]
     Retired,
     #[error("the upload was idle for too long and has been ended: upload again")]
     UploadEnded,
-    #[error("chunks of pack {pack} have been collected or damaged: upload the file again")]
+    #[error("chunks of pack {pack} have been deleted, collected or damaged: upload the file again")]
     Gone { pack: Hash },
     #[error("pack {pack} is damaged ({reason}): run `tessera check`, and upload its files again")]
     Damaged { pack: Hash, reason: Arc<str> },
@@ -76,6 +80,8 @@ impl Error {
             Self::Spool(_) | Self::SpoolFull | Self::UploadEnded | Self::Gone { .. } => {
                 ErrorKind::Retry
             }
+            // Not `Full`, whose status Xet clients retry for hours.
+            Self::OverQuota { .. } => ErrorKind::Denied,
             Self::Damaged { .. } => ErrorKind::Corrupt,
         }
     }

@@ -26,6 +26,7 @@ mod patience;
 mod pin;
 mod publish;
 mod purge;
+mod quota;
 mod read;
 mod recent;
 mod rely;
@@ -42,7 +43,9 @@ use tessera_cache::BlockCache;
 use tessera_metadata::Metadata;
 use tessera_objects::{NoDeleting, Objects};
 
-pub use chunked::{Expected, FileHashAlias, Grant, Grantee, OfferedPack, StatedFile, Term, Upload};
+pub use chunked::{
+    Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, StatedFile, Term, Upload,
+};
 pub use error::{Error, Result};
 pub use hint::{FileId, Hint};
 pub use manifest::Manifest;
@@ -50,6 +53,7 @@ pub use pack::PackRecord;
 pub use pin::{Pin, Pinned, UploadId};
 pub use publish::{Intent, Published, Staged};
 pub use purge::{Purged, Purges, Witness};
+pub use quota::Quota;
 pub use recent::Recent;
 pub use rely::Origin;
 pub use repository::{RepositoryId, Retired};
@@ -76,6 +80,7 @@ struct Shared {
     verifying: chunked::Turns,
     partial_digests: chunked::PartialDigests,
     leads: write::Leads,
+    ledgers: quota::Ledgers,
     /// Each whole file that is being cut holds a clone.
     bodies: Arc<()>,
     metrics: metrics::Metrics,
@@ -104,6 +109,7 @@ impl Store {
             partial_digests: chunked::PartialDigests::new(1024),
             verifying: chunked::Turns::new(),
             leads: write::Leads::default(),
+            ledgers: quota::Ledgers::default(),
             bodies: Arc::default(),
             metrics: metrics::Metrics::default(),
             metadata,

@@ -6,7 +6,7 @@ use tessera_chunking::Hash;
 use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::{Timestamp, random};
 
-use crate::{Error, Manifest, RepositoryId, Result, Store};
+use crate::{Error, Manifest, Offer, RepositoryId, Result, Store};
 
 /// Groups the pins of one upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub struct Pin {
     pub pinned: Pinned,
     /// When the pin was written.
     pub since: Timestamp,
+    /// If it was made for a dedup answer, the files that the answer lists.
+    pub offer: Option<Offer>,
 }
 
 /// What a pin covers.
@@ -83,8 +85,18 @@ impl Pins {
 impl Store {
     /// Writes a pin. Its packs may be relied on only once they have been checked, afterwards.
     pub(crate) async fn pin(&self, key: &Key<Pin>, pinned: Pinned) -> Result<Version> {
+        self.pin_with(key, pinned, None).await
+    }
+
+    /// Like [`Self::pin`], and records what a dedup answer has offered.
+    pub(crate) async fn pin_with(
+        &self,
+        key: &Key<Pin>,
+        pinned: Pinned,
+        offer: Option<Offer>,
+    ) -> Result<Version> {
         let repository = RepositoryId::leading(key.suffix()).expect("made by Pin::key");
-        let pin = Pin { pinned, since: Timestamp::now() };
+        let pin = Pin { pinned, since: Timestamp::now(), offer };
         let written = self.patiently(|| {
             let mut transaction = Transaction::new(key.partition());
             self.require_alive(&mut transaction, repository);

@@ -69,9 +69,9 @@ impl Store {
         repository: RepositoryId,
         files: &[Sha256],
     ) -> Result<Witness> {
-        let purges = self.metadata().get(&repository.key::<Purges>()).await?;
+        let purges = self.purges_version(repository).await?;
         let roots = self.roots(repository, files).await?;
-        Ok(Witness { roots, repository, purges: purges.map(|purges| purges.version) })
+        Ok(Witness { roots, repository, purges })
     }
 
     /// Removes files for good, whether or not they have roots yet. The collector frees their space.
@@ -115,6 +115,11 @@ impl Store {
                 return Ok(());
             }
         }
+    }
+
+    /// A version that changes with every purge in the repository. There is none before the first.
+    pub async fn purges_version(&self, repository: RepositoryId) -> Result<Option<Version>> {
+        Ok(self.metadata().get(&repository.key::<Purges>()).await?.map(|purges| purges.version))
     }
 
     /// Which of these files have been purged, and not uploaded again since.

@@ -205,6 +205,13 @@ impl Store {
             if deleted.is_some() {
                 return Err(Error::Retired);
             }
+            // A purged inline file comes back only after its commit, whose draft was refused if
+            // there was no room.
+            let is_committed = purged.is_some() && secured.root.inline && origin == Origin::User;
+            let mut room = None;
+            if earlier.is_none() && origin != Origin::Import && !is_committed {
+                room = Some(self.reserve(repository, secured.root.size).await?);
+            }
             if purged.is_some() && origin != Origin::User {
                 return Err(Error::Purged { sha256: *sha256 });
             }
@@ -246,7 +253,12 @@ impl Store {
                 }
             }
             match self.commit(transaction).await {
-                Ok(Some(_)) => return Ok(root),
+                Ok(Some(_)) => {
+                    if let Some(room) = room {
+                        room.spend().await;
+                    }
+                    return Ok(root);
+                }
                 Ok(None) => {}
                 // Whether or not ours landed, the upload can be ordered just before an upload, a
                 // purge or a deletion that has happened since. Writing again would undo that purge.

@@ -17,11 +17,11 @@ use crate::Store;
 pub struct RepositoryId([u8; 16]);
 
 impl RepositoryId {
-    /// A new incarnation. The account only guides deduplication towards its other repositories.
+    /// A new incarnation. The account decides its quota, and guides deduplication towards its others.
     pub fn new(partition: Partition, account: &str) -> Self {
         let mut id: [u8; 16] = random();
         id[..2].copy_from_slice(&partition.0.to_be_bytes());
-        id[2..8].copy_from_slice(&Sha256::of(account.as_bytes()).as_bytes()[..6]);
+        id[2..8].copy_from_slice(&Self::account_of(account));
         Self(id)
     }
 
@@ -48,6 +48,11 @@ impl RepositoryId {
     /// The start of the keys of all this repository's records of one type.
     pub fn key<R: Record>(&self) -> Key<R> {
         Key::new(self.partition()).with(self.0)
+    }
+
+    /// What [`Self::account`] is for the account of this name.
+    pub(crate) fn account_of(name: &str) -> [u8; 6] {
+        *Sha256::of(name.as_bytes()).0.first_chunk().expect("a hash is longer")
     }
 
     /// What the repositories of one account have in common.

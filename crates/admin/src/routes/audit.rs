@@ -33,5 +33,5 @@ async fn list(
     State(admin): State<Admin>,
     Query(query): Query<AuditQuery>,
 ) -> Result<Json<Vec<AuditEntry>>> {
-    admin.audit_log(query.days, query.limit.min(MAX_ENTRIES)).await.map(Json)
+    Ok(Json(admin.audit_log.list(query.days, query.limit.min(MAX_ENTRIES)).await?))
 }

@@ -4,6 +4,7 @@ pub mod accounts;
 pub mod audit;
 pub mod collection;
 pub mod migration;
+pub mod quotas;
 pub mod status;
 pub mod tokens;
 
@@ -29,6 +30,7 @@ impl Admin {
             .merge(collection::routes())
             .merge(estate::routes())
             .merge(migration::routes())
+            .merge(quotas::routes())
             .merge(requests::routes())
             .merge(sharing::routes())
             .merge(status::routes())

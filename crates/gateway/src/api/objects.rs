@@ -7,12 +7,13 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::File;
 use tessera_chunking::Sha256;
-use tessera_hub::{Error as HubError, RepositoryName, hold};
+use tessera_hub::{Access, Error as HubError, RepositoryName, hold};
 
 use super::json::date;
 use super::paging::Paging;
 use super::repositories::{KindJson, kind_of};
 use crate::Shared;
+use crate::audit::Audit;
 use crate::body::JsonBody;
 use crate::error::Result;
 use crate::request::{Asking, Target};
@@ -55,9 +56,17 @@ pub(super) async fn purge(
     State(gateway): State<Shared>,
     Asking(caller): Asking,
     target: Target,
+    audit: Audit,
     JsonBody(request): JsonBody<Purge>,
 ) -> Result<Json<Value>> {
-    gateway.hub.purge(&caller, &target.name, &request.deletions.sha).await?;
+    const FILES_PER_ENTRY: usize = 1000;
+    let (hub, name, mut files) = (&gateway.hub, &target.name, request.deletions.sha);
+    files.sort_unstable();
+    files.dedup();
+    let subject = |files| json!({ "repository": name.to_string(), "files": files });
+    let subjects: Vec<_> = files.chunks(FILES_PER_ENTRY).map(subject).collect();
+    let admission = hub.open(&caller, name, Access::Write);
+    audit.record(&caller, admission, subjects, hub.purge(&caller, name, &files)).await?;
     Ok(Json(json!({})))
 }
 

@@ -5,11 +5,12 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tessera_hub::{Caller, Error as HubError, Filter, Kind, RepositoryName, hold};
+use tessera_hub::{Access, Caller, Error as HubError, Filter, Kind, RepositoryName, hold};
 
 use super::json::RepositoryJson;
 use super::paging::Paging;
 use crate::Shared;
+use crate::audit::Audit;
 use crate::body::JsonBody;
 use crate::error::{Error, Result};
 use crate::request::{Asking, BaseUrl, Target};
@@ -118,9 +119,13 @@ fn created(
 pub(super) async fn delete(
     State(gateway): State<Shared>,
     Asking(caller): Asking,
+    audit: Audit,
     JsonBody(naming): JsonBody<Naming>,
 ) -> Result<Json<Value>> {
-    gateway.hub.delete_repository(&caller, &naming.name(&caller)?).await?;
+    let (hub, name) = (&gateway.hub, &naming.name(&caller)?);
+    let subject = json!({ "repository": name.to_string() });
+    let admission = hub.open(&caller, name, Access::Write);
+    audit.record(&caller, admission, [subject], hub.delete_repository(&caller, name)).await?;
     Ok(Json(json!({})))
 }
 
@@ -128,10 +133,14 @@ pub(super) async fn settings(
     State(gateway): State<Shared>,
     Asking(caller): Asking,
     target: Target,
+    audit: Audit,
     JsonBody(settings): JsonBody<Settings>,
 ) -> Result<Json<Value>> {
     let private = settings.private()?.ok_or_else(|| Error::invalid("only `private` can be set"))?;
-    gateway.hub.set_private(&caller, &target.name, private).await?;
+    let (hub, name) = (&gateway.hub, &target.name);
+    let subject = json!({ "repository": name.to_string(), "private": private });
+    let admission = hub.open(&caller, name, Access::Write);
+    audit.record(&caller, admission, [subject], hub.set_private(&caller, name, private)).await?;
     Ok(Json(json!({ "private": private })))
 }
 

@@ -9,7 +9,6 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::{Stream, stream};
 use serde_json::{Value, json};
-use tessera_chunking::Hash;
 use tessera_runtime::{ErrorKind, Timestamp, background};
 use tessera_store::OfferedPack;
 use tessera_xet::xorb::{Parser, WireChunk};
@@ -53,12 +52,8 @@ fn answer(key: [u8; 32], offered: Vec<OfferedPack>) -> Vec<u8> {
     let now = Timestamp::now();
     let mut answer = DedupAnswer::new(key, now.seconds(), (now + ANSWER_LIFETIME).seconds());
     for OfferedPack { hash, chunks } in offered {
-        // A chunk that is not offered keeps its number, under a name that no chunk has.
-        let concealed =
-            |number: u32| (Hash::of_chunk(&number.to_le_bytes()).keyed(hash.as_bytes()), 1);
-        let listed =
-            (0..).zip(chunks).map(|(number, chunk)| chunk.unwrap_or_else(|| concealed(number)));
-        let chunks = listed.map(|(hash, plain_bytes)| ListedChunk { hash, plain_bytes }).collect();
+        let listed = |(hash, plain_bytes)| ListedChunk { hash, plain_bytes };
+        let chunks = chunks.into_iter().map(listed).collect();
         answer.offer(ListedPack { hash, chunks });
     }
     answer.encode()

@@ -9,6 +9,7 @@
 //! beside the records: a second copy of their [`versions`], and a [`tally`] of the commits.
 
 mod checkpoints;
+mod private;
 mod tally;
 mod turns;
 mod versions;
@@ -100,6 +101,7 @@ impl SqliteEngine {
         if !path.exists() {
             tally.clear().map_err(io_error)?;
         }
+        private::make_private(&path).map_err(io_error)?;
         let writer = connect(&path).map_err(sqlite_error)?;
         let lost = prepare(&writer, tally.get()).map_err(sqlite_error)?;
         if lost > 0 {

@@ -14,6 +14,7 @@ use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS, ManifestBuilder};
 use tessera_runtime::background;
 
 use super::Upload;
+use super::excerpt::{Excerpt, Sources};
 use crate::hint::Samples;
 use crate::manifest::Draft;
 use crate::rely::Secured;
@@ -44,7 +45,7 @@ pub struct StatedFile {
 /// Consecutive chunks of one pack.
 #[derive(Clone, Debug)]
 pub struct Term {
-    /// The pack.
+    /// A pack that the client sent, or an excerpt that it was offered.
     pub pack: Hash,
     /// The chunks' numbers.
     pub chunks: Range<u32>,
@@ -67,28 +68,36 @@ impl Store {
     ///
     /// Once they are verified, a deletion of the repository refuses none, since some may have been
     /// seen already. Those that it overtook are left out.
-    pub async fn accept(
+    ///
+    /// `may_read` says whether the uploader may read another repository.
+    pub async fn accept<F: Future<Output = bool>>(
         &self,
         upload: &Upload,
         files: &[StatedFile],
+        may_read: impl Fn(RepositoryId) -> F,
     ) -> Result<Vec<(Sha256, Root)>> {
-        Ok(self.accept_unless(upload, files, pending()).await?.expect("nothing stops it"))
+        Ok(self.accept_unless(upload, files, may_read, pending()).await?.expect("nothing stops it"))
     }
 
     /// The same, but if `stop` returns before all are verified, this gives `None` and makes no root.
-    pub async fn accept_unless(
+    pub async fn accept_unless<F: Future<Output = bool>>(
         &self,
         upload: &Upload,
         files: &[StatedFile],
+        may_read: impl Fn(RepositoryId) -> F,
         stop: impl Future<Output = ()> + Send,
     ) -> Result<Option<Vec<(Sha256, Root)>>> {
         const FILES_AT_ONCE: usize = 8;
+        let size = |file: &StatedFile| file.terms.iter().map(|it| u64::from(it.plain_bytes)).sum();
+        let sizes: Vec<_> = files.iter().map(|file| (size(file), file.sha256)).collect();
+        self.require_room(upload.repository, &sizes).await?;
+        let sources = &self.sources(upload, files, may_read).await?;
         let (mut verified, mut failure, has_failed) = (Vec::new(), None, AtomicBool::new(false));
         // A future takes kilobytes, so each is made only when its turn comes. After a failure no
         // more are begun, and those that have begun finish, so that their pins can be dropped.
         let mut outcomes = stream::iter(0..files.len())
             .take_while(|_| ready(!has_failed.load(Ordering::Relaxed)))
-            .map(|number| self.verify(upload, &files[number]))
+            .map(|number| self.verify(upload, &files[number], sources))
             .buffered(FILES_AT_ONCE)
             .take_until(stop)
             .boxed();
@@ -107,7 +116,7 @@ impl Store {
             return failure.map_or(Ok(None), Err);
         }
         let rooted = stream::iter(verified.into_iter().enumerate())
-            .map(|(number, file)| self.commit_file(upload, &files[number], file))
+            .map(|(number, file)| self.commit_file(upload, &files[number], sources, file))
             .buffered(FILES_AT_ONCE);
         Ok(Some(rooted.try_collect::<Vec<_>>().await?.into_iter().flatten().collect()))
     }
@@ -118,6 +127,7 @@ impl Store {
         &self,
         upload: &Upload,
         file: &StatedFile,
+        sources: &Sources,
         mut verified: Verified,
     ) -> Result<Option<(Sha256, Root)>> {
         for attempt in 1.. {
@@ -134,7 +144,7 @@ impl Store {
                 }
                 Err(Error::Retired) => break,
                 Err(Error::UploadEnded) if attempt < MAX_ATTEMPTS => {
-                    self.verify(upload, file).await?
+                    self.verify(upload, file, sources).await?
                 }
                 Err(error) => return Err(error),
             };
@@ -142,18 +152,27 @@ impl Store {
         Ok(None)
     }
 
-    async fn verify(&self, upload: &Upload, file: &StatedFile) -> Result<Verified> {
+    async fn verify(
+        &self,
+        upload: &Upload,
+        file: &StatedFile,
+        sources: &Sources,
+    ) -> Result<Verified> {
         // Grants come first, so that no other error tells a stranger whether a pack exists.
-        let named = named_chunks(&file.terms)?;
-        self.require_grants(upload.grantee, &named).await?;
+        let mut named = named_chunks(&file.terms)?;
         let stated: usize = file.terms.iter().map(|term| term.chunks.len()).sum();
         let repeats = (stated / named.values().map(ChunkSet::len).sum::<usize>().max(1)) as u64;
-        let (draft, samples) = self.draft(upload, file, repeats).await?;
+        named.retain(|pack, _| sources.find(pack).is_none());
+        self.require_grants(upload.grantee, &named).await.map_err(|error| match error {
+            Error::NotGranted { pack } if Excerpt::parse(&pack).is_some() => Error::Gone { pack },
+            error => error,
+        })?;
+        let (draft, samples) = self.draft(upload, file, sources, repeats).await?;
         let claim = Claim { size: draft.root.size, sha256: file.sha256 };
         let secured = self.secure(upload.repository, upload.id, draft).await?;
         let digest = futures::try_join!(
             self.digest(upload, &secured.root, repeats),
-            self.inspect_unsent(upload, named)
+            self.inspect_unsent(upload, &secured.root)
         );
         match digest.and_then(|(sha256, ())| claim.check_sha256(sha256).map(|()| sha256)) {
             Ok(sha256) => Ok(Verified { secured, sha256, samples }),
@@ -165,10 +184,11 @@ impl Store {
     }
 
     /// The digest may come from caches. If a pack fails, the client's next attempt sends its bytes.
-    async fn inspect_unsent(&self, upload: &Upload, named: BTreeMap<Hash, ChunkSet>) -> Result<()> {
+    async fn inspect_unsent(&self, upload: &Upload, root: &Root) -> Result<()> {
         if !self.0.settings.inspect_reused {
             return Ok(());
         }
+        let named = self.listed_chunks(&root.manifest).await?;
         let keys: Vec<_> = named.keys().map(|pack| upload.pin_key(pack.as_bytes())).collect();
         let sent = self.patiently(|| self.metadata().get_many(&keys)).await?;
         for ((pack, chunks), sent) in named.into_iter().zip(sent) {
@@ -184,36 +204,45 @@ impl Store {
         &self,
         upload: &Upload,
         file: &StatedFile,
+        sources: &Sources,
         repeats: u64,
     ) -> Result<(Draft, Samples)> {
         let (mut runs, mut tree, mut samples) =
             (ManifestBuilder::new(), TreeHasher::new(), Samples::default());
         let (mut size, mut unbroken_chunks) = (0, 0);
         for terms in file.terms.chunks(TABLES_AT_ONCE) {
-            let packs: Vec<_> = terms.iter().map(|term| self.open_pack(&term.pack)).collect();
-            for (term, pack) in terms.iter().zip(futures::future::try_join_all(packs).await?) {
-                let _turn = self.0.verifying.take(upload.repository, repeats).await;
-                let wrong = Error::WrongTerm { pack: term.pack };
-                if pack
-                    .plain_span(term.chunks.clone())
-                    .is_none_or(|span| span.end - span.start != term.plain_bytes)
+            let parts = self.parts_of(terms, sources).await?;
+            let opening: Vec<_> = parts.iter().flatten().map(|(pack, _)| *pack).collect();
+            let open = async |pack| self.open_pack(&pack).await;
+            let mut opened = stream::iter(opening).map(open).buffered(TABLES_AT_ONCE).boxed();
+            for (term, parts) in terms.iter().zip(parts) {
+                let (mut hashes, start) = (Vec::new(), size);
+                let wrong = || Error::WrongTerm { pack: term.pack };
+                for (_, chunks) in parts {
+                    let pack = opened.next().await.expect("one is opened for each part")?;
+                    let _turn = self.0.verifying.take(upload.repository, repeats).await;
+                    let numbers = chunks.start as usize..chunks.end as usize;
+                    let entries = pack.table.entries().get(numbers).ok_or_else(wrong)?;
+                    for (number, entry) in chunks.zip(entries) {
+                        runs.push(pack.hash, number, entry.plain_bytes);
+                        tree.push(entry.hash, entry.plain_bytes.into());
+                        samples.consider(&entry.hash, size);
+                        hashes.push(entry.hash);
+                        size += u64::from(entry.plain_bytes);
+                    }
+                }
+                if hashes.len() != term.chunks.len()
+                    || size - start != u64::from(term.plain_bytes)
+                    || term.verification != Some(verification_hash(&hashes))
                 {
-                    return Err(wrong);
+                    // A file that was purged and sent again may have been cut differently, so a
+                    // client that misdescribes an excerpt must be made to forget it.
+                    return Err(match sources.find(&term.pack) {
+                        Some(_) => Error::Gone { pack: term.pack },
+                        None => wrong(),
+                    });
                 }
-                let entries =
-                    &pack.table.entries()[term.chunks.start as usize..term.chunks.end as usize];
-                if term.verification
-                    != Some(verification_hash(entries.iter().map(|entry| &entry.hash)))
-                {
-                    return Err(wrong);
-                }
-                for (number, entry) in term.chunks.clone().zip(entries) {
-                    runs.push(term.pack, number, entry.plain_bytes);
-                    tree.push(entry.hash, entry.plain_bytes.into());
-                    samples.consider(&entry.hash, size);
-                    size += u64::from(entry.plain_bytes);
-                }
-                unbroken_chunks += entries.len();
+                unbroken_chunks += hashes.len();
                 if unbroken_chunks > CHUNKS_BETWEEN_YIELDS {
                     unbroken_chunks = 0;
                     tokio::task::yield_now().await;

@@ -1,7 +1,7 @@
 //! Grants: which chunks of a pack someone may name in a file of their own.
 //!
 //! Invariant (knowing a hash grants nothing): a chunk is granted only to someone who sent its
-//! bytes, or who could read a file that holds it.
+//! bytes. Chunks that were only offered are named through [excerpts](super::excerpt).
 //!
 //! Xet's verification hashes are not enough. They follow from chunk hashes, and the hash of a pack
 //! of one chunk is that chunk's hash.
@@ -42,9 +42,13 @@ impl Grant {
     /// How long an unused grant must be kept. Clients trust their caches for 21 days.
     pub const LIFETIME: Duration = Duration::from_secs(35 * 24 * 3600);
 
-    /// It lies beside the pack's record, and its suffix starts with the pack's hash.
+    /// It lies beside the pack's record, and its suffix starts with the pack's hash. Version 0.1
+    /// also gave grants for offers. Its keys lack the last part, so those no longer count.
     fn key(metadata: &Metadata, pack: &Hash, grantee: Grantee) -> Key<Self> {
-        Key::new(metadata.partition_of(pack.as_bytes())).with(pack.as_bytes()).with(grantee.0)
+        Key::new(metadata.partition_of(pack.as_bytes()))
+            .with(pack.as_bytes())
+            .with(grantee.0)
+            .with("sent")
     }
 }
 

@@ -2,9 +2,10 @@
 //!
 //! Such a client asks what it need not send (`offer`), sends the rest as packs (`receive`), and
 //! then states each file as terms (`accept`). The three may come to different gateways, so all that
-//! joins them is in metadata: pins keep what was promised, and grants say what may be named.
+//! joins them is in metadata: pins keep what was promised, and grants say which packs were sent.
 
 mod accept;
+mod excerpt;
 mod expected;
 mod grant;
 mod guess;
@@ -21,6 +22,7 @@ use tessera_metadata::{Key, Record};
 
 pub(crate) use self::accept::PartialDigests;
 pub use self::accept::{StatedFile, Term};
+pub use self::excerpt::Offer;
 pub use self::expected::Expected;
 pub use self::grant::{Grant, Grantee};
 pub use self::offer::OfferedPack;

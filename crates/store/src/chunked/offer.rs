@@ -1,35 +1,48 @@
-//! Answers a client's question about one chunk with packs that it probably need not send.
+//! Answers a client's question about one chunk with chunks that it probably need not send.
 //!
-//! The answer is a promise, so its packs are pinned and checked first. It need not hold the chunk
-//! that was asked about: a new checkpoint's first chunk is usually new, and the rest is not.
+//! The answer is a promise, so the packs behind it are pinned and checked first. It need not hold
+//! the chunk that was asked about: a new checkpoint's first chunk is usually new, and the rest is not.
+//!
+//! The answer lists [excerpts](super::excerpt) of files that the client may read, with each distinct
+//! chunk once. Where the chunks are stored changes neither the names nor the boundaries.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
-use tessera_formats::ChunkSet;
+use tessera_formats::{ChunkSet, MAX_PACK_BYTES, MAX_PACK_CHUNKS};
 
 use super::Upload;
+use super::excerpt::{Excerpt, Offer, Source};
 use super::guess::Stretch;
-use crate::manifest::chunks_of;
-use crate::{FileId, Pinned, RepositoryId, Result, Store};
+use crate::manifest::PlacedRun;
+use crate::read::OpenPack;
+use crate::{Manifest, Pinned, RepositoryId, Result, Store};
 
 /// Each takes 48 bytes of the answer.
-const MAX_LISTED_CHUNKS: u32 = 512 << 10;
+const MAX_LISTED_CHUNKS: usize = 512 << 10;
 /// They must fit in one pin.
 const MAX_PACKS: usize = 8192;
 /// Of one stretch. Only a file of tiny chunks has more.
 const MAX_RUNS: usize = 1 << 16;
 const LOADS_AT_ONCE: usize = 32;
 
-/// A pack, as far as a client may know it.
+/// An excerpt of a file, which the client takes for a pack.
 #[derive(Clone, Debug)]
 pub struct OfferedPack {
-    /// The pack's hash.
+    /// The name by which terms refer to it.
     pub hash: Hash,
-    /// The hash and length of each chunk, by number; `None` where it is not offered.
-    pub chunks: Vec<Option<(Hash, u32)>>,
+    /// The hash and length of each chunk.
+    pub chunks: Vec<(Hash, u32)>,
+}
+
+/// A stretch of a file, and the runs that overlap it.
+struct Candidate {
+    source: Source,
+    manifest: Manifest,
+    range: Range<u64>,
+    runs: Vec<PlacedRun>,
 }
 
 impl Store {
@@ -46,75 +59,156 @@ impl Store {
             self.around(upload, chunk, &may_read),
             self.guess(upload, &may_read)
         )?;
-        let wanted = self.choose(asked.into_iter().chain(guess.stretches).collect()).await?;
-        if wanted.is_empty() {
+        let chosen = self.choose(asked.into_iter().chain(guess.stretches).collect()).await?;
+        if chosen.is_empty() {
             return self.note_offered(guess.instalment).await.map(|()| Vec::new());
         }
-        let packs: Vec<_> = wanted.keys().copied().collect();
-        // A pin is named for what it holds, so that asking again never takes a promise back.
-        let label = Sha256::of(&packs.iter().flat_map(|pack| pack.0).collect::<Vec<_>>());
-        self.pin(&upload.pin_key(label.as_bytes()), Pinned::Packs(packs.clone())).await?;
-        let usable = self.usable(&packs).await?.into_iter();
-        let promised = usable.map(|(pack, usable)| (pack, usable.intersection(&wanted[&pack])));
-        let promised = promised.filter(|(_, chunks)| !chunks.is_empty()).collect();
-        let (granted, noted, offered) = futures::join!(
-            self.grant(upload.grantee, &promised),
-            self.note_offered(guess.instalment),
-            self.describe(&promised)
-        );
-        granted.and(noted).map(|()| offered)
+        let usable = self.promise(upload, &chosen).await?;
+        let (noted, offered) =
+            futures::join!(self.note_offered(guess.instalment), self.describe(chosen, &usable));
+        noted.map(|()| offered)
     }
 
-    /// The chunks of as many of `stretches`, in order, as one answer can list.
-    async fn choose(&self, stretches: Vec<Stretch>) -> Result<BTreeMap<Hash, ChunkSet>> {
-        // A pack is listed from its first chunk to the last that is offered.
-        let listed = |chunks: &ChunkSet| chunks.ranges().last().map_or(0, |last| last.end);
-        let loads: Vec<_> = stretches.into_iter().map(|stretch| self.chunks_in(stretch)).collect();
+    /// The runs of as many of `stretches`, in order, as one answer can list. A run whose chunks
+    /// have all been chosen before is left out, so that its table need not be read.
+    async fn choose(&self, stretches: Vec<Stretch>) -> Result<Vec<Candidate>> {
+        let loads: Vec<_> = stretches.into_iter().map(|stretch| self.candidate(stretch)).collect();
         let mut loaded = stream::iter(loads).buffered(LOADS_AT_ONCE);
-        let (mut chosen, mut room) = (BTreeMap::<_, ChunkSet>::new(), MAX_LISTED_CHUNKS);
-        while let Some(packs) = loaded.try_next().await? {
-            // A long chain leaves a few chunks each in many old packs, which are the first to go.
-            let mut packs: Vec<_> = packs.into_iter().collect();
-            packs.sort_by_cached_key(|(_, it)| Reverse(1024 * it.len() as u32 / listed(it)));
-            for (pack, chunks) in packs {
-                let earlier = chosen.get(&pack);
-                let cost = listed(&chunks).saturating_sub(earlier.map_or(0, listed));
-                if cost <= room && (earlier.is_some() || chosen.len() < MAX_PACKS) {
-                    // The table's entry, and the chunk in each form that it has in an answer.
-                    tessera_runtime::charge(192 * cost as usize).await;
-                    room -= cost;
-                    let all = chosen.entry(pack).or_default();
-                    *all = all.union(&chunks);
+        let (mut chosen, mut seen, mut chunks) = (Vec::new(), HashMap::<_, ChunkSet>::new(), 0);
+        while let Some(candidate) = loaded.try_next().await? {
+            let Some(mut candidate) = candidate else { continue };
+            let before = chunks;
+            candidate.runs.retain(|placed| {
+                if chunks >= MAX_LISTED_CHUNKS || seen.len() >= MAX_PACKS {
+                    return false;
                 }
+                let seen = seen.entry(placed.run.pack).or_default();
+                let new = placed.chunks().filter(|&number| !seen.contains(number)).count();
+                if candidate.range.start <= placed.start && placed.end() <= candidate.range.end {
+                    seen.insert_range(placed.chunks());
+                }
+                chunks += new;
+                new > 0
+            });
+            // The table's entry, and the chunk in each form that it has in an answer.
+            tessera_runtime::charge(256 * (chunks - before)).await;
+            if !candidate.runs.is_empty() {
+                chosen.push(candidate);
             }
         }
         Ok(chosen)
     }
 
-    /// A file that has gone, or cannot be read, has none.
-    async fn chunks_in(&self, stretch: Stretch) -> Result<BTreeMap<Hash, ChunkSet>> {
-        let (FileId { repository, sha256 }, mut chunks) = (stretch.file, BTreeMap::new());
-        if let Some(root) = self.root(repository, &sha256).await?
-            && let Ok(runs) = self.first_runs(&root.manifest, stretch.range, MAX_RUNS).await
-        {
-            chunks_of(&runs, &mut chunks);
-        }
-        Ok(chunks)
+    /// There is none for a file that has gone, cannot be read, or shares its short name.
+    async fn candidate(&self, Stretch { file, range }: Stretch) -> Result<Option<Candidate>> {
+        let source = Source::from(file);
+        let root = self.source_root(source).await?.filter(|(found, _)| *found == file);
+        let Some((_, root)) = root else { return Ok(None) };
+        let runs = self.first_runs(&root.manifest, range.clone(), MAX_RUNS).await.ok();
+        Ok(runs.map(|runs| Candidate { source, manifest: root.manifest, range, runs }))
     }
 
-    async fn describe(&self, promised: &BTreeMap<Hash, ChunkSet>) -> Vec<OfferedPack> {
-        let mut packs = Vec::new();
-        for (&hash, offered) in promised {
-            packs.push(async move {
-                let pack = self.open_pack(&hash).await.ok()?;
-                let entries = (0..offered.ranges().last()?.end).zip(pack.table.entries());
-                let chunks = entries.map(|(number, entry)| {
-                    offered.contains(number).then_some((entry.hash, entry.plain_bytes))
-                });
-                Some(OfferedPack { hash, chunks: chunks.collect() })
-            });
+    /// Pins the packs of the runs and of their manifests, and then finds the chunks that are usable.
+    async fn promise(
+        &self,
+        upload: &Upload,
+        chosen: &[Candidate],
+    ) -> Result<BTreeMap<Hash, ChunkSet>> {
+        let (mut packs, mut files) = (BTreeSet::new(), BTreeMap::new());
+        for Candidate { source, manifest, runs, .. } in chosen {
+            packs.extend(runs.iter().map(|placed| placed.run.pack));
+            if let Manifest::Paged(pages) = manifest {
+                packs.insert(*pages);
+            }
+            files.insert(*source, manifest.clone());
         }
-        let packs: Vec<_> = stream::iter(packs).buffered(LOADS_AT_ONCE).collect().await;
-        packs.into_iter().flatten().collect()
+        // A pin is named for what it holds, so that asking again never takes a promise back.
+        let names = files.keys().map(|&source| Excerpt { source, offset: 0 }.name());
+        let label = names.chain(packs.iter().copied()).flat_map(|name| name.0);
+        let key = upload.pin_key(Sha256::of(&label.collect::<Vec<_>>()).as_bytes());
+        let (packs, offer) = (Vec::from_iter(packs), Offer { grantee: upload.grantee, files });
+        self.pin_with(&key, Pinned::Packs(packs.clone()), Some(offer)).await?;
+        Ok(self.usable(&packs).await?.into_iter().collect())
+    }
+
+    async fn describe(
+        &self,
+        chosen: Vec<Candidate>,
+        usable: &BTreeMap<Hash, ChunkSet>,
+    ) -> Vec<OfferedPack> {
+        let opening: Vec<_> = usable.keys().map(|pack| self.open_pack(pack)).collect();
+        let opened: Vec<_> = stream::iter(opening).buffered(LOADS_AT_ONCE).collect().await;
+        let tables: HashMap<_, _> = opened.into_iter().flatten().map(|it| (it.hash, it)).collect();
+        let mut listing = Listing::default();
+        for Candidate { source, manifest, range, runs } in chosen {
+            // The manifest is needed to make sense of the client's terms.
+            if let Manifest::Paged(pages) = &manifest
+                && tables.get(pages).is_none_or(|it| usable[pages].len() < it.table.entries().len())
+            {
+                continue;
+            }
+            for placed in runs {
+                let Some(pack) = tables.get(&placed.run.pack) else { continue };
+                for (offset, number) in chunks_within(&placed, pack, &range) {
+                    if usable[&pack.hash].contains(number) {
+                        let entry = &pack.table.entries()[number as usize];
+                        listing.push(Excerpt { source, offset }, entry.hash, entry.plain_bytes);
+                    }
+                }
+            }
+            tokio::task::yield_now().await;
+        }
+        listing.packs
+    }
+}
+
+/// The offset in its file and the number in its pack of each chunk of a run that overlaps `range`.
+/// Of a run that repeats, two passes are enough to meet every chunk.
+fn chunks_within(placed: &PlacedRun, pack: &OpenPack, range: &Range<u64>) -> Vec<(u64, u32)> {
+    let pass_bytes = u64::from(placed.run.bytes);
+    let skipped_passes = range.start.saturating_sub(placed.start) / pass_bytes;
+    let (mut offset, mut chunks) = (placed.start + skipped_passes * pass_bytes, Vec::new());
+    for number in placed.chunks().chain(placed.chunks()) {
+        let Some(entry) = pack.table.entries().get(number as usize) else { break };
+        let end = offset + u64::from(entry.plain_bytes);
+        if range.start < end && offset < range.end.min(placed.end()) {
+            chunks.push((offset, number));
+        }
+        offset = end;
+    }
+    chunks
+}
+
+/// Gathers chunks into excerpts.
+#[derive(Default)]
+struct Listing {
+    packs: Vec<OfferedPack>,
+    listed: HashSet<Hash>,
+    /// Where the last excerpt ends, and how many bytes it has.
+    last: Option<(Excerpt, usize)>,
+}
+
+impl Listing {
+    /// Adds the chunk that starts at `place`, unless the same chunk has been listed already.
+    fn push(&mut self, place: Excerpt, hash: Hash, plain_bytes: u32) {
+        if self.listed.len() >= MAX_LISTED_CHUNKS || !self.listed.insert(hash) {
+            return;
+        }
+        let mut bytes = plain_bytes as usize;
+        match (self.last, self.packs.last_mut()) {
+            (Some((end, so_far)), Some(pack))
+                if end == place
+                    && so_far + bytes <= MAX_PACK_BYTES
+                    && pack.chunks.len() < MAX_PACK_CHUNKS as usize =>
+            {
+                pack.chunks.push((hash, plain_bytes));
+                bytes += so_far;
+            }
+            _ => self
+                .packs
+                .push(OfferedPack { hash: place.name(), chunks: vec![(hash, plain_bytes)] }),
+        }
+        self.last =
+            Some((Excerpt { offset: place.offset + u64::from(plain_bytes), ..place }, bytes));
     }
 }

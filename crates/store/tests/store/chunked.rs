@@ -1,5 +1,6 @@
 //! Uploads of chunks: what is offered, and what may be named.
 
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 
 use bytes::Bytes;
@@ -11,8 +12,8 @@ use tessera_store::{
 };
 
 use crate::fixture::{
-    MIB, assert_reads, claim, edited, noise, records, repository, store, store_with, write,
-    write_as,
+    MIB, assert_reads, claim, edited, noise, records, repository, store, store_with, unique_bytes,
+    write, write_as,
 };
 use crate::lost_replies::LosesAReply;
 
@@ -63,9 +64,14 @@ async fn hashing_that_was_stopped_makes_no_root_and_goes_on_where_it_was() {
             tokio::task::yield_now().await;
         }
     };
-    assert!(store.accept_unless(&upload, &files, half_read).await.unwrap().is_none());
+    assert!(
+        store.accept_unless(&upload, &files, async |_| false, half_read).await.unwrap().is_none()
+    );
     assert!(records::<Root>(&store).await.is_empty());
-    assert_eq!(Some(store.accept(&upload, &files).await.unwrap()[0].0), files[0].sha256);
+    assert_eq!(
+        Some(store.accept(&upload, &files, async |_| false).await.unwrap()[0].0),
+        files[0].sha256
+    );
     assert!(store.read_bytes() < 125 * MIB as u64);
 }
 
@@ -75,7 +81,7 @@ async fn a_sent_file_becomes_a_root_and_leaves_no_pin() {
     let (chunks, pack) = (chunks(&file), tree(&chunks(&file)).pack_hash());
     send(&store, &upload, pack, &chunks).await.unwrap();
     let files = [stated(pack, 0, &chunks)];
-    let (sha256, root) = store.accept(&upload, &files).await.unwrap().remove(0);
+    let (sha256, root) = store.accept(&upload, &files, async |_| false).await.unwrap().remove(0);
     store.end_upload(&upload, &files).await.unwrap();
     assert_reads(&store, &root, &file).await;
     assert_eq!(store.sha256_of(upload.repository, &root.file_hash).await.unwrap(), Some(sha256));
@@ -91,7 +97,8 @@ async fn a_file_is_cut_by_the_rule_whoever_cut_its_predecessor() {
     let odd: Vec<_> = [first.clone()].into_iter().chain(rest).collect();
     let pack = tree(&odd).pack_hash();
     send(&store, &upload, pack, &odd).await.unwrap();
-    let mut like = store.accept(&upload, &[stated(pack, 0, &odd)]).await.unwrap()[0].0;
+    let mut like =
+        store.accept(&upload, &[stated(pack, 0, &odd)], async |_| false).await.unwrap()[0].0;
     for seed in [2, 3] {
         let next = edited(&file, 2 * MIB..2 * MIB + 100_000, seed);
         let options = WriteOptions { like: vec![like], ..WriteOptions::default() };
@@ -122,7 +129,7 @@ async fn every_false_statement_is_refused_and_no_file_of_its_shard_is_kept() {
     for lie in lies {
         let mut files = [stated(pack, 1, &chunks[1..]), stated(pack, 0, &chunks)];
         lie(&mut files[1]);
-        assert!(store.accept(&upload, &files).await.is_err());
+        assert!(store.accept(&upload, &files, async |_| false).await.is_err());
     }
     assert!(records::<Root>(&store).await.is_empty());
 }
@@ -134,7 +141,9 @@ async fn knowing_every_hash_of_a_private_file_grants_nothing() {
     let (thief, chunks) = (upload(repository("thief"), 2), chunks(&secret));
     let offered = store.offer(&thief, &Hash::of_chunk(&chunks[0]), async |_| false).await.unwrap();
     assert!(offered.is_empty());
-    let theft = store.accept(&thief, &[stated(tree(&chunks).pack_hash(), 0, &chunks)]).await;
+    let theft = store
+        .accept(&thief, &[stated(tree(&chunks).pack_hash(), 0, &chunks)], async |_| false)
+        .await;
     assert!(matches!(theft, Err(Error::NotGranted { .. })));
 }
 
@@ -151,11 +160,77 @@ async fn a_public_file_opens_only_its_own_chunks_of_a_private_pack() {
         .offer(&thief, &Hash::of_chunk(&shared[0]), async |other| other == public)
         .await
         .unwrap();
-    assert_eq!(offered[0].hash, pack);
-    assert_eq!(offered[0].chunks.iter().position(Option::is_some), Some(10));
-    store.accept(&thief, &[stated(pack, 10, shared)]).await.unwrap();
-    let theft = store.accept(&thief, &[stated(pack, 9, &chunks[9..])]).await;
-    assert!(matches!(theft, Err(Error::NotGranted { .. })));
+    assert_eq!(offered[0].chunks.len(), shared.len());
+    store.accept(&thief, &[stated(offered[0].hash, 0, shared)], async |_| false).await.unwrap();
+    for theft in [stated(pack, 9, &chunks[9..]), stated(pack, 10, shared)] {
+        let theft = store.accept(&thief, &[theft], async |_| true).await;
+        assert!(matches!(theft, Err(Error::NotGranted { .. })));
+    }
+}
+
+#[tokio::test]
+async fn an_answer_is_the_same_whether_or_not_a_stranger_holds_the_same_bytes() {
+    let (den, secret) = (repository("thief"), noise(1, 2 * MIB));
+    let guess = [&noise(2, MIB), &secret[MIB / 2..3 * MIB / 2], &noise(3, MIB)].concat();
+    let mut answers = Vec::new();
+    for held in [secret.clone(), noise(4, 2 * MIB)] {
+        let store = store();
+        write(&store, repository("victim"), &held).await;
+        write(&store, den, &guess).await;
+        assert_eq!(unique_bytes(&store).await < 5 * MIB, held == secret, "it is stored once");
+        let offered = store.offer(&upload(den, 1), &Hash::default(), async |_| false).await;
+        answers.push(format!("{:?}", offered.unwrap()));
+    }
+    assert!(answers[0].len() > 1000 && answers[0] == answers[1]);
+}
+
+#[tokio::test]
+async fn an_offer_outlives_its_upload_only_while_its_file_may_be_read() {
+    let (store, source, den) = (store(), repository("a"), repository("b"));
+    let (file, first) = (noise(1, 2 * MIB), upload(den, 1));
+    write(&store, source, &file).await;
+    let chunks = chunks(&file);
+    let offered = store.offer(&first, &Hash::of_chunk(&chunks[0]), async |_| true).await.unwrap();
+    let shard = [stated(offered[0].hash, 1, &chunks[1..])];
+    let remembered =
+        async |may_read| store.accept(&upload(den, 1), &shard, async |_| may_read).await;
+
+    remembered(true).await.unwrap();
+    assert!(matches!(remembered(false).await, Err(Error::Gone { .. })));
+    store.purge(source, &[Sha256::of(&file)]).await.unwrap();
+    assert!(matches!(remembered(true).await, Err(Error::Gone { .. })));
+
+    // The upload that was open at the purge keeps its promise, but only until it ends.
+    store.accept(&first, &shard, async |_| true).await.unwrap();
+    store.end_upload(&first, &shard).await.unwrap();
+    assert!(store.accept(&first, &shard, async |_| true).await.is_err());
+}
+
+#[tokio::test]
+async fn every_excerpt_of_repetitive_files_in_small_packs_can_be_named() {
+    let (pack_bytes, instalment_bytes) = (MIB as u64 / 2, 3 * MIB as u64 + 12_345);
+    let store = store_with(Settings { pack_bytes, instalment_bytes, ..Settings::default() });
+    let old =
+        [noise(1, MIB), noise(2, 400_000).repeat(8), vec![0; MIB], noise(3, 3 * MIB)].concat();
+    let (new, repository) = (edited(&old, 6 * MIB..7 * MIB, 4), repository("a"));
+    let (upload, mut bytes) = (upload(repository, 1), HashMap::new());
+    for file in [&old, &new] {
+        write(&store, repository, file).await;
+        bytes.extend(chunks(file).into_iter().map(|chunk| (Hash::of_chunk(&chunk), chunk)));
+    }
+    let (mut offered, mut listed) = (Vec::new(), HashSet::new());
+    for _ in 0..8 {
+        offered.extend(store.offer(&upload, &Hash::default(), async |_| false).await.unwrap());
+    }
+    for pack in offered {
+        listed.extend(pack.chunks.iter().map(|(hash, _)| *hash));
+        let chunks: Vec<_> = pack.chunks.iter().map(|(hash, _)| bytes[hash].clone()).collect();
+        let first = chunks.len() / 3;
+        let shard = [stated(pack.hash, first as u32, &chunks[first..])];
+        let (_, root) = store.accept(&upload, &shard, async |_| false).await.unwrap().remove(0);
+        assert_reads(&store, &root, &chunks[first..].concat()).await;
+    }
+    assert_eq!(listed.len(), bytes.len());
 }
 
 #[tokio::test]
@@ -168,7 +243,7 @@ async fn a_miss_is_answered_with_the_file_that_is_being_replaced() {
     store.expect(repository, &[(old.len() as u64, Some(Sha256::of(&old)))]).await;
     let first = Hash::of_chunk(&chunks(&edited(&old, 0..10, 9))[0]);
     let offered = store.offer(&upload(repository, 1), &first, async |_| false).await.unwrap();
-    assert!(offered.iter().any(|pack| pack.hash == tree(&chunks(&old)).pack_hash()));
+    assert!(offered[0].chunks[1].0 == Hash::of_chunk(&chunks(&old)[1]));
 }
 
 #[tokio::test]
@@ -179,8 +254,11 @@ async fn an_inline_file_sent_again_in_other_chunks_is_found_by_the_hash_that_it_
     let chunks: Vec<_> = file.chunks(100_000).map(Bytes::copy_from_slice).collect();
     let pack = tree(&chunks).pack_hash();
     send(&store, &upload, pack, &chunks).await.unwrap();
-    let (sha256, root) =
-        store.accept(&upload, &[stated(pack, 0, &chunks)]).await.unwrap().remove(0);
+    let (sha256, root) = store
+        .accept(&upload, &[stated(pack, 0, &chunks)], async |_| false)
+        .await
+        .unwrap()
+        .remove(0);
     let found = store.sha256_of(upload.repository, &root.xet_hash(sha256)).await.unwrap();
     assert_eq!(found, Some(sha256));
 }
@@ -190,7 +268,7 @@ async fn offered_share(store: &Store, upload: &Upload, file: &[u8], is_public: b
     let offer = store.offer(upload, &Hash::of_chunk(b"a new header"), async |_| is_public).await;
     let offered: Vec<_> = offer.unwrap().into_iter().flat_map(|pack| pack.chunks).collect();
     let is_offered =
-        |chunk: &&Bytes| offered.contains(&Some((Hash::of_chunk(chunk), chunk.len() as u32)));
+        |chunk: &&Bytes| offered.contains(&(Hash::of_chunk(chunk), chunk.len() as u32));
     chunks(file).iter().filter(is_offered).count() as f64 / chunks(file).len() as f64
 }
 
@@ -244,7 +322,7 @@ async fn a_shard_whose_upload_is_ended_does_not_bring_back_its_purged_first_file
         other_node.metadata().delete_all(Pin::prefix(upload.repository, upload.id)).await.unwrap();
     });
 
-    store.accept(&upload, &files).await.unwrap();
+    store.accept(&upload, &files, async |_| false).await.unwrap();
     let roots = store.list_roots(upload.repository, None, 100).await.unwrap();
     assert_eq!(roots.len(), 19);
     assert!(roots.iter().all(|(sha256, _)| *sha256 != first));

@@ -7,5 +7,6 @@ mod deduplication;
 mod fixture;
 mod glances;
 mod lost_replies;
+mod quotas;
 mod ranges;
 mod refusals;

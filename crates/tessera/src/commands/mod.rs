@@ -14,6 +14,7 @@ mod org;
 mod pace;
 mod pull;
 mod push;
+mod quota;
 mod scrub;
 mod serve;
 mod status;
@@ -40,6 +41,7 @@ pub(crate) enum Command {
     Scrub(scrub::Args),
     Token(token::Args),
     Org(org::Args),
+    Quota(quota::Args),
     Audit(audit::Args),
     Backup(backup::Args),
     Etcd(etcd::Args),
@@ -62,6 +64,7 @@ impl Command {
             Self::Scrub(args) => scrub::run(args, output).await,
             Self::Token(args) => token::run(args, output).await,
             Self::Org(args) => org::run(args, output).await,
+            Self::Quota(args) => quota::run(args, output).await,
             Self::Audit(args) => audit::run(args, output).await,
             Self::Backup(args) => backup::run(args, output).await,
             Self::Etcd(args) => etcd::run(args, output).await,

@@ -57,7 +57,7 @@ struct Membership {
 }
 
 /// Names go into a URL, where other characters would mean something else.
-fn name(text: &str) -> Result<String, &'static str> {
+pub(super) fn name(text: &str) -> Result<String, &'static str> {
     let is_plain = text.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
     is_plain.then(|| text.to_owned()).ok_or("use only letters, digits, `-`, `_` and `.`")
 }

@@ -15,6 +15,7 @@ mod witness;
 
 use std::io::Write;
 use std::net::UdpSocket;
+use std::os::unix::fs::DirBuilderExt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -44,7 +45,11 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     process::arrange_memory(&settings.limits);
     tessera_runtime::set_background_niceness(settings.limits.upload_niceness);
     let (network, data) = (&settings.network, &settings.data);
-    std::fs::create_dir_all(data)
+    // It may come to hold users' private files, in objects and in the disk cache.
+    std::fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(data)
         .with_context(|| format!("cannot create {}; choose another with --data", data.display()))?;
     let admin_token = admin_token(settings, output)?;
 

@@ -49,6 +49,7 @@ impl Assembly {
         let legacy = Legacy::configured(&settings.migration)?;
         let accounts = Accounts::new(metadata.clone(), [admin_token])
             .with_legacy_operator(legacy.as_ref().map(|legacy| &*legacy.token));
+        let audit_log = tessera_accounts::AuditLog::new(metadata.clone(), &node.name);
         let signer = Signer::open(&metadata).await.map_err(AdminError::from)?;
         let peers = Peers::new(&node.name, signer.clone())?;
         let for_peers = tessera_peers::routes(store.blocks().clone(), signer.clone());
@@ -105,6 +106,7 @@ impl Assembly {
                 tessera_gateway::Settings {
                     public_url,
                     steering: steering.clone(),
+                    audit_log: Some(audit_log.clone()),
                     request_memory_bytes,
                 },
             )
@@ -119,6 +121,7 @@ impl Assembly {
             hub: hub.clone(),
             store,
             accounts,
+            audit_log,
             catalog,
             collector,
             collection,

@@ -62,3 +62,17 @@ pub(crate) async fn wrong_bytes_are_refused_and_change_nothing(on: &Deployment) 
     ensure_same(&curl.download(&repository, "model.bin").await?, &bytes)?;
     ensure_refused(curl.read_ranges(&repository, &[("model.bin", MIB..MIB + 1)]).await, &["416"])
 }
+
+pub(crate) async fn a_full_quota_is_explained_and_loses_nothing(on: &Deployment) -> Result<()> {
+    let bytes = noise(23, MIB);
+    for_each(Kind::all(), async |_, kind| {
+        let user = on.user().await?;
+        let (client, file) = (RealClient::new(kind, &user)?, [("model.bin", &bytes[..])]);
+        let repository = user.create_repository("model").await?;
+        on.operator.run(&["quota", "set", &user.name, "1MB"]).await?;
+        ensure_refused(client.upload(&repository, &file).await, &["storage quota exceeded"])?;
+        on.operator.run(&["quota", "set", &user.name, "2MB"]).await?;
+        client.upload(&repository, &file).await
+    })
+    .await
+}

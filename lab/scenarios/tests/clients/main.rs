@@ -42,6 +42,7 @@ scenarios![
     deduplication::a_copy_in_another_repository_is_stored_once,
     errors::python_raises_the_exception_that_fits,
     errors::a_stranger_can_neither_read_nor_write,
+    errors::a_full_quota_is_explained_and_loses_nothing,
     errors::wrong_bytes_are_refused_and_change_nothing,
 ];
 

@@ -198,9 +198,12 @@ async fn compaction_under_an_open_upload_spares_what_it_was_promised() -> Result
 async fn an_upload_that_rescues_a_chunk_defeats_its_compaction() -> Result<()> {
     let site = Site::start().await?;
     let bytes = noise(1, 8 * MIB);
-    let (model, pointer) = site.model_with("model", &bytes).await?;
-    let (content, mut upload) = (Content::from(&bytes[..]), model.xet_upload("main").await?);
+    let (model, content) = (site.model("model").await?, Content::from(&bytes[..]));
+    // It sends the chunks itself: once its pins have expired, a purge takes back what was offered.
+    let (pointer, mut upload) = (content.pointer().await, model.xet_upload("main").await?);
     upload.add(&pointer, &content).await?;
+    model.push(Protocol::WholeFile, "main", PATH, &bytes[..]).await?;
+    site.only_object()?;
     model.push(Protocol::WholeFile, "main", "half.bin", &bytes[..4 * MIB]).await?;
     model.purge(&pointer.sha256).await?;
 
@@ -228,7 +231,18 @@ async fn a_real_client_whose_cache_names_a_swept_pack_succeeds_at_its_next_attem
     site.collect().await?;
     ensure!(!fs::exists(object)?, "the pack was not swept");
 
+    // A purge in the repository itself has made the client forget.
+    client.upload(model.id(), &files).await?;
+    ensure_file(&model, "main", PATH, &bytes).await?;
+
+    // Nothing tells it that a file which it was offered from another repository has gone.
+    let base = noise(2, 12 * MIB);
+    let (other, pointer) = site.model_with("other", &base).await?;
+    client.upload(model.id(), &[(PATH, &base[..])]).await?;
+    other.purge(&pointer.sha256).await?;
+    site.collect().await?;
+    let files = [(PATH, &base[..8 * MIB])];
     ensure!(client.upload(model.id(), &files).await.is_err(), "the client did not use its cache");
     client.upload(model.id(), &files).await?;
-    ensure_file(&model, "main", PATH, &bytes).await
+    ensure_file(&model, "main", PATH, &base[..8 * MIB]).await
 }

@@ -126,6 +126,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
         let url = [
             ("{name}", name),
             ("{user}", "ada"),
+            ("{account}", "ada"),
             ("{job}", "scrub"),
             ("{round}", "1"),
             ("{id}", id),
@@ -133,6 +134,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
         .iter()
         .fold(format!("{}{path}", operator.admin_url), |url, (from, to)| url.replace(from, to));
         let body = match path.as_str() {
+            "/api/quotas/{account}" => json!({"limit_bytes": 1}),
             "/api/tokens" => json!({"user": "ada"}),
             "/api/migration/start" => json!({"goal": "switch"}),
             "/api/migration/tokens" => json!({"tokens": []}),

@@ -8,6 +8,7 @@ mod damage;
 mod deletions;
 mod duplicates;
 mod full_disk;
+mod quotas;
 
 use std::fmt::Debug;
 

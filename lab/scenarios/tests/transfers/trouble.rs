@@ -81,9 +81,8 @@ async fn a_push_that_names_a_collected_pack_recovers_by_itself() -> Result<()> {
     let (desk, bytes) = (Desk::new().await?, noise(2, PACK_BYTES + 16 * MIB));
     desk.write("model.bin", &bytes)?;
     desk.interrupt_push_after_one_pack().await?;
-    // Its pins go with the repository, and then nothing keeps the pack that the journal names.
-    desk.user.model(&desk.repository).delete().await?;
-    desk.deployment.operator.run(&["gc", "run", "--grace", "0s"]).await?;
+    // Once its pins have expired, nothing keeps the pack that the journal names.
+    desk.deployment.operator.run(&["gc", "run", "--grace", "0s", "--upload-timeout", "0s"]).await?;
 
     let recovered = desk.run("push model.bin").await?;
     assert!(recovered.retries.contains("refused"), "{}", recovered.retries);

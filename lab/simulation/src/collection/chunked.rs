@@ -28,7 +28,7 @@ pub(super) async fn upload(node: &Node, repository: RepositoryId, file: &Content
     // Every chunk has now been promised, and the client may take its time.
     sleep(node.world().climate.rest()).await;
     let stated = state(file, &places);
-    node.store.accept(&upload, slice::from_ref(&stated)).await?;
+    node.store.accept(&upload, slice::from_ref(&stated), |_| async { true }).await?;
     node.store.end_upload(&upload, &[stated]).await.ok();
     Ok(())
 }
@@ -46,7 +46,7 @@ pub(crate) fn plan(
 ) -> (BTreeMap<Hash, (Hash, u32)>, Option<PackToSend>) {
     let mut places = BTreeMap::new();
     for pack in offered {
-        let offered = (0..).zip(pack.chunks).filter_map(|(number, chunk)| Some((chunk?.0, number)));
+        let offered = (0..).zip(pack.chunks).map(|(number, (chunk, _))| (chunk, number));
         places.extend(offered.map(|(chunk, number)| (chunk, (pack.hash, number))));
     }
     let new = file.chunks.iter().filter(|(chunk, _)| !places.contains_key(chunk));

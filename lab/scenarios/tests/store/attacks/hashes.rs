@@ -71,7 +71,7 @@ async fn a_public_file_does_not_open_the_private_chunks_in_its_pack() -> Result<
     let second_half = heist.secret[MIB / 2..].to_vec();
     public.push(Protocol::WholeFile, "main", "half", second_half.clone()).await?;
 
-    // She may build on the half that is public, and that shows her its pack to be the secret's.
+    // She may build on the half that is public, without learning that its pack is the secret's.
     let pushed = heist.den.push(Protocol::Xet, "main", "half", second_half).await?;
     assert!(pushed.sent_bytes < MIB as u64 / 4);
     let (pack, chunk) = (heist.shard.packs[0].hash, heist.first_chunk());
@@ -82,9 +82,10 @@ async fn a_public_file_does_not_open_the_private_chunks_in_its_pack() -> Result<
 
     let session = heist.den.xet_upload("main").await?.session;
     let answer = session.query(&chunk.hash).await?.expect("her own recent file is offered");
-    let offered =
-        answer.packs.iter().find(|offered| offered.hash == pack).expect("the pack is shared");
-    assert_ne!(offered.chunks[0].hash, answer.listed_hash(&chunk.hash));
+    for offered in &answer.packs {
+        assert_ne!(offered.hash, pack);
+        assert!(offered.chunks.iter().all(|it| it.hash != answer.listed_hash(&chunk.hash)));
+    }
     assert_refused(session.send_shard(&loot).await, 400, "not here");
     Ok(())
 }
@@ -115,4 +116,25 @@ async fn whoever_leaves_an_organisation_can_no_longer_name_its_chunks() -> Resul
     scene.node.operator.run(&["org", "remove", "lab", "mallory"]).await?;
     assert_refused(den.xet_upload("main").await?.session.send_shard(&shard).await, 400, "");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_takes_back_what_was_offered_but_not_what_was_sent() -> Result<()> {
+    let Heist { scene, den, .. } = Heist::start().await?;
+    let (public, (_, content, pointer)) = (scene.ada.model("ada/public"), file(2, MIB).await);
+    public.create(false).await?;
+    let mut shards = Vec::new();
+    for (repository, sent_bytes) in [(&public, MIB as u64), (&den, 0)] {
+        let mut upload = repository.xet_upload("main").await?;
+        upload.add(&pointer, &content).await?;
+        assert_eq!(upload.sent_bytes, sent_bytes);
+        shards.push(upload.shard.clone());
+        upload.finish().await?;
+    }
+    den.purge(&pointer.sha256).await?;
+    public.purge(&pointer.sha256).await?;
+
+    let session = den.xet_upload("main").await?.session;
+    assert_refused(session.send_shard(&shards[1]).await, 400, "not here");
+    Ok(public.xet_upload("main").await?.session.send_shard(&shards[0]).await?)
 }

@@ -1,5 +1,7 @@
 //! Mallory has a valid account, and has learnt every hash of Ada's private file.
 
+mod audit;
+mod bystanders;
 mod exhaustion;
 mod hashes;
 mod hoarding;
