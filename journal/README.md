@@ -25,6 +25,8 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Writes whose reply was lost](lost-replies.md) | That a step which is conditional is safe to repeat. |
 | | [Answers that mix two moments](one-moment.md) | That a second's cache of an absence is harmless. |
 | | [Slow disks](slow-disks.md) | That a test which failed once was merely unlucky. |
+| | [Dedup answers that name no real pack](excerpts.md) | That concealing a pack's other chunks conceals its owner. |
+| | [Quotas and the audit log](quotas.md) | That a second parser sees the same request. |
 | | [Access](access.md), [our own client](client.md) | |
 | | [The client and the user's disk](local-files.md) | That a file which was right when we checked it is right when we finish. |
 | Migrating | [Taking over](migration.md) | That forks which move together deduplicate by themselves. |

@@ -61,12 +61,10 @@ failed. But it did turn one route into another, so such revisions are now refuse
 
 ## What remains open
 
-- There are no quotas or rate limits. One account
-  can fill the disk, or state a file of 2 TiB in a small shard and have us hash it.
+- There are no rate limits. [Quotas](quotas.md) came later, and [SECURITY.md](../SECURITY.md) lists all that is open.
 - An upload of bytes that someone else has stored finishes sooner, which tells a patient attacker
   that those bytes exist. It is the price of deduplicating across tenants.
-- A grant ends with its token, and when its holder leaves an organisation. It outlives a purge, and a
-  public repository's being made private: whoever was offered chunks while they could have copied
-  them can name them until they are collected, or until the grant has lain unused for 35 days.
+- A grant ends with its token, and when its holder leaves an organisation. Offers used to be grants too, and so
+  outlived a purge. They are now [excerpts](excerpts.md), which do not.
 - While a legacy hub lives, its names are ours. Whoever registers a name there has that name's
   rights here, so a user made only in Tessera should be reserved on the legacy hub too.
