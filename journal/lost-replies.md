@@ -38,6 +38,16 @@ The types do not cover a loop around several writes that all succeeded but the l
 was accepted again whole if a timer ended its upload; now only the file that failed is. A duplicate is now
 [filled where nobody else can write](one-moment.md).
 
+## Our own client
+
+`tessera push` had the same bug, and we overlooked it because we had searched only the server. Each attempt named its parent and
+held only what that parent lacked, which we took to be enough. But if the answer was lost and someone then overwrote or purged the
+file, the next attempt found it lacking and committed it again.
+
+The hub's protocol has no key by which to recognise a repeated commit. The parent serves as one, since only its child can be the
+lost commit. The client looks at that child's title and files. If they are its own it reports that commit, and if they are not it
+tries again. If a file is missing there, it may have been purged, so the push fails and says that the outcome is unknown.
+
 ## Why our checks missed it
 
 The simulation did lose replies. But the bug also needs another client to upload or purge the same bytes before

@@ -52,7 +52,9 @@ page from the links of the first two, and a length costs three requests. If the 
 
 One gap remains. When a history of over 300 commits gains a commit after its first import, only its first page and its length are
 compared. A merge that adds no commit, and only changes the order far down, would pass for an ordinary commit. Every commit is still
-imported. `verify` lists each branch whole, and reports the order.
+imported. `verify` lists each branch whole, and so sees the difference. At first it only reported it, which failed `verify` for ever.
+Listing every history whole at each import would not fit under a seal, and a waiver would have left a wrong answer in place. So
+`verify` halves the chain of parents until it finds the merge, and stores the hub's order for it (`import/order.rs`).
 
 A page of history used to name the next commit as its cursor. After a merge, that commit's own history leaves out the other
 side. A cursor is now a commit and an offset in its history, and means the same on both sides of the switch.
@@ -102,3 +104,20 @@ A renamed repository is a new incarnation here, because its records lie in the p
 now also indexed by the hub's `_id`, and a new name inherits them before it gets its record. Our first version remembered only the
 latest incarnation to hold each tombstone. Reading it again, we saw that a crash could leave it naming an older one, and then a file
 that had been uploaded again would be purged a second time. The index now lists every incarnation that was given the tombstone.
+
+## What a second reading found
+
+We had tested one rename at a time, and always asked for the old name afterwards. A review did neither, and found four more cases.
+
+- The copy under the old name kept its roots, so a purge or a deletion under the new name freed nothing and ended no old URL. We
+  weighed deleting that copy at the rename, but only the hub's word says that there was one. Names are now filed under the hub's `_id`,
+  at the cost of one write for each repository, and a purge follows them (`old_copies.rs`).
+- If nobody asked for the old name, the rename went unnoticed, and `verify` called the repository denied. The worker for the new
+  name now looks at the old ones first.
+- A file that was purged, uploaded again under a new name, and then renamed back, met its first tombstone again and was lost. An
+  incarnation that gets its name back now loses such tombstones.
+- An inherited purge did not say where the refs had stood, so a file that was pushed again directly was dropped without a word.
+
+It also found two answers that took `main` for granted. Preupload read a name as any other revision, so where a tag hid the branch
+it gave the tag's `oid`, and a client left the file out of its commit. And a commit to `main` made that branch in a repository
+whose default branch is `master`, which the hub had refused before the switch.

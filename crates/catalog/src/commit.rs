@@ -135,7 +135,8 @@ impl Catalog {
             (None, Some(_), _) => return Err(repository.not_found()),
             // A legacy repository may have come with no commit at all.
             (None, None, None) if branch == RefName::main() && proposal.parent.is_none() => {
-                return Ok(Standing::At(None, None));
+                let is_the_default = self.conventions(id).await?.default_branch() == branch;
+                return is_the_default.then_some(Standing::At(None, None)).ok_or_else(no_branch);
             }
             (None, None, seen) => seen.ok_or_else(no_branch)?,
         };

@@ -35,6 +35,11 @@ pub enum Error {
     /// The hub would not take the chunks that a push named.
     #[error("the hub refused the upload: {0}")]
     Refused(String),
+    /// The answer to a commit was lost, and the history does not show whether it was made.
+    #[error(
+        "the commit may or may not have been made: look with `tessera log` before you push again"
+    )]
+    CommitInDoubt,
     /// The hub says that its own copy is damaged.
     #[error("{0}")]
     Damaged(String),
@@ -107,6 +112,7 @@ impl Error {
                 _ => ErrorKind::Invalid,
             },
             Self::Connection(_) | Self::Stalled(_) | Self::Garbled(_) => ErrorKind::Retry,
+            Self::CommitInDoubt => ErrorKind::OutcomeUnknown,
             Self::Mismatch(_) | Self::Damaged(_) => ErrorKind::Corrupt,
             Self::File { cause, .. } => match cause.kind() {
                 io::ErrorKind::NotFound => ErrorKind::NotFound,

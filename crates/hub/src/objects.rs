@@ -1,8 +1,9 @@
 //! A repository's uploaded objects: listing them, and deleting them for good.
 
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Error as CatalogError, RepositoryName};
+use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_migration::OldCopies;
 use tessera_store::RepositoryId;
 
 use crate::forwarded::There;
@@ -73,10 +74,34 @@ impl Hub {
                 self.served.forget(copy);
             }
         }
+        let old_copies = self.purge_old_copies(&repository, files).await;
         self.served.forget_everywhere(repository.id).await;
+        let old_copies = old_copies?;
         if let Some(migration) = self.migration() {
-            hold(|| migration.index_purge(&repository, files)).await?;
+            hold(|| migration.index_purge(&repository, &old_copies, files)).await?;
         }
         Ok(())
+    }
+
+    /// Purges the copies that a repository has left under its old names, and returns them.
+    async fn purge_old_copies(
+        &self,
+        repository: &Repository,
+        files: &[Sha256],
+    ) -> Result<Vec<RepositoryId>> {
+        if let Some(migration) = self.migration() {
+            hold(|| migration.settle_old_names(repository)).await?;
+        }
+        let finder = OldCopies::new(&self.store, &self.catalog);
+        let copies = hold(|| finder.of(repository)).await?;
+        if let Some(migration) = self.migration().filter(|_| !copies.is_empty()) {
+            // Otherwise the copy that is set aside might be the one that is about to return.
+            hold(|| migration.require_not_renamed(repository)).await?;
+        }
+        for &copy in &copies {
+            self.store.purge(copy, files).await?;
+            self.served.forget(copy);
+        }
+        Ok(copies)
     }
 }

@@ -3,7 +3,7 @@
 use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{Error as CatalogError, Head, Kind, Repository, RepositoryName};
 use tessera_legacy::Write;
-use tessera_migration::Attachment;
+use tessera_migration::{Attachment, OldCopies};
 
 use crate::access::{admit_writer, is_visible};
 use crate::{Error, Hub, Page, Result, Summary, hold};
@@ -71,12 +71,17 @@ impl Hub {
 
     /// Deletes a repository and all its files.
     pub async fn delete_repository(&self, caller: &Caller, name: &RepositoryName) -> Result<()> {
-        let id = self.open(caller, name, Access::Write).await?.id;
+        let opened = self.open(caller, name, Access::Write).await?;
+        if let Some(migration) = self.migration() {
+            hold(|| migration.settle_old_names(&opened)).await?;
+        }
         if let Some(repository) = self.write_there(caller, name, Write::Delete).await? {
             hold(|| self.catalog.delete(&repository)).await?;
         }
-        self.served.forget_everywhere(id).await;
-        Ok(())
+        let old_copies = OldCopies::new(&self.store, &self.catalog);
+        let deleted = hold(|| old_copies.delete(&opened)).await;
+        self.served.forget_everywhere(opened.id).await;
+        deleted
     }
 
     /// Hides or publishes a repository. Signed download URLs work until they expire.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, SealedToken, TokenId};
-use tessera_catalog::{File, RepositoryName, Snapshot, check_path};
+use tessera_catalog::{Error as CatalogError, File, RepositoryName, Snapshot, check_path};
 use tessera_legacy::Object;
 use tessera_runtime::Timestamp;
 use tessera_store::{Claim, Origin, RepositoryId, Root, WriteOptions};
@@ -100,18 +100,24 @@ impl Hub {
         let paths: Vec<&str> = files.iter().map(|file| file.path.as_str()).collect();
         paths.iter().try_for_each(|path| check_path(path))?;
         let paths = &paths;
-        let there = |there| There::files_at(there, revision, paths);
+        // A commit goes to the branch, but the bare name may mean a tag that hides it.
+        let branch = &format!("refs/heads/{revision}");
+        let there = |there| There::files_on_branch(there, (revision, branch), paths);
         let here = |_, snapshot: Snapshot| async move {
             let found = self.files_at(&snapshot, paths).await?;
             Ok((snapshot.repository, self.unless_damaged(snapshot.repository, files, found).await?))
         };
-        let (repository, current) =
-            match self.read_at(caller, (name, revision), Access::Write, there, here).await {
-                Err(error) if error.is_unborn(revision) => {
-                    (self.open(caller, name, Access::Write).await?.id, vec![None; files.len()])
-                }
-                found => found?,
-            };
+        let read_at = |revision| self.read_at(caller, (name, revision), Access::Write, there, here);
+        let mut found = read_at(branch).await;
+        if matches!(found, Err(Error::Catalog(CatalogError::RevisionNotFound(_)))) {
+            found = read_at(revision).await;
+        }
+        let (repository, current) = match found {
+            Err(error) if error.is_unborn(revision) => {
+                (self.open(caller, name, Access::Write).await?.id, vec![None; files.len()])
+            }
+            found => found?,
+        };
         let (mut placements, mut expected) = (Vec::new(), Vec::new());
         for (file, current) in files.iter().zip(current) {
             let placement = Placement { lfs: file.suits_lfs(), current };

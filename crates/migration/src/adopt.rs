@@ -22,7 +22,7 @@ use crate::authority::{is_legacy, is_switched};
 use crate::purge_index::PurgeIndex;
 use crate::rename::follow_rename;
 use crate::work::Task;
-use crate::{Cause, Error, MAX_ATTEMPTS, Migration, Result};
+use crate::{Cause, Error, MAX_ATTEMPTS, Migration, OldCopies, Result};
 
 /// How long the legacy hub gets to claim a name that its complete listing did not hold.
 pub(crate) const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
@@ -232,8 +232,15 @@ impl Migration {
     ) -> Result<Option<Repository>> {
         let (name, mut record) = (&theirs.name, self.record_for(theirs, started));
         let purges = PurgeIndex::of(&self.store, &theirs.id);
+        let (name_key, copies) =
+            (self.catalog.name_key(name), OldCopies::new(&self.store, &self.catalog));
+        let (purges, copies, name_key) = (&purges, &copies, &name_key);
+        let follow_purges = |heir| async move {
+            let unnamed = (name_key, tombstone.map(|tombstone| tombstone.version));
+            tokio::try_join!(biased; copies.add_name(&theirs.id, name), purges.pass_on(heir, unnamed))
+        };
         let Some(tombstone) = tombstone else {
-            purges.pass_on(record.id).await?;
+            follow_purges(record.id).await?;
             return self.replace(name, None, record).await;
         };
         let mut formers = self.formers(name).await?;
@@ -256,7 +263,7 @@ impl Migration {
             record.id = same.value.record.id;
             record.seen_since_start |= same.value.record.seen_since_start;
         }
-        purges.pass_on(record.id).await?;
+        follow_purges(record.id).await?;
         let mut transaction = self.catalog.replacing(name, Some(tombstone), &record);
         let key = self.former_key(name, &theirs.id);
         transaction.require(&key, same.map(|same| same.version));

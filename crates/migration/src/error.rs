@@ -47,8 +47,6 @@ pub enum Error {
         "merge {0} interleaves too many commits for its history to be stored: on the legacy hub, rebase what it merged"
     )]
     MergeTooLarge(tessera_catalog::CommitId),
-    #[error("{0} names no commit, so Tessera cannot serve it: delete it on the legacy hub")]
-    TagWithoutCommit(tessera_catalog::RefName),
     #[error("the migration has not started: run `tessera migrate start`")]
     NotStarted,
     #[error("the migration is paused: run `tessera migrate resume`")]
@@ -76,10 +74,9 @@ impl Error {
             Self::CrossedTheSwitch | Self::Overtaken | Self::LeaseLost | Self::Contended => {
                 ErrorKind::Retry
             }
-            Self::BadFiles(_)
-            | Self::BrokenHistory(_)
-            | Self::MergeTooLarge(_)
-            | Self::TagWithoutCommit(_) => ErrorKind::Corrupt,
+            Self::BadFiles(_) | Self::BrokenHistory(_) | Self::MergeTooLarge(_) => {
+                ErrorKind::Corrupt
+            }
             Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
             Self::Blocked(_) | Self::StillNeeded(_) => ErrorKind::Conflict,
             Self::BadWaiver(_) | Self::UnfitHub(_) => ErrorKind::Invalid,

@@ -12,7 +12,7 @@
 //! | what happens when the legacy hub denies a repository | `set_aside.rs`, `vacancy.rs` |
 //! | why a false list of refs does no harm | `backwards.rs`, `write_log.rs` |
 //! | what blocks a switch, and how it is waived | `obstacle.rs` |
-//! | a rename on the legacy hub | `rename.rs`, `aliases.rs`, `purge_index.rs` |
+//! | a rename on the legacy hub | `rename.rs`, `aliases.rs`, `purge_index.rs`, `old_copies.rs` |
 //! | which legacy hub a node must have | `attachment.rs` |
 //! | copying files and history | `import/mod.rs` |
 //! | jobs, fairness, demand and the rate limit | `work/mod.rs` |
@@ -36,6 +36,7 @@ mod import;
 mod listing;
 mod metrics;
 mod obstacle;
+mod old_copies;
 mod permits;
 mod preflight;
 mod progress;
@@ -77,6 +78,7 @@ pub use failed_hash::FailedHash;
 pub use forward::Forwarded;
 pub use health::LegacyHealth;
 pub use obstacle::{Obstacle, Reason};
+pub use old_copies::OldCopies;
 pub use permits::Permit;
 pub use report::{
     AccountStatus, Basis, Blocked, Finding, Phase, Plan, Remaining, RepositoryStatus, Stage,
@@ -224,8 +226,13 @@ impl Migration {
         self.catalog.name_key(name).partition()
     }
 
-    /// What the keys of a name's records start with. The hash keeps one name from beginning another.
     fn by_name<R: Record>(&self, name: &RepositoryName) -> Key<R> {
-        Key::new(self.partition_of(name)).with(Sha256::of(name.to_string().as_bytes()).as_bytes())
+        by_name(&self.catalog, name)
     }
+}
+
+/// What the keys of a name's records start with. The hash keeps one name from beginning another.
+fn by_name<R: Record>(catalog: &Catalog, name: &RepositoryName) -> Key<R> {
+    let hash = Sha256::of(name.to_string().as_bytes());
+    Key::new(catalog.name_key(name).partition()).with(hash.as_bytes())
 }

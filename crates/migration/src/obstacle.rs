@@ -17,12 +17,14 @@ use crate::Error;
 pub enum Reason {
     /// The legacy hub lets only approved users read the repository, and Tessera has no such rule.
     Gated,
-    /// The repository has `refs/pr/*`, which are not imported.
+    /// The repository has `refs/pr/*`, which can only be read here.
     PullRequests,
-    /// The repository has `refs/convert/*`, which are not imported.
+    /// The repository has `refs/convert/*`, which nothing refreshes here.
     ConvertRefs,
     /// A branch or tag has a name by which Tessera could not serve it.
     RefName,
+    /// The legacy hub lists a tag, a pull request or a converted copy, and shows no commit for it.
+    BrokenRef,
     /// The repository has a name by which Tessera could not serve it.
     RepositoryName,
     /// The repository is a space, and Tessera holds only models and datasets.
@@ -57,6 +59,7 @@ impl Reason {
         Self::PullRequests,
         Self::ConvertRefs,
         Self::RefName,
+        Self::BrokenRef,
         Self::RepositoryName,
         Self::Space,
         Self::Denied,
@@ -93,6 +96,7 @@ impl Reason {
             Self::RefName => {
                 ("ref-name", OneRepository, "such refs can be read only by their commit ids")
             }
+            Self::BrokenRef => ("broken-ref", OneRepository, "such refs are left behind"),
             Self::RepositoryName => {
                 ("repository-name", OneRepository, "the repository is left behind")
             }

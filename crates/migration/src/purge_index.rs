@@ -9,19 +9,26 @@
 //! tombstone, or the purge is not acknowledged under the old name.
 //!
 //! Invariant (saved): an incarnation inherits a purge at most once, and none does after the file
-//! has been uploaded again under any name.
+//! has been uploaded again under any name. One that gets its name back then loses its tombstone.
+//! Tombstones are passed on only while the heir has no name, so a node that stalled cannot purge
+//! what a user has uploaded there since.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use tessera_catalog::{EarlyPurge, RepositoryRecord};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Versioned};
+use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version, Versioned};
 use tessera_store::{Purged, RepositoryId, Retired, Store};
 
 use crate::{Error, Result};
 
-/// The incarnations that were given a tombstone by one purge of one file.
+/// A file takes up to four writes in its heir's transaction.
+const FILES_AT_ONCE: usize = MAX_OPERATIONS / 5;
+
+/// The incarnations that know of one purge of one file. Each has the tombstone, unless the file has
+/// been uploaded again.
 #[derive(Serialize, Deserialize)]
 struct PurgedIn(Vec<RepositoryId>);
 
@@ -37,46 +44,61 @@ pub(crate) struct PurgeIndex<'a> {
 
 impl<'a> PurgeIndex<'a> {
     pub(crate) fn of(store: &'a Store, legacy_id: &str) -> Self {
-        let hash = Sha256::of(legacy_id.as_bytes());
-        let prefix = Key::new(store.metadata().partition_of(hash.as_bytes())).with(hash.as_bytes());
-        Self { store, prefix }
+        Self { store, prefix: by_legacy_id(store, legacy_id) }
     }
 
-    /// Records that these files have just been purged in this incarnation.
-    pub(crate) async fn add(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
+    /// Records that these files have just been purged in these incarnations.
+    pub(crate) async fn add(&self, holders: &[RepositoryId], files: &[Sha256]) -> Result<()> {
         for batch in Vec::from_iter(BTreeSet::from_iter(files)).chunks(MAX_OPERATIONS) {
             let mut transaction = Transaction::new(self.prefix.partition());
             for sha256 in batch {
                 let key = self.prefix.clone().with(sha256.as_bytes());
-                transaction.put(&key, &PurgedIn(vec![repository]));
+                transaction.put(&key, &PurgedIn(holders.to_vec()));
             }
             let _unconditional = self.store.metadata().commit(transaction).await?;
         }
         Ok(())
     }
 
-    /// Gives `heir`, which is about to get a name, the tombstones that it has not been given yet.
-    pub(crate) async fn pass_on(&self, heir: RepositoryId) -> Result<()> {
+    /// Gives `heir` the tombstones that still stand, and takes the others from it. It is about to
+    /// get the name whose record has this key, and still has this version.
+    pub(crate) async fn pass_on(
+        &self,
+        heir: RepositoryId,
+        (name_key, name_version): (&Key<RepositoryRecord>, Option<Version>),
+    ) -> Result<()> {
         let metadata = self.store.metadata();
         let entries: Vec<_> = metadata.scan_all(self.prefix.clone()).try_collect().await?;
-        for batch in entries.chunks(MAX_OPERATIONS) {
-            let (mut transaction, mut files) =
-                (Transaction::new(self.prefix.partition()), Vec::new());
+        for batch in entries.chunks(FILES_AT_ONCE) {
+            let mut index = Transaction::new(self.prefix.partition());
+            let (mut inherited, mut ended) = (BTreeMap::new(), Vec::new());
             for (key, Versioned { value: PurgedIn(holders), version }) in batch {
-                if holders.contains(&heir) {
-                    continue;
-                }
                 let sha256 = Sha256(*key.suffix().last_chunk().expect("the key ends in a hash"));
-                transaction.require(key, Some(*version));
-                if self.still_stands(sha256, holders).await? {
-                    transaction.put(key, &PurgedIn([holders, &[heir][..]].concat()));
-                    files.push(sha256);
-                } else {
-                    transaction.delete(key);
+                match self.witness_to(sha256, holders).await? {
+                    Some(_) if holders.contains(&heir) => {}
+                    Some(holder) => {
+                        let early = metadata.get(&EarlyPurge::key(holder, &sha256)).await?;
+                        inherited.insert(sha256, early);
+                    }
+                    None => ended.push(sha256),
+                }
+                if !holders.contains(&heir) {
+                    index.require(key, Some(*version));
+                    index.put(key, &PurgedIn([holders, &[heir][..]].concat()));
                 }
             }
-            if transaction.operations() > 0 {
-                self.store.purge(heir, &files).await?;
+            let files = Vec::from_iter(inherited.keys().copied());
+            let mut changes = self.store.purging(heir, &files).await?.ok_or(Error::Contended)?;
+            changes.require(name_key, name_version);
+            for (sha256, early) in &inherited {
+                if let Some(early) = early {
+                    changes.put(&EarlyPurge::key(heir, sha256), &early.value);
+                }
+            }
+            for sha256 in &ended {
+                changes.delete(&Purged::key(heir, sha256));
+            }
+            for transaction in [changes, index].into_iter().filter(|it| !it.is_empty()) {
                 if !metadata.commit(transaction).await?.is_committed() {
                     return Err(Error::Contended);
                 }
@@ -85,17 +107,28 @@ impl<'a> PurgeIndex<'a> {
         Ok(())
     }
 
-    /// An upload removes a tombstone. One that was cleared with its incarnation says nothing.
-    async fn still_stands(&self, sha256: Sha256, holders: &[RepositoryId]) -> Result<bool> {
-        let mut stands = false;
+    /// The first holder that has the tombstone, if the purge still stands. An upload removes a
+    /// tombstone, and so ends the purge. One that was cleared with its incarnation says nothing.
+    async fn witness_to(
+        &self,
+        sha256: Sha256,
+        holders: &[RepositoryId],
+    ) -> Result<Option<RepositoryId>> {
+        let mut witness = None;
         for holder in holders {
             let keys = (&Purged::key(*holder, &sha256), &holder.key::<Retired>());
             match self.store.metadata().get_together(keys).await? {
-                (Some(_), _) => stands = true,
-                (None, None) => return Ok(false),
+                (Some(_), _) => witness = witness.or(Some(*holder)),
+                (None, None) => return Ok(None),
                 (None, Some(_)) => {}
             }
         }
-        Ok(stands)
+        Ok(witness)
     }
+}
+
+/// What the keys of the records that are filed under one of the legacy hub's ids start with.
+pub(crate) fn by_legacy_id<R: Record>(store: &Store, legacy_id: &str) -> Key<R> {
+    let hash = Sha256::of(legacy_id.as_bytes());
+    Key::new(store.metadata().partition_of(hash.as_bytes())).with(hash.as_bytes())
 }

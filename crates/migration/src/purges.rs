@@ -83,16 +83,24 @@ impl Migration {
     }
 
     /// Makes a purge hold under any name that the legacy hub gives the repository later. Call it
-    /// after the purge. It fails if the hub has renamed the repository already.
-    pub async fn index_purge(&self, purged: &Repository, files: &[Sha256]) -> Result<()> {
+    /// after the purge, which has also been made in `old_copies`. It fails if the hub has renamed
+    /// the repository already.
+    pub async fn index_purge(
+        &self,
+        purged: &Repository,
+        old_copies: &[RepositoryId],
+        files: &[Sha256],
+    ) -> Result<()> {
         let Some(legacy_id) = purged.authority.legacy_id() else { return Ok(()) };
         // The first look keeps someone who owns only the old name from purging under the new one.
         self.require_not_renamed(purged).await?;
-        PurgeIndex::of(&self.store, legacy_id).add(purged.id, files).await?;
+        let holders = [&[purged.id], old_copies].concat();
+        PurgeIndex::of(&self.store, legacy_id).add(&holders, files).await?;
         self.require_not_renamed(purged).await
     }
 
-    async fn require_not_renamed(&self, repository: &Repository) -> Result<()> {
+    /// Fails if the legacy hub says that this has become an old name.
+    pub async fn require_not_renamed(&self, repository: &Repository) -> Result<()> {
         if is_legacy(repository) && self.aliases.learn(&repository.name).await?.is_some() {
             return Err(CatalogError::RepositoryNotFound(repository.name.clone()).into());
         }

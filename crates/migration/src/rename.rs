@@ -16,12 +16,32 @@ use tessera_store::RepositoryId;
 
 use crate::authority::is_legacy;
 use crate::set_aside::Former;
-use crate::{Migration, Result};
+use crate::{Error, Migration, OldCopies, Result};
+
+impl Migration {
+    /// Sets aside each copy that still has one of this repository's old names, because nobody has
+    /// asked for that name since the rename. [`OldCopies`] finds only those that are set aside.
+    pub async fn settle_old_names(&self, repository: &Repository) -> Result<()> {
+        for name in OldCopies::new(&self.store, &self.catalog).names(repository).await? {
+            if self.catalog.lookup(&name).await?.is_some_and(|old| is_legacy(&old)) {
+                match self.reconcile(&name).await {
+                    Ok(_) | Err(Error::OtherIncarnation(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(())
+    }
+}
 
 /// If the hub redirects the name of `old`, records that, and gives the new name its record and its
 /// job. The listing of the hub may be long over, and then nothing else would find that name.
 pub(crate) async fn follow_rename(migration: &Migration, old: &Repository) -> Result<()> {
     let Some(alias) = migration.aliases.learn(&old.name).await? else { return Ok(()) };
+    // Version 0.1 did not file names under the hub's ids.
+    let (copies, legacy_id) =
+        (OldCopies::new(&migration.store, &migration.catalog), old.authority.legacy_id());
+    copies.add_name(legacy_id.unwrap_or_default(), &old.name).await?;
     let mut new = migration.catalog.lookup(&alias.to).await?;
     if new.as_ref().is_none_or(|new| new.deleted) {
         new = Box::pin(migration.reconcile(&alias.to)).await?;

@@ -6,11 +6,12 @@
 //!
 //! Invariant (kept): an incarnation that has not switched is retired only by [`Migration::give_up`],
 //! once the legacy hub has confirmed a deletion that a gateway forwarded, and by
-//! [`Migration::drop_set_aside`], which is the operator's command (`models/switch.pml`).
+//! [`Migration::drop_set_aside`], which is the operator's command (`models/switch.pml`). A copy
+//! under an old name also goes when the same repository is deleted under its new one (`old_copies.rs`).
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Authority, Repository, RepositoryName, RepositoryRecord};
+use tessera_catalog::{Authority, Catalog, Repository, RepositoryName, RepositoryRecord};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction, Versioned};
 use tessera_runtime::{Timestamp, fault, random};
@@ -18,7 +19,7 @@ use tessera_runtime::{Timestamp, fault, random};
 use crate::authority::is_legacy;
 use crate::import::Strand;
 use crate::rename::was_renamed;
-use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result};
+use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result, by_name};
 
 /// An incarnation that a name stood for earlier, and that never switched.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +38,10 @@ impl Record for Former {
 }
 
 impl Former {
+    pub(crate) fn key(catalog: &Catalog, name: &RepositoryName, legacy_id: &str) -> Key<Self> {
+        by_name(catalog, name).with(Sha256::of(legacy_id.as_bytes()).as_bytes())
+    }
+
     pub(crate) fn legacy_id(&self) -> &str {
         self.record.authority.legacy_id().unwrap_or_default()
     }
@@ -233,7 +238,7 @@ impl Migration {
     }
 
     pub(crate) fn former_key(&self, name: &RepositoryName, legacy_id: &str) -> Key<Former> {
-        self.by_name(name).with(Sha256::of(legacy_id.as_bytes()).as_bytes())
+        Former::key(&self.catalog, name, legacy_id)
     }
 
     /// A deletion goes by name, as the legacy hub's own route does.

@@ -12,7 +12,7 @@ use crate::authority::{Seal, is_legacy, is_sealed, is_switched};
 use crate::backwards::Listing;
 use crate::import::{Import, Occasion, keep_conventions};
 use crate::progress::Progress;
-use crate::unsupported::unsupported;
+use crate::unsupported::{broken_refs, unsupported};
 use crate::{Cause, Error, Goal, Migration, Result};
 
 /// A pass that found no more commits than this leaves little for the seal.
@@ -62,6 +62,8 @@ impl Migration {
             self.resume_strands(&seen).await?;
             return Ok(Left::Copying);
         }
+        // A copy under an old name may know of commits that no ref reaches.
+        self.settle_old_names(&seen).await?;
         let progress = self.catch_up(&seen).await?;
         if self.has_strands(seen.id).await? {
             return Ok(Left::Copying);
@@ -179,6 +181,7 @@ impl Migration {
         let there = there.ok_or(Error::Overtaken)?;
         let mut obstacles = unsupported(&there, refs, &other_refs?);
         obstacles.extend(exceptions?.obstacle(there.private));
+        obstacles.extend(imported.iter().flat_map(|it| broken_refs(&it.broken_refs)));
         self.require_waived(&sealed.name, obstacles).await?;
         let heads = imported?.heads;
         self.check_listing(sealed, Occasion::Sealed, &listing, &heads).await?;

@@ -33,6 +33,13 @@ pub(crate) fn unsupported(
     gate.into_iter().chain(of_refs).collect()
 }
 
+/// What stands in the way of a repository that has these refs, for which the hub shows no commit.
+pub(crate) fn broken_refs(refs: &[RefName]) -> Vec<Obstacle> {
+    let names: Vec<_> = refs.iter().map(ToString::to_string).collect();
+    let detail = format!("the legacy hub shows no commit for {}", some_of(&names));
+    Vec::from_iter((!names.is_empty()).then(|| Obstacle::new(Reason::BrokenRef, detail)))
+}
+
 fn some_of(names: &[String]) -> String {
     let shown = names.iter().take(REFS_NAMED).map(|name| format!("{name:.NAME_CHARACTERS_SHOWN$}"));
     let shown = Vec::from_iter(shown).join(", ");

@@ -86,35 +86,40 @@ impl Store {
     }
 
     async fn purge_batch(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
-        let (fence, retired) = (repository.key::<Purges>(), repository.key::<Retired>());
-        loop {
-            // Conditional, so that a lost attempt cannot land later and take a new upload with it.
-            let (seen, None) = self.metadata().get_together((&fence, &retired)).await? else {
-                // A deletion has done it, and tombstones written now would never be cleared.
-                return Ok(());
-            };
-            let mut transaction = Transaction::new(repository.partition());
-            self.require_alive(&mut transaction, repository);
-            transaction.require(&fence, seen.map(|purges| purges.version));
-            transaction.put(&fence, &Purges);
-            let aliases: BTreeSet<_> = self
-                .roots(repository, files)
-                .await?
-                .into_iter()
-                .flatten()
-                .map(|root| root.file_hash)
-                .collect();
-            for file_hash in &aliases {
-                transaction.delete(&FileHashAlias::key(repository, file_hash));
-            }
-            for sha256 in files {
-                transaction.delete(&Root::key(repository, sha256));
-                transaction.put(&Purged::key(repository, sha256), &Purged { at: Timestamp::now() });
-            }
+        // If it has been deleted, that has done it, and tombstones would never be cleared.
+        while let Some(transaction) = self.purging(repository, files).await? {
             if self.commit(transaction).await?.is_some() {
-                return Ok(());
+                break;
             }
         }
+        Ok(())
+    }
+
+    /// A transaction that purges these files, with up to three writes for each. `None` if the
+    /// repository has been deleted.
+    pub async fn purging(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<Option<Transaction>> {
+        let (fence, retired) = (repository.key::<Purges>(), repository.key::<Retired>());
+        let (seen, None) = self.metadata().get_together((&fence, &retired)).await? else {
+            return Ok(None);
+        };
+        let mut transaction = Transaction::new(repository.partition());
+        self.require_alive(&mut transaction, repository);
+        // Conditional, so that a lost attempt cannot land later and take a new upload with it.
+        transaction.require(&fence, seen.map(|purges| purges.version));
+        transaction.put(&fence, &Purges);
+        let roots = self.roots(repository, files).await?.into_iter().flatten();
+        for file_hash in roots.map(|root| root.file_hash).collect::<BTreeSet<_>>() {
+            transaction.delete(&FileHashAlias::key(repository, &file_hash));
+        }
+        for sha256 in files {
+            transaction.delete(&Root::key(repository, sha256));
+            transaction.put(&Purged::key(repository, sha256), &Purged { at: Timestamp::now() });
+        }
+        Ok(Some(transaction))
     }
 
     /// A version that changes with every purge in the repository. There is none before the first.

@@ -22,7 +22,7 @@ pub struct Deployment {
     pub legacy: Option<LegacyHub>,
     users_made: AtomicUsize,
     /// A node or a cluster, which dies with this.
-    _processes: Box<dyn Any + Send + Sync>,
+    processes: Box<dyn Any + Send + Sync>,
 }
 
 impl Deployment {
@@ -47,7 +47,7 @@ impl Deployment {
             operator: cluster.operator(),
             legacy: Some(legacy),
             users_made: AtomicUsize::new(0),
-            _processes: Box::new(cluster),
+            processes: Box::new(cluster),
         })
     }
 
@@ -58,8 +58,13 @@ impl Deployment {
             operator,
             legacy,
             users_made: AtomicUsize::new(0),
-            _processes: Box::new(node),
+            processes: Box::new(node),
         }
+    }
+
+    /// Its one node, unless it is a cluster.
+    pub fn node(&self) -> Option<&Node> {
+        self.processes.downcast_ref()
     }
 
     /// The URL of a gateway. Successive indexes go round them all.

@@ -149,24 +149,22 @@ fn every_bug_of_the_models_has_a_counterpart() {
         let conditions = text.lines().filter(|line| line.starts_with("#if"));
         named.extend(conditions.filter_map(|line| line.split(' ').nth(1)).map(str::to_owned));
     }
-    // The scenarios in `collection/cells.rs` and `collection/trash.rs` plant the first four. The last
-    // is a design that was rejected, so there is no code to plant it in.
-    let of_the_trash = [
-        "BUG_UNREAD_IS_LOST",
-        "BUG_NO_READ_BACK",
-        "BUG_DELETE_UNREAD",
-        "BUG_TRASH_IGNORES_MARKS",
-        "BUG_LINK_IN_PLACE",
-    ];
-    assert!(of_the_trash.iter().all(|bug| named.remove(*bug)), "a model has lost a bug");
-    // Branches that are deleted, and lies about one repository, are scripted in two scenarios.
-    for scenarios in ["backwards", "denials"] {
-        let path =
-            format!("{}/../scenarios/tests/migration/{scenarios}.rs", env!("CARGO_MANIFEST_DIR"));
-        for bug in fs::read_to_string(path).unwrap().split('"').filter(|it| it.starts_with("BUG_"))
-        {
-            assert!(named.remove(bug), "{bug} is in no model");
-        }
+    assert!(
+        named.remove("BUG_LINK_IN_PLACE"),
+        "it is a rejected design, with no code to plant it in"
+    );
+    // Repairs, branches that are deleted, and lies about one repository are scripted in scenarios.
+    let mut scripted = BTreeSet::new();
+    for scenarios in
+        ["collection/cells", "collection/trash", "migration/backwards", "migration/denials"]
+    {
+        let path = format!("{}/../scenarios/tests/{scenarios}.rs", env!("CARGO_MANIFEST_DIR"));
+        let text = fs::read_to_string(path).unwrap();
+        scripted
+            .extend(text.split(['"', ',']).filter(|it| it.starts_with("BUG_")).map(String::from));
+    }
+    for bug in scripted {
+        assert!(named.remove(&bug), "{bug} is in no model");
     }
     let of_these_models =
         BUGS.iter().filter(|(_, story)| ![Story::Damage, Story::Mistakes].contains(story));

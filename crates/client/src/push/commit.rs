@@ -1,15 +1,18 @@
 //! Moves the branch, safely though the hub has no way to recognise a repeated commit.
 //!
-//! Invariant: each attempt names its parent and holds only what that parent lacks. So an attempt
-//! whose answer was lost is not repeated while its effect stands, and one that arrives late cannot
-//! undo a newer commit. An inline file that the hub has lost, or found damaged, counts as lacking:
-//! only a commit can bring its bytes back.
+//! Invariant: each attempt names its parent and holds only what that parent lacks, so one that
+//! arrives late cannot undo a newer commit. An inline file that the hub has lost, or found damaged,
+//! counts as lacking: only a commit can bring its bytes back.
+//!
+//! Invariant: an attempt whose answer was lost is looked for in the history before another is made.
+//! So a push takes effect once, and does not undo a commit or a purge that came after it.
 
 use std::collections::HashMap;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
@@ -21,6 +24,9 @@ use super::finished;
 use super::selection::{LocalFile, announce};
 use crate::digest::Digest;
 use crate::{Client, Error, Push, Repository, Result};
+
+/// How far back a commit whose answer was lost is looked for.
+const COMMITS_SEARCHED: usize = 1000;
 
 /// One path's new content.
 pub(super) struct Change {
@@ -73,6 +79,49 @@ async fn head(client: &Client, repository: &Repository, branch: &str) -> Result<
     }
 }
 
+/// A commit that was sent, and that may have been made although no answer said so.
+#[derive(Clone)]
+struct Unanswered<'a> {
+    parent: String,
+    title: String,
+    changes: Vec<&'a Change>,
+}
+
+impl Unanswered<'_> {
+    /// The commit that it made, if the history of `head` has one. Only its parent's child can be it.
+    async fn find(
+        &self,
+        client: &Client,
+        repository: &Repository,
+        head: &str,
+    ) -> Result<Option<String>> {
+        if head == self.parent {
+            return Ok(None);
+        }
+        let log = client.log(repository, head, COMMITS_SEARCHED).await?;
+        let child = log.windows(2).find(|pair| pair[1].id == self.parent).map(|pair| &pair[0]);
+        let child = child.ok_or(Error::CommitInDoubt)?;
+        if child.title.trim() != self.title.trim() {
+            return Ok(None);
+        }
+        let paths: Vec<&str> = self.changes.iter().map(|change| change.path.as_str()).collect();
+        let entries = client.entries(repository, &child.id, &paths).await?;
+        let present: HashMap<&str, String> =
+            entries.iter().map(|it| (&*it.path, it.content_id())).collect();
+        let differs = |change: &&Change| {
+            present.get(&*change.path).is_some_and(|id| *id != change.content_id)
+        };
+        if self.changes.iter().any(differs) {
+            return Ok(None);
+        }
+        // A file that is missing was either never there, or has been purged since.
+        if present.len() < paths.len() {
+            return Err(Error::CommitInDoubt);
+        }
+        Ok(Some(child.id.clone()))
+    }
+}
+
 /// Returns the commit that holds the changes, and how many of them the branch lacked at first.
 pub(super) async fn commit(
     client: &Client,
@@ -91,8 +140,15 @@ pub(super) async fn commit(
     let url = client.api_url(repository, &["commit", &push.branch]);
     let paths: Vec<&str> = changes.iter().map(|change| change.path.as_str()).collect();
     let lacked_at_first = std::sync::OnceLock::new();
+    let unanswered = Mutex::new(None::<Unanswered<'_>>);
     let attempt = || async {
         let parent = head(client, repository, &push.branch).await?;
+        let earlier = unanswered.lock().clone();
+        if let Some(earlier) = earlier
+            && let Some(commit) = earlier.find(client, repository, &parent).await?
+        {
+            return Ok((commit, *lacked_at_first.get().expect("an attempt has counted them")));
+        }
         let entries = client.entries(repository, &parent, &paths).await?;
         let mut present: HashMap<&str, String> =
             entries.iter().map(|it| (&*it.path, it.content_id())).collect();
@@ -122,9 +178,14 @@ pub(super) async fn commit(
         client.progress().transfer(lacking.iter().map(|change| change.inline_bytes).sum());
         let request =
             transport.request(Method::POST, &url).header(CONTENT_TYPE, "application/x-ndjson");
-        let answer: Answer =
-            transport.json(transport.send_body(request, &body, false).await?).await?;
-        Ok((answer.id, changed))
+        let send =
+            async { transport.json(transport.send_body(request, &body, false).await?).await };
+        let answer: Result<Answer> = send.await;
+        if answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry) {
+            let title = title.to_owned();
+            *unanswered.lock() = Some(Unanswered { parent, title, changes: lacking });
+        }
+        Ok((answer?.id, changed))
     };
     transport.retry("committing", attempt).await
 }

@@ -62,6 +62,7 @@ pub(crate) enum Side<T, H> {
 }
 
 /// One caller's view of one repository on the legacy hub.
+#[derive(Clone)]
 pub(crate) struct There<'a> {
     hub: &'a Hub,
     forwarding: &'a Forwarding,

@@ -192,13 +192,27 @@ impl There<'_> {
         self.forwarding.trees.list(self.legacy(), &self.credential, theirs, folder).await
     }
 
-    /// The incarnation, and the file at each path unless there is none or it was purged.
-    pub(crate) async fn files_at(
+    /// The incarnation, and the file at each path of a branch unless there is none or it was purged.
+    ///
+    /// On some hubs the bare name means a tag, and others do not know the full name. Both are asked
+    /// at once, and the answer for the bare name counts only if the full name is refused.
+    pub(crate) async fn files_on_branch(
         self,
-        revision: &str,
+        (bare_name, full_name): (&str, &str),
         paths: &[&str],
     ) -> Result<(RepositoryId, Vec<Option<FileInfo>>)> {
-        let repository = self.repository.id;
+        let (repository, twin) = (self.repository.id, self.clone());
+        let files = match futures::join!(
+            self.files_at(bare_name, paths),
+            twin.files_at(full_name, paths)
+        ) {
+            (files, Err(Error::Legacy(legacy::Error::Refused(_)))) => files?,
+            (_, files) => files?,
+        };
+        Ok((repository, files))
+    }
+
+    async fn files_at(self, revision: &str, paths: &[&str]) -> Result<Vec<Option<FileInfo>>> {
         let wanted: Vec<_> = paths.iter().map(|path| (*path).to_owned()).collect();
         let files = self.paths_info(revision, &wanted).await?.into_iter().filter_map(|entry| {
             match entry.item {
@@ -207,7 +221,7 @@ impl There<'_> {
             }
         });
         let files: BTreeMap<_, _> = files.collect();
-        Ok((repository, paths.iter().map(|path| files.get(*path).copied()).collect()))
+        Ok(paths.iter().map(|path| files.get(*path).copied()).collect())
     }
 
     pub(crate) async fn refs(self) -> Result<Vec<(RefName, CommitId)>> {

@@ -25,11 +25,11 @@ use crate::{Error, Result};
 const OPENING_COMMITS: usize = 16;
 /// The size of a page, when looking for the commits that a ref has gained.
 const SEARCH_COMMITS: usize = 100;
-const WHOLE_PAGE_COMMITS: usize = 1000;
+pub(super) const WHOLE_PAGE_COMMITS: usize = 1000;
 /// A longer history is compared by its opening and its length, which takes three requests at most.
 const SHORT_HISTORY_COMMITS: usize = 300;
 /// A merge with more runs than this would not fit in a transaction.
-const MAX_RUNS: usize = 10_000;
+pub(super) const MAX_RUNS: usize = 10_000;
 
 /// The fields of a [`Commit`] that say what its history is.
 #[derive(Clone, Debug)]
@@ -272,7 +272,7 @@ impl<'a> Ancestry<'a> {
     }
 
     /// Says what follows a merge in its history, as briefly as possible. All of it must be known.
-    fn as_runs(&self, history: &[CommitId]) -> Merge {
+    pub(super) fn as_runs(&self, history: &[CommitId]) -> Merge {
         let mut merge = Merge::default();
         for (at, &id) in history.iter().enumerate() {
             let rest = &history[at..];

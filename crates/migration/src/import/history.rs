@@ -34,6 +34,8 @@ const MESSAGE_BYTES_TOGETHER: usize = 128 << 10;
 pub(crate) struct Imported {
     /// What each ref stands for here.
     pub(crate) heads: Vec<(RefName, Head)>,
+    /// The refs for which the hub shows no commit. They are not among `heads`.
+    pub(crate) broken_refs: Vec<RefName>,
     pub(crate) new_commits: usize,
 }
 
@@ -98,8 +100,11 @@ impl Import<'_> {
             self.store(writes, &mut stored).await?;
         }
 
+        let (broken, refs): (Vec<_>, Vec<_>) =
+            refs.iter().partition(|it| tags.broken.contains(&it.1));
         let heads = refs.iter().map(|(name, id)| (name.clone(), stored.heads[&tags.peel(*id)]));
-        Ok(Imported { heads: heads.collect(), new_commits })
+        let broken_refs = broken.into_iter().map(|(name, _)| name.clone()).collect();
+        Ok(Imported { heads: heads.collect(), broken_refs, new_commits })
     }
 
     /// Finds every commit that the refs reach: `main`'s first, then other branches', then the rest.
@@ -118,7 +123,8 @@ impl Import<'_> {
         let annotated =
             AnnotatedTags::find(&self.migration.metadata, self.repository.id, refs, ancestry)
                 .await?;
-        let tagged: Vec<_> = tags.iter().map(|(_, id)| annotated.peel(*id)).collect();
+        let sound = tags.iter().filter(|(_, id)| !annotated.broken.contains(id));
+        let tagged: Vec<_> = sound.map(|(_, id)| annotated.peel(*id)).collect();
         for id in ancestry.unknown(&tagged).await? {
             ancestry.add(id).await?;
         }

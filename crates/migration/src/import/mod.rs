@@ -11,6 +11,7 @@ mod ancestry;
 mod conventions;
 mod copy;
 mod history;
+mod order;
 mod refs;
 mod strand;
 mod tags;
@@ -26,6 +27,7 @@ use tessera_metadata::Transaction;
 use tessera_store::RepositoryId;
 
 pub(crate) use conventions::keep_conventions;
+pub(crate) use order::correct_order;
 pub(crate) use strand::{Course, Strand, StrandId, Wanted};
 
 use crate::work::Task;

@@ -1,13 +1,14 @@
 //! Finds the commit behind each annotated tag, for a hub that lists the tag's own id in its refs.
+//! The same question shows which tags and pull requests lead to no commit at all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessera_catalog::{CommitId, RefName, TagObject};
 use tessera_metadata::Metadata;
 use tessera_store::RepositoryId;
 
 use super::ancestry::Ancestry;
-use crate::{Error, Result};
+use crate::Result;
 
 /// The tag objects among a repository's refs.
 #[derive(Default)]
@@ -15,10 +16,12 @@ pub(super) struct AnnotatedTags {
     commits: BTreeMap<CommitId, CommitId>,
     /// The records that have yet to be stored.
     pub(super) new: Vec<(CommitId, TagObject)>,
+    /// The ids for which the hub shows no commit.
+    pub(super) broken: BTreeSet<CommitId>,
 }
 
 impl AnnotatedTags {
-    /// Asks the hub about each tag whose id is neither a known commit nor a stored tag object. Call
+    /// Asks the hub about each ref whose id is neither a known commit nor a stored tag object. Call
     /// it once the branches are known, since most tags that name commits lie on them.
     pub(super) async fn find(
         metadata: &Metadata,
@@ -27,7 +30,7 @@ impl AnnotatedTags {
         ancestry: &mut Ancestry<'_>,
     ) -> Result<Self> {
         let mut names = BTreeMap::<CommitId, Vec<RefName>>::new();
-        for (name, id) in refs.iter().filter(|(name, _)| matches!(name, RefName::Tag(_))) {
+        for (name, id) in refs.iter().filter(|(name, _)| !matches!(name, RefName::Branch(_))) {
             names.entry(*id).or_default().push(name.clone());
         }
         let unknown = ancestry.unknown(&names.keys().copied().collect::<Vec<_>>()).await?;
@@ -40,7 +43,10 @@ impl AnnotatedTags {
             }
         }
         for (&id, commit) in to_ask.iter().zip(ancestry.open(to_ask.clone()).await?) {
-            let commit = commit.ok_or_else(|| Error::TagWithoutCommit(names[&id][0].clone()))?;
+            let Some(commit) = commit else {
+                found.broken.insert(id);
+                continue;
+            };
             if id != commit {
                 found.commits.insert(id, commit);
                 found.new.push((id, TagObject { commit, tags: names[&id].clone() }));

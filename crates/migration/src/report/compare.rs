@@ -17,9 +17,9 @@ use tessera_legacy::{self as legacy, Credential, Object, all_commits, list_files
 use super::impostor::ADVICE;
 use super::read_back::Contents;
 use super::verdict::Verdict;
-use crate::import::{Import, Occasion};
+use crate::import::{Import, Occasion, correct_order};
 use crate::listing::is_listed;
-use crate::unsupported::unsupported;
+use crate::unsupported::{broken_refs, unsupported};
 use crate::{Error, Goal, Migration, Obstacle, Reason, Result};
 
 const TREES_AT_ONCE: usize = 8;
@@ -36,7 +36,7 @@ impl Migration {
         }
         let Some(ours) = self.copy_to_compare(&theirs, verdict).await? else { return Ok(()) };
 
-        let (refs, objects) = (self.legacy_refs(name).await?, self.legacy_objects(name).await?);
+        let (mut refs, objects) = (self.legacy_refs(name).await?, self.legacy_objects(name).await?);
         self.doubt_empty_lists(&ours, refs.is_empty(), objects.is_empty(), verdict).await?;
         let mut obstacles = unsupported(&theirs, &refs, &self.legacy.other_refs(name).await?);
         obstacles.retain(|obstacle| obstacle.reason != Reason::Gated || !ours.private);
@@ -46,14 +46,16 @@ impl Migration {
             judged.standing.extend(judged.waived.extract_if(.., |it| it.reason == Reason::Gated));
         }
         verdict.add(judged);
-        if verdict.is_unswitched {
+        let broken = if verdict.is_unswitched {
             // Its users have gone on writing since it was copied, and that is not late.
             let mut import = Import::new(self, &ours, Occasion::Late);
             import.want_all_objects().await?;
-            import.history(&refs).await?;
+            import.history(&refs).await?.broken_refs
         } else {
-            self.take_in_late(&ours, &refs, &objects, verdict).await?;
-        }
+            self.take_in_late(&ours, &refs, &objects, verdict).await?
+        };
+        verdict.add(self.apply_waivers(&name.to_string(), broken_refs(&broken)).await?);
+        refs.retain(|(name, _)| !broken.contains(name));
         let mut contents = self.compare_history(&ours, &refs, verdict).await?;
         for legacy::StoredObject { object: Object { sha256, size }, .. } in objects {
             contents
@@ -159,12 +161,12 @@ impl Migration {
             let theirs: Vec<_> = theirs.map_ok(|commit| commit.id).try_collect().await?;
             let tip = *theirs.first().ok_or(Error::BrokenHistory(id))?;
             if self.catalog.commit_by_id(ours.id, tip).await?.is_some() {
-                let (history, _) =
-                    self.catalog.history(ours.id, tip.into(), theirs.len() + 1).await?;
-                if !history.iter().map(|(id, _)| id).eq(&theirs) {
-                    verdict
-                        .problems
-                        .push(format!("the history of {name} differs from the legacy hub's"));
+                match correct_order(self, ours, &theirs).await? {
+                    Some(merges) => verdict.notes.extend(merges.iter().map(|merge| {
+                        format!("put the history of merge {merge} in the legacy hub's order")
+                    })),
+                    None => (verdict.problems)
+                        .push(format!("the history of {name} differs from the legacy hub's")),
                 }
             }
             commits.extend(theirs);

@@ -12,22 +12,24 @@ use crate::import::{Import, Occasion, Wanted};
 use crate::{Migration, Result};
 
 impl Migration {
+    /// Returns the refs for which the legacy hub shows no commit.
     pub(super) async fn take_in_late(
         &self,
         ours: &Repository,
         refs: &[(RefName, CommitId)],
         objects: &[StoredObject],
         verdict: &mut Verdict,
-    ) -> Result<()> {
+    ) -> Result<Vec<RefName>> {
         let wanted = objects.iter().cloned().map(Wanted::from);
         let late = self.lacking(ours.id, wanted.collect()).await?;
         let mut import = Import::new(self, ours, Occasion::Late);
         import.want(late.clone());
-        let heads = import.history(refs).await?.heads;
+        let imported = import.history(refs).await?;
         verdict.notes.extend(
             late.iter().map(|file| format!("imported {}, which arrived late", file.object.sha256)),
         );
-        self.keep_late_refs(ours, heads, verdict).await
+        self.keep_late_refs(ours, imported.heads, verdict).await?;
+        Ok(imported.broken_refs)
     }
 
     /// Reports each legacy ref that is not as the switch saw it, and gives its commits a branch.

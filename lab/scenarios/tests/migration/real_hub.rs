@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{LEGACY_TOKEN, Liar, Lie, Node};
-use lab_driver::{Client, Edit, Protocol, Repository};
+use lab_driver::{Client, Content, Edit, Protocol, Repository};
 use lab_legacy_hub::{GitBackedHub, GitRepository, Options, Quirks};
 use lab_scenarios::{Kind, RealClient, User, eventually};
 use rand::rngs::StdRng;
@@ -268,6 +268,11 @@ async fn a_repository_with_no_main_shows_its_default_branch_and_denies_main() ->
         ensure!(
             model.info("main").await.is_err_and(|error| error.code() == Some("RevisionNotFound"))
         );
+        let commit = model.commit("main", &[Edit::Inline("a", b"stray")]).await;
+        ensure!(
+            commit.is_err_and(|error| error.code() == Some("RevisionNotFound")),
+            "main is made"
+        );
         Ok(())
     })
     .await
@@ -444,4 +449,158 @@ async fn an_acknowledged_commit_whose_branch_is_gone_survives_a_rename() -> Resu
         ensure_file(&site.ada.model("ada/new"), &commit, "a", b"pinned").await
     })
     .await
+}
+
+#[tokio::test]
+async fn preupload_describes_the_branch_and_not_a_tag_that_hides_it() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks { prefer_tags: true, ..Quirks::real_hub() }).await?;
+    git.set_ref("refs/tags/main", &git.commit("main").text("notes", "old").make()?)?;
+    git.commit("main").text("notes", "new").make()?;
+    let on_the_branch = git.git(&["rev-parse", "refs/heads/main:notes"])?;
+    site.before_and_after(async |site| {
+        let placed = site.model.preupload("main", "notes", &Content::from(b"old".to_vec())).await?;
+        ensure!(placed.to_string().contains(on_the_branch.trim()), "{placed}");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_merge_that_only_reorders_a_long_history_is_put_right_by_verify() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let users = vec!["ada:hf_ada".parse()?];
+    let hub =
+        GitBackedHub::start_with(Options { users, ..Options::new(folder.path(), LEGACY_TOKEN) })?;
+    let git = hub.create(ID)?;
+    git.commit("main").date(1000).make()?;
+    // Its clock ran ahead, so git lists it before its children once a merge names it.
+    let early = git.commit("main").date(1010).make()?;
+    for step in 2..310 {
+        git.commit("main").date(1000 + step).make()?;
+    }
+    let mut site = Site::through(&hub.url.clone(), hub).await?;
+    site.migrate(&["start", "--no-switch"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+
+    let before = git.log("main")?;
+    let merge = git.commit("main").date(2000).merge(&early).make()?;
+    git.commit("main").date(2001).make()?;
+    ensure!(git.log(&merge)?[1..] != before, "the merge changes no order");
+    site.finish_migrating().await?;
+    for revision in ["main", &merge, &before[0]] {
+        ensure!(site.log(revision, 50).await? == git.log(revision)?, "{revision}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_pull_request_whose_commit_the_hub_has_lost_can_be_left_behind() -> Result<()> {
+    let hub = GitBackedHub::start(LEGACY_TOKEN, Quirks::real_hub())?;
+    let git = hub.create(ID)?;
+    let base = git.commit("main").make()?;
+    let [lost, kept] = [1, 2].map(|number| -> Result<String> {
+        let commit = git.commit("work").parent(&base).text("a", number.to_string()).make()?;
+        git.set_ref(&format!("refs/pr/{number}"), &commit)?;
+        git.delete_ref("refs/heads/work")?;
+        Ok(commit)
+    });
+    let (lost, kept, liar) = (lost?, kept?, Liar::in_front_of(&hub.url).await?);
+    let _lost =
+        liar.tell(Lie::refuse(move |_, path| path.contains(&lost), 404, "RevisionNotFound"));
+    let mut site = Site::through(&liar.url, hub).await?;
+    site.migrate(&["waive", "*", "pull-requests"]).await?;
+    site.migrate(&["start"]).await?;
+    eventually("the ref is named", async || {
+        let waiting_for = site.migrate(&["status", ID]).await?["waiting_for"].to_string();
+        Ok(waiting_for.contains("broken-ref") && waiting_for.contains("refs/pr/1"))
+    })
+    .await?;
+    site.migrate(&["waive", ID, "broken-ref"]).await?;
+    site.finish_migrating().await?;
+    ensure!(site.model.resolve("refs/pr/2", "a").await?.commit == kept);
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_says_that_old_names_which_nobody_used_are_lost() -> Result<()> {
+    let (site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").make()?;
+    site.migrate(&["start"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    let report = site.node.operator.run(&["migrate", "verify"]).await?;
+    ensure!(report.contains("old name is lost"), "{report}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_or_deletion_under_the_new_name_reaches_the_copy_under_the_old_one() -> Result<()> {
+    for (deletes, is_switched) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+        git.commit("main").large(WEIGHTS, &weights(0)).make()?;
+        site.migrate(&["start", "--no-switch"]).await?;
+        site.migrate(&["wait", "--timeout=3m"]).await?;
+        let file = site.model.resolve("main", WEIGHTS).await?;
+        site.hub.rename(ID, "ada/new")?;
+        let new = site.ada.model("ada/new");
+        if is_switched {
+            site.finish_migrating().await?;
+        }
+        site.model.read(Protocol::WholeFile, &file, 0..1).await?;
+
+        if deletes {
+            new.delete().await?
+        } else {
+            new.purge(&file.etag).await?
+        }
+        let read = site.model.read(Protocol::WholeFile, &file, 0..1).await;
+        ensure!(read.is_err_and(|error| error.status() == Some(404)), "the old URL still serves");
+        site.node.operator.run(&["gc", "run", "--grace=0s", "--upload-timeout=0s"]).await?;
+        ensure!(!is_switched || site.node.objects()?.is_empty(), "the bytes are still stored");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_that_was_uploaded_again_is_not_lost_when_a_rename_is_undone() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").large(WEIGHTS, &weights(0)).make()?;
+    site.model.purge(&first_large_file(&site.model).await?).await?;
+    site.hub.rename(ID, "ada/second")?;
+    ensure!(redirect(&site.ada, Method::GET, &format!("/api/models/{ID}")).await?.is_some());
+    site.ada.model("ada/second").push(Protocol::WholeFile, "main", "again", weights(0)).await?;
+    site.hub.rename("ada/second", ID)?;
+    site.before_and_after(async |site| ensure_file(&site.model, "main", "again", &weights(0)).await)
+        .await
+}
+
+#[tokio::test]
+async fn a_rename_does_not_hide_that_a_purged_file_was_pushed_again_directly() -> Result<()> {
+    let (site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").large(WEIGHTS, &weights(0)).make()?;
+    site.model.purge(&first_large_file(&site.model).await?).await?;
+    git.commit("main").large("again", &weights(0)).make()?;
+    site.hub.rename(ID, "ada/new")?;
+    site.migrate(&["start"]).await?;
+    eventually("the switch is blocked", async || {
+        let status = site.migrate(&["status"]).await?;
+        ensure!(status["phase"] == "running", "the file was dropped silently");
+        Ok(status["blocked"].to_string().contains("pushed-after-purge"))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_rename_of_a_copied_repository_is_noticed_although_nobody_uses_the_old_name() -> Result<()>
+{
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    let base = git.commit("main").make()?;
+    let commit = git.commit("brief").parent(&base).text("a", "pinned").make()?;
+    site.migrate(&["start", "--no-switch"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    site.model.delete_branch("brief").await?;
+    site.hub.rename(ID, "ada/new")?;
+    site.finish_migrating().await?;
+    ensure_file(&site.ada.model("ada/new"), &commit, "a", b"pinned").await?;
+    ensure!(redirect(&site.ada, Method::GET, &format!("/api/models/{ID}")).await?.is_some());
+    Ok(())
 }

@@ -1,7 +1,10 @@
 //! Interruptions, refusals, damage and silence.
 
+use std::process::{Output, Stdio};
+
 use anyhow::{Context, Result};
 use lab_cluster::{LEGACY_TOKEN, Node};
+use lab_driver::{Content, Edit, Repository};
 use lab_legacy_hub::{GitBackedHub, Quirks};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{Deployment, Direction, Fault, Kind, RealClient, eventually};
@@ -174,5 +177,49 @@ async fn a_push_is_not_up_to_date_because_a_tag_of_its_branchs_name_is() -> Resu
     let mut push = node.operator.command(&["push", "ada/model", "--url", &node.url])?;
     let output = push.arg(folder.path()).env("TESSERA_TOKEN", "hf_ada").output().await?;
     assert_eq!(git.git(&["show", "refs/heads/main:notes"])?, "old", "{output:?}");
+    Ok(())
+}
+
+/// Lets the hub make the commit of a push, and loses the answer until `meanwhile` is done.
+async fn push_unanswered(
+    desk: &Desk,
+    meanwhile: impl AsyncFnOnce(Repository) -> Result<()>,
+) -> Result<Output> {
+    let model = desk.user.model(&desk.user.create_repository("model").await?);
+    desk.write("notes", b"mine")?;
+    let gate =
+        desk.deployment.node().context("it is one node")?.gates.close("commit-before-ref")?;
+    let push = desk.command("push notes")?.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    gate.reached().await?;
+    desk.relay.plan(Fault::StallAll, Direction::Received, 0);
+    gate.open();
+    eventually("the answer is held", async || Ok(desk.relay.has_struck())).await?;
+    meanwhile(model).await?;
+    desk.relay.heal();
+    desk.relay.cut_stalled();
+    Ok(push.wait_with_output().await?)
+}
+
+#[tokio::test]
+async fn a_commit_whose_answer_was_lost_is_not_made_again_over_a_later_one() -> Result<()> {
+    let desk = Desk::new().await?;
+    let overwrite = async |model: Repository| {
+        Ok(model.commit("main", &[Edit::Inline("notes", b"later")]).await.map(drop)?)
+    };
+    let output = push_unanswered(&desk, overwrite).await?;
+    assert!(output.status.success(), "{output:?}");
+    desk.run("pull --to in").await?;
+    desk.holds("in/notes", b"later")
+}
+
+#[tokio::test]
+async fn a_commit_whose_answer_was_lost_does_not_bring_back_a_purged_file() -> Result<()> {
+    let desk = Desk::new().await?;
+    let purge = async |model: Repository| {
+        Ok(model.purge(&Content::from(b"mine".to_vec()).pointer().await.sha256).await?)
+    };
+    let output = push_unanswered(&desk, purge).await?;
+    desk.fails("ls notes", 3, "notes").await?;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("may or may not"), "{output:?}");
     Ok(())
 }

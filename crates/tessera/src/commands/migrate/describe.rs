@@ -12,6 +12,8 @@ use crate::units::{self, bytes};
 
 const LISTED_ACCOUNTS: usize = 10;
 const LISTED_OWNERS: usize = 20;
+const OLD_NAMES: &str = "Old names     a renamed repository's old name is lost with the legacy hub, unless \
+    it has been used through a gateway; docs/migration.md says how to keep one";
 
 pub(super) fn limit(bytes_per_second: Option<u64>) -> String {
     bytes_per_second.map_or("none".to_owned(), |rate| format!("{}/s", bytes(rate)))
@@ -176,6 +178,7 @@ pub(super) fn verification(report: &Verification) -> String {
             "No token yet  {names}{more}; see `tessera migrate import-tokens --help`"
         ));
     }
+    lines.extend((report.passed && report.whole).then(|| OLD_NAMES.to_owned()));
     lines.extend(report.passed.then(|| conclusion(report)));
     lines.join("\n")
 }
