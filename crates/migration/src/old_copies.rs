@@ -31,6 +31,9 @@ pub struct OldCopies<'a> {
 }
 
 impl<'a> OldCopies<'a> {
+    /// The table in which names are filed. A backup must copy it after the repositories' records.
+    pub const NAME_INDEX: &'static str = KnownAs::TABLE;
+
     /// Those of this store.
     pub fn new(store: &'a Store, catalog: &'a Catalog) -> Self {
         Self { store, catalog }

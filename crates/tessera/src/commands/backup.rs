@@ -9,6 +9,7 @@ use tessera_admin::Error as AdminError;
 use tessera_catalog::{Alias, Catalog};
 use tessera_metadata::backup::{self, Contents};
 use tessera_metadata::{Candidate, Record};
+use tessera_migration::OldCopies;
 use tessera_runtime::ErrorKind;
 use tessera_store::PackRecord;
 use tokio::fs::File;
@@ -21,10 +22,10 @@ use crate::settings::Settings;
 use crate::units;
 
 /// The tables whose records are written before a record in another partition relies on them: a
-/// pack before a root, a name in its owner's index before the repository, an old name before the
-/// switch, and a user before a token.
-const WRITTEN_FIRST: [&str; 4] =
-    [PackRecord::TABLE, Catalog::NAME_INDEX, Alias::TABLE, Account::TABLE];
+/// pack before a root, a name in its owner's index and under its legacy id before the repository,
+/// an old name before the switch, and a user before a token.
+const WRITTEN_FIRST: [&str; 5] =
+    [PackRecord::TABLE, Catalog::NAME_INDEX, Alias::TABLE, OldCopies::NAME_INDEX, Account::TABLE];
 
 const EXAMPLES: &str = "\
 Examples:
