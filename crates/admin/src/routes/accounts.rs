@@ -17,8 +17,8 @@ pub struct Organisation {
     pub name: String,
     /// The users who joined it here. Those who joined on the legacy hub are known by their tokens.
     pub members: Vec<String>,
-    /// Those of the members who may only read. It is left out if there are none.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    /// Those of the members who may only read.
+    #[serde(default)]
     pub readers: Vec<String>,
 }
 

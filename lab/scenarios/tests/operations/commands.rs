@@ -26,7 +26,7 @@ async fn tokens_follow_their_scope_their_organisations_and_their_revocation() ->
     ada.model("ada/two").create(true).await?;
     assert_eq!(
         operator.json(&["org", "list"]).await?,
-        json!([{"name": "lab", "members": ["ada"]}])
+        json!([{"name": "lab", "members": ["ada"], "readers": []}])
     );
 
     let narrow = operator.run(&["token", "create", "ada", "--read-only", "--only", "lab"]).await?;
