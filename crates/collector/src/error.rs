@@ -20,7 +20,8 @@ pub enum Error {
     Catalog(#[from] tessera_catalog::Error),
     #[error(
         "manifest {manifest} of {holder} cannot be read, so nothing was swept: make sure that \
-         every cell works, and run `tessera check`. If it names files, upload them again"
+         every cell works, and run `tessera check`. If it names files, upload them again or \
+         purge them"
     )]
     UnreadableManifest { manifest: Hash, holder: String },
     #[error("this run's marks in {object} are missing or damaged: start the collection again")]

@@ -19,10 +19,10 @@ mod hints;
 mod manifest;
 mod marks;
 mod metrics;
-mod missing;
 mod protocol;
 mod references;
 mod relink;
+mod removals;
 mod report;
 mod run;
 mod schedule;
@@ -31,6 +31,7 @@ mod steps;
 mod strays;
 mod tidy;
 mod trash;
+mod unreadable;
 mod worker;
 
 use std::sync::Arc;
@@ -44,6 +45,7 @@ pub use relink::{Relinked, relink};
 pub use report::{MarkCost, Report};
 pub use schedule::LastRun;
 pub use settings::{DeletionCap, Options, Settings};
+pub use unreadable::Unreadable;
 pub use worker::{Job, Pace, Rhythm};
 
 /// A handle to collection and checking. It holds nothing but metrics.

@@ -54,6 +54,7 @@ impl Run<'_> {
             _ => self.mark(noted).await?,
         };
         fault::gate("gc-after-mark").await;
+        self.log_removals().await?;
         self.sweep(&marked).await?;
         self.condemn(&marked.marks).await?;
         Ok(marked.marks)

@@ -31,8 +31,9 @@ pub struct Relinked {
     pub moved: u64,
     /// How many the deletion log shows to have been swept. Their records have been removed.
     pub swept: u64,
-    /// Those that were not found, and whose absence nothing explains. Their records are unchanged.
-    pub missing: BTreeSet<Hash>,
+    /// Those that must be read before they are believed. Either no object was found and nothing
+    /// explains that, or it has the wrong length, or there is another that may be its repair.
+    pub doubtful: BTreeSet<Hash>,
 }
 
 struct Relinking<'a> {
@@ -83,6 +84,7 @@ impl Relinking<'_> {
         while let Some(Versioned { value: record, version }) = self.metadata().get(&key).await? {
             if record.object == object && !self.is_logged(&object) {
                 self.settled.lock().insert(fingerprint(&pack));
+                self.report.lock().doubtful.extend((bytes != record.object_bytes).then_some(pack));
                 break;
             }
             let front = self.store.objects().get(&object, 0..bytes.min(Table::MAX_BYTES.into()));
@@ -91,6 +93,7 @@ impl Relinking<'_> {
             if self.stands(&record.object).await?
                 && !self.is_fuller(&object, &table, &record).await?
             {
+                self.report.lock().doubtful.insert(pack);
                 break;
             }
             let Some(kept) = self.keep(&pack, &object, bytes).await? else { break };
@@ -169,7 +172,7 @@ impl Relinking<'_> {
                 _ => break,
             }
         }
-        self.report.lock().missing.insert(pack);
+        self.report.lock().doubtful.insert(pack);
         Ok(())
     }
 }

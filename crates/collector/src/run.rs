@@ -35,9 +35,9 @@ const UNPROFITABLE_BYTES: u64 = 4 << 30;
 const CAPPED_PART: u64 = 20;
 const LEAST_CAP_BYTES: u64 = 256 << 30;
 
-/// How long the deletion log is kept. A restore of an older backup cannot tell which packs were
-/// swept on purpose, and asks the operator to give them up.
-const DELETION_LOG_AGE: Duration = Duration::from_secs(90 * 24 * 3600);
+/// How long the deletion log and the file log are kept. A restore of an older backup cannot tell
+/// which files were purged since, and asks the operator to give them up.
+const LOG_AGE: Duration = Duration::from_secs(90 * 24 * 3600);
 
 pub(crate) struct Run<'a> {
     pub(crate) collector: &'a Collector,
@@ -115,8 +115,9 @@ impl<'a> Run<'a> {
             self.each_partition(|partition| self.drop_expired_records(partition)).await?;
             patiently(self.settings, || self.remove_leftover_marks()).await?;
             for cell in self.store.objects().cells() {
-                let tidy = || self.store.objects().tidy_deletion_log(cell, DELETION_LOG_AGE);
+                let tidy = || self.store.objects().tidy_deletion_log(cell, LOG_AGE);
                 self.in_cell(cell, || tidy().err_into()).await?;
+                self.in_cell(cell, || self.store.tidy_file_log(cell, LOG_AGE).err_into()).await?;
             }
             self.check_suspects().await?;
         }

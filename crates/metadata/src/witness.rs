@@ -6,7 +6,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// Keeps a few small named values, apart from the disks of the metadata store.
 ///
@@ -33,10 +33,19 @@ pub(crate) struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// The latest checkpoint that the witness has under `name`. A damaged copy proves nothing.
+    /// The latest checkpoint that the witness has under `name`. If every copy is damaged, it cannot
+    /// tell, and that is an error.
     pub(crate) async fn witnessed(witness: &dyn ProgressWitness, name: &str) -> Result<Self> {
         let copies = witness.read(name).await?;
-        Ok(copies.iter().filter_map(|copy| Self::decode(copy)).max().unwrap_or_default())
+        match copies.iter().filter_map(|copy| Self::decode(copy)).max() {
+            None if !copies.is_empty() => Err(Error::Unavailable {
+                cause: format!(
+                    "the record of its progress is damaged; if that lasts, remove the objects \
+                     markers/progress/*/{name}"
+                ),
+            }),
+            latest => Ok(latest.unwrap_or_default()),
+        }
     }
 
     /// Encoded checkpoints sort by their progress.

@@ -142,10 +142,12 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     }
 
     async fn read_entry(&self, entry: &ObjectKey) -> Result<Vec<Deletion>> {
-        match self.get_whole(entry).await {
+        match self.get_unless_absent(entry).await? {
             // It has been removed since it was listed, so it no longer matters.
-            Err(Error::NotFound { .. }) => Ok(Vec::new()),
-            read => decode(&read?).ok_or_else(|| Error::DamagedLog { name: entry.to_string() }),
+            None => Ok(Vec::new()),
+            Some(read) => {
+                decode(&read).ok_or_else(|| Error::DamagedLog { name: entry.to_string() })
+            }
         }
     }
 }

@@ -308,6 +308,20 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         result
     }
 
+    /// An object whose absence lets the caller go on. A 404 is believed only if a listing agrees.
+    pub(crate) async fn get_unless_absent(&self, key: &ObjectKey) -> Result<Option<Bytes>> {
+        let bucket = self.owned_bucket(key.cell).await?;
+        match bucket.get(&key.name, 0..u64::MAX).await {
+            Err(Error::NotFound { .. }) => {}
+            read => return read.map(Some),
+        }
+        let is_it = |(name, _): (String, u64)| future::ready(name == key.name);
+        match bucket.list(&key.name).try_any(is_it).await? {
+            true => Err(Error::Unavailable { cause: format!("{key} is listed, but not found") }),
+            false => Ok(None),
+        }
+    }
+
     /// A cell's bucket, once it has been found to be ours.
     pub(crate) async fn owned_bucket(&self, cell: Cell) -> Result<&dyn Bucket> {
         self.confirm_once(cell).await?;

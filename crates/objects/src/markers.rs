@@ -1,13 +1,14 @@
 //! Small objects in which a store keeps facts about itself outside its metadata.
 //!
 //! Markers are kept under `markers/TOPIC/EPOCH/`. A store therefore sees only the markers of its
-//! own epoch, and begins with none after a restore. They are left out of [`Objects::list`], so the
-//! collector never takes one for a stray.
+//! own epoch, and begins with none after a restore. Those that a restore is meant to read are kept
+//! under `markers/TOPIC/`. All are left out of [`Objects::list`], so the collector never takes one
+//! for a stray.
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 
-use crate::{Cell, Error, NoDeleting, Objects, Result};
+use crate::{Cell, NoDeleting, ObjectKey, Objects, Result};
 
 /// No caller's object has a name that starts like this.
 pub(crate) const MARKERS: &str = "markers/";
@@ -29,6 +30,11 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         let folder = format!("{MARKERS}{topic}/{:020}/", self.owner().epoch);
         Markers { objects: self.without_deleting(), cell, folder }
     }
+
+    /// The markers about `topic` that this store has written to `cell` in any epoch.
+    pub fn lasting_markers(&self, cell: Cell, topic: &str) -> Markers {
+        Markers { objects: self.without_deleting(), cell, folder: format!("{MARKERS}{topic}/") }
+    }
 }
 
 impl Markers {
@@ -40,11 +46,8 @@ impl Markers {
 
     /// A marker's content, if there is such a marker.
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        let bucket = self.objects.owned_bucket(self.cell).await?;
-        match bucket.get(&format!("{}{name}", self.folder), 0..u64::MAX).await {
-            Err(Error::NotFound { .. }) => Ok(None),
-            read => read.map(Some),
-        }
+        let name = format!("{}{name}", self.folder);
+        self.objects.get_unless_absent(&ObjectKey { cell: self.cell, name }).await
     }
 
     /// The names of all the markers, in order.

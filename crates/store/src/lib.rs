@@ -16,6 +16,7 @@
 
 mod chunked;
 mod error;
+mod file_log;
 mod heal;
 mod hint;
 mod lineage;
@@ -47,6 +48,7 @@ pub use chunked::{
     Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, StatedFile, Term, Upload,
 };
 pub use error::{Error, Result};
+pub use file_log::FileEvent;
 pub use hint::{FileId, Hint};
 pub use manifest::Manifest;
 pub use pack::PackRecord;

@@ -17,8 +17,8 @@ use tessera_runtime::{ErrorKind, Timestamp, fault, random};
 
 use crate::manifest::Draft;
 use crate::{
-    Error, FileHashAlias, PackRecord, Pin, Pinned, Published, Purged, Purges, RepositoryId, Result,
-    Retired, Root, Store, UploadId,
+    Error, FileHashAlias, FileId, PackRecord, Pin, Pinned, Published, Purged, Purges, RepositoryId,
+    Result, Retired, Root, Store, UploadId,
 };
 
 /// How many records are rescued at once.
@@ -227,6 +227,10 @@ impl Store {
                 }
                 root.created = earlier.created;
                 root.inline &= earlier.inline;
+            }
+            // The chunks that the file had until now will be swept, although it lives on.
+            if earlier.as_ref().map_or(purged.is_some(), |it| it.value.manifest != root.manifest) {
+                self.log_replacement(FileId { repository, sha256: *sha256 }, &root).await?;
             }
 
             let mut transaction = Transaction::new(repository.partition());

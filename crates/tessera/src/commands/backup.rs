@@ -63,7 +63,7 @@ enum Verb {
     ///
     /// Stop every node first: the old metadata store loses the use of the objects. Whatever was
     /// written after the backup is forgotten, but its objects are kept until `release`. It fails if
-    /// a file needs a pack that it cannot find.
+    /// it cannot make a file whole, unless that file has since been purged or deleted.
     #[command(after_help = EXAMPLES)]
     Restore {
         /// The backup

@@ -1,14 +1,13 @@
 //! What `tessera backup restore` and `tessera backup take-over` share: claim the cells, compare the
 //! pack records with them, and open the store unless files would be lost.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tessera_admin::{Error, Result};
 use tessera_catalog::Catalog;
-use tessera_chunking::{Hash, Sha256};
+use tessera_chunking::Sha256;
 use tessera_collector::{Collector, DamagedFile, relink};
 use tessera_metadata::Candidate;
 use tessera_objects::{Bucket, Cell, DirectoryBucket};
@@ -53,29 +52,36 @@ pub(super) async fn run(
     let store = Store::new(metadata, objects, Default::default());
     let found = relink(&store).await?;
     let collector = Collector::new(store.clone(), Catalog::new(store), Default::default());
-    let (lost, code) = (collector.files_needing(&found.missing).await?, code_of(&found.missing));
+    let files = collector.find_unreadable(found.doubtful).await?;
+    let (lost, code) = (&files.lost, code_of(&files.lost));
     if !lost.is_empty() && options.give_up.as_ref() != Some(&code) {
-        return Err(refusal(&lost, &code));
+        return Err(refusal(lost, &code));
     }
-    collector.give_up(&found.missing).await?;
+    collector.give_up(&files).await?;
     taking_over.finish().await?;
 
     output.note(format!(
-        "{} pack(s) had moved, and {} file(s) were given up.",
+        "{} pack(s) had moved, {} file(s) were recovered, and {} were given up.",
         found.moved,
+        files.recovered,
         lost.len()
     ));
-    if found.swept > 0 {
+    let removed: usize = files.removed.values().map(Vec::len).sum();
+    if removed > 0 {
         output.note(format!(
-            "{} pack(s) had been swept since, after their files were purged or deleted.",
-            found.swept
+            "{removed} file(s) had been purged or deleted since, and swept. They are purged here too."
         ));
     }
     output.note("Start the nodes, and run `tessera check`.");
     output.note("Collection is on hold until `tessera backup release`.");
-    Ok(
-        json!({ "epoch": epoch, "moved_packs": found.moved, "swept_packs": found.swept, "given_up": lost }),
-    )
+    Ok(json!({
+        "epoch": epoch,
+        "moved_packs": found.moved,
+        "swept_packs": found.swept,
+        "recovered_files": files.recovered,
+        "purged_files": removed,
+        "given_up": lost,
+    }))
 }
 
 fn open_source(directory: PathBuf) -> Result<Arc<dyn Bucket>> {
@@ -86,10 +92,11 @@ fn open_source(directory: PathBuf) -> Result<Arc<dyn Bucket>> {
     Ok(Arc::new(DirectoryBucket::open(directory)?))
 }
 
-/// The code depends on which packs are missing, so it cannot give up more than was listed with it.
-fn code_of(missing: &BTreeSet<Hash>) -> String {
-    let hashes: Vec<u8> = missing.iter().flat_map(|pack| *pack.as_bytes()).collect();
-    hex::encode(&Sha256::of(&hashes).as_bytes()[..6])
+/// The code depends on which files are lost, so it cannot give up more than was listed with it.
+fn code_of(lost: &[DamagedFile]) -> String {
+    let line = |file: &DamagedFile| format!("{} {}\n", file.repository, file.sha256);
+    let lines: String = lost.iter().map(line).collect();
+    hex::encode(&Sha256::of(lines.as_bytes()).as_bytes()[..6])
 }
 
 fn refusal(lost: &[DamagedFile], code: &str) -> Error {
@@ -98,9 +105,9 @@ fn refusal(lost: &[DamagedFile], code: &str) -> Error {
         format!("  {} {path} {}: {}\n", file.repository, file.sha256, file.problem)
     };
     let message = format!(
-        "{} file(s) need packs that are in none of the cells:\n{}No node can open the store yet, \
+        "{} file(s) need chunks that are in none of the cells:\n{}No node can open the store yet, \
          and no object was deleted. Check that [[cells]] names every bucket, and run this again. \
-         If the packs are gone for good, run it again with --give-up {code}",
+         If the chunks are gone for good, run it again with --give-up {code}",
         lost.len(),
         lost.iter().map(line).collect::<String>(),
     );

@@ -1,15 +1,17 @@
 //! Keeps the metadata store's progress in the object store, where a rollback of the one does not
 //! reach it.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, future};
+use parking_lot::Mutex;
 use tessera_metadata::{Error, ProgressWitness, Result};
 use tessera_objects::{Markers, Objects};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// Two, so that one cell that is down neither stops the witness nor keeps a node from starting.
 const CELLS: usize = 2;
@@ -19,25 +21,45 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// How much longer the second cell gets once the first has answered.
 const GRACE: Duration = Duration::from_millis(500);
 
+/// How long a node that starts waits for the cells that it does not keep markers in.
+const PATIENCE_WITH_OTHERS: Duration = Duration::from_secs(2);
+
 /// Markers in the first cells that can be written to. A takeover begins with none.
-pub(super) struct CellWitness(Vec<Markers>);
+pub(super) struct CellWitness {
+    own: Vec<Markers>,
+    /// The other cells. They have the latest markers if `write_cells` has just been changed, so
+    /// they are asked too, but only the first time that each name is read.
+    others: Vec<Markers>,
+    read_before: Mutex<HashSet<String>>,
+}
 
 impl CellWitness {
     pub(super) fn new(objects: &Objects) -> Self {
-        let cells = objects.cells().filter(|cell| objects.is_writable(*cell)).take(CELLS);
-        Self(cells.map(|cell| objects.markers(cell, "progress")).collect())
+        let own: Vec<_> =
+            objects.cells().filter(|cell| objects.is_writable(*cell)).take(CELLS).collect();
+        let markers = |cell| objects.markers(cell, "progress");
+        Self {
+            others: objects.cells().filter(|cell| !own.contains(cell)).map(markers).collect(),
+            own: own.into_iter().map(markers).collect(),
+            read_before: Mutex::default(),
+        }
     }
 }
 
 #[async_trait]
 impl ProgressWitness for CellWitness {
     async fn read(&self, name: &str) -> Result<Vec<Bytes>> {
-        let copies = at_least_one(self.0.iter().map(|markers| markers.get(name)).collect()).await?;
-        Ok(copies.into_iter().flatten().collect())
+        let others = if self.read_before.lock().contains(name) { &[][..] } else { &self.others };
+        let others = others.iter().map(|markers| timeout(PATIENCE_WITH_OTHERS, markers.get(name)));
+        let own = at_least_one(self.own.iter().map(|markers| markers.get(name)).collect());
+        let (own, others) = future::join(own, future::join_all(others)).await;
+        let copies = own?.into_iter().chain(others.into_iter().flatten().flatten());
+        self.read_before.lock().insert(name.to_owned());
+        Ok(copies.flatten().collect())
     }
 
     async fn write(&self, name: &str, value: Bytes) -> Result<()> {
-        let writes = self.0.iter().map(|markers| markers.put(name, value.clone()));
+        let writes = self.own.iter().map(|markers| markers.put(name, value.clone()));
         at_least_one(writes.collect()).await.map(drop)
     }
 }

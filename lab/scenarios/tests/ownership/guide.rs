@@ -56,7 +56,7 @@ impl Procedure {
     }
 }
 
-fn code_in(refusal: &str) -> &str {
+pub(crate) fn code_in(refusal: &str) -> &str {
     refusal.trim_end().rsplit(' ').next().unwrap_or_default()
 }
 

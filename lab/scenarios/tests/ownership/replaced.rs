@@ -8,7 +8,7 @@ use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
 use reqwest::Method;
 
-use crate::{COLLECT, Site, ensure_file, model_at, push, succeed};
+use crate::{COLLECT, Site, ensure_file, model_at, push, refused, succeed};
 
 async fn readiness(node: &Node) -> Result<u16> {
     Ok(Client::new(&node.url).request(Method::GET, "/health/ready").send().await?.status().as_u16())
@@ -43,6 +43,24 @@ async fn a_delete_that_arrives_after_a_restore_takes_nothing_from_it() -> Result
     ensure!(sound, "the restored store lost a file");
     ensure!(!planted, "the planted bug was not caught");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_does_not_go_on_without_an_entry_of_the_deletion_log() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let node = old.start().await?;
+    let purged = push(&node, "file.bin", &noise(1, MIB)).await?;
+    let backup = old.back_up().await?;
+    model_at(&node).purge(&purged).await?;
+    cell.misbehave(|it| match it.verb {
+        Verb::Delete if it.is_for_pack(Verb::Delete) => Some(Fault::Hold),
+        Verb::Get if it.key.starts_with("deletions/") => Some(Fault::NotFound),
+        _ => None,
+    });
+    let _collecting = node.operator.command(COLLECT)?.spawn()?;
+    eventually("the DELETE is sent", async || Ok(cell.faults() > 0)).await?;
+    refused(new.run(&["restore", &backup]).await, "is listed, but not found").map(drop)
 }
 
 #[tokio::test]

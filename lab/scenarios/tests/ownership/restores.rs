@@ -1,12 +1,13 @@
 //! What a restore must find, refuse and remember.
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::{ADMIN_TOKEN, Gates};
+use lab_cluster::{ADMIN_TOKEN, Gates, Node};
 use lab_driver::{Client, Protocol};
 use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::files::{MIB, noise};
 use tessera_metadata::{Metadata, Partition};
 
+use crate::guide::code_in;
 use crate::{COLLECT, Site, ensure_file, model_at, overlapping_files, push, refused, succeed};
 
 #[tokio::test]
@@ -124,4 +125,113 @@ async fn a_repository_and_a_user_made_during_a_backup_are_restored_whole() -> Re
     ensure!(restored > 0 && listed == restored, "{listed} of {restored} are listed");
     // If the user's tokens had been restored without the user, the name would be free.
     refused(node.operator.run(&["org", "add", &owner, "someone"]).await, "is a user").map(drop)
+}
+
+/// Backs up a store with one file, and then heals that file into other packs. The first half of it
+/// is by then in another file's pack, so the upload does not make the same pack again.
+async fn heal_after_a_backup(cell: &S3, old: &Site, bytes: &[u8]) -> Result<(Node, String)> {
+    let node = old.start().await?;
+    push(&node, "healed.bin", bytes).await?;
+    let (backup, (key, _)) = (old.back_up().await?, cell.packs().pop_first().context("no pack")?);
+    cell.rot(&key, bytes.len() / 4);
+    refused(node.operator.run(&["check", "--read-data"]).await, "")?;
+    push(&node, "half.bin", &bytes[..bytes.len() / 2]).await?;
+    push(&node, "healed.bin", bytes).await?;
+    Ok((node, backup))
+}
+
+#[tokio::test]
+async fn a_file_that_was_healed_into_other_packs_after_the_backup_is_recovered() -> Result<()> {
+    for is_swept in [true, false] {
+        let cell = S3::start().await?;
+        let (old, new, bytes) = (Site::new(&[&cell])?, Site::new(&[&cell])?, noise(1, 4 * MIB));
+        let (node, backup) = heal_after_a_backup(&cell, &old, &bytes).await?;
+        if is_swept {
+            let report = node.operator.json(COLLECT).await?;
+            ensure!(report["swept_packs"] == 1, "the earlier pack should be swept: {report}");
+        }
+        drop(node);
+
+        new.run(&["restore", &backup]).await?;
+        new.run(&["release"]).await?;
+        let node = new.start().await?;
+        ensure_file(&node, "healed.bin", &bytes).await?;
+        node.operator.run(COLLECT).await?;
+        node.operator.run(&["check", "--read-data"]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_healed_file_is_not_taken_for_purged_while_the_file_log_cannot_be_read() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new, bytes) = (Site::new(&[&cell])?, Site::new(&[&cell])?, noise(1, 4 * MIB));
+    let (node, backup) = heal_after_a_backup(&cell, &old, &bytes).await?;
+    node.operator.run(COLLECT).await?;
+    drop(node);
+
+    for fault in [Fault::Unlisted("markers/files/"), Fault::FlipBit] {
+        cell.misbehave(move |it| it.key.starts_with("markers/files/").then_some(fault));
+        refused(new.run(&["restore", &backup]).await, "healed.bin")?;
+    }
+    cell.behave();
+    new.run(&["restore", &backup]).await?;
+    ensure_file(&new.start().await?, "healed.bin", &bytes).await
+}
+
+#[tokio::test]
+async fn going_back_names_the_files_that_the_restored_store_has_collected() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (first, second) = overlapping_files();
+    let node = old.start().await?;
+    let purged = push(&node, "first.bin", &first).await?;
+    push(&node, "second.bin", &second).await?;
+    model_at(&node).purge(&purged).await?;
+    let backup = old.back_up().await?;
+    // To the restored store, one of these is a stray, and the other is in the dead half of a pack.
+    push(&node, "newer.bin", &noise(3, MIB)).await?;
+    let reused = model_at(&node).client().model("ada/reused");
+    reused.create(false).await?;
+    reused.push(Protocol::WholeFile, "main", "reused.bin", first).await?;
+    drop(node);
+    new.run(&["restore", &backup]).await?;
+    new.run(&["release"]).await?;
+    new.start().await?.operator.run(COLLECT).await?;
+
+    let refusal = refused(old.run(&["take-over"]).await, "newer.bin")?;
+    ensure!(refusal.contains("reused.bin") && !refusal.contains("second.bin"), "{refusal}");
+    // The first attempt has changed the records, and the second must not find them in order.
+    refused(old.run(&["take-over"]).await, "newer.bin")?;
+    old.run(&["take-over", "--give-up", code_in(&refusal)]).await?;
+    ensure_file(&old.start().await?, "second.bin", &second).await
+}
+
+#[tokio::test]
+async fn a_file_that_was_purged_and_swept_after_the_backup_is_purged_again() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (first, second) = overlapping_files();
+    let node = old.start().await?;
+    let purged = push(&node, "first.bin", &first).await?;
+    push(&node, "second.bin", &second).await?;
+    let backup = old.back_up().await?;
+    model_at(&node).purge(&purged).await?;
+    node.operator.run(COLLECT).await?;
+    drop(node);
+
+    new.run(&["restore", &backup]).await?;
+    let node = new.start().await?;
+    node.operator.run(&["check", "--read-data"]).await?;
+    ensure_file(&node, "second.bin", &second).await
+}
+
+#[tokio::test]
+async fn a_restore_names_a_file_whose_object_was_cut_short() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    push(&old.start().await?, "short.bin", &noise(1, MIB)).await?;
+    let (key, object) = cell.packs().pop_first().context("no pack")?;
+    cell.edit(|objects| objects.insert(key, object.slice(..object.len() / 2)));
+    refused(new.run(&["restore", &old.back_up().await?]).await, "short.bin").map(drop)
 }

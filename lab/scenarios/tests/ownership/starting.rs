@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Result, ensure};
-use lab_s3::{Fault, S3};
+use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
 
@@ -91,4 +91,49 @@ async fn a_copy_that_has_its_own_objects_is_a_store_of_its_own() -> Result<()> {
     fs::remove_dir_all(sharing.path("objects"))?;
     std::os::unix::fs::symlink(original.path("objects"), sharing.path("objects"))?;
     sharing.refuses_to_start("is a copy").await
+}
+
+/// A site whose disk has been put back to before its last upload, which the cell has witnessed.
+async fn site_on_an_old_disk(cell: &S3) -> Result<Site> {
+    let site = Site::new(&[cell])?;
+    push(&site.start().await?, "old.bin", &noise(1, MIB)).await?;
+    let (old, node) = (site.copy(&[cell])?, site.start().await?);
+    // Each new marker is of a later commit, and the old disk may be a few ahead of its own.
+    let marker =
+        || cell.edit(|all| all.iter().find(|it| it.0.ends_with("/sqlite")).map(|it| it.1.clone()));
+    for number in 2..5 {
+        let before = marker();
+        push(&node, "new.bin", &noise(number, MIB)).await?;
+        eventually("the upload is witnessed", async || Ok(marker() != before)).await?;
+    }
+    drop(node);
+    // Each file is overwritten in place, as it is when a whole disk is put back.
+    for name in ["", "-wal", "-shm", "-tally"].map(|end| format!("metadata.sqlite{end}")) {
+        fs::write(site.path(&name), fs::read(old.path(&name)).unwrap_or_default())?;
+    }
+    Ok(site)
+}
+
+#[tokio::test]
+async fn an_old_disk_is_noticed_although_the_cell_answers_falsely_for_a_while() -> Result<()> {
+    let cell = S3::start().await?;
+    let site = site_on_an_old_disk(&cell).await?;
+    for fault in [Fault::NotFound, Fault::Short, Fault::FlipBit] {
+        let mut left = 2;
+        cell.misbehave(move |it| {
+            let is_struck = it.verb == Verb::Get && it.key.ends_with("/sqlite") && left > 0;
+            left -= i32::from(is_struck);
+            is_struck.then_some(fault)
+        });
+        site.refuses_to_start("its disk is an old one").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_old_disk_is_noticed_although_other_cells_take_the_writes_now() -> Result<()> {
+    let (first, second) = tokio::try_join!(S3::start(), S3::start())?;
+    let site = site_on_an_old_disk(&first).await?;
+    site.configure("write_cells = [1]", &[&first, &second])?;
+    site.refuses_to_start("its disk is an old one").await
 }

@@ -117,13 +117,14 @@ async fn restore(world: &Arc<World>, site: &Site, file: &[u8]) -> bool {
             let metadata = candidate.metadata.clone();
             let (taking_over, objects) = takeover.run(candidate).await?;
             let store = Store::new(metadata, objects, Default::default());
-            let missing = relink(&store).await?.missing;
+            let doubtful = relink(&store).await?.doubtful;
             let collector = Collector::new(store.clone(), Catalog::new(store), Default::default());
+            let files = collector.find_unreadable(doubtful).await?;
             // A careful operator gives files up only once the engines are healthy.
-            if !collector.files_needing(&missing).await?.is_empty() && !world.is_calm() {
+            if !files.lost.is_empty() && !world.is_calm() {
                 return Err("some files cannot be found".into());
             }
-            collector.give_up(&missing).await?;
+            collector.give_up(&files).await?;
             taking_over.finish().await?;
         } else if !site.has_metadata() {
             return Err("nothing was restored".into());

@@ -1,0 +1,73 @@
+//! Copies purges and deletions to the [file log](FileEvent) before their chunks are swept, so that a
+//! restore of an earlier backup can tell those files from ones that are lost.
+//!
+//! The collector does this, and not the purge itself, so that no client waits for it. Clocks choose
+//! which records are new. If one is passed over, a restore asks the operator about that file.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Partition, Record};
+use tessera_runtime::Timestamp;
+use tessera_store::{FileEvent, FileId, Purged, Retired};
+
+use crate::Result;
+use crate::references::repository_of;
+use crate::run::Run;
+use crate::steps::patiently;
+
+/// How much older than the last copy a record may look, and still have been written after it.
+const SLACK: Duration = Duration::from_secs(600);
+
+/// About three megabytes.
+const EVENTS_PER_ENTRY: usize = 50_000;
+
+/// Says that the purges and deletions before this time are in the log.
+#[derive(Serialize, Deserialize)]
+struct LoggedUntil(Timestamp);
+
+impl Record for LoggedUntil {
+    const TABLE: &'static str = "logged-until";
+    const REPEATABLE: bool = true;
+}
+
+impl Run<'_> {
+    /// If no cell takes the entry, the run goes on, because a full store needs its sweep.
+    pub(crate) async fn log_removals(&self) -> Result<()> {
+        let (key, began) = (Key::<LoggedUntil>::new(Partition(0)), Timestamp::now());
+        let logged = patiently(self.settings, || async { Ok(self.metadata().get(&key).await?) });
+        let until = logged.await?.map(|logged| logged.value.0);
+        let events = self.map_partitions(|partition| self.removals_in(partition, until)).await?;
+        for entry in events.concat().chunks(EVENTS_PER_ENTRY) {
+            if let Err(error) = self.store.log_file_events(entry).await {
+                tracing::warn!(%error, "purges and deletions are left for the next run to log");
+                return Ok(());
+            }
+        }
+        // If this is not written, the next run logs the same events again.
+        self.metadata().put(&key, &LoggedUntil(began)).await.ok();
+        Ok(())
+    }
+
+    async fn removals_in(
+        &self,
+        partition: Partition,
+        until: Option<Timestamp>,
+    ) -> Result<Vec<FileEvent>> {
+        let is_new = |at: Timestamp| until.is_none_or(|until| at.age() <= until.age() + SLACK);
+        let mut events = Vec::new();
+        let mut purges = self.metadata().scan_all(Key::<Purged>::new(partition));
+        while let Some((key, purged)) = purges.try_next().await? {
+            let file = FileId { repository: repository_of(&key), sha256: Purged::file_in(&key) };
+            let at = purged.value.at;
+            events.extend(is_new(at).then_some(FileEvent::Purged(file, at)));
+        }
+        let mut deletions = self.metadata().scan_all(Key::<Retired>::new(partition));
+        while let Some((key, retired)) = deletions.try_next().await? {
+            let event = FileEvent::Deleted(repository_of(&key));
+            events.extend(is_new(retired.value.at).then_some(event));
+        }
+        Ok(events)
+    }
+}

@@ -1,0 +1,242 @@
+//! Accounts for every file of a store that has taken the cells over, after [`relink`](crate::relink).
+//!
+//! Invariant (saved): each root is found to have all its chunks, or is made whole from what the cells
+//! hold, or the file log says that it was purged or deleted. Any other is reported as lost.
+//!
+//! That a pack was swept excuses nothing. It is also swept when its file is healed into other packs,
+//! and when the store that swept it was restored from a backup that did not have the file.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_chunking::{Hash, Sha256};
+use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS};
+use tessera_metadata::{Key, Versioned};
+use tessera_objects::ObjectKey;
+use tessera_runtime::{Throttle, Timestamp};
+use tessera_store::{FileEvent, FileId, Manifest, PackRecord, RepositoryId, Retired, Root, Store};
+use tokio::sync::Mutex;
+
+use crate::manifest::needs_of;
+use crate::run::RECORDS_AT_ONCE;
+use crate::steps::each;
+use crate::{Collector, DamagedFile, Result};
+
+/// How many packs are read or rewritten at once. Each may take 64 MiB twice.
+const PACKS_AT_ONCE: usize = 8;
+
+/// The files that did not have all their chunks where the metadata said.
+#[derive(Debug, Default)]
+pub struct Unreadable {
+    /// How many were made whole again.
+    pub recovered: u64,
+    /// Those that have been purged or deleted since, and whose chunks are gone.
+    pub removed: BTreeMap<RepositoryId, Vec<Sha256>>,
+    /// All the others, repository by repository.
+    pub lost: Vec<DamagedFile>,
+    damaged_packs: BTreeSet<Hash>,
+}
+
+enum Verdict {
+    Whole,
+    Recovered,
+    Removed,
+    /// It needs this pack.
+    Lost(Hash),
+}
+
+/// The file log, by file.
+#[derive(Default)]
+struct Events {
+    purged: HashMap<FileId, Timestamp>,
+    deleted: HashSet<RepositoryId>,
+    replaced: HashMap<FileId, Vec<Root>>,
+}
+
+struct Search<'a> {
+    store: &'a Store,
+    events: Events,
+    doubtful: &'a BTreeSet<Hash>,
+    /// The chunks that each object could not supply when it was read. The work on a pack is done
+    /// under the lock that its hash chooses, so that two files do not rewrite one pack at once.
+    unread: [Mutex<HashMap<ObjectKey, ChunkSet>>; PACKS_AT_ONCE],
+}
+
+impl Collector {
+    /// Reads every root and manifest, and recovers what it can. Of the other packs it reads only
+    /// those that are `doubtful` or marked as damaged, and those of files that were healed since.
+    pub async fn find_unreadable(&self, doubtful: BTreeSet<Hash>) -> Result<Unreadable> {
+        let (store, metadata) = (&self.store, self.store.metadata());
+        let events = Events::of(store.logged_file_events().await?);
+        let search = &Search { store, events, doubtful: &doubtful, unread: Default::default() };
+        let roots = stream::iter(metadata.partitions())
+            .flat_map(|partition| metadata.scan_all(Key::<Root>::new(partition)));
+        let verdicts = roots.err_into().map_ok(|(key, root)| async move {
+            let (repository, sha256) = Root::identify(&key);
+            let file = FileId { repository, sha256 };
+            Ok::<_, crate::Error>((file, search.judge(file, root).await?))
+        });
+        let mut verdicts = verdicts.try_buffer_unordered(RECORDS_AT_ONCE).boxed();
+        let mut found = Unreadable::default();
+        let mut lost = BTreeMap::<RepositoryId, BTreeMap<Sha256, Hash>>::new();
+        while let Some((FileId { repository, sha256 }, verdict)) = verdicts.try_next().await? {
+            match verdict {
+                Verdict::Whole => {}
+                Verdict::Recovered => found.recovered += 1,
+                Verdict::Removed => found.removed.entry(repository).or_default().push(sha256),
+                Verdict::Lost(pack) => _ = lost.entry(repository).or_default().insert(sha256, pack),
+            }
+        }
+        drop(verdicts);
+        for (repository, files) in lost {
+            found.lost.extend(self.name_files(repository, files).await?);
+        }
+        // No upload may reuse a pack that cannot be read, even if no file needs it now.
+        for pack in &doubtful {
+            if let Some(record) = metadata.get(&PackRecord::key(metadata, pack)).await?
+                && !search.unread_of(pack, &record.value).await?.is_empty()
+            {
+                found.damaged_packs.insert(*pack);
+            }
+        }
+        Ok(found)
+    }
+
+    /// Purges the removed files again, and marks the packs that could not be read as damaged. No
+    /// upload reuses those then, a new upload of a lost file heals it, and any object of theirs that
+    /// turns up is kept for as long as a file needs it.
+    pub async fn give_up(&self, files: &Unreadable) -> Result<()> {
+        let (store, metadata) = (&self.store, self.store.metadata());
+        for (repository, files) in &files.removed {
+            store.purge(*repository, files).await?;
+        }
+        let mark = |pack| async move {
+            if let Some(record) = metadata.get(&PackRecord::key(metadata, pack)).await? {
+                store.report_damage(pack, &record.value.object).await?;
+            }
+            Ok(())
+        };
+        each(files.damaged_packs.iter().collect(), RECORDS_AT_ONCE, mark).await
+    }
+
+    async fn name_files(
+        &self,
+        id: RepositoryId,
+        files: BTreeMap<Sha256, Hash>,
+    ) -> Result<Vec<DamagedFile>> {
+        let name = self.catalog.name_of(id).await?;
+        let repository = name.map_or_else(|| id.to_string(), |name| name.to_string());
+        let paths = self.catalog.paths_of(id, &files.keys().copied().collect::<Vec<_>>()).await?;
+        let named = files.into_iter().map(|(sha256, pack)| DamagedFile {
+            repository: repository.clone(),
+            sha256,
+            reference: paths.get(&sha256).map(|(found, _)| found.short().to_owned()),
+            path: paths.get(&sha256).map(|(_, path)| path.clone()),
+            problem: format!("pack {pack} is missing or damaged"),
+        });
+        Ok(named.collect())
+    }
+}
+
+impl Search<'_> {
+    async fn judge(&self, file: FileId, root: Versioned<Root>) -> Result<Verdict> {
+        let replacements = self.events.replaced.get(&file).map_or(&[][..], Vec::as_slice);
+        // A file that was healed had been found damaged, and the records may be too old to say so.
+        let (manifest, is_suspect) = (&root.value.manifest, !replacements.is_empty());
+        let Some((pack, _)) = self.first_lacking(manifest, is_suspect).await? else {
+            return Ok(Verdict::Whole);
+        };
+        if self.store.metadata().get(&file.repository.key::<Retired>()).await?.is_some() {
+            return Ok(Verdict::Whole);
+        }
+        let was_removed = self.events.was_removed(file, &root.value);
+        if !was_removed && self.make_whole(manifest, is_suspect).await? {
+            return Ok(Verdict::Recovered);
+        }
+        for replacement in replacements {
+            if self.make_whole(&replacement.manifest, true).await? {
+                self.store.repeat_replacement(file, &root, replacement).await?;
+                return Ok(Verdict::Recovered);
+            }
+        }
+        Ok(if was_removed { Verdict::Removed } else { Verdict::Lost(pack) })
+    }
+
+    /// Copies the chunks that a manifest lacks out of whichever objects have them.
+    async fn make_whole(&self, manifest: &Manifest, is_suspect: bool) -> Result<bool> {
+        let mut tried = BTreeSet::new();
+        while let Some((pack, needed)) = self.first_lacking(manifest, is_suspect).await? {
+            if !tried.insert(pack) {
+                return Ok(false);
+            }
+            let _turn = self.lock_of(&pack).lock().await;
+            self.store.recover(&pack, &needed).await?;
+        }
+        Ok(true)
+    }
+
+    /// A pack that fails a manifest, and the chunks that are needed from it.
+    async fn first_lacking(
+        &self,
+        manifest: &Manifest,
+        is_suspect: bool,
+    ) -> Result<Option<(Hash, ChunkSet)>> {
+        let needs = match needs_of(self.store, manifest, &Throttle::new(None)).await? {
+            Ok(needs) => needs.chunks,
+            Err(lacking) => return Ok(Some((lacking.pack(), ChunkSet::all(MAX_PACK_CHUNKS)))),
+        };
+        let metadata = self.store.metadata();
+        let keys: Vec<_> = needs.keys().map(|pack| PackRecord::key(metadata, pack)).collect();
+        for ((pack, needed), record) in needs.into_iter().zip(metadata.get_many(&keys).await?) {
+            let sound = match record.map(|record| record.value) {
+                None => ChunkSet::new(),
+                Some(record) if is_suspect || record.damaged || self.doubtful.contains(&pack) => {
+                    record.present.difference(&self.unread_of(&pack, &record).await?)
+                }
+                Some(record) => record.present,
+            };
+            if !sound.contains_all(&needed) {
+                return Ok(Some((pack, needed)));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn unread_of(&self, pack: &Hash, record: &PackRecord) -> Result<ChunkSet> {
+        let mut unread = self.lock_of(pack).lock().await;
+        if !unread.contains_key(&record.object) {
+            unread.insert(record.object.clone(), self.store.unreadable_chunks(pack, record).await?);
+        }
+        Ok(unread[&record.object].clone())
+    }
+
+    fn lock_of(&self, pack: &Hash) -> &Mutex<HashMap<ObjectKey, ChunkSet>> {
+        &self.unread[usize::from(pack.as_bytes()[0]) % PACKS_AT_ONCE]
+    }
+}
+
+impl Events {
+    fn of(logged: Vec<FileEvent>) -> Self {
+        let mut events = Self::default();
+        for event in logged {
+            match event {
+                FileEvent::Purged(file, at) => {
+                    let latest = events.purged.entry(file).or_default();
+                    *latest = at.max(*latest);
+                }
+                FileEvent::Deleted(repository) => _ = events.deleted.insert(repository),
+                FileEvent::Replaced(file, root) => {
+                    events.replaced.entry(file).or_default().push(root)
+                }
+            }
+        }
+        events
+    }
+
+    /// A purge from before the root was made was undone by that upload. The clocks decide only
+    /// whether the operator is asked about a file that cannot be read either way.
+    fn was_removed(&self, file: FileId, root: &Root) -> bool {
+        self.deleted.contains(&file.repository)
+            || self.purged.get(&file).is_some_and(|at| *at > root.created)
+    }
+}

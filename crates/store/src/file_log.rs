@@ -1,0 +1,128 @@
+//! The file log, which tells a restore what became of files after its backup was made.
+//!
+//! A restore may find that a file's chunks are gone. The file may have been purged since, or it may
+//! have been healed and now lie in other packs, or it may be lost. The metadata that knew is gone, so
+//! the log is kept in the cells.
+//!
+//! Nothing rests on the log being complete. A restore asks the operator about every unreadable file
+//! that it finds no entry for, so an entry that is missing or damaged costs only that question.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Transaction, Versioned};
+use tessera_objects::{Cell, Error as ObjectsError, Markers};
+use tessera_runtime::{Timestamp, random};
+
+use crate::read::whole::ATTEMPTS;
+use crate::{FileHashAlias, FileId, RepositoryId, Result, Root, Store};
+
+/// Something that lets the collector sweep chunks which a file used to need.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FileEvent {
+    /// The file was purged at this time.
+    Purged(FileId, Timestamp),
+    /// The repository was deleted.
+    Deleted(RepositoryId),
+    /// An upload healed the file or brought it back, and was about to give it this root.
+    Replaced(FileId, Root),
+}
+
+impl Store {
+    /// Writes one entry, to the first cell that takes it.
+    pub async fn log_file_events(&self, events: &[FileEvent]) -> Result<(), ObjectsError> {
+        let name = format!("{:020}-{:016x}", Timestamp::now().0, random::<u64>());
+        let (entry, first) = (encode(events), self.objects().choose_cell());
+        let mut written = self.file_log(first).put(&name, entry.clone()).await;
+        for cell in self.objects().cells().filter(|&cell| cell != first) {
+            if written.is_err() && self.objects().is_writable(cell) {
+                written = self.file_log(cell).put(&name, entry.clone()).await;
+            }
+        }
+        written
+    }
+
+    /// Every event in the logs of all cells, in no promised order.
+    pub async fn logged_file_events(&self) -> Result<Vec<FileEvent>> {
+        let mut events = Vec::new();
+        for log in self.objects().cells().map(|cell| self.file_log(cell)) {
+            for name in log.list().await? {
+                events.extend(read_entry(&log, &name).await?);
+            }
+        }
+        Ok(events)
+    }
+
+    /// Removes the entries of a cell's log that are older than `age`.
+    pub async fn tidy_file_log(&self, cell: Cell, age: Duration) -> Result<(), ObjectsError> {
+        let log = self.file_log(cell);
+        for name in log.list().await? {
+            let date = name.split_once('-').and_then(|(date, _)| date.parse().ok());
+            if date.is_some_and(|date| Timestamp(date).age() >= age) {
+                log.remove(&name).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Logs the root that is about to take the place of a damaged or purged one.
+    pub(crate) async fn log_replacement(&self, file: FileId, root: &Root) -> Result<()> {
+        // Such a root holds the file's bytes, which must not outlast a later purge.
+        if root.manifest.is_embedded() {
+            return Ok(());
+        }
+        match self.log_file_events(&[FileEvent::Replaced(file, root.clone())]).await {
+            Err(ObjectsError::Full) => Ok(()),
+            written => Ok(written?),
+        }
+    }
+
+    /// Gives a file a root from the log. It takes no pin, so only a restore may call it, before any
+    /// collector can run, and after it has found all the new root's chunks.
+    pub async fn repeat_replacement(
+        &self,
+        file: FileId,
+        old: &Versioned<Root>,
+        new: &Root,
+    ) -> Result<()> {
+        let FileId { repository, sha256 } = file;
+        let root = Root { created: old.value.created, inline: old.value.inline, ..new.clone() };
+        let key = Root::key(repository, &sha256);
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, Some(old.version));
+        transaction.put(&key, &root);
+        if !root.inline {
+            let alias = FileHashAlias::key(repository, &root.file_hash);
+            transaction.put(&alias, &FileHashAlias { sha256 });
+        }
+        let committed = self.commit(transaction).await?;
+        committed.map(drop).ok_or(tessera_metadata::Error::Unsettled.into())
+    }
+
+    fn file_log(&self, cell: Cell) -> Markers {
+        self.objects().lasting_markers(cell, "files")
+    }
+}
+
+async fn read_entry(log: &Markers, name: &str) -> Result<Vec<FileEvent>> {
+    for _ in 0..ATTEMPTS {
+        if let Some(events) = log.get(name).await?.and_then(|entry| decode(&entry)) {
+            return Ok(events);
+        }
+    }
+    tracing::warn!(name, "an entry of the file log cannot be read");
+    Ok(Vec::new())
+}
+
+/// An entry starts with the hash of the rest, because a restore makes roots out of it.
+fn encode(events: &[FileEvent]) -> Bytes {
+    let body = postcard::to_extend(events, Vec::new()).expect("events serialize");
+    [Sha256::of(&body).as_bytes(), &body[..]].concat().into()
+}
+
+fn decode(entry: &[u8]) -> Option<Vec<FileEvent>> {
+    let (hash, body) = entry.split_first_chunk()?;
+    (Sha256::of(body).as_bytes() == hash).then(|| postcard::from_bytes(body).ok())?
+}
