@@ -51,11 +51,9 @@ the backup looks just the same, and an operator who must wave that through after
 loss through too. The log was being written anyway, so each line also names the object that took the deleted one's place.
 A restore follows those lines. If they end in nothing, the pack was swept, and its record is removed. If they end in an
 object, the restore asks for it by name, which also finds packs that a late listing leaves out. Anything else is
-missing, and needs `--give-up` with a code that is a hash of exactly those packs.
+missing.
 
-One case is still judged wrongly. Healing may give a root a new manifest, and its earlier packs are then swept although the file was
-never purged. A restore of a backup from before that exits with 0, and only `check` names the file. The simulation finds it
-(`--story mistakes`, seed 9484 at the time). Healing that keeps the root's manifest would close it.
+At first a swept pack also excused the files that needed it. That was wrong, and [a restore now accounts for each file](restored-files.md).
 
 ## Telling a copy from its original
 

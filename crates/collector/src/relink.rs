@@ -46,8 +46,9 @@ struct Relinking<'a> {
     report: Mutex<Relinked>,
 }
 
-/// Lists every cell once and reads every pack record once. It deletes no object.
+/// Lists every cell once and reads every pack record twice. It deletes no object.
 pub async fn relink(store: &Store) -> Result<Relinked> {
+    remove_damaged_records(store.metadata()).await?;
     // The log comes first. An object that is not in it now will never be deleted by an older node.
     let logged = store.objects().logged_deletions().map_ok(|it| (it.object, it.successor));
     let logged = logged.try_collect().await?;
@@ -65,6 +66,19 @@ pub async fn relink(store: &Store) -> Result<Relinked> {
     let account_for = |(key, record)| relinking.account_for(key, record);
     records.err_into().try_for_each_concurrent(RECORDS_AT_ONCE, account_for).await?;
     Ok(std::mem::take(&mut relinking.report.lock()))
+}
+
+/// Such a record says nothing. If a file needs its pack, that is found again among the objects.
+async fn remove_damaged_records(metadata: &Metadata) -> Result<()> {
+    for partition in metadata.partitions() {
+        let mut records = metadata.scan_past_damage(Key::<PackRecord>::new(partition)).boxed();
+        while let Some((key, record)) = records.try_next().await? {
+            if record.is_none() {
+                metadata.delete(&key).await?;
+            }
+        }
+    }
+    Ok(())
 }
 
 impl Relinking<'_> {

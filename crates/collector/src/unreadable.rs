@@ -35,6 +35,7 @@ pub struct Unreadable {
     /// All the others, repository by repository.
     pub lost: Vec<DamagedFile>,
     damaged_packs: BTreeSet<Hash>,
+    damaged_roots: Vec<Key<Root>>,
 }
 
 enum Verdict {
@@ -43,6 +44,7 @@ enum Verdict {
     Removed,
     /// It needs this pack.
     Lost(Hash),
+    DamagedRoot,
 }
 
 /// The file log, by file.
@@ -70,21 +72,31 @@ impl Collector {
         let events = Events::of(store.logged_file_events().await?);
         let search = &Search { store, events, doubtful: &doubtful, unread: Default::default() };
         let roots = stream::iter(metadata.partitions())
-            .flat_map(|partition| metadata.scan_all(Key::<Root>::new(partition)));
+            .flat_map(|partition| metadata.scan_past_damage(Key::<Root>::new(partition)));
         let verdicts = roots.err_into().map_ok(|(key, root)| async move {
             let (repository, sha256) = Root::identify(&key);
             let file = FileId { repository, sha256 };
+            let Some(root) = root else { return Ok((file, Verdict::DamagedRoot)) };
             Ok::<_, crate::Error>((file, search.judge(file, root).await?))
         });
         let mut verdicts = verdicts.try_buffer_unordered(RECORDS_AT_ONCE).boxed();
         let mut found = Unreadable::default();
-        let mut lost = BTreeMap::<RepositoryId, BTreeMap<Sha256, Hash>>::new();
+        let mut lost = BTreeMap::<RepositoryId, BTreeMap<Sha256, String>>::new();
         while let Some((FileId { repository, sha256 }, verdict)) = verdicts.try_next().await? {
             match verdict {
                 Verdict::Whole => {}
                 Verdict::Recovered => found.recovered += 1,
                 Verdict::Removed => found.removed.entry(repository).or_default().push(sha256),
-                Verdict::Lost(pack) => _ = lost.entry(repository).or_default().insert(sha256, pack),
+                Verdict::Lost(pack) => {
+                    let problem = format!("pack {pack} is missing or damaged");
+                    lost.entry(repository).or_default().insert(sha256, problem);
+                }
+                Verdict::DamagedRoot => {
+                    found.damaged_roots.push(Root::key(repository, &sha256));
+                    lost.entry(repository)
+                        .or_default()
+                        .insert(sha256, "its root is damaged".into());
+                }
             }
         }
         drop(verdicts);
@@ -107,6 +119,10 @@ impl Collector {
     /// turns up is kept for as long as a file needs it.
     pub async fn give_up(&self, files: &Unreadable) -> Result<()> {
         let (store, metadata) = (&self.store, self.store.metadata());
+        // A damaged root would stop every collection, and its file could not be uploaded again.
+        for key in &files.damaged_roots {
+            metadata.delete(key).await?;
+        }
         for (repository, files) in &files.removed {
             store.purge(*repository, files).await?;
         }
@@ -122,17 +138,17 @@ impl Collector {
     async fn name_files(
         &self,
         id: RepositoryId,
-        files: BTreeMap<Sha256, Hash>,
+        files: BTreeMap<Sha256, String>,
     ) -> Result<Vec<DamagedFile>> {
         let name = self.catalog.name_of(id).await?;
         let repository = name.map_or_else(|| id.to_string(), |name| name.to_string());
         let paths = self.catalog.paths_of(id, &files.keys().copied().collect::<Vec<_>>()).await?;
-        let named = files.into_iter().map(|(sha256, pack)| DamagedFile {
+        let named = files.into_iter().map(|(sha256, problem)| DamagedFile {
             repository: repository.clone(),
             sha256,
             reference: paths.get(&sha256).map(|(found, _)| found.short().to_owned()),
             path: paths.get(&sha256).map(|(_, path)| path.clone()),
-            problem: format!("pack {pack} is missing or damaged"),
+            problem,
         });
         Ok(named.collect())
     }

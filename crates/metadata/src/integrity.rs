@@ -3,8 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use crate::{MAX_OPERATIONS, Metadata, Partition, ProgressWitness, Result, record};
+use crate::engine::Entry;
+use crate::{
+    Error, Key, MAX_OPERATIONS, Metadata, Partition, ProgressWitness, Record, Result, Versioned,
+    record,
+};
 
 /// A scan costs etcd its whole range whatever the limit, so pages of a whole partition are large.
 const PAGE_RECORDS: usize = 20 * MAX_OPERATIONS;
@@ -40,6 +45,30 @@ impl Metadata {
             let Some((last, _)) = page.get(PAGE_RECORDS - 1) else { return Ok(()) };
             start = [last, &[0][..]].concat().into();
         }
+    }
+
+    /// Like [`Self::scan_all`], but a damaged record comes as `None`, and the scan goes on. It is for
+    /// a restore, which must get past such a record in order to mend it.
+    pub fn scan_past_damage<R: Record + Send + 'static>(
+        &self,
+        prefix: Key<R>,
+    ) -> impl Stream<Item = Result<(Key<R>, Option<Versioned<R>>)>> + Send + '_ {
+        let partition = self.checked(prefix.partition());
+        let decode = move |(key, entry): (Bytes, Entry)| {
+            let key = Key::from_bytes(partition, key.to_vec());
+            match record::decode(&key, &entry) {
+                Err(Error::DamagedRecord { .. }) => Ok((key, None)),
+                decoded => Ok((key, Some(decoded?))),
+            }
+        };
+        let pages = stream::try_unfold(Some(prefix.range(None)), move |rest| async move {
+            let Some(rest) = rest else { return Result::Ok(None) };
+            let page = self.engine().scan(partition, rest.clone(), PAGE_RECORDS).await?;
+            let last = page.get(PAGE_RECORDS - 1);
+            let rest = last.map(|(last, _)| Bytes::from([last, &[0][..]].concat())..rest.end);
+            Ok(Some((stream::iter(page).map(decode), rest)))
+        });
+        pages.try_flatten()
     }
 
     /// What an operator must put right, although calls may still succeed.

@@ -5,7 +5,8 @@ use lab_cluster::{ADMIN_TOKEN, Gates, Node};
 use lab_driver::{Client, Protocol};
 use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::files::{MIB, noise};
-use tessera_metadata::{Metadata, Partition};
+use tessera_metadata::engine::{Change, Engine};
+use tessera_metadata::{Metadata, Partition, SqliteEngine, Version};
 
 use crate::guide::code_in;
 use crate::{COLLECT, Site, ensure_file, model_at, overlapping_files, push, refused, succeed};
@@ -234,4 +235,35 @@ async fn a_restore_names_a_file_whose_object_was_cut_short() -> Result<()> {
     let (key, object) = cell.packs().pop_first().context("no pack")?;
     cell.edit(|objects| objects.insert(key, object.slice(..object.len() / 2)));
     refused(new.run(&["restore", &old.back_up().await?]).await, "short.bin").map(drop)
+}
+
+/// Flips a bit in every record of a table. A backup that version 0.1 made can hold such records.
+async fn damage_records(site: &Site, table: &str) -> Result<()> {
+    let engine = SqliteEngine::open(site.path("metadata.sqlite"))?;
+    for partition in (0..16).map(Partition) {
+        let range = format!("{table}/").into()..format!("{table}0").into();
+        for (key, entry) in engine.scan(partition, range, usize::MAX).await? {
+            let mut value = entry.value.to_vec();
+            value[1] ^= 1;
+            let (version, writes) = (Version::random(), vec![(key, Some(value.into()))]);
+            engine.commit(partition, Change { version, conditions: vec![], writes }).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_takeover_mends_a_damaged_pack_record_and_names_a_damaged_root() -> Result<()> {
+    let (site, bytes) = (Site::new(&[])?, noise(1, MIB));
+    push(&site.start().await?, "file.bin", &bytes).await?;
+    damage_records(&site, "pack").await?;
+    site.run(&["take-over"]).await?;
+    ensure_file(&site.start().await?, "file.bin", &bytes).await?;
+
+    damage_records(&site, "root").await?;
+    let refusal = refused(site.run(&["take-over"]).await, "file.bin")?;
+    site.run(&["take-over", "--give-up", code_in(&refusal)]).await?;
+    let node = site.start().await?;
+    push(&node, "file.bin", &bytes).await?;
+    node.operator.run(&["check", "--read-data"]).await.map(drop)
 }
