@@ -38,9 +38,14 @@ The walk runs on every attempt. An attempt corrects pack records as it goes, so 
 A restore now reads every root and every manifest, as `tessera check` does. Each collection that sweeps reads all tombstones. Neither has been
 timed at full size.
 
-## Two absences that were still believed
+## Absences that were still believed
 
 The same review found two places where one false 404 was enough. A node on an old disk started if the GET of its
 [witness](metadata-proof.md) was answered with a 404 or with damaged bytes, and then overwrote the witness. And a restore passed over an entry of
 the deletion log that it had listed but could not find. Both now believe a 404 only if a listing agrees, and a damaged witness is an error
 to wait out. A node that starts also reads the witness in every cell, because a change of `write_cells` had made it look in cells that had none.
+
+The simulation then found that a takeover left the old epoch's claim in place if one listing of the claims was cut short (seed 4415 at the
+time). A replaced node that later got a short listing too saw only its own claim, and deleted a live object. A listing can prove that it is
+whole by showing a name that was just written and sorts last. For the claims that is the new claim. The deletion log had the same weakness, and
+gets an empty entry for the purpose.

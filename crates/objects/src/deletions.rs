@@ -74,7 +74,8 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// Every deletion in the logs of all cells. An entry that is merged meanwhile may be missed, but
     /// its objects are gone by then.
     pub fn logged_deletions(&self) -> BoxStream<'_, Result<Deletion>> {
-        let entries = stream::iter(self.cells()).flat_map(|cell| self.log_entries(cell));
+        let entries = stream::iter(self.cells()).then(|cell| self.all_log_entries(cell));
+        let entries = entries.map_ok(|entries| stream::iter(entries).map(Ok)).try_flatten();
         let entries = entries.map_ok(move |entry| async move { self.read_entry(&entry).await });
         let entries = entries.try_buffer_unordered(REQUESTS_AT_ONCE);
         entries.map_ok(|deletions| stream::iter(deletions).map(Ok)).try_flatten().boxed()
@@ -133,6 +134,22 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
             .boxed()
             .try_collect()
             .await
+    }
+
+    /// Lists a cell's log, and proves that the listing is neither late nor cut short: it must show
+    /// an empty entry that has just been written, under a name that sorts last.
+    async fn all_log_entries(&self, cell: Cell) -> Result<Vec<ObjectKey>> {
+        let bucket = self.owned_bucket(cell).await?;
+        let last = format!("{DELETIONS}last-{:016x}{FINISHED}", random::<u64>());
+        bucket.put(&last, encode(&[]).into()).await?;
+        let entries: Result<Vec<_>> = self.log_entries(cell).try_collect().await;
+        bucket.delete(&last).await?;
+        let (proof, entries): (Vec<_>, _) = entries?.into_iter().partition(|it| it.name == last);
+        if proof.is_empty() {
+            let cause = format!("cell {} does not list its whole deletion log", cell.0);
+            return Err(Error::Unavailable { cause });
+        }
+        Ok(entries)
     }
 
     fn log_entries(&self, cell: Cell) -> BoxStream<'_, Result<ObjectKey>> {

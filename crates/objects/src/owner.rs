@@ -14,6 +14,9 @@ use crate::{Bucket, Cell, Error, Payload, Result};
 /// Where claims are kept. No caller's object has a name that starts like this.
 pub(crate) const CLAIMS: &str = "owner/";
 
+/// How often the claims are listed before a takeover gives up. A sound bucket needs two.
+const MAX_LISTINGS: usize = 5;
+
 /// The metadata store whose records name the objects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Owner {
@@ -103,16 +106,30 @@ impl CellBucket {
 
     /// Removes the claims of epochs before `epoch`, which must have been claimed already. A node of
     /// an earlier epoch then finds its own claim gone, even in a listing that leaves out the new one.
+    ///
+    /// It ends only on a listing that shows no earlier claim and does show the new one. That sorts
+    /// last, so a listing which is late or cut short lacks it.
     pub async fn remove_epochs_before(&self, epoch: u64) -> Result<()> {
         let prefix = self.prefix();
-        let names: Vec<_> = self.bucket.list(&prefix).try_collect().await?;
-        for (name, _) in names {
-            let claim = name.strip_prefix(&prefix).and_then(Claim::parse);
-            if matches!(claim, Some(Claim::Epoch(found)) if found < epoch) {
-                self.bucket.delete(&name).await?;
+        for _ in 0..MAX_LISTINGS {
+            let names: Vec<_> = self.bucket.list(&prefix).try_collect().await?;
+            let (mut shows_new, mut shows_earlier) = (false, false);
+            for (name, _) in names {
+                match name.strip_prefix(&prefix).and_then(Claim::parse) {
+                    Some(Claim::Epoch(found)) if found < epoch => {
+                        self.bucket.delete(&name).await?;
+                        shows_earlier = true;
+                    }
+                    Some(Claim::Epoch(_)) => shows_new = true,
+                    _ => {}
+                }
+            }
+            if shows_new && !shows_earlier {
+                return Ok(());
             }
         }
-        Ok(())
+        let cause = format!("cell {} does not list the claims as they were written", self.cell.0);
+        Err(Error::Unavailable { cause })
     }
 
     /// Reads the claims, and fails unless the bucket is owned at exactly `epoch` and has the id

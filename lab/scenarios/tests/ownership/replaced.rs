@@ -60,7 +60,26 @@ async fn a_restore_does_not_go_on_without_an_entry_of_the_deletion_log() -> Resu
     });
     let _collecting = node.operator.command(COLLECT)?.spawn()?;
     eventually("the DELETE is sent", async || Ok(cell.faults() > 0)).await?;
-    refused(new.run(&["restore", &backup]).await, "is listed, but not found").map(drop)
+    refused(new.run(&["restore", &backup]).await, "is listed, but not found")?;
+
+    cell.misbehave(|it| (it.verb == Verb::List).then_some(Fault::Unlisted("deletions/")));
+    refused(new.run(&["restore", &backup]).await, "whole deletion log").map(drop)
+}
+
+#[tokio::test]
+async fn a_restore_removes_the_old_claim_although_one_listing_leaves_it_out() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    push(&old.start().await?, "file.bin", &noise(1, MIB)).await?;
+    let (backup, mut was_claimed) = (old.back_up().await?, false);
+    cell.misbehave(move |it| {
+        was_claimed |= it.verb == Verb::Put && it.key.contains("generation-");
+        (it.verb == Verb::List && std::mem::take(&mut was_claimed)).then_some(Fault::Unlisted(""))
+    });
+    new.run(&["restore", &backup]).await?;
+    let claims = cell.edit(|all| all.keys().filter(|key| key.contains("generation-")).count());
+    ensure!(cell.faults() == 1 && claims == 1, "{claims} epochs are claimed");
+    Ok(())
 }
 
 #[tokio::test]
