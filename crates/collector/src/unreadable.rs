@@ -249,10 +249,10 @@ impl Events {
         events
     }
 
-    /// A purge from before the root was made was undone by that upload. The clocks decide only
-    /// whether the operator is asked about a file that cannot be read either way.
+    /// An upload after a purge undoes it. Either sign of one is enough: that the upload was logged,
+    /// or that the root is newer than the purge. So a clock alone never excuses a file.
     fn was_removed(&self, file: FileId, root: &Root) -> bool {
-        self.deleted.contains(&file.repository)
-            || self.purged.get(&file).is_some_and(|at| *at > root.created)
+        let is_purged = self.purged.get(&file).is_some_and(|at| *at > root.created);
+        self.deleted.contains(&file.repository) || (is_purged && !self.replaced.contains_key(&file))
     }
 }

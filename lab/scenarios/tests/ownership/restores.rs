@@ -267,3 +267,19 @@ async fn a_takeover_mends_a_damaged_pack_record_and_names_a_damaged_root() -> Re
     push(&node, "file.bin", &bytes).await?;
     node.operator.run(&["check", "--read-data"]).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_purge_that_an_upload_has_undone_does_not_excuse_a_lost_file() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new, bytes) = (Site::new(&[&cell])?, Site::new(&[&cell])?, noise(1, MIB));
+    let node = old.start().await?;
+    let sha256 = push(&node, "file.bin", &bytes).await?;
+    let backup = old.back_up().await?;
+    model_at(&node).purge(&sha256).await?;
+    node.operator.run(COLLECT).await?;
+    push(&node, "file.bin", &bytes).await?;
+    drop(node);
+    let (key, _) = cell.packs().pop_first().context("no pack")?;
+    cell.edit(|objects| objects.remove(&key));
+    refused(new.run(&["restore", &backup]).await, "file.bin").map(drop)
+}
