@@ -124,7 +124,8 @@ impl Plot {
         let world = node.world();
         let mut objects: Vec<_> = at_once(world.bucket.list("").try_collect());
         // The bucket's claim, which is empty, the deletion log and the file log are meant to stay.
-        let is_log = |name: &str| name.starts_with("deletions/") || name.starts_with("markers/files/");
+        let is_log =
+            |name: &str| name.starts_with("deletions/") || name.starts_with("markers/files/");
         objects.retain(|(name, bytes)| *bytes > 0 && !is_log(name));
         let records = all::<PackRecord>(world).len()
             + all::<Pin>(world).len()
