@@ -114,6 +114,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
     operator.migrate().await?;
     operator.run(&["gc", "run"]).await?;
     operator.run(&["org", "add", "lab", "ada"]).await?;
+    operator.run(&["org", "add", "lab", "bob", "--role", "read"]).await?;
     let token = operator.json(&["token", "create", "ada"]).await?;
     operator.status().await?;
 
