@@ -19,6 +19,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [A cold node's first second](cold-start.md) | That cheaper changes add up to a faster node, and that a full disk should be shared fairly. |
 | | [Writing](writing.md) | That an upload may keep its memory while its sender dawdles. |
 | | [What a written byte costs](written-bytes.md) | That hashing two files at once would gain most. |
+| | [What one request may cost](request-budget.md) | That a limit on a request's size limits its cost. |
 | | [Clients' stale caches](stale-caches.md) | That nothing we send can make a client wait past its ten seconds. |
 | | [Requests that a deletion overtakes](overtaken.md) | That a 503 which blamed the switch had anything to do with a switch. |
 | | [Resumed downloads](resumed-downloads.md) | That every client resumes at the URL that it was sent to. |

@@ -4,8 +4,10 @@
 //! node's budget, from its first byte until its reply has been sent. Bodies are charged in `body.rs`,
 //! and listings wherever they are gathered. `journal/request-budget.md` gives the reasons.
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody, to_bytes};
@@ -14,9 +16,11 @@ use axum::http::StatusCode;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::{pending, poll, stream};
+use futures::{FutureExt, pending, poll, stream};
 use serde::Serialize;
-use tessera_runtime::{Budget, Meter, OverBudget, Pool, SharedHolder, background_threads, charge};
+use tessera_runtime::{
+    Budget, Meter, OverBudget, Pool, SharedHolder, background_threads, charge, in_place,
+};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
@@ -56,17 +60,22 @@ impl Limits {
     }
 
     /// Once `work` is heavy, it needs a turn for each stretch between two of its waits.
-    async fn in_turns<F: Future + Unpin>(&self, meter: &Meter, mut work: F) -> F::Output {
+    pub(crate) async fn in_turns<F: Future + Unpin>(
+        &self,
+        meter: &Meter,
+        mut work: F,
+    ) -> F::Output {
         loop {
-            let mut turn = None;
-            if meter.bytes() >= Meter::HEAVY_BYTES {
+            let progress = if meter.bytes() < Meter::HEAVY_BYTES {
+                poll!(&mut work)
+            } else {
                 let holder = meter.holder().get().to_bytes();
-                turn = Some(Box::pin(self.heavy_turns.take(&holder, 1)).await);
-            }
-            if let std::task::Poll::Ready(output) = poll!(&mut work) {
+                let _turn = Box::pin(self.heavy_turns.take(&holder, 1)).await;
+                poll_fn(|context| Poll::Ready(in_place(|| work.poll_unpin(context)))).await
+            };
+            if let Poll::Ready(output) = progress {
                 return output;
             }
-            drop(turn);
             pending!();
         }
     }

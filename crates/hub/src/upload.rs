@@ -5,6 +5,7 @@
 //! legacy hub must have the file too.
 
 use std::collections::HashSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -231,6 +232,12 @@ impl Hub {
         let repository = self.reopen_to_store(ticket.holder(), ticket.repository).await?;
         let size = [(ticket.object.size, Some(ticket.object.sha256))];
         hold(|| self.store.require_room(repository.id, &size)).await?;
+        // If the token is revoked the body ends early, so the file cannot become a root.
+        let is_revoked = AtomicBool::new(false);
+        let body = body.take_until(async {
+            self.revoked(ticket.holder()).await;
+            is_revoked.store(true, Ordering::Relaxed);
+        });
         let stored = match self.forwarding_for(Some(&repository))? {
             Some(forwarding) => {
                 self.receive_in_both(forwarding, &repository, ticket.object, body).await
@@ -243,6 +250,9 @@ impl Hub {
                 written.map(drop).map_err(Error::from)
             }
         };
+        if stored.is_err() && is_revoked.load(Ordering::Relaxed) {
+            return Err(Error::RightsEnded);
+        }
         self.believe_refusal(&repository, stored).await
     }
 

@@ -28,7 +28,7 @@ pub use meter::{Meter, OverBudget, charge, identify};
 pub use patience::patiently;
 pub use pool::{Pool, Share};
 pub use reserve::Reserve;
-pub use threads::{background, background_threads, compute, set_background_niceness};
+pub use threads::{background, background_threads, compute, in_place, set_background_niceness};
 pub use throttle::Throttle;
 
 use rand::Rng;

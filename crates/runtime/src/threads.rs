@@ -7,7 +7,7 @@ use std::num::NonZero;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU8, Ordering};
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::task::JoinHandle;
 
 use crate::simulation;
@@ -36,6 +36,15 @@ pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
 /// reader takes, since it may be kept waiting with the lock in hand.
 pub async fn background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     if simulation::is_active() { work() } else { join(BACKGROUND.spawn_blocking(work)).await }
+}
+
+/// Runs `work` on this very thread, whose other tasks move to another meanwhile. It is for work that
+/// borrows, and so cannot be sent away.
+pub fn in_place<T>(work: impl FnOnce() -> T) -> T {
+    match Handle::current().runtime_flavor() {
+        RuntimeFlavor::MultiThread => tokio::task::block_in_place(work),
+        _ => work(),
+    }
 }
 
 /// How much [`background`] work can run at once. A simulation must not depend on its machine.

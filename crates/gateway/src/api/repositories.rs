@@ -100,11 +100,7 @@ pub(super) async fn duplicate(
 ) -> Result<Json<Value>> {
     let (to, private) =
         (RepositoryName::within(from.kind(), &request.repository)?, request.settings.private()?);
-    // On a task of its own, so that a client who gives up leaves no half-made copy.
-    let copying = tokio::spawn(async move {
-        created(&base, &to, gateway.hub.duplicate(&caller, &from, &to, private).await)
-    });
-    copying.await.expect("duplication does not panic")
+    created(&base, &to, gateway.hub.duplicate(&caller, &from, &to, private).await)
 }
 
 fn created(

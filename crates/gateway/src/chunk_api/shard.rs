@@ -89,7 +89,7 @@ async fn begin(
     let accept = async move {
         let work =
             async { Ok(gateway.hub.accept_files(&pass, &files(whole, &meter).await?).await?) };
-        meter.run(work).await?
+        meter.run(gateway.limits.in_turns(&meter, std::pin::pin!(work))).await?
     };
     Ok(AbortOnDropHandle::new(tokio::spawn(accept.in_current_span())))
 }

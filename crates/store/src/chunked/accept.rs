@@ -158,6 +158,8 @@ impl Store {
         file: &StatedFile,
         sources: &Sources,
     ) -> Result<Verified> {
+        // An empty file waits for nothing, and a shard may list a million of them.
+        tokio::task::coop::consume_budget().await;
         // Grants come first, so that no other error tells a stranger whether a pack exists.
         let mut named = named_chunks(&file.terms)?;
         let stated: usize = file.terms.iter().map(|term| term.chunks.len()).sum();

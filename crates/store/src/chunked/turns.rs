@@ -20,7 +20,7 @@ impl Turns {
     pub(crate) fn new() -> Self {
         let threads = background_threads() as u32;
         Self {
-            all: Pool::new(threads),
+            all: Pool::with_most_for_one(threads, (threads - threads.div_ceil(8)).max(1)),
             repetitive: Pool::with_most_for_one(threads.div_ceil(8), 1),
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lab_cluster::Node;
-use lab_driver::{Costly, Protocol, Repository};
+use lab_driver::{Costly, Pointer, Protocol, Repository};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{ensure_file, eventually};
 use reqwest::Method;
@@ -70,12 +70,12 @@ async fn what_would_not_fit_in_memory_once_parsed_is_refused_with_the_reason() -
 
 #[tokio::test]
 async fn silent_shards_stall_nobody() -> Result<()> {
-    let (scene, den) = start(&[]).await?;
-    let other = scene.client(&["trudy"]).await?.model("trudy/den");
-    other.create(false).await?;
+    let (scene, _) = start(&[]).await?;
     let mut silent = Vec::new();
-    for model in [&den, &den, &other, &other] {
-        let shard = Costly::empty_files(model, 1).await?;
+    for name in ["trudy", "oscar", "eve"] {
+        let model = scene.client(&[name]).await?.model(&format!("{name}/den"));
+        model.create(false).await?;
+        let shard = Costly::empty_files(&model, 1).await?;
         silent.push(shard.leave_open(scene.node.address, 255 * MIB).await?);
         model.refs().await?;
     }
@@ -159,6 +159,25 @@ async fn a_shard_whose_sender_has_gone_makes_no_file() -> Result<()> {
     // This takes as many turns as the first would, and twice as many steps.
     Costly::vast_file(&den, 2).await?.send().await?;
     assert_eq!(den.large_files().await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_unfinished_upload_stops_when_its_token_is_revoked() -> Result<()> {
+    let (scene, den) = start(&[]).await?;
+    let whoami = den.client().get("/api/whoami-v2").await?;
+    let id = whoami["auth"]["accessToken"]["displayName"].as_str().unwrap();
+    let pointer = Pointer { sha256: "7".repeat(64), size: 1 << 40 };
+    let url = den.batch_upload(&pointer).await?.unwrap().upload_url().replace(&scene.node.url, "");
+    let head =
+        format!("PUT {url} HTTP/1.1\r\nHost: hub\r\nContent-Length: {}\r\n\r\n", pointer.size);
+    let mut connection = TcpStream::connect(scene.node.address).await?;
+    // This is more than the kernel buffers, so the node has begun to store it.
+    connection.write_all(&[head.into_bytes(), noise(1, 16 * MIB)].concat()).await?;
+    scene.node.operator.run(&["token", "revoke", id]).await?;
+    let mut status = [0; 12];
+    timeout(PATIENCE, connection.read_exact(&mut status)).await??;
+    assert_eq!(&status, b"HTTP/1.1 403");
     Ok(())
 }
 

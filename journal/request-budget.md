@@ -1,0 +1,64 @@
+# What one request may cost
+
+## The problem
+
+Version 0.1 limited the size of each body, and took that for a limit on its cost. A hostile review showed otherwise.
+
+| Sent | Cost |
+|---|---|
+| An anonymous `paths-info` of 10 KB, in a repository whose last commit has a title of 128 KiB | 4 GiB |
+| A shard of 22 MiB of empty files | 2 GiB |
+| Eight anonymous requests for the chunk list of a file of one-byte chunks | 4.5 GiB |
+| A thousand unfinished anonymous bodies | 3 GiB |
+| Two silent shards | Everyone's shards waited. |
+| Sixteen small shards that state 16 TiB | Every core hashed, after their sender had gone and been revoked. |
+
+Our checks missed all this because the fuzzer asked only whether an answer was right, and every benchmark had honest clients.
+
+## The options
+
+- **A limit for each route.** That is what we had. The next route, or the next field that is repeated, escapes it.
+- **A rate limit for each account.** No number suits both a student and the account that holds 6 PB, and a rate does not bound memory.
+- **Reserving the declared length at the start.** It cannot deadlock, but a declaration is free, which is how two silent shards stalled everyone.
+- **A fixed share for each account.** A large share lets two accounts take everything, and a small one wastes an idle node.
+- **Charging as bytes arrive, with a share that shrinks as the budget fills.** We chose this.
+
+## The choice
+
+`runtime/src/budget.rs` has one rule: a holder may have no more than it leaves free. It governs the memory of requests, the disk on which packs
+fill, and copies to the legacy hub. Each request has a meter, and code at any depth charges it before gathering what a client asked for. The first
+64 KiB are free, so an ordinary download never takes the budget's lock, and the routes that stream a file have no meter at all.
+
+A request that does not fit waits, because huggingface_hub never retries a commit or a batch, and some Xet clients sleep for hours after two
+refusals. A slow client loses its memory only while it has about all of its share and somebody is waiting.
+
+Where a cost had no honest use, we removed it. A listing repeats 256 characters of a title. A read plans at most 1,024 chunks at a time, which
+also bounds the download of a file of one-byte chunks, a case that the review had not tried. A shard's futures are made as their turn comes.
+
+A shard now ends with its connection. Before, it could also bring a file back long after its client's retry had been acknowledged and the file purged.
+One release of hf_xet hangs up after two minutes, so a node remembers how far each hash had got. We did not refuse files that repeat their chunks, since
+a sparse file honestly does. They share one thread in eight instead.
+
+When connections run out, a new one is still accepted, and whoever has the most loses the longest silent. Leaving newcomers in the kernel's queue, as
+before, puts the honest behind the attacker.
+
+## Measurements
+
+`tessera-lab measure attacks` runs ten attacks beside 40 pulls and 8 pushes a second, on a node with four cores. Its settings allow 4,250 MiB.
+
+| Three runs of 12 s | p99 of pulls, against alone | p99 of pushes, against alone | Peak memory | Honest failures |
+|---|---|---|---|---|
+| Heavy requests take turns | 4.2, 3.0 and 2.3 times | 2.5, 2.9 and 1.5 times | 1,812 to 2,292 MiB | none |
+| Also a rest of three times each long turn (dropped, since it showed no clear gain) | 3.0, 2.3 and 2.0 times | 2.2, 2.6 and 4.9 times | 1,756 to 2,433 MiB | none |
+
+The target is twice, and all ten attacks together miss it. Run in seven separate groups, the same attacks kept within it: the worst was 1.4 times for pulls and 1.95 for pushes, in one run of 4 s each.
+
+We first guessed that bounding memory would protect latency too. It did not: a reply of 24 MiB occupies a thread that also serves downloads. So a request
+that has charged 4 MiB takes turns with others like it on a quarter of the threads, and that thread's other tasks move away meanwhile.
+
+## What is left
+
+- The charges are estimates, made by reading the code. The benchmark and the fuzzer check them only for the cases that they try.
+- Each greedy holder can take half of what is left, so a dozen accounts or addresses that keep sending can delay large requests.
+- Nothing limits the rate of cheap requests, and reads of the object store are ordered by their length and not by their account.
+- The bytes that a shard can have hashed, or copied to the legacy hub, are limited in rate and by the 2 TiB of a file, but not by the shard's size.
