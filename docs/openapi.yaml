@@ -322,6 +322,17 @@ paths:
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
+  /api/migration/salvage:
+    post:
+      summary: Serve our copy of a repository that the legacy hub has lost
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Salvage" } } }
+      responses:
+        "200":
+          description: What the copy lacks
+          content: { application/json: { schema: { $ref: "#/components/schemas/Salvaged" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/migration/attach:
     post:
       summary: State the address of the store's legacy hub
@@ -868,6 +879,20 @@ components:
         legacy_id: { type: string }
         since: { type: string, format: date-time }
         cause: { type: string, enum: [renamed, unconfirmed_deletion, before_the_start, unexplained] }
+    Salvage:
+      type: object
+      required: [repository, legacy_id]
+      properties:
+        repository: { type: string }
+        legacy_id: { type: string }
+        accept_loss: { type: boolean }
+    Salvaged:
+      type: object
+      required: [has_history, lost_commits, lost_files]
+      properties:
+        has_history: { type: boolean }
+        lost_commits: { type: integer }
+        lost_files: { type: integer }
     Dropped:
       description: A repository that is set aside, by its name and its id on the legacy hub.
       type: object

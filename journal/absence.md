@@ -88,6 +88,8 @@ the switch is blocked until someone uploads the file through a gateway, purges i
 before the start records the hub's heads, so that "later" needs no clock. A push of the same bytes to the same path,
 beside other changes, leaves no trace on the hub, and is not found.
 
+At first every later commit was a suspect, and that blocked healthy repositories: see [the review](legacy-review.md).
+
 A commit that carries a purged file inline used to lift the tombstone first, and could then be refused. Now the commit
 is made first. If the gateway dies in between, the commit stands unacknowledged and the file stays purged.
 
@@ -98,8 +100,9 @@ The hub's routes take names, so a write that stalls can land in the next reposit
 - An upload's last piece is held back until the name is seen to stand for the same repository. Before the start this
   costs one more request to the hub.
 - A commit with inline files to a private repository, before the start, is given its branch's head as `parentCommit`,
-  which is the only condition that the hub offers. If it loses four races for the branch it is sent without one, because
-  an old client would not try again.
+  which is the only condition that the hub offers. If it loses the race for the branch, it is sent again with the new
+  head. We first sent it without one after four losses, which gave up the protection whenever the branch was busy. Only a
+  commit to a branch that does not exist has no condition to carry.
 
 ## Two answers that were wrong, and one that is not
 

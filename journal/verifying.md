@@ -30,7 +30,8 @@ nothing to compare.
 
 A repository that is set aside fails the round unless something explains it: a gateway forwarded its deletion, the hub
 redirects its name, or it vanished before the start and the name has a new repository. Vanishing before the start is
-not enough by itself, since a hub that lost its disk in that period looks the same.
+not enough by itself, since a hub that lost its disk in that period looks the same. [A later review](legacy-review.md) added
+a way to tell the two apart.
 
 ## A listing that moves
 

@@ -40,6 +40,21 @@ impl AppliedAnew {
     }
 }
 
+/// Marks a legacy commit that was made through a gateway, and so has obeyed every purge.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForwardedCommit;
+
+impl Record for ForwardedCommit {
+    const TABLE: &'static str = "forwarded-commit";
+}
+
+impl ForwardedCommit {
+    /// Where its record is.
+    pub fn key(repository: RepositoryId, commit: CommitId) -> Key<Self> {
+        repository.key().with(commit.0)
+    }
+}
+
 /// A commit that a gateway has seen a legacy ref reach, and that no worker has accounted for yet.
 /// It must be imported, even if the ref is deleted first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +83,8 @@ pub struct RefChange {
     pub ended: bool,
     /// For a deletion after `migrate start`, how many creations of the ref had ended before it.
     pub creations_ended: Option<u64>,
+    /// The commit at which the ref is created, or at which it stood before its deletion.
+    pub commit: Option<CommitId>,
 }
 
 impl Record for RefChange {
@@ -82,8 +99,9 @@ impl RefChange {
 }
 
 /// Where the legacy hub's refs stood when a file was purged, if that was before `migrate start`.
+/// It holds `None` if the file was purged after the start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct EarlyPurge(pub Vec<CommitId>);
+pub struct EarlyPurge(pub Option<Vec<CommitId>>);
 
 impl Record for EarlyPurge {
     const TABLE: &'static str = "early-purge";

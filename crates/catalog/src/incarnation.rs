@@ -7,8 +7,8 @@ use tessera_store::{RepositoryId, Retired};
 
 use crate::tree::{Node, is_half_full};
 use crate::{
-    Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, ImportedRef,
-    PointerLength, Ref, RefChange, RepositoryName, Result, TagObject,
+    Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, ForwardedCommit,
+    ImportedRef, PointerLength, Ref, RefChange, RepositoryName, Result, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -63,6 +63,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<TagObject>()).await?;
         self.metadata.delete_all(id.key::<PointerLength>()).await?;
         self.metadata.delete_all(id.key::<Acknowledged>()).await?;
+        self.metadata.delete_all(id.key::<ForwardedCommit>()).await?;
         self.metadata.delete_all(id.key::<RefChange>()).await?;
         self.metadata.delete_all(id.key::<EarlyPurge>()).await?;
         self.metadata.delete_all(id.key::<Commit>()).await?;

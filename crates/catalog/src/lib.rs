@@ -41,7 +41,9 @@ pub use commit::{Change, Proposal};
 pub use error::{Error, Result};
 pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, lfs_pointer};
-pub use imported::{Acknowledged, AppliedAnew, EarlyPurge, ImportedRef, RefChange};
+pub use imported::{
+    Acknowledged, AppliedAnew, EarlyPurge, ForwardedCommit, ImportedRef, RefChange,
+};
 pub use last_download::LastDownload;
 pub use locate::{Located, Snapshot};
 pub use name::{Kind, RefName, RepositoryName, check_path};

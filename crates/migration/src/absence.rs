@@ -1,14 +1,17 @@
 //! When to stop waiting for a legacy hub that may have been turned off.
 //!
-//! Only questions that a client can do without come here: whose an unknown token is, and what the
-//! legacy hub would list. No promise rests on either.
+//! Only questions that a client can do without come here: whose an unknown token is, what the legacy
+//! hub would list, and whether it has a repository that its finished listing did not hold.
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tessera_legacy::Error as LegacyError;
+use tokio::time::{sleep, timeout};
 
-use crate::{Migration, Remaining, Result, Selection};
+use crate::{Error, Migration, Remaining, Result, Selection};
 
+/// How long a legacy hub that may be off gets to claim a name that Tessera has no record of.
+pub(crate) const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Before `verify` it ought to be on, so it gets longer, but still less than a client's HEAD allows.
 const MORE_PATIENCE: Duration = Duration::from_secs(2);
@@ -21,6 +24,34 @@ impl Migration {
             answer = question => Ok(Some(answer)),
             off = self.until_taken_for_off() => off.map(|()| None),
         }
+    }
+
+    /// The answer to `question`, or `None` if the legacy hub answers nothing at all. A hub that is
+    /// slow with this one question, or fails it, is still there, so that is not taken for a no.
+    pub(crate) async fn unless_silent<T>(
+        &self,
+        question: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
+        let falls_silent = async {
+            sleep(PATIENCE).await;
+            while !self.is_silent().await {
+                sleep(PATIENCE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = question => match answer {
+                Err(Error::Legacy(_)) if self.is_silent().await => Ok(None),
+                answer => answer.map(Some),
+            },
+            () = falls_silent => Ok(None),
+        }
+    }
+
+    /// Whether the legacy hub fails even the cheapest question.
+    async fn is_silent(&self) -> bool {
+        let greeting = timeout(PATIENCE, self.legacy.operator()).await;
+        !matches!(greeting, Ok(Ok(_) | Err(LegacyError::OperatorRejected)))
     }
 
     async fn until_taken_for_off(&self) -> Result<()> {

@@ -24,8 +24,7 @@ use crate::rename::follow_rename;
 use crate::work::Task;
 use crate::{Cause, Error, MAX_ATTEMPTS, Migration, OldCopies, Result};
 
-/// How long the legacy hub gets to claim a name that its complete listing did not hold.
-pub(crate) const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
+const NEIGHBOURS_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Migration {
     /// A name's record, which may be a tombstone, with its incarnation and visibility confirmed.
@@ -46,17 +45,20 @@ impl Migration {
             return if is_current { Ok(seen) } else { self.reconcile_from(name, seen).await };
         }
         let control = self.recent_control().await?;
-        if control.verified.is_some() {
+        if control.hub_is_released() {
             return Ok(seen);
         }
-        // A repository that is set aside may return, so no error may pass for its absence.
-        if !control.estate_is_known() || self.is_set_aside(seen.as_ref()).await? {
+        // A repository that is set aside may return, so no silence may pass for its absence
+        // until `verify` has accounted for it.
+        if !control.listing_is_believed()
+            || control.verified.is_none() && self.is_set_aside(seen.as_ref()).await?
+        {
             return self.reconcile(name).await;
         }
         // Only a write that bypassed the gateways can have made it, and `verify` looks for those.
-        match timeout(CLAIM_TIMEOUT, self.reconcile(name)).await {
-            Ok(Err(Error::Legacy(_))) | Err(_) => Ok(self.catalog.lookup(name).await?),
-            Ok(record) => record,
+        match self.unless_silent(self.reconcile(name)).await? {
+            Some(record) => Ok(record),
+            None => Ok(self.catalog.lookup(name).await?),
         }
     }
 
@@ -118,6 +120,11 @@ impl Migration {
         Ok(now.is_none_or(|now| !is_legacy(&now) || now.id != repository.id))
     }
 
+    /// Whether an incarnation's name has switched. The legacy hub is not asked.
+    pub async fn has_switched(&self, repository: &Repository) -> Result<bool> {
+        Ok(is_switched(&self.catalog.lookup(&repository.name).await?))
+    }
+
     /// Gives an incarnation its name back, if it is set aside and the legacy hub shows it again.
     /// Whoever finds an incarnation gone calls this first, so that no request is refused because
     /// of a false answer that somebody else was given.
@@ -152,7 +159,7 @@ impl Migration {
     /// Where the legacy hub redirects a name that stands for nothing here. Once its listing is
     /// complete the hub may have been turned off, and is no longer waited for.
     pub async fn learn_alias(&self, name: &RepositoryName) -> Result<Option<Alias>> {
-        match self.recent_control().await?.estate_is_known() {
+        match self.recent_control().await?.listing_is_believed() {
             true => self.aliases.learn_unless_silent(name).await,
             false => self.aliases.learn(name).await,
         }
@@ -177,7 +184,10 @@ impl Migration {
             let version = seen.as_ref().map(|seen| seen.version);
             let agreed = match (ours, self.incarnation_there(name).await?) {
                 (None, None) => return Ok(seen),
-                (None, Some(theirs)) => self.adopt(seen.as_ref(), &theirs, started).await?,
+                (None, Some(theirs)) => {
+                    let adoption = self.adopt(seen.as_ref(), &theirs, started);
+                    tokio::join!(biased; adoption, self.note_neighbours(&theirs, started)).0?
+                }
                 (Some(ours), Some(theirs)) if ours.authority.legacy_id() == Some(&theirs.id) => {
                     self.refresh(ours, &theirs, started).await?
                 }
@@ -196,6 +206,13 @@ impl Migration {
             seen = self.catalog.lookup(name).await?;
         }
         Err(Error::Contended)
+    }
+
+    /// No request fails or waits long for this. Without it, `verify` can only be needlessly strict.
+    async fn note_neighbours(&self, theirs: &legacy::Repository, started: bool) {
+        if !started {
+            timeout(NEIGHBOURS_TIMEOUT, Box::pin(self.neighbours.note(theirs))).await.ok();
+        }
     }
 
     /// Brings the record of the incarnation that the hub shows up to date. `None` if it had changed.

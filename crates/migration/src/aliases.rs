@@ -12,7 +12,7 @@ use tessera_catalog::{Alias, Case, Catalog, Repository, RepositoryName};
 use tessera_legacy::LegacyHub;
 use tokio::time::{Instant, timeout};
 
-use crate::adopt::CLAIM_TIMEOUT;
+use crate::absence::CLAIM_TIMEOUT;
 use crate::{Error, Result};
 
 /// A hub that gave no answer is not asked again for this long, so that a missing name is not slow.

@@ -44,6 +44,8 @@ pub(crate) struct Control {
     pub(crate) changed: Timestamp,
     /// Whether the last `verify` had no evidence that the token sees every owner's repositories.
     pub(crate) is_token_unproved: bool,
+    /// Whether every listing that ran to its end was empty, as that of a hub without its disk is.
+    pub(crate) listed_nothing: bool,
 }
 
 impl Record for Control {
@@ -58,6 +60,16 @@ impl Control {
     /// Whether every repository made before the start, or through a gateway, has a record.
     pub(crate) fn estate_is_known(&self) -> bool {
         self.listings_done > 0
+    }
+
+    /// Whether a name with no record may be taken to be free when the legacy hub is silent.
+    pub(crate) fn listing_is_believed(&self) -> bool {
+        self.estate_is_known() && !self.listed_nothing || self.verified.is_some()
+    }
+
+    /// Whether `verify` has said that the legacy hub can be turned off. It is then asked no more.
+    pub(crate) fn hub_is_released(&self) -> bool {
+        self.verified.is_some() && !self.is_token_unproved
     }
 }
 

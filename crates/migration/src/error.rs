@@ -39,6 +39,8 @@ pub enum Error {
     HubNotCredible(&'static str),
     #[error("{name} ({legacy_id}) is not set aside: see `tessera migrate set-aside`")]
     NotSetAside { name: RepositoryName, legacy_id: String },
+    #[error("our copy lacks {0}: add --accept-loss to keep the rest")]
+    Incomplete(crate::Salvaged),
     #[error("the job has been given to another worker")]
     LeaseLost,
     #[error("the legacy hub's history of {0} contradicts itself")]
@@ -80,8 +82,8 @@ impl Error {
             Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
             Self::Blocked(_) | Self::StillNeeded(_) => ErrorKind::Conflict,
             Self::BadWaiver(_) | Self::UnfitHub(_) => ErrorKind::Invalid,
-            Self::OtherIncarnation(_) => ErrorKind::Retry,
-            Self::NameSetAside(_) | Self::HubNotCredible(_) => ErrorKind::Conflict,
+            Self::OtherIncarnation(_) | Self::HubNotCredible(_) => ErrorKind::Retry,
+            Self::NameSetAside(_) | Self::Incomplete(_) => ErrorKind::Conflict,
             Self::NotSetAside { .. } => ErrorKind::NotFound,
             Self::Legacy(error) => error.kind(),
             Self::Catalog(error) => error.kind().if_decided_afresh(),

@@ -9,7 +9,7 @@
 //! | when a forwarded request may be answered | `forward.rs` |
 //! | the switch | `switch.rs` |
 //! | which legacy repository a name stands for | `adopt.rs` |
-//! | what happens when the legacy hub denies a repository | `set_aside.rs`, `vacancy.rs` |
+//! | what happens when the legacy hub denies a repository | `set_aside.rs`, `vacancy.rs`, `neighbours.rs`, `salvage.rs` |
 //! | why a false list of refs does no harm | `backwards.rs`, `write_log.rs` |
 //! | what blocks a switch, and how it is waived | `obstacle.rs` |
 //! | a rename on the legacy hub | `rename.rs`, `aliases.rs`, `purge_index.rs`, `old_copies.rs` |
@@ -35,6 +35,7 @@ mod health;
 mod import;
 mod listing;
 mod metrics;
+mod neighbours;
 mod obstacle;
 mod old_copies;
 mod permits;
@@ -44,6 +45,7 @@ mod purge_index;
 mod purges;
 mod rename;
 mod report;
+mod salvage;
 mod sample;
 mod set_aside;
 mod switch;
@@ -84,6 +86,7 @@ pub use report::{
     AccountStatus, Basis, Blocked, Finding, Phase, Plan, Remaining, RepositoryStatus, Stage,
     Status, Tally, Verification,
 };
+pub use salvage::Salvaged;
 pub use set_aside::{Cause, SetAside};
 pub use switch::Left;
 
@@ -132,6 +135,7 @@ pub struct Shared {
     accounts: Accounts,
     legacy: Arc<dyn LegacyHub>,
     aliases: aliases::Aliases,
+    neighbours: neighbours::Neighbours,
     settings: Settings,
     metrics: metrics::Metrics,
     /// The operator's orders, and when the reading of them began.
@@ -184,6 +188,7 @@ impl Migration {
             exceptions: exceptions::Exceptions::new(store.metadata().clone(), accounts.clone()),
             permits: permits::Permits::default(),
             aliases: aliases::Aliases::new(catalog.clone(), legacy.clone()),
+            neighbours: neighbours::Neighbours::new(store.metadata().clone(), legacy.clone()),
             store,
             catalog,
             accounts,

@@ -1,10 +1,13 @@
 //! What the first `migrate start` checks, since it cannot be taken back.
 
 use tessera_catalog::{Kind, RepositoryName};
-use tessera_legacy::{self as legacy, Absent, Credential, Listed};
+use tessera_legacy::{self as legacy, Absent, Credential, Folder, Listed};
 use tessera_runtime::ErrorKind;
 
 use crate::{Error, Migration, Result};
+
+/// The search for a repository that has a file stops after this many.
+const REPOSITORIES_TRIED: usize = 8;
 
 impl Migration {
     /// Fails unless the legacy hub has the routes that the import needs, and takes our token for
@@ -18,10 +21,12 @@ impl Migration {
         if let Some((name, problem)) = evidence.against {
             return Err(Error::UnfitHub(format!("{name}: {problem}")));
         }
-        match names.first() {
-            Some(name) => self.try_routes(name).await,
-            None => Ok(()),
+        for name in names.iter().take(REPOSITORIES_TRIED) {
+            if self.try_routes(name).await? {
+                break;
+            }
         }
+        Ok(())
     }
 
     /// The repositories on the first page of each kind.
@@ -39,16 +44,30 @@ impl Migration {
         Ok(names)
     }
 
-    async fn try_routes(&self, name: &RepositoryName) -> Result<()> {
+    /// Returns whether the repository had a file, without which one route cannot be tried.
+    async fn try_routes(&self, name: &RepositoryName) -> Result<bool> {
         let (hub, operator) = (&self.legacy, &Credential::Operator);
         let refs = hub.refs(operator, name).await;
-        let tip = refs.as_ref().ok().and_then(|refs| Some(refs.first()?.1.to_string()));
+        let tip = refs.as_ref().ok().and_then(|refs| Some(refs.first()?.1));
         let mut answers = vec![
             ("refs", refs.map(drop)),
             ("large files", hub.objects(name, None).await.map(drop)),
         ];
+        let mut has_a_file = false;
         if let Some(tip) = tip {
-            answers.push(("commits", hub.commits(operator, name, &tip, None).await.map(drop)));
+            let revision = tip.to_string();
+            answers.push(("commits", hub.commits(operator, name, &revision, None).await.map(drop)));
+            let tree = hub.tree(operator, name, tip, Folder::EVERYTHING, None).await;
+            let entries = tree.iter().flat_map(|page| &page.items);
+            // A large file is the second choice, since its bytes may be missing.
+            let files = entries.filter_map(|it| Some((it.file?.sha256.is_some(), it.path.clone())));
+            let file = files.min().map(|(_, path)| path);
+            answers.push(("files", tree.map(drop)));
+            if let Some(path) = file {
+                has_a_file = true;
+                let resolved = hub.resolve(operator, name, &revision, &path).await;
+                answers.push(("address of a file", resolved.map(drop)));
+            }
         }
         for (what, answer) in answers {
             match answer {
@@ -60,7 +79,7 @@ impl Migration {
                 }
             }
         }
-        Ok(())
+        Ok(has_a_file)
     }
 }
 

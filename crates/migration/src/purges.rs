@@ -5,13 +5,16 @@
 //!
 //! Invariant (kept): a file that was pushed to the hub directly after its purge is not dropped
 //! silently. Before `migrate start`, a purge records where the hub's refs stood. A later commit that
-//! adds the file again blocks the switch. The file is not simply brought back, because that commit
+//! adds the file again, and did not pass through a gateway, blocks the switch. The file is not simply brought back, because that commit
 //! may only have moved it, and a purged file may be a leaked secret.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use tessera_catalog::{Commit, CommitId, EarlyPurge, Error as CatalogError, RefName, Repository};
+use tessera_catalog::{
+    Commit, CommitId, EarlyPurge, Error as CatalogError, ForwardedCommit, RefName, Repository,
+    TagObject,
+};
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Credential};
 use tessera_metadata::Transaction;
@@ -36,17 +39,45 @@ enum Before {
     Date(Timestamp),
 }
 
+impl Before {
+    /// `None` if the purge came after the start, so that no direct push can have followed it. The
+    /// time of a purge is by one gateway's clock, and is used only if there is no record.
+    fn a_purge(record: Option<EarlyPurge>, at: Timestamp, started: Timestamp) -> Option<Self> {
+        match record {
+            Some(EarlyPurge(heads)) => heads.map(Self::Heads),
+            // The hub gives dates in whole seconds.
+            None => (at < started).then_some(Self::Date(Timestamp(at.0 - at.0 % 1000))),
+        }
+    }
+}
+
 impl Migration {
     /// Records where the hub's refs stand, if direct pushes may follow. Call it before a purge.
     pub async fn prepare_to_purge(&self, repository: &Repository, files: &[Sha256]) -> Result<()> {
-        let mut early = None;
+        let mut early = EarlyPurge(None);
         if self.current_control().await?.started.is_none() {
-            let mut refs = self.legacy_refs(&repository.name).await?;
-            refs.sort_by_key(|(name, _)| *name != RefName::main());
-            early = Some(EarlyPurge(refs.into_iter().map(|it| it.1).take(MAX_HEADS).collect()));
+            early = EarlyPurge(Some(self.heads_so_far(repository).await?));
         }
         // After the start, a purge comes after every direct push, and so settles the matter.
-        self.write_early_purges(repository.id, files.iter().map(|it| (*it, early.clone()))).await
+        self.write_early_purges(repository.id, files.iter().map(|it| (*it, Some(early.clone()))))
+            .await
+    }
+
+    /// Commits that reach all that has been pushed until now, with the default branch's head first.
+    async fn heads_so_far(&self, repository: &Repository) -> Result<Vec<CommitId>> {
+        // The head comes by another route than the refs, so one stale answer does not hide it.
+        let described = self.legacy.repository(&repository.name).await?.commit;
+        let mut refs = self.legacy_refs(&repository.name).await?;
+        if refs.is_empty() && described.is_some() {
+            return Err(legacy::Error::Unknown { reason: "it lists no refs".to_owned() }.into());
+        }
+        refs.sort_by_key(|(name, _)| !matches!(name, RefName::Branch(_)));
+        // A deletion is recorded before it is sent, so these include every ref that the list lacks.
+        let changes = self.ref_changes(repository.id, None).await?;
+        let deleted = changes.iter().filter(|it| !it.creates).filter_map(|it| it.commit);
+        let heads = described.into_iter().chain(refs.into_iter().map(|it| it.1)).chain(deleted);
+        let mut seen = BTreeSet::new();
+        Ok(heads.filter(|head| seen.insert(*head)).take(MAX_HEADS).collect())
     }
 
     /// Returns the other copies of a repository, ready for the same purge. Call it after the purge
@@ -117,7 +148,8 @@ impl Migration {
     ) -> Result<()> {
         self.store.witness_roots(aside.record.id, &[]).await?.require(adoption);
         let purges = self.purges_in(aside.record.id).await?;
-        let head = purges.iter().find_map(|(_, _, early)| early.as_ref()?.0.first().copied());
+        let head =
+            purges.iter().find_map(|(_, _, early)| early.as_ref()?.0.as_ref()?.first().copied());
         if purges.is_empty() || self.was_made_again(aside, theirs, head).await? {
             return Ok(());
         }
@@ -152,9 +184,7 @@ impl Migration {
     ) -> Result<Vec<Obstacle>> {
         let mut groups = BTreeMap::<Before, BTreeSet<Sha256>>::new();
         for (sha256, at, early) in self.purges_in(repository).await? {
-            // The hub gives dates in whole seconds.
-            let by_date = (at < started).then_some(Before::Date(Timestamp(at.0 - at.0 % 1000)));
-            if let Some(before) = early.map(|early| Before::Heads(early.0)).or(by_date) {
+            if let Some(before) = Before::a_purge(early, at, started) {
                 groups.entry(before).or_default().insert(sha256);
             }
         }
@@ -164,10 +194,15 @@ impl Migration {
         let commits = self.metadata.scan_all(repository.key::<Commit>());
         let commits = commits.map_ok(|(key, found)| (Commit::id_in(&key), found.value));
         let commits: BTreeMap<CommitId, Commit> = commits.try_collect().await?;
+        let direct = self.pushed_directly(repository, &commits).await?;
 
         let mut found = BTreeMap::new();
-        for (before, files) in groups {
-            for id in later_commits(&commits, &before) {
+        for (mut before, files) in groups {
+            if let Before::Heads(heads) = &mut before {
+                self.peel(repository, heads).await?;
+            }
+            for id in later_commits(&commits, &before).into_iter().filter(|it| direct.contains(it))
+            {
                 for (path, sha256) in self.added(repository, &commits, id, &files).await? {
                     found.entry(sha256).or_insert((path, id));
                 }
@@ -183,6 +218,45 @@ impl Migration {
         Ok(found.into_iter().map(obstacle).collect())
     }
 
+    /// The commits that someone has put on a ref without passing through a gateway. A ref that was
+    /// created through a gateway is not blamed for the history that it was created with.
+    async fn pushed_directly(
+        &self,
+        repository: RepositoryId,
+        commits: &BTreeMap<CommitId, Commit>,
+    ) -> Result<BTreeSet<CommitId>> {
+        let mut refs = BTreeMap::<RefName, (Vec<CommitId>, Vec<CommitId>)>::new();
+        for (name, head) in self.imported_refs(repository).await? {
+            refs.entry(name).or_default().0.push(head.commit);
+        }
+        for change in self.ref_changes(repository, None).await? {
+            let (heads, starts) = refs.entry(change.name).or_default();
+            if change.creates { starts } else { heads }.extend(change.commit);
+        }
+        let (mut direct, mut never_created) = (BTreeSet::new(), Vec::new());
+        for (mut heads, starts) in refs.into_values() {
+            heads.retain(|head| !starts.contains(head));
+            if starts.is_empty() || heads.is_empty() {
+                never_created.extend(heads);
+            } else {
+                direct.extend(&reached(commits, heads) - &reached(commits, starts));
+            }
+        }
+        direct.extend(reached(commits, never_created));
+        let keys: Vec<_> = direct.iter().map(|it| ForwardedCommit::key(repository, *it)).collect();
+        let marks = direct.into_iter().zip(self.metadata.get_many(&keys).await?);
+        Ok(marks.filter_map(|(commit, mark)| mark.is_none().then_some(commit)).collect())
+    }
+
+    /// Replaces the id of each annotated tag with that of its commit.
+    async fn peel(&self, repository: RepositoryId, heads: &mut [CommitId]) -> Result<()> {
+        let keys: Vec<_> = heads.iter().map(|id| TagObject::key(repository, *id)).collect();
+        for (head, object) in heads.iter_mut().zip(self.metadata.get_many(&keys).await?) {
+            *head = object.map_or(*head, |object| object.value.commit);
+        }
+        Ok(())
+    }
+
     /// Where a commit puts any of these files. A commit that changes nothing counts as putting all
     /// that it holds, since that is what pushing a file again to its old path looks like.
     async fn added(
@@ -193,16 +267,23 @@ impl Migration {
         files: &BTreeSet<Sha256>,
     ) -> Result<Vec<(String, Sha256)>> {
         let commit = &commits[&id];
-        let base = commit.parent.and_then(|parent| commits.get(&parent)).map(|parent| parent.tree);
-        let base = base.filter(|base| *base != commit.tree).unwrap_or_default();
-        let (base, mut added) = (self.catalog.tree(repository, base), Vec::new());
-        let tree = self.catalog.tree(repository, commit.tree);
-        for (path, file) in tree.files("", "", usize::MAX).await? {
-            if files.contains(&file.sha256) && base.get(&path).await? != Some(file) {
-                added.push((path, file.sha256));
+        // A merge adds nothing that one of its parents had.
+        let bases = commit.ancestors().filter_map(|id| commits.get(&id)).map(|parent| parent.tree);
+        let mut bases: Vec<_> = bases.collect();
+        bases.retain(|base| *base != commit.tree || commit.merge.is_some());
+        let mut added =
+            self.catalog.tree(repository, commit.tree).files("", "", usize::MAX).await?;
+        added.retain(|(_, file)| files.contains(&file.sha256));
+        for base in bases {
+            let (base, mut lacking) = (self.catalog.tree(repository, base), Vec::new());
+            for (path, file) in added {
+                if base.get(&path).await? != Some(file) {
+                    lacking.push((path, file));
+                }
             }
+            added = lacking;
         }
-        Ok(added)
+        Ok(added.into_iter().map(|(path, file)| (path, file.sha256)).collect())
     }
 
     /// Each purged file, when it was purged, and where the refs stood if that was before the start.
@@ -244,11 +325,32 @@ fn later_commits(commits: &BTreeMap<CommitId, Commit>, before: &Before) -> Vec<C
     match before {
         Before::Date(date) => later.retain(|_, commit| commit.date >= *date),
         Before::Heads(heads) => {
-            let mut to_visit = heads.clone();
-            while let Some(id) = to_visit.pop() {
-                to_visit.extend(later.remove(&id).into_iter().flat_map(Commit::ancestors));
-            }
+            let earlier = reached(commits, heads.clone());
+            later.retain(|id, _| !earlier.contains(id));
         }
     }
     later.into_keys().copied().collect()
+}
+
+/// Those of `commits` that these heads reach.
+fn reached(commits: &BTreeMap<CommitId, Commit>, mut heads: Vec<CommitId>) -> BTreeSet<CommitId> {
+    let mut found = BTreeSet::new();
+    while let Some(id) = heads.pop() {
+        if let Some(commit) = commits.get(&id).filter(|_| found.insert(id)) {
+            heads.extend(commit.ancestors());
+        }
+    }
+    found
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_clock_does_not_make_a_purge_after_the_start_an_early_one() {
+        let (at, started) = (Timestamp(1_500), Timestamp(9_000));
+        assert!(Before::a_purge(Some(EarlyPurge(None)), at, started).is_none());
+        assert!(Before::a_purge(None, at, started) == Some(Before::Date(Timestamp(1_000))));
+    }
 }

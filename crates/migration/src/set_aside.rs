@@ -56,7 +56,7 @@ pub(crate) fn denial(name: &RepositoryName, id: &str) -> Obstacle {
     let detail = format!(
         "the legacy hub no longer shows this repository ({id}), and nobody deleted it through \
              a gateway. Our copy is set aside, and returns when the hub shows it again. If it is \
-             really gone, run `tessera migrate drop {name} {id}`"
+             really gone, run `tessera migrate drop {name} {id}`, or `salvage` to keep our copy"
     );
     Obstacle::new(Reason::Denied, detail)
 }
@@ -124,14 +124,8 @@ impl Migration {
     ///
     /// The legacy hub is asked once more first, and a repository that it shows again is not dropped.
     pub async fn drop_set_aside(&self, name: &RepositoryName, legacy_id: &str) -> Result<()> {
-        match self.reconcile(name).await {
-            Ok(_) | Err(Error::OtherIncarnation(_)) => {}
-            Err(error) => return Err(error),
-        }
+        let Versioned { value: former, version } = self.still_set_aside(name, legacy_id).await?;
         let key = self.former_key(name, legacy_id);
-        let found = self.metadata.get(&key).await?.filter(|found| !found.value.deleted);
-        let missing = || Error::NotSetAside { name: name.clone(), legacy_id: legacy_id.to_owned() };
-        let Versioned { value: former, version } = found.ok_or_else(missing)?;
         let mut transaction = Transaction::new(key.partition());
         transaction.require(&key, Some(version));
         transaction.delete(&key);
@@ -141,6 +135,21 @@ impl Migration {
         }
         self.clear_work_of(&former).await;
         self.look_again(name).await
+    }
+
+    /// The record of a copy that is set aside, after the legacy hub has denied it once more.
+    pub(crate) async fn still_set_aside(
+        &self,
+        name: &RepositoryName,
+        legacy_id: &str,
+    ) -> Result<Versioned<Former>> {
+        match self.reconcile(name).await {
+            Ok(_) | Err(Error::OtherIncarnation(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let found = self.metadata.get(&self.former_key(name, legacy_id)).await?;
+        let missing = || Error::NotSetAside { name: name.clone(), legacy_id: legacy_id.to_owned() };
+        found.filter(|found| !found.value.deleted).ok_or_else(missing)
     }
 
     /// Makes the name's record a tombstone, and retires nothing. `None` if it had changed.
@@ -246,8 +255,8 @@ impl Migration {
         self.by_name(name).with(random::<u64>().to_be_bytes())
     }
 
-    /// Clears what workers kept for an incarnation that has been retired. A failure leaves garbage.
-    async fn clear_work_of(&self, former: &Former) {
+    /// Clears what workers kept for an incarnation that is retired or salvaged. A failure leaves garbage.
+    pub(crate) async fn clear_work_of(&self, former: &Former) {
         self.forget_failed_hashes(former.record.id).await;
         self.metadata.delete_all(former.record.id.key::<Strand>()).await.ok();
         // Its blocked jobs would otherwise take minutes to notice.

@@ -149,6 +149,11 @@ impl Migration {
             }
             let now = self.reconcile(&seen.name).await?;
             seen = now.filter(|now| is_legacy(now) && now.id == seen.id).ok_or(Error::Overtaken)?;
+            // If it was set aside and has returned, its objects must be listed again. That deleted
+            // its progress and changed its record, so the next seal fails if it happens after this.
+            if self.progress(&seen.name).await?.is_none() {
+                break;
+            }
         }
         Err(Error::Overtaken)
     }

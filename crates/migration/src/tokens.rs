@@ -13,7 +13,7 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{Identity, Listed, Role};
 use tokio::time::{Instant, timeout};
 
-use crate::adopt::CLAIM_TIMEOUT;
+use crate::absence::CLAIM_TIMEOUT;
 use crate::{Migration, Result};
 
 /// Every token that Tessera makes starts with this, and is never shown to the legacy hub.

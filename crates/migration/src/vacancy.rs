@@ -9,9 +9,8 @@ use futures::TryStreamExt;
 use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_legacy::{Absent, Credential, Listed, all_pages};
 use tessera_runtime::fault;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use crate::adopt::CLAIM_TIMEOUT;
 use crate::authority::is_legacy;
 use crate::{Cause, Error, Migration, Result};
 
@@ -32,25 +31,25 @@ impl Migration {
             return Err(Error::NameSetAside(name.clone()));
         }
         let control = self.recent_control().await?;
-        let shown = if control.verified.is_some() {
+        let shown = if control.hub_is_released() {
             None
-        } else if control.estate_is_known() {
+        } else if control.listing_is_believed() {
             // The finished listing did not hold it, and the hub may have been turned off since.
             let asked = async {
-                let credible = self.require_lately_credible(name);
-                tokio::try_join!(biased; self.shown_to(creator, name), credible)
+                let (shown, credible) = tokio::join!(biased;
+                    self.shown_to(creator, name),
+                    self.require_lately_credible(name),
+                );
+                shown?.map_or(credible.map(|()| None), |id| Ok(Some(id)))
             };
-            match timeout(CLAIM_TIMEOUT, asked).await {
-                Ok(Err(Error::Legacy(_))) | Err(_) => None,
-                Ok(answers) => answers?.0,
-            }
+            self.unless_silent(asked).await?.flatten()
         } else {
-            let (to_creator, listed, ()) = tokio::try_join!(biased;
+            let (to_creator, listed, credible) = tokio::join!(biased;
                 self.shown_to(creator, name),
                 self.listed_id(name),
                 self.require_credible(name),
-            )?;
-            to_creator.or(listed)
+            );
+            to_creator?.or(listed?).map_or(credible.map(|()| None), |id| Ok(Some(id)))?
         };
         let Some(legacy_id) = shown else { return Ok(()) };
         match self.metadata.get(&self.former_key(name, &legacy_id)).await? {

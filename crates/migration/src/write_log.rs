@@ -8,7 +8,7 @@
 //! sees their effect finds the explanation.
 
 use futures::TryStreamExt;
-use tessera_catalog::{Acknowledged, CommitId, RefChange, RefName, Repository};
+use tessera_catalog::{Acknowledged, CommitId, ForwardedCommit, RefChange, RefName, Repository};
 use tessera_legacy::Write;
 use tessera_metadata::{Key, Transaction};
 use tessera_runtime::{fault, random};
@@ -117,6 +117,9 @@ impl LogEntry {
     pub(crate) fn after_landing(&self, made: Option<CommitId>) -> Transaction {
         let mut transaction = Transaction::new(self.repository.partition());
         self.put_change(&mut transaction, true);
+        if let Some(made) = made {
+            transaction.put(&ForwardedCommit::key(self.repository, made), &ForwardedCommit);
+        }
         if let (Some((name, ended)), None | Some((_, true)), Some(commit)) =
             (&self.reference, &self.change, made.or(self.commit))
             && !fault::planted("BUG_ACK_UNRECORDED")
@@ -132,7 +135,8 @@ impl LogEntry {
         {
             let (name, creates) = (name.clone(), *creates);
             let creations_ended = undoings_ended.filter(|_| !creates);
-            transaction.put(key, &RefChange { name, creates, ended, creations_ended });
+            let commit = self.commit;
+            transaction.put(key, &RefChange { name, creates, ended, creations_ended, commit });
         }
     }
 

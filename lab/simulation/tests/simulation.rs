@@ -123,6 +123,23 @@ fn the_operators_mistakes_and_a_restore_lose_nothing() {
     assert_keeps_every_promise(Story::Mistakes, &deeds);
 }
 
+#[test]
+fn a_legacy_hub_that_lies_loses_nothing_and_never_gets_verify_to_pass_wrongly() {
+    let deeds = [
+        "repositories denied",
+        "stale refs",
+        "empty refs",
+        "shifted pages",
+        "answers of an empty hub",
+        "answers to a token without its role",
+        "verifications passed amid lies",
+        "verifications failed amid lies",
+        "commits",
+        "tags",
+    ];
+    assert_keeps_every_promise(Story::Lies, &deeds);
+}
+
 /// The first run is on a thread that has run other seeds, as in a search. The replay is not.
 #[test]
 fn a_seed_decides_every_call_and_its_time() {

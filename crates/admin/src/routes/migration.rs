@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Vouched};
 use tessera_chunking::Sha256;
 use tessera_migration::{
-    Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Selection, SetAside, Status,
-    Verification,
+    Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Salvaged, Selection, SetAside,
+    Status, Verification,
 };
 use tessera_runtime::ErrorKind;
 
@@ -101,6 +101,19 @@ pub struct Waiver {
     /// Whether an earlier waiver is taken back instead.
     #[serde(default)]
     pub withdraw: bool,
+}
+
+/// A repository that is set aside, and whose copy the operator wants to serve.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Salvage {
+    /// Its name.
+    pub repository: String,
+    /// Its `_id` on the legacy hub.
+    pub legacy_id: String,
+    /// Whether to go on although the copy is incomplete.
+    #[serde(default)]
+    pub accept_loss: bool,
 }
 
 /// A repository that is set aside, and that the operator gives up.
@@ -198,6 +211,7 @@ pub(super) fn routes() -> Router<Admin> {
         .route("/api/migration/waivers", post(waive))
         .route("/api/migration/set-aside", get(set_aside))
         .route("/api/migration/drop", post(drop_set_aside))
+        .route("/api/migration/salvage", post(salvage))
         .route("/api/migration/attach", post(attach))
         .route("/api/migration/detach", post(detach))
         // An inventory is long. The guard limits what operators may send.
@@ -272,6 +286,11 @@ async fn set_aside(State(admin): State<Admin>) -> Result<Json<Vec<SetAside>>> {
 
 async fn drop_set_aside(State(admin): State<Admin>, Json(it): Json<Dropped>) -> Result<Json<()>> {
     Ok(Json(admin.migrating()?.drop_set_aside(&it.repository.parse()?, &it.legacy_id).await?))
+}
+
+async fn salvage(State(admin): State<Admin>, Json(it): Json<Salvage>) -> Result<Json<Salvaged>> {
+    let name = it.repository.parse()?;
+    Ok(Json(admin.migrating()?.salvage(&name, &it.legacy_id, it.accept_loss).await?))
 }
 
 async fn begin_verification(

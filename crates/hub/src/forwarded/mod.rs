@@ -191,6 +191,17 @@ impl From<tessera_migration::Error> for Error {
     }
 }
 
+/// A request in the operator's name was made for a user whom we had admitted. If the legacy hub
+/// forbids it, the operator's token is at fault, and the user should try again later.
+fn not_the_users_fault(error: Error) -> Error {
+    match error {
+        Error::Legacy(refusal) if refusal.kind() == ErrorKind::Denied => {
+            tessera_legacy::Error::OperatorRejected.into()
+        }
+        error => error,
+    }
+}
+
 fn not_uploaded(path: &str) -> Error {
     CatalogError::NotUploaded(path.to_owned()).into()
 }

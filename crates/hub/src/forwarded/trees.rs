@@ -1,7 +1,8 @@
 //! Listings of the legacy hub's folders, read to their last page and kept in memory.
 //!
 //! The legacy hub's pages are in an order of its own, so one of our pages can be given only once
-//! the whole folder has been read. A commit's tree never changes, so that is done once.
+//! the whole folder has been read. A commit's tree never changes, so it is kept. But a listing may
+//! have come back short, so it is reused only once two readings have agreed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,16 +33,23 @@ struct Key {
 }
 
 #[derive(Clone)]
+struct Cached {
+    listing: Arc<Listing>,
+    /// Whether the reading before this one gave the same.
+    is_confirmed: bool,
+}
+
+#[derive(Clone)]
 struct BySize;
 
-impl Weighter<Key, Arc<Listing>> for BySize {
-    fn weight(&self, _: &Key, listing: &Arc<Listing>) -> u64 {
+impl Weighter<Key, Cached> for BySize {
+    fn weight(&self, _: &Key, Cached { listing, .. }: &Cached) -> u64 {
         (4 * ENTRY_BYTES + listing.keys().map(|path| path.len() + ENTRY_BYTES).sum::<usize>())
             as u64
     }
 }
 
-pub(super) struct Trees(Cache<Key, Arc<Listing>, BySize>);
+pub(super) struct Trees(Cache<Key, Cached, BySize>);
 
 impl Trees {
     pub(super) fn new() -> Self {
@@ -65,16 +73,21 @@ impl Trees {
             folder: folder.path.to_owned(),
             recursive: folder.recursive,
         };
+        let earlier = self.0.remove_if(&key, |cached| !cached.is_confirmed);
         let read = async {
             let entries =
                 all_pages(|cursor| hub.tree(credential, &theirs.name, commit, folder, cursor));
-            Ok::<_, legacy::Error>(Arc::new(arrange(entries.try_collect().await?, folder)))
+            let listing = Arc::new(arrange(entries.try_collect().await?, folder));
+            // An empty one costs little to read again, and a hub that is wrong may give it for long.
+            let is_confirmed =
+                !listing.is_empty() && earlier.is_some_and(|(_, it)| it.listing == listing);
+            Ok::<_, legacy::Error>(Cached { listing, is_confirmed })
         };
         match self.0.get_or_insert_async(&key, read).await {
             Err(error) if error.absent() == Some(Absent::Entry) && !folder.path.is_empty() => {
                 Ok(Arc::default())
             }
-            listing => Ok(listing?),
+            cached => Ok(cached?.listing),
         }
     }
 }

@@ -18,7 +18,7 @@ use tessera_legacy::{self as legacy, Body};
 use tessera_runtime::{Holder, fault};
 use tessera_store::{Claim, RepositoryId, Root, WriteOptions};
 
-use super::Forwarding;
+use super::{Forwarding, not_the_users_fault};
 use crate::{Error, Hub, Object, Result, hold};
 
 /// How far the store may run ahead of the legacy hub, in pieces of a body.
@@ -106,7 +106,11 @@ impl Hub {
             };
             match self.send_lacking(forwarding, &repository, files).await {
                 Err(_) if forwarding.migration.has_left(&repository).await? => Ok(false),
-                sent => sent,
+                // The name still stands for it, so the hub has contradicted itself.
+                Err(Error::Legacy(denial)) if denial.absent().is_some() => {
+                    Err(legacy::Error::NotSent { reason: denial.to_string() }.into())
+                }
+                sent => sent.map_err(not_the_users_fault),
             }
         })
         .await

@@ -1,27 +1,35 @@
 //! Forwarded writes. One that finds its repository switched is made locally after all.
 
+use std::time::Duration;
+
 use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Change, CommitId, Error as CatalogError, File, Repository, RepositoryName};
-use tessera_legacy::{self as legacy, Credential, NewCommit, Write};
-use tessera_migration::Forwarded;
-use tessera_runtime::ErrorKind;
+use tessera_legacy::{self as legacy, Absent, Credential, NewCommit, Write};
+use tessera_migration::{Error as MigrationError, Forwarded};
+use tessera_runtime::{ErrorKind, random};
+use tokio::time::{Instant, sleep};
 
-use super::{Forwarding, conceal, not_uploaded};
+use super::{Forwarding, conceal, not_the_users_fault, not_uploaded};
 use crate::{Draft, Error, Hub, Result, hold};
 
 /// The legacy hub takes a commit as one request, so it has to be in memory as a whole.
 const MAX_INLINE_BYTES: u64 = 256 << 20;
-/// A commit that loses this many races for its branch is sent with no condition, since its sender
-/// asked for none and would not try again.
-const MAX_GUARDED_ATTEMPTS: usize = 4;
+/// A commit that loses the race for its branch is sent again for this long, since its sender asked
+/// for no condition and would not try again. Each race has a winner, so all get their turn.
+const LONGEST_RACING: Duration = Duration::from_secs(120);
+const RACE_PAUSE: Duration = Duration::from_millis(50);
 
 impl Forwarding {
     /// The caller must have been admitted to `to` already.
     async fn write(&self, caller: &Caller, to: &Repository, write: &Write) -> Result<Forwarded> {
-        let outcome = self.migration.write(&credential_of(caller), to, write).await;
-        outcome.map_err(|error| conceal(caller, &to.name, error.into()))
+        let credential = credential_of(caller);
+        let outcome = self.migration.write(&credential, to, write).await.map_err(Error::from);
+        outcome.map_err(|error| match conceal(caller, &to.name, error) {
+            error if matches!(credential, Credential::Operator) => not_the_users_fault(error),
+            error => error,
+        })
     }
 
     /// Like [`Self::write`], but keeps a commit's private bytes out of the next repository of that
@@ -43,21 +51,39 @@ impl Forwarding {
             }
             _ => None,
         };
-        for branch in branch.iter().cycle().take(MAX_GUARDED_ATTEMPTS) {
-            let asked = self.migration.legacy().revision(&Credential::Operator, &to.name, branch);
-            // If the hub has no such branch, or cannot be reached, the write itself deals with that.
-            let Ok(legacy::Repository { id, commit: Some(head), .. }) = asked.await else { break };
-            if to.authority.legacy_id() != Some(&id) {
-                return Err(CatalogError::RepositoryNotFound(to.name.clone()).into());
-            }
+        let Some(branch) = branch else { return self.write(caller, to, write).await };
+        let began = Instant::now();
+        while let Some(head) = hold(|| self.head_to_guard_with(caller, to, &branch)).await? {
             set_parent(write, Some(head.to_string()));
             let outcome = self.write(caller, to, write).await;
             set_parent(write, None);
             if !matches!(&outcome, Err(Error::Legacy(refusal)) if refusal.status() == Some(412)) {
                 return outcome;
             }
+            if began.elapsed() >= LONGEST_RACING {
+                return Err(MigrationError::Contended.into());
+            }
+            sleep(RACE_PAUSE.mul_f64(random())).await;
         }
         self.write(caller, to, write).await
+    }
+
+    /// The head of a branch in this incarnation. `None` if the hub has no such branch, which leaves
+    /// no condition to set, or if the repository has switched, so that nothing will be sent.
+    async fn head_to_guard_with(
+        &self,
+        caller: &Caller,
+        to: &Repository,
+        branch: &str,
+    ) -> Result<Option<CommitId>> {
+        let asked = self.migration.legacy().revision(&Credential::Operator, &to.name, branch);
+        match asked.await {
+            Ok(theirs) if to.authority.legacy_id() == Some(&theirs.id) => Ok(theirs.commit),
+            Err(error) if error.absent() == Some(Absent::Revision) => Ok(None),
+            _ if self.migration.has_switched(to).await? => Ok(None),
+            Ok(_) => Err(CatalogError::RepositoryNotFound(to.name.clone()).into()),
+            Err(error) => Err(conceal(caller, &to.name, error.into())),
+        }
     }
 }
 
@@ -87,8 +113,14 @@ impl Hub {
         let Some(forwarding) = &self.forwarding else { return Ok(None) };
         // At most twice: a creation is sent back only once the name is ours to give.
         let creator = credential_of(caller);
-        while let Some(to) = hold(|| forwarding.migration.prepare_to_create(&creator, name)).await?
-        {
+        let prepare = || async {
+            match forwarding.migration.prepare_to_create(&creator, name).await {
+                // This lasts until the operator acts, so the user is told at once.
+                Err(doubt @ MigrationError::HubNotCredible(_)) => Ok(Err(doubt)),
+                prepared => prepared.map(Ok),
+            }
+        };
+        while let Some(to) = hold(prepare).await?? {
             match forwarding.write(caller, &to, &Write::Create { private }).await {
                 Ok(Forwarded::Done(_)) => return hold(|| self.catalog.lookup(name)).await,
                 Ok(_) => {}

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use reqwest::RequestBuilder;
 use reqwest::header::CONTENT_TYPE;
-use serde_json::json;
+use serde_json::{Value, json};
 use tessera_accounts::Access;
 use tessera_catalog::{CommitId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
@@ -15,7 +15,7 @@ use tessera_chunking::Sha256;
 use super::urls::{with_path, with_revision};
 use super::{HttpHub, download, transport, wire};
 use crate::{
-    Body, Commit, Credential, Cursor, Entry, Folder, Identity, LegacyHub, Listed, Object,
+    Body, Commit, Credential, Cursor, Entry, Error, Folder, Identity, LegacyHub, Listed, Object,
     OtherRefs, Page, Probe, Repository, Resolved, Result, StoredObject, Write,
 };
 
@@ -40,7 +40,17 @@ impl LegacyHub for HttpHub {
     }
 
     async fn operator(&self) -> Result<Option<Identity>> {
-        self.whoami(&self.operator_token).await
+        // An operator's token may belong to a service, of which the hub says little or nothing.
+        match self.get::<Value>(&Credential::Operator, self.url(&["api", "whoami-v2"])).await {
+            Ok(answer) => {
+                let name_only = json!({ "name": answer["name"] });
+                let parse = serde_json::from_value::<wire::Whoami>;
+                Ok(parse(answer).or_else(|_| parse(name_only)).ok().map(Identity::from))
+            }
+            Err(Error::OperatorRejected) => Ok(None),
+            Err(error) if matches!(error.status(), Some(403..=405)) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     async fn allows(

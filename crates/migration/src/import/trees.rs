@@ -3,20 +3,25 @@
 //! Small trees are listed whole, several commits at a time. A large tree is listed after its
 //! parent's, so that the folders which have not changed can be skipped. If that turns out to spare
 //! little, as in a flat tree or on a hub that is not git, large trees are listed like small ones.
+//!
+//! A stored commit never changes, so a listing that came back short would hide files for good. The
+//! listings in which that would matter most, or which look as if it had happened, are therefore
+//! repeated until two agree: those of the newest commits, and those that add nothing or lose a file.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use tessera_catalog::{CommitId, Head, Repository};
-use tessera_legacy::{Files, LARGE_TREE_FILES, list_files};
+use tessera_legacy::{Error as LegacyError, Files, LARGE_TREE_FILES, list_files};
 
 use super::REQUESTS_AT_ONCE;
 use crate::{Migration, Result};
 
 /// After this many large trees in a row in which little was skipped, skipping is given up.
 const MAX_DISAPPOINTMENTS: usize = 3;
+const MAX_REPEATS: usize = 3;
 
 pub(super) struct Trees<'a> {
     migration: &'a Migration,
@@ -24,6 +29,8 @@ pub(super) struct Trees<'a> {
     stored: &'a BTreeMap<CommitId, Head>,
     /// The commits that have yet to be returned, each with its parent.
     queue: VecDeque<(CommitId, Option<CommitId>)>,
+    /// The commits that are the parent of another in the queue.
+    parents: BTreeSet<CommitId>,
     /// Whole listings of the first few in the queue.
     ahead: FuturesOrdered<BoxFuture<'a, Result<Files>>>,
     /// The commit that was returned last, and its files.
@@ -44,6 +51,7 @@ impl<'a> Trees<'a> {
             migration,
             repository,
             stored,
+            parents: commits.iter().filter_map(|(_, parent)| *parent).collect(),
             queue: commits,
             ahead,
             last: None,
@@ -62,7 +70,7 @@ impl<'a> Trees<'a> {
                 self.ahead.push_back(list.boxed());
             }
         }
-        let files = match self.ahead.next().await {
+        let mut files = match self.ahead.next().await {
             Some(files) => files?,
             None => {
                 let listing = list_files(legacy, name, commit, &before).await?;
@@ -71,8 +79,26 @@ impl<'a> Trees<'a> {
                 listing.files
             }
         };
+        let has = |path: &String| files.binary_search_by(|(other, _)| other.cmp(path)).is_ok();
+        if !self.parents.contains(&commit) || files == before || !before.iter().all(|it| has(&it.0))
+        {
+            files = self.confirmed(commit, files).await?;
+        }
         self.queue.pop_front();
         Ok((before, &self.last.insert((commit, files)).1))
+    }
+
+    async fn confirmed(&mut self, commit: CommitId, mut files: Files) -> Result<Files> {
+        let (legacy, name) = (&*self.migration.legacy, &self.repository.name);
+        for _ in 0..MAX_REPEATS {
+            let again = list_files(legacy, name, commit, &files).await?.files;
+            if again == files {
+                return Ok(files);
+            }
+            files = again;
+        }
+        let reason = format!("it lists other files for commit {commit} each time");
+        Err(LegacyError::Unknown { reason }.into())
     }
 
     async fn files_of(&mut self, parent: Option<CommitId>) -> Result<Files> {

@@ -15,6 +15,7 @@ use tessera_metadata::Key;
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use super::verdict::{Basis, FINDINGS_SHOWN, Finding, Round, Verdict, Verification};
+use crate::neighbours::Neighbourhood;
 use crate::set_aside::denial;
 use crate::work::{Purpose, Task};
 use crate::{Cause, Error, Migration, Result, Selection, SetAside};
@@ -145,8 +146,7 @@ impl Migration {
             }
             let is_explained = match cause {
                 Cause::UnconfirmedDeletion | Cause::Renamed => true,
-                // A hub that has lost its data does not make new repositories under the old names.
-                Cause::BeforeTheStart => self.has_successor(&name, &legacy_id).await?,
+                Cause::BeforeTheStart => self.was_deleted_directly(&name, &legacy_id).await?,
                 Cause::Unexplained => false,
             };
             let mut verdict = Verdict::default();
@@ -162,6 +162,23 @@ impl Migration {
             report.add_findings(&name.to_string(), verdict);
         }
         Ok(())
+    }
+
+    /// Whether the hub shows that it has not simply lost a repository that vanished before the start.
+    async fn was_deleted_directly(&self, name: &RepositoryName, legacy_id: &str) -> Result<bool> {
+        let former = self.metadata.get(&self.former_key(name, legacy_id)).await?;
+        let Some(former) = former.map(|found| found.value) else { return Ok(false) };
+        // A listing that hides it gives it no job, so nobody else asks the hub about it again.
+        if self.incarnation_there(name).await?.is_some_and(|theirs| theirs.id == legacy_id) {
+            self.reconcile(name).await?;
+            return Ok(false);
+        }
+        Ok(match self.neighbours.of(&former).await? {
+            Neighbourhood::Stands => true,
+            // A script that pushes every hour makes its repository again, also on an empty hub.
+            Neighbourhood::Gone => false,
+            Neighbourhood::Unknown => self.has_successor(name, legacy_id).await?,
+        })
     }
 
     /// Whether the name has gone to another incarnation.

@@ -29,16 +29,21 @@ impl Migration {
     ) -> Result<Next> {
         // The orders that asked for this listing decide what it queues.
         self.current_control().await?;
+        let mut is_empty = false;
         match purpose {
             Purpose::Migrate { .. } => {
                 let enrolled = self.enrol_pages(lease, purpose, kind, cursor).await?;
                 // Some may have fallen between two pages, if the listing moved meanwhile.
-                self.enrol_all(others_than(&*self.legacy, &enrolled).await?).await?;
+                let others = others_than(&*self.legacy, &enrolled).await?;
+                is_empty = enrolled.is_empty() && others.is_empty();
+                self.enrol_all(others).await?;
             }
             Purpose::Verify { round, selection } => self.list_round(*round, selection).await?,
         }
         self.change_control(|control, _| match *purpose {
             Purpose::Migrate { listing } => {
+                control.listed_nothing =
+                    is_empty && (control.listed_nothing || !control.estate_is_known());
                 control.listings_done = control.listings_done.max(listing)
             }
             Purpose::Verify { round, .. } => {

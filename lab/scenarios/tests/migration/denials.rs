@@ -8,7 +8,9 @@ use lab_scenarios::{eventually, overtake};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::world::{BOB, NOTE, Setup, WEIGHTS, World, catching, ensure_file, texts, weights};
+use crate::world::{
+    BOB, NOTE, Setup, WEIGHTS, World, catching, ensure_file, texts, weights, write_note_meanwhile,
+};
 
 const ID: &str = "ada/model";
 const SECRET: &str = "secret.bin";
@@ -323,4 +325,89 @@ async fn a_private_commit_never_lands_in_the_next_repository_of_that_name() -> R
     let (commit, ()) = overtake(on_its_way, model.commit("main", &edits), remake).await?;
     ensure!(commit.is_err() && direct.resolve("main", NOTE).await.is_err(), "it landed there");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_private_commit_that_keeps_losing_races_is_never_sent_without_its_condition() -> Result<()>
+{
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.model(ID), world.direct(ID));
+    direct.create(true).await?;
+    direct.commit("main", &[Edit::Inline("other.txt", b"first")]).await?;
+    let losing = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 412, ""));
+    let commit = write_note_meanwhile(&model, "secret");
+    eventually("it has lost many races", async || Ok(commit.is_finished() || losing.times() > 8))
+        .await?;
+    ensure!(!commit.is_finished(), "it was sent without a condition, and the refusal passed on");
+    losing.end();
+    commit.await??;
+    ensure_file(&model, "main", NOTE, b"secret").await
+}
+
+#[tokio::test]
+async fn a_hub_that_fails_one_question_is_not_taken_to_lack_an_unlisted_name() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("lab/other").await?;
+    let model = world.old_model(ID).await?;
+    let unlisted = liar.tell(Lie::unlisted(ID));
+    world.switch_all().await?;
+    unlisted.end();
+    let _failure = liar.tell(Lie::refuse(|_, path| path.contains(ID), 400, ""));
+    let answer = model.refs().await;
+    ensure!(!answer.is_err_and(|error| error.code() == Some("RepoNotFound")), "it was denied");
+    ensure!(model.create(false).await.is_err(), "it was shadowed");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_verify_that_passed_on_an_empty_hub_hides_nothing_when_its_disk_is_back() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.restart_hub_empty().await?;
+    world.switch_all().await?;
+    ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == false);
+    world.restart_hub_whole().await?;
+    ensure!(model.create(false).await.is_err(), "it was shadowed");
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn a_user_is_not_blamed_when_the_operators_token_loses_its_role() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    let demoted = liar.tell(Lie::demoted(LEGACY_TOKEN, BOB));
+    // A 409 would tell `create_repo(exist_ok=True)` that the repository is there.
+    let created = world.model("ada/new").create(false).await;
+    ensure!(created.is_err_and(|error| error.status() == Some(503)), "it was said to exist");
+    demoted.end();
+
+    let between = world.gateway.gates.close("upload-between-stores")?;
+    let pushing = model.push(Protocol::Xet, "main", WEIGHTS, weights(1));
+    let demote_for_a_while = async {
+        between.reached().await?;
+        let demoted = liar.tell(Lie::demoted(LEGACY_TOKEN, BOB));
+        between.open();
+        demoted.told(4).await
+    };
+    tokio::try_join!(async { Ok(pushing.await?) }, demote_for_a_while)?;
+    ensure_file(&world.direct(ID), "main", WEIGHTS, &weights(1)).await
+}
+
+#[tokio::test]
+async fn a_repository_that_returns_during_its_switch_still_verifies() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    let id = model.info("main").await?["_id"].as_str().context("no id")?.to_owned();
+    let sealed = world.worker.gates.close("worker-before-switch")?;
+    world.migrate(&["start"]).await?;
+    sealed.reached().await?;
+    // This asks the hub, is told no, and asks again. So the copy is set aside and returns.
+    let is_summary = |_: &_, path: &str| path == format!("/api/models/{ID}");
+    let denial = liar.tell(Lie::refuse(is_summary, 404, "RepoNotFound").once());
+    ensure!(world.migrate(&["drop", ID, &id]).await.is_err() && denial.times() == 1);
+    sealed.open();
+    world.wait().await?;
+    world.turn_off().await.map(drop)
 }

@@ -199,13 +199,17 @@ async fn verify_reads_back_what_was_copied_before_anything_switches() -> Result<
 #[tokio::test]
 async fn start_refuses_a_server_that_lacks_a_route_or_rejects_the_token() -> Result<()> {
     let legacy = LegacyHub::start_with(&["--user=ada:hf_ada", "--user=bob:hf_bob"]).await?;
-    Client::new(&legacy.url).token(ADA).model(ID).create(false).await?;
+    let direct = Client::new(&legacy.url).token(ADA).model(ID);
+    direct.create(false).await?;
+    write_note(&direct, "first").await?;
     let liar = Liar::in_front_of(&legacy.url).await?;
     let node = Node::options().legacy(&liar.url).start().await?;
     let start = async || node.operator.run(&["migrate", "start"]).await;
     for (lie, words) in [
         (Lie::refuse(|_, path| path.starts_with("/api/"), 404, ""), "does not list its models"),
         (Lie::refuse(|_, path| path.ends_with("/lfs-files"), 404, ""), "list the large files"),
+        (Lie::refuse(|_, path| path.contains("/tree/"), 404, ""), "list the files"),
+        (Lie::refuse(|_, path| path.contains("/resolve/"), 404, ""), "address of a file"),
         (Lie::demoted(LEGACY_TOKEN, "hf_revoked"), "rejects the operator's token"),
         (Lie::demoted(LEGACY_TOKEN, BOB), "is not an operator's"),
     ] {

@@ -141,7 +141,9 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
             "/api/migration/tokens" => json!({"tokens": []}),
             "/api/migration/waivers" => json!({"repository": "*", "reason": "space"}),
             "/api/migration/attach" => json!({"address": legacy.url}),
-            "/api/migration/drop" => json!({"repository": name, "legacy_id": "none"}),
+            "/api/migration/drop" | "/api/migration/salvage" => {
+                json!({"repository": name, "legacy_id": "none"})
+            }
             _ => json!({}),
         };
         for (method, operation) in members(operations).iter().filter(|each| each.0 != "parameters")
@@ -154,7 +156,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
                 "{method} {path}"
             );
             let response = request().bearer_auth(ADMIN_TOKEN).send().await?;
-            if path == "/api/migration/drop" {
+            if matches!(&**path, "/api/migration/drop" | "/api/migration/salvage") {
                 assert_eq!(response.status(), 404, "nothing is set aside");
                 continue;
             }

@@ -43,6 +43,13 @@ async fn every_promise_is_kept_when_the_operator_makes_mistakes() -> Result<()> 
     .await
 }
 
+#[tokio::test]
+async fn every_promise_is_kept_when_the_legacy_hub_lies() -> Result<()> {
+    let lies = "false-denial,stale-refs,empty-refs,shifted-pages,empty-hub,lost-role";
+    keeps_every_promise(&format!("--embedded --duration 60s --stint 6s --teams 2 --faults {lies}"))
+        .await
+}
+
 /// Plants `bug` in every node, and expects a run without faults to fail and to name `promise`.
 async fn is_caught(bug: &str, promise: &str, arguments: &str) -> Result<()> {
     let folder = tempfile::tempdir()?;

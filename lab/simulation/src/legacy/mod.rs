@@ -82,6 +82,7 @@ impl LegacyHub for Link {
     }
 
     async fn operator(&self) -> Result<Option<Identity>> {
+        self.ask(Kind::Read("whoami", b"legacy"), |_| Ok(())).await?;
         let user = "operator".to_owned();
         Ok(Some(Identity {
             user,

@@ -59,9 +59,6 @@ impl Plot {
             // Until the switch, a client may hear what the legacy hub says.
             Err((ErrorKind::NotFound | ErrorKind::Denied, _))
                 if world.falsehoods.told() > lies_told => {}
-            // A finished listing that hid the name is believed when the hub does not answer in time.
-            Err((ErrorKind::NotFound, _))
-                if lies_told > 0 && world.record_of(&ledger.name).is_none() => {}
             Err((_, error)) => world.violate(Promise::Saved, format!("{what}: {error}")),
         }
     }

@@ -11,9 +11,10 @@ use anyhow::{Context, Result};
 use reqwest::{Method, Url};
 use serde_json::json;
 use tessera_admin::routes::migration::{
-    Attach, Detach, Dropped, PlanRequest, Rate, Selected, Start, StatusQuery, VerifyRequest, Waiver,
+    Attach, Detach, Dropped, PlanRequest, Rate, Salvage, Selected, Start, StatusQuery,
+    VerifyRequest, Waiver,
 };
-use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, SetAside, Status};
+use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, Salvaged, SetAside, Status};
 
 use crate::operator::Operator;
 use crate::output::Output;
@@ -180,6 +181,21 @@ enum Verb {
         /// Its id on the legacy hub, as `set-aside` shows it
         legacy_id: String,
     },
+    /// Serve our copy of a repository that the legacy hub has lost. This cannot be undone
+    ///
+    /// The copy gets its name back, as it was last imported, and the legacy hub has no more say over it.
+    #[command(
+        after_help = "Examples:\n  tessera migrate salvage models/lab/llama 65f1c2a4b7e09d3a5c8e1f20"
+    )]
+    Salvage {
+        /// models/OWNER/NAME or datasets/OWNER/NAME
+        repository: String,
+        /// Its id on the legacy hub, as `set-aside` shows it
+        legacy_id: String,
+        /// Go on although some commits or files were never copied
+        #[arg(long)]
+        accept_loss: bool,
+    },
     /// Keep old tokens working that no gateway has seen yet
     ///
     /// Each line is `TOKEN USER [ORG,ORG:read]`. In place of a token it may have `sha256:` and the
@@ -307,6 +323,11 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             let dropped = Dropped { repository, legacy_id };
             operator.post::<()>("/api/migration/drop", &dropped).await?;
             output.result(&dropped, "Dropped. The next collections will free its space.");
+        }
+        Verb::Salvage { repository, legacy_id, accept_loss } => {
+            let request = Salvage { repository, legacy_id, accept_loss };
+            let salvaged: Salvaged = operator.post("/api/migration/salvage", &request).await?;
+            output.result(&salvaged, format!("Salvaged. It is known to lack {salvaged}."));
         }
         Verb::ImportTokens { file, terms } => {
             tokens::import(&operator, &file, &terms, output).await?
