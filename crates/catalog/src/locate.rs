@@ -47,11 +47,6 @@ impl Catalog {
         let mut means_default = revision == DEFAULT_BRANCH;
         let name_key = self.name_key(name);
         let mut guess = self.memory.likely_ids.get(name);
-        if guess.is_none() && tessera_runtime::knob("GLANCE", 1.0) > 0.0 {
-            // It is only a guess, so a stale read will do, and that asks one member and not three.
-            let record = self.metadata.glance().get(&name_key).await.ok().flatten();
-            guess = record.map(|record| self.remember(&Repository::read(name, record)));
-        }
         for _ in 0..MAX_ATTEMPTS {
             let Some(id) = guess.filter(|_| first.fits_a_key()) else {
                 let Some(repository) = self.lookup(name).await? else { return Ok(None) };

@@ -182,41 +182,15 @@ impl Hub {
                 hash
             }
             None => {
-                let Some(root) = self.root_in(snapshot, file, sighting).await? else {
-                    return Ok(None);
-                };
+                let Some(root) = self.check(file).await?.root() else { return Ok(None) };
                 self.catalog.cache_file_hash(snapshot, sha256, root.xet_hash(sha256));
                 let (store, expected) = (self.store.clone(), root.clone());
-                if tessera_runtime::knob("PRELOAD", 0.0) > 0.0 {
-                    tokio::spawn(
-                        async move { store.expect_read(&expected, 0..expected.size).await },
-                    );
-                }
+                tokio::spawn(async move { store.expect_read(&expected, 0..expected.size).await });
                 root.xet_hash(sha256)
             }
         };
         self.served.aliases.insert((file.repository, hash), sha256);
         Ok(Some(hash))
-    }
-
-    /// The root of a file in a snapshot's tree. If nothing had ever been purged, the snapshot has
-    /// shown that the root stood, and a stale read of it will do.
-    async fn root_in(
-        &self,
-        snapshot: &Snapshot,
-        file: FileId,
-        sighting: Sighting,
-    ) -> Result<Option<Arc<Root>>> {
-        if !snapshot.may_hide_files() && tessera_runtime::knob("GLANCE", 1.0) > 0.0 {
-            let key = Root::key(file.repository, &file.sha256);
-            if let Ok(Some(root)) = self.store.metadata().glance().get(&key).await {
-                let root = Arc::new(root.value);
-                self.served.roots.insert(file, (root.clone(), sighting));
-                self.served.rootless.remove(&file);
-                return Ok(Some(root));
-            }
-        }
-        Ok(self.check(file).await?.root())
     }
 
     /// The SHA-256 of the file that a Xet client knows by this hash, which may be that SHA-256.

@@ -41,8 +41,3 @@ where
 {
     simulation::with(|world| world.random.random()).unwrap_or_else(rand::random)
 }
-
-/// A number from the environment, for comparing designs with one binary.
-pub fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).ok().and_then(|text| text.parse().ok()).unwrap_or(default)
-}

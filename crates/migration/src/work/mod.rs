@@ -71,9 +71,7 @@ impl Migration {
         // Strands are long and use a core, so a worker adds one only when the others have had time to.
         let mut next_strand_at = Instant::now();
         loop {
-            let places =
-                (self.settings.jobs as f64 * self.ramp().await.unwrap_or(1.0)).ceil() as usize;
-            let room = Room::beside(tasks.values(), places, next_strand_at);
+            let room = Room::beside(tasks.values(), self.settings.jobs, next_strand_at);
             let running =
                 |account: &str| tasks.values().filter(|it| it.account() == account).count();
             if let Some((key, seen)) = search.next(room, running).await {

@@ -65,11 +65,7 @@ impl Migration {
 
     async fn try_to_pace(&self, bytes: u64, haste: Haste) -> Result<()> {
         let mut credit = self.credit[haste as usize].lock().await;
-        let head_start = if haste == Haste::Urgent && self.ramp().await? >= 1.0 {
-            HEAD_START
-        } else {
-            Duration::ZERO
-        };
+        let head_start = if haste == Haste::Urgent { HEAD_START } else { Duration::ZERO };
         loop {
             let Some(rate) = self.allowed_rate().await? else { return Ok(()) };
             if rate == 0 {
@@ -89,22 +85,11 @@ impl Migration {
                     left = left.saturating_sub(SLOT);
                 }
                 let seconds = (end.0 - start.0) as f64 / 1e3;
-                let share = self.ramp().await? / lanes(rate) as f64;
-                credit.bytes += (rate as f64 * share * seconds).ceil() as u64;
+                credit.bytes += (rate as f64 / lanes(rate) as f64 * seconds).ceil() as u64;
             } else {
                 sleep(SLOT.mul_f64(random::<f64>() / 4.0)).await;
             }
         }
-    }
-
-    /// The share of the rate that may be used, so soon after the operator's last change.
-    pub(super) async fn ramp(&self) -> Result<f64> {
-        let control = self.recent_control().await?;
-        let ramp = tessera_runtime::knob("RAMP", 8.0);
-        if control.bytes_per_second.is_none() || ramp == 0.0 {
-            return Ok(1.0);
-        }
-        Ok((control.changed.age().as_secs_f64() / ramp).clamp(0.1, 1.0))
     }
 
     async fn allowed_rate(&self) -> Result<Option<u64>> {

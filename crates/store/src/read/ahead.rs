@@ -66,8 +66,7 @@ impl ReadAhead {
                 _ => self.resize(self.window_bytes, position),
             }
         }
-        let largest_step = (tessera_runtime::knob("STEP", LARGEST_STEP_BYTES as f64) as u64)
-            .min(self.ceiling.bytes / 3);
+        let largest_step = LARGEST_STEP_BYTES.min(self.ceiling.bytes / 3);
         let step = (self.window_bytes / 2).clamp(LEAST_WINDOW_BYTES, largest_step);
         let start = self.unasked.start.max(position);
         let range = start..self.unasked.end.min(start + step);

@@ -123,35 +123,11 @@ struct Connection {
     stop: CancellationToken,
 }
 
-/// Sets the options that the variables `PACE`, `SNDBUF` and `CUBIC` ask for. Linux only.
-#[allow(unsafe_code)]
-fn try_socket_options(stream: &TcpStream) {
-    unsafe extern "C" {
-        fn setsockopt(fd: i32, level: i32, name: i32, value: *const u8, length: u32) -> i32;
-    }
-    let set = |level, name, value: &[u8]| {
-        let fd = std::os::fd::AsRawFd::as_raw_fd(stream);
-        // SAFETY: the pointer and the length are those of one live slice.
-        unsafe { setsockopt(fd, level, name, value.as_ptr(), value.len() as u32) };
-    };
-    let knob = |name| tessera_runtime::knob(name, 0.0) as u64;
-    if knob("PACE") > 0 {
-        set(1, 47, &knob("PACE").to_ne_bytes()); // SO_MAX_PACING_RATE
-    }
-    if knob("SNDBUF") > 0 {
-        set(1, 32, &(knob("SNDBUF") as u32 / 2).to_ne_bytes()); // SO_SNDBUFFORCE
-    }
-    if knob("CUBIC") > 0 {
-        set(6, 13, b"cubic"); // TCP_CONGESTION
-    }
-}
-
 impl Connection {
     async fn greet(self, stream: TcpStream, place: &Place) {
         let _ = stream.set_nodelay(true);
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(self.unsent_bytes);
-        try_socket_options(&stream);
         let Some(tls) = &self.tls else { return self.converse(stream, place).await };
         match timeout(HANDSHAKE_TIMEOUT, tls.acceptor().accept(stream)).await {
             Ok(Ok(stream)) => self.converse(stream, place).await,
