@@ -94,10 +94,15 @@ impl BlockCache {
         assert!(self.0.keepers.set(Box::new(keepers)).is_ok(), "a node has one set of peers");
     }
 
+    /// See [`Keepers::are_downloads_steered`].
+    pub fn are_downloads_steered(&self) -> bool {
+        self.0.keepers.get().is_some_and(|keepers| keepers.are_downloads_steered())
+    }
+
     /// The bytes of a span, in pieces. They have not been verified.
     pub async fn get(&self, span: &Span, is_for_a_crowd: bool) -> Result<Vec<Bytes>, Error> {
         let keepers = self.0.keepers.get();
-        let is_shared = is_for_a_crowd || !keepers.is_some_and(|it| it.are_downloads_steered());
+        let is_shared = is_for_a_crowd || !self.are_downloads_steered();
         if !is_shared && self.0.disk.is_none() {
             // The reader caches the decoded chunks, and nobody else will ask for these blocks.
             return Ok(vec![self.get_uncached(&span.object, span.range.clone()).await?]);

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -26,6 +27,7 @@ const LEAST_COMPARED: usize = 5;
 
 pub(crate) struct Members {
     own_seed: u64,
+    is_front: AtomicBool,
     all: RwLock<Vec<Arc<Member>>>,
 }
 
@@ -56,7 +58,7 @@ impl Member {
 
 impl Members {
     pub(crate) fn new(own_name: &str) -> Self {
-        Self { own_seed: seed(own_name), all: RwLock::default() }
+        Self { own_seed: seed(own_name), is_front: false.into(), all: RwLock::default() }
     }
 
     /// Notes how long a peer took to answer, or that it did not.
@@ -99,12 +101,16 @@ impl Members {
         member.seed == self.own_seed
     }
 
-    /// Whether this gateway takes part in steering. For a worker, whether any gateway does.
+    pub(crate) fn set_front(&self) {
+        self.is_front.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether this gateway takes part in steering. For a worker or a front gateway, whether any gateway does.
     pub(crate) fn are_downloads_steered(&self) -> bool {
         let all = self.all.read();
         match all.iter().find(|member| self.is_own(member)) {
-            Some(own) => own.direct.is_some(),
-            None => all.iter().any(|member| member.direct.is_some()),
+            Some(own) if !self.is_front.load(Ordering::Relaxed) => own.direct.is_some(),
+            _ => all.iter().any(|member| member.direct.is_some()),
         }
     }
 

@@ -4,6 +4,9 @@
 //! cached. The gateway that receives a download probes them and three others. It takes a home if
 //! one is idle, and otherwise the least loaded of all, itself included. So popular content spreads.
 //!
+//! A *front* gateway is never chosen, and sends every long download away. Its link is then never
+//! full, so resolves and short downloads do not wait there behind other people's bytes.
+//!
 //! Invariant: a download is sent only to a gateway that has just answered a probe for it. Most
 //! clients do not survive a redirect to one that is dead.
 
@@ -32,6 +35,13 @@ const IDLE_LOAD: f32 = 0.6;
 const ANSWER_WITHIN: Duration = Duration::from_millis(8);
 /// For a shorter download, a redirect takes longer than a warm cache saves.
 const SHORT_BYTES: u64 = 1 << 20;
+/// A front gateway serves downloads of less than this itself, while its load is below
+/// [`FRONT_LOAD`]. They are half of all downloads, and a fortieth of the bytes.
+const FRONT_SHORT_BYTES: u64 = 8_000_000;
+const FRONT_LOAD: f32 = 2.0;
+/// How much longer a front gateway waits if nobody has answered. Serving the download itself would
+/// fill its link, so that it missed the answers for the next download too.
+const FRONT_PATIENCE: Duration = Duration::from_millis(250);
 /// With this many downloads of one piece of content under way, the next is part of a crowd.
 const CROWD: u32 = 3;
 
@@ -57,14 +67,21 @@ pub struct Choice {
 pub struct Steering {
     peers: Peers,
     load: Arc<Load>,
-    direct_url: Arc<str>,
+    /// `None` for a front gateway.
+    direct_url: Option<Arc<str>>,
 }
 
 impl Steering {
     /// For the gateway that clients reach at `direct_url`. It steers to those of `peers` that have
     /// such a URL too. Nothing is steered here until [`Self::answer_probes`].
     pub fn new(peers: Peers, direct_url: String) -> Self {
-        Self { peers, load: Load::new(), direct_url: direct_url.into() }
+        Self { peers, load: Load::new(), direct_url: Some(direct_url.into()) }
+    }
+
+    /// For a front gateway.
+    pub fn for_front(peers: Peers) -> Self {
+        peers.members.set_front();
+        Self { peers, load: Load::new(), direct_url: None }
     }
 
     /// Starts the thread that answers other gateways' probes, whenever `is_available` says that a
@@ -101,8 +118,11 @@ impl Steering {
             false => (own_load, ANSWER_WITHIN),
         };
         let mut choice = Choice { elsewhere: None, is_crowded: own_downloads >= CROWD };
-        let is_short = bytes < SHORT_BYTES;
-        if is_short && own_load < IDLE_LOAD {
+        let (is_short, is_idle) = match self.direct_url {
+            Some(_) => (bytes < SHORT_BYTES, own_load < IDLE_LOAD),
+            None => (bytes < FRONT_SHORT_BYTES, own_load < FRONT_LOAD),
+        };
+        if is_short && is_idle {
             return choice;
         }
         let members = &self.peers.members;
@@ -131,9 +151,16 @@ impl Steering {
             }
         };
         timed(Phase::Peer, timeout(patience, hear)).await.ok();
+        if answers.is_empty() && self.direct_url.is_none() {
+            let first = timed(Phase::Peer, timeout(FRONT_PATIENCE, round.next_answer())).await;
+            if let Ok(Ok(answer)) = first {
+                loads.all[answer.candidate] = Some(answer.load);
+                answers.push(answer);
+            }
+        }
         choice.is_crowded |= answers.iter().map(|answer| answer.downloads).sum::<u32>() >= CROWD;
 
-        let best = loads.best(own_load);
+        let best = loads.best(if self.direct_url.is_some() { own_load } else { f32::MAX });
         if let Some(answer) = answers.iter().find(|answer| Some(answer.candidate) == best) {
             let chosen = direct(answer.candidate);
             if let Some(knowledge) = knowledge() {

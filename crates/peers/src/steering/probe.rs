@@ -130,7 +130,7 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
         let Ok((length, sender)) = socket.recv_from(&mut buffer) else { continue };
         match verified::<Request<H>>(signer, REQUEST, &buffer[..length]) {
             Some(Request::Probe { round, candidate, content, direct_url })
-                if direct_url == *steering.direct_url && is_available() =>
+                if steering.direct_url.as_deref() == Some(&direct_url) && is_available() =>
             {
                 let (load, downloads) = load.now(content);
                 let sent_at = Moment { process, since_start: started.elapsed() };

@@ -120,9 +120,12 @@ impl Store {
     }
 
     /// Loads the tables that a read of `range` will need first. They are a thousandth of its bytes,
-    /// but cost it two round trips.
+    /// but cost it two round trips. Where downloads are steered, another node will probably serve it.
     pub async fn expect_read(&self, root: &Root, range: Range<u64>) -> Result<()> {
         const EXPECTED_BYTES: u64 = 256 << 20;
+        if self.blocks().are_downloads_steered() {
+            return Ok(());
+        }
         let range = range.start..range.end.min(range.start + EXPECTED_BYTES);
         let mut packs = Vec::new();
         for placed in self.first_runs(&root.manifest, range, plan::MAX_PIECES).await? {

@@ -21,7 +21,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tessera_admin::{Error as AdminError, Node, Role};
-use tessera_runtime::Reserve;
+use tessera_runtime::{ErrorKind, Reserve};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -32,6 +32,7 @@ pub(crate) use self::process::{StopSignals, raise_file_limit, start_logging};
 use self::replaced::refuse_once_replaced;
 use self::services::Assembly;
 use self::tls::Tls;
+use crate::exit::failure;
 use crate::output::Output;
 use crate::settings::{ADMIN_TOKEN_FILE, Settings, secret};
 
@@ -144,6 +145,10 @@ fn direct_url(settings: &Settings) -> Result<Option<String>> {
     let network = &settings.network;
     let is_gateway = settings.roles.contains(&Role::Gateway);
     let Some(url) = network.direct_url.as_ref().filter(|_| is_gateway) else { return Ok(None) };
+    if network.front {
+        let fix = "a front gateway is never redirected to; set `front` or `direct_url`, not both";
+        return Err(failure(ErrorKind::Invalid, fix));
+    }
     ensure!(
         matches!(url.scheme(), "http" | "https") && url.query().or(url.fragment()).is_none(),
         "--direct-url must be an HTTP or HTTPS address with no query, such as https://node-1.example"

@@ -96,7 +96,10 @@ impl Assembly {
                 workers.spawn(async move { attachment.while_admitted(|| migration.work()).await });
             }
         }
-        let steering = node.direct_url.clone().map(|url| Steering::new(peers.clone(), url));
+        let steering = match &node.direct_url {
+            Some(url) => Some(Steering::new(peers.clone(), url.clone())),
+            None => settings.network.front.then(|| Steering::for_front(peers.clone())),
+        };
         let gateway = if settings.roles.contains(&Role::Gateway) {
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());
@@ -149,10 +152,10 @@ fn store_settings(settings: &Settings, engines: &Engines) -> Result<tessera_stor
     let limits = &settings.limits;
     let keeps_blocks = engines.has_cells() && settings.roles.contains(&Role::Gateway);
     let decoded_percent = limits.cache_decoded_percent.unwrap_or(
-        match (keeps_blocks, &settings.network.direct_url) {
+        match (keeps_blocks, settings.network.direct_url.is_some() || settings.network.front) {
             (false, _) => 100,
-            (true, Some(_)) => 85,
-            (true, None) => 40,
+            (true, true) => 85,
+            (true, false) => 40,
         },
     );
     let cache_bytes = limits.cache_memory / 100 * decoded_percent;

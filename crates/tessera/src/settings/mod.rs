@@ -83,6 +83,11 @@ pub(crate) struct Network {
     #[arg(long, env = "TESSERA_TRUSTED_PROXIES", value_name = "NETWORKS", value_delimiter = ',')]
     #[arg(value_parser = parse_network)]
     pub(crate) trusted_proxies: Vec<IpNet>,
+    /// Whether this gateway redirects every long download to one that has a --direct-url, and so
+    /// stays quick for resolves and short downloads
+    #[arg(long, env = "TESSERA_FRONT", value_name = "BOOL", default_value_t = false)]
+    #[arg(action = clap::ArgAction::Set)]
+    pub(crate) front: bool,
     /// How long a signed URL works. Most clients never renew one, so it must outlast a download
     #[arg(long, env = "TESSERA_URL_LIFETIME", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = parse_duration)]

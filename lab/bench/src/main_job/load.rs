@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::estate::{Estate, TOKEN, path};
 use super::record::{Class, Outcome, Record, Sample};
 use super::schedule::{Kind, Transfer, schedule};
-use super::workload::Workload;
+use super::workload::{Workload, allowed_seconds};
 use super::{lateness, retry};
 use crate::processes::{LOAD, Processes};
 
@@ -48,11 +48,28 @@ pub(crate) struct Share {
 impl Share {
     pub(crate) const ALL: Self = Self { index: 0, count: 1, retries: false, pushes: None };
 
-    fn of(self, schedule: Vec<Transfer>) -> impl Iterator<Item = Transfer> {
-        let is_wanted = move |it: &Transfer| {
-            self.pushes.is_none_or(|pushes| pushes == matches!(it.kind, Kind::Push))
-        };
-        schedule.into_iter().filter(is_wanted).skip(self.index).step_by(self.count)
+    /// This machine's transfers, each with its place in the schedule.
+    ///
+    /// Real users do not share a machine, so each transfer goes to the one that should be free
+    /// first, if every transfer takes half of the time that it is allowed.
+    fn of(self, workload: &Workload, estate: &Estate) -> Vec<(Transfer, usize)> {
+        let (mut free_at, mut mine) = (vec![0.0; self.count], Vec::new());
+        let mut all = schedule(workload, estate);
+        all.retain(|it| self.pushes.is_none_or(|pushes| pushes == matches!(it.kind, Kind::Push)));
+        for (place, transfer) in all.into_iter().enumerate() {
+            let bytes = match &transfer.kind {
+                Kind::Pull(range) => range.end - range.start,
+                Kind::Push => estate.0[transfer.model].versions[0].size(),
+            };
+            let machine = (0..self.count).min_by(|a, b| f64::total_cmp(&free_at[*a], &free_at[*b]));
+            let machine = machine.expect("there is a machine");
+            let start = transfer.start.as_secs_f64().max(free_at[machine]);
+            free_at[machine] = start + allowed_seconds(bytes) / 2.0;
+            if machine == self.index {
+                mine.push((transfer, place));
+            }
+        }
+        mine
     }
 }
 
@@ -65,7 +82,7 @@ pub(crate) async fn play(
     start: Instant,
 ) -> Result<Record> {
     let client = Client::new(&gateways[0]).token(TOKEN);
-    let mine = share.of(schedule(&workload, estate));
+    let mine = share.of(&workload, estate).into_iter();
     // Clients know nothing of where data lives, so gateways simply take turns.
     let job = |(transfer, turn)| {
         let urls = gateways.iter().cycle().skip(turn % gateways.len());
@@ -73,7 +90,7 @@ pub(crate) async fn play(
         let client = client.in_new_process();
         Job::new(transfer, estate, urls.map(|url| client.at(url)).collect())
     };
-    play_jobs(workload, mine.zip(share.index..).map(job).collect(), start).await
+    play_jobs(workload, mine.map(job).collect(), start).await
 }
 
 /// Plays the schedule's pulls against plain web servers, which all have the one file `reference`.
@@ -84,12 +101,12 @@ pub(crate) async fn play_reference(
     share: Share,
     start: Instant,
 ) -> Result<Record> {
-    let mine = share.of(schedule(&workload, estate));
+    let mine = share.of(&workload, estate).into_iter();
     let job = |(transfer, turn): (Transfer, usize)| {
         let client = Client::new(&servers[turn % servers.len()]);
         Job { reference: Some(reference.clone()), ..Job::new(transfer, estate, vec![client]) }
     };
-    play_jobs(workload, mine.zip(share.index..).map(job).collect(), start).await
+    play_jobs(workload, mine.map(job).collect(), start).await
 }
 
 async fn play_jobs(workload: Workload, jobs: Vec<Job>, start: Instant) -> Result<Record> {

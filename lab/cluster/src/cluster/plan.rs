@@ -77,6 +77,8 @@ pub struct Options {
     pub tls: bool,
     /// Whether pack records and hints lie several to a key, as in a store of full size.
     pub bucketed: bool,
+    /// More lines for `ceph.conf`.
+    pub ceph_settings: String,
     /// More flags for etcd.
     pub etcd_flags: Vec<String>,
     /// Variables for the nodes and guards, kept so that a restart has them too.
@@ -95,6 +97,7 @@ impl Default for Options {
             osd_grace_seconds: 3,
             tls: false,
             bucketed: false,
+            ceph_settings: String::new(),
             etcd_flags: Vec::new(),
             environment,
             node_program: None,

@@ -100,3 +100,19 @@ async fn downloads_are_steered_over_tls_and_never_away_from_it() -> Result<()> {
     })
     .await
 }
+
+#[tokio::test]
+async fn a_front_gateway_serves_short_downloads_and_long_ones_only_when_it_is_alone() -> Result<()>
+{
+    let mut site = Site::start().await?;
+    site.front.process.launch.environment.retain(|(name, _)| name != "TESSERA_DIRECT_URL");
+    restart_with(&mut site.front, "TESSERA_FRONT", "true").await?;
+    // Closing a gate again and opening it ends the pretence that this gateway is busy.
+    site.front.gates.close("serving-in-place")?.open();
+
+    assert!(site.steered_url().await?.starts_with(&site.relay.url));
+    let short = get(&site.public_url().await?)?.header("range", "bytes=0-4000000");
+    assert_eq!(redirect_of(short).await?, None);
+    site.target.process.kill();
+    site.ensure_served_in_place().await
+}

@@ -16,6 +16,9 @@ use crate::processes::{GATEWAY, LEGACY_HUB, LOAD};
 pub(super) struct Layout {
     #[serde(deserialize_with = "list")]
     pub(super) gateways: Vec<String>,
+    /// So many of the gateways, from the first on, are front gateways. They get all pulls, and the
+    /// others get all pushes.
+    pub(super) fronts: usize,
     #[serde(deserialize_with = "list")]
     pub(super) workers: Vec<String>,
     #[serde(deserialize_with = "list")]
@@ -38,6 +41,9 @@ pub(super) struct Layout {
     cells: usize,
     pub(super) osd_gib: u64,
     pub(super) osd_grace_seconds: u64,
+    /// More lines for `ceph.conf`.
+    #[serde(default)]
+    pub(super) ceph_settings: String,
 }
 
 impl Layout {
@@ -47,6 +53,7 @@ impl Layout {
         let needed =
             [&layout.gateways, &layout.workers, &layout.legacy, &layout.load, &layout.pushers];
         ensure!(needed.iter().all(|list| !list.is_empty()), "a list of machines is empty");
+        ensure!(layout.fronts < layout.gateways.len(), "not every gateway can be a front");
         Ok(layout)
     }
 

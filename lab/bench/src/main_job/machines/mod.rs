@@ -38,6 +38,7 @@ const EXAMPLES: &str = "\
 A run is a load in Gb/s, and more words after commas:
   12                      the main job, on new data
   12,hot                  the same, with half of all pulls for one file
+  12,no-fronts            with pulls and pushes at every gateway
   12,pulls                only the pulls, of the last estate
   16,nginx                the same pulls from nginx's memory: the ceiling
   idle                    one cold pull at a time, beside nginx
@@ -148,6 +149,7 @@ impl Machine {
         let options = Options {
             legacy: urls(&layout.legacy, LEGACY_PORT)?.into_iter().next(),
             osd_gib: layout.osd_gib,
+            ceph_settings: layout.ceph_settings.clone(),
             osd_grace_seconds: layout.osd_grace_seconds,
             ..Options::default()
         };
@@ -168,6 +170,10 @@ impl Machine {
         let cache_bytes = estate.cache_bytes() / self.layout.gateways.len() as u64;
         let mut environment = run.environment.clone();
         environment.entry("TESSERA_CACHE_MEMORY".into()).or_insert(format!("{cache_bytes}B"));
+        if self.layout.gateways[..self.fronts(run)].contains(&self.args.machine) {
+            environment.insert("TESSERA_LAB_STEERING".into(), "off".into());
+            environment.insert("TESSERA_FRONT".into(), "true".into());
+        }
         cluster.set_nodes(run.program.clone(), environment);
         let description = cluster.describe();
         let operator = |url: &String| Operator { admin_url: url.clone(), ..cluster.operator() };
@@ -194,6 +200,10 @@ impl Machine {
         self.step(barrier, reported).await
     }
 
+    fn fronts(&self, run: &Run) -> usize {
+        if run.no_fronts { 0 } else { self.layout.fronts }
+    }
+
     async fn restart_nodes(&self, barrier: &mut Barrier, cluster: &Cluster) -> Result<()> {
         self.step(barrier, cluster.stop_nodes().await).await?;
         self.step(barrier, cluster.start_nodes().await).await
@@ -217,6 +227,9 @@ impl Machine {
             share_among(&self.layout.load, false).or(share_among(&self.layout.pushers, true));
         let (servers, reference) =
             (urls(&self.layout.gateways, NGINX_PORT)?, Arc::new(servers::reference()));
+        let (fronts, others) = gateways.split_at(self.fronts(run));
+        let is_pusher = self.layout.pushers.contains(machine);
+        let gateways = if is_pusher || fronts.is_empty() { others } else { fronts };
         if run.kind == Kind::Idle {
             if self.is_operator {
                 print!("{}", idle::measure(estate, gateways, (&servers, &reference)).await?);

@@ -24,6 +24,8 @@ pub(super) struct Run {
     pub(super) kind: Kind,
     pub(super) gbps: f64,
     pub(super) hot_file: bool,
+    /// Whether every gateway gets pulls and pushes alike, whatever the layout says.
+    pub(super) no_fronts: bool,
     /// Another build of `tessera` for the nodes. It must be able to open the store as it is then.
     pub(super) program: Option<PathBuf>,
     /// Settings for the nodes.
@@ -40,6 +42,7 @@ impl FromStr for Run {
             kind: Kind::Main,
             gbps: 0.0,
             hot_file: false,
+            no_fronts: false,
             program,
             environment,
         };
@@ -48,6 +51,7 @@ impl FromStr for Run {
                 ("pulls", _) => run.kind = Kind::Pulls,
                 ("nginx", _) => run.kind = Kind::Nginx,
                 ("idle", _) => run.kind = Kind::Idle,
+                ("no-fronts", _) => run.no_fronts = true,
                 ("hot", _) => run.hot_file = true,
                 (_, Some(("tessera", path))) => run.program = Some(path.into()),
                 (_, Some((name, value))) => _ = run.environment.insert(name.into(), value.into()),

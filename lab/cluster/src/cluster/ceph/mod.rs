@@ -131,8 +131,7 @@ impl Cell<'_> {
             SETTINGS.to_owned(),
             // A storage daemon hears `ceph tell` only if it has this socket.
             "[osd]\nadmin_socket = $run_dir/$name.socket\n[global]".to_owned(),
-            std::env::var("TESSERA_LAB_CEPH_SETTINGS").unwrap_or_default().replace(';', "\n")
-                + "\n",
+            plan.options.ceph_settings.clone() + "\n",
         ];
         Ok(fs::write(self.configuration_file(), configuration.join("\n"))?)
     }
