@@ -51,6 +51,11 @@ pub fn saboteurs() -> anyhow::Result<Debian> {
     debian("saboteurs", &["nftables", "libfaketime", "e2fsprogs", "iproute2"])
 }
 
+/// What links between network namespaces are made, limited and delayed with.
+pub fn virtual_networks() -> anyhow::Result<Debian> {
+    debian("virtual-networks", &["iproute2", "vde-switch", "vde-wirefilter"])
+}
+
 /// Chromium with its WebDriver, and the dashboard's preferred font.
 pub fn chromium() -> anyhow::Result<Debian> {
     debian("chromium", &["chromium", "chromium-driver", "fonts-inter"])

@@ -22,6 +22,8 @@ use crate::processes::Processes;
 pub(crate) enum Step {
     /// On every machine of a layout: starts the cluster, runs the whole job and reports.
     Machine(super::machines::Args),
+    /// The same on this machine alone, with a network namespace for each machine of the layout.
+    Namespaces(super::machines::namespaces::Args),
     /// 1. Adds the estate to a stopped legacy hub, and prints how much all caches may hold.
     Seed {
         #[command(flatten)]
@@ -121,6 +123,7 @@ impl Step {
     pub(crate) async fn run(self) -> Result<()> {
         let record = match self {
             Self::Machine(args) => return super::machines::run(args).await,
+            Self::Namespaces(args) => return super::machines::namespaces::run(args).await,
             Self::Seed { workload, data } => {
                 let estate = Estate::of(&workload);
                 estate.seed(&data)?;

@@ -84,8 +84,12 @@ impl Layout {
         roles.find(|(_, list)| list.iter().any(|it| it == machine)).map(|(role, _)| role)
     }
 
+    pub(super) fn machines(&self) -> BTreeSet<&str> {
+        self.roles().into_iter().flat_map(|(_, list)| list).map(String::as_str).collect()
+    }
+
     pub(super) fn count(&self) -> usize {
-        self.roles().into_iter().flat_map(|(_, list)| list).collect::<BTreeSet<_>>().len()
+        self.machines().len()
     }
 }
 

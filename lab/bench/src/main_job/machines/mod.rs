@@ -7,6 +7,7 @@
 mod barrier;
 mod idle;
 mod layout;
+pub(super) mod namespaces;
 mod run;
 mod servers;
 
