@@ -1,6 +1,8 @@
 //! From a ticket to bytes.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -20,15 +22,15 @@ impl Hub {
         ticket: &ContentTicket,
         range: Range<u64>,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
-        self.read_with(ticket, range, false).await
+        self.read_with(ticket, range, None).await
     }
 
-    /// The same, saying whether many gateways are reading this file, and should share its fetches.
+    /// The same, sharing its fetches with other gateways whenever `is_crowded` is true.
     pub async fn read_with(
         &self,
         ticket: &ContentTicket,
         range: Range<u64>,
-        is_crowded: bool,
+        is_crowded: Option<Arc<AtomicBool>>,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
         let root = match self.standing(ticket.repository, ticket.sha256).await? {
             Standing::Rooted(root) if root.size == ticket.size => root,
@@ -46,8 +48,8 @@ impl Hub {
             file: FileId { repository: ticket.repository, sha256: ticket.sha256 },
             manifest: root.manifest.clone(),
             source: match is_crowded {
-                true => self.store.read_with_crowd(&root, range.clone()),
-                false => self.store.read(&root, range.clone()),
+                Some(is_crowded) => self.store.read_with_crowd(&root, range.clone(), is_crowded),
+                None => self.store.read(&root, range.clone()),
             },
             left: range,
         };

@@ -19,7 +19,7 @@ use tessera_catalog::{CommitId, Repository, Snapshot};
 use tessera_chunking::{Hash, Sha256};
 use tessera_migration::FailedHash;
 use tessera_runtime::fault;
-use tessera_store::{FileId, Purged, RepositoryId, Retired, Root};
+use tessera_store::{FileId, Manifest, Purged, RepositoryId, Retired, Root};
 use tokio::time::{Instant, sleep};
 
 use crate::{ContentTicket, Hub, Result, hold};
@@ -149,7 +149,9 @@ impl Hub {
         let (root, sighting) =
             self.served.roots.get(&file).filter(|(_, seen)| self.served.is_recent(*seen))?;
         let left = DELETION_DELAY.checked_sub(sighting.at.elapsed())?;
-        Some((RecentRoot(file, root), left))
+        // Such a root holds the file's bytes, and gateways send roots to each other unencrypted.
+        let holds_bytes = matches!(root.manifest, Manifest::Embedded(_));
+        (!holds_bytes).then_some((RecentRoot(file, root), left))
     }
 
     /// Trusts another gateway's [`Self::recent_root`] for no longer than that gateway would.

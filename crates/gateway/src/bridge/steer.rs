@@ -1,9 +1,10 @@
 //! Serves a download here, or redirects it once to the gateway that [`Steering`] chooses.
 //!
 //! Signed URLs always carry the public name, so a client that retries is steered afresh. Clients
-//! that would retry at the other gateway are never sent there (`journal/steering.md`).
+//! that would not come back from a failed gateway are never sent there (`journal/steering.md`).
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::header::{CACHE_CONTROL, LOCATION, USER_AGENT};
@@ -29,17 +30,22 @@ const STEERED_IN_A_CROWD: &str = "steered=crowd";
 /// What steering needs to know of a request.
 pub(crate) struct Steerable {
     uri: Uri,
-    /// wget retries at the URL that it was redirected to, even if that node has died.
-    is_wget: bool,
+    /// Whether its client would not survive the loss of the node that it was redirected to.
+    must_stay: bool,
 }
 
 impl<S: Sync> FromRequestParts<S> for Steerable {
     type Rejection = std::convert::Infallible;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Self::Rejection> {
-        let is_wget =
-            parts.headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"Wget"));
-        Ok(Self { uri: parts.uri.clone(), is_wget })
+        let must_stay = match parts.headers.get(USER_AGENT) {
+            // wget retries at the URL that it was redirected to, even if that node has died.
+            Some(agent) => agent.as_bytes().starts_with(b"Wget"),
+            // hf_xet up to 1.2 does not name itself in a fetch. It waits for ever on a silent
+            // connection, so it needs a load balancer to close the one to a frozen node.
+            None => !parts.uri.path().starts_with("/content/"),
+        };
+        Ok(Self { uri: parts.uri.clone(), must_stay })
     }
 }
 
@@ -66,7 +72,7 @@ impl Steerable {
         let choice = match self.uri.query() {
             Some(STEERED) => Choice { elsewhere: None, is_crowded: false },
             Some(STEERED_IN_A_CROWD) => Choice { elsewhere: None, is_crowded: true },
-            _ if self.is_wget => Choice { elsewhere: None, is_crowded: true },
+            _ if self.must_stay => Choice { elsewhere: None, is_crowded: false },
             _ => steering.choose(content, bytes, || hub.recent_root(ticket)).await,
         };
         if let Some(node) = choice.elsewhere {
@@ -77,18 +83,19 @@ impl Steerable {
                 (StatusCode::TEMPORARY_REDIRECT, headers).into_response(),
             ));
         }
-        let download = steering.begin(content);
-        let source = hub.read_with(ticket, range, choice.is_crowded).await?;
+        let download = steering.begin(content, choice.is_crowded);
+        // Such a client is served wherever it arrives, so only keepers can spare its fetches.
+        let shares =
+            if self.must_stay { Arc::new(true.into()) } else { download.is_crowded.clone() };
+        let source = hub.read_with(ticket, range, Some(shares)).await?;
         Ok(Served::Here(source.inspect(move |_| _ = &download).boxed()))
     }
 }
 
-/// A client that fetches many files of one repository at once is not a crowd.
 fn content_at(ticket: &ContentTicket, offset: u64) -> Content {
-    let stretch = (offset / STRETCH_BYTES).to_le_bytes();
-    let digest = |name: &[u8]| {
-        let hash = Hash::of_chunk(&[name, &stretch].concat());
-        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
-    };
-    Content { similar: digest(ticket.repository.as_bytes()), exact: digest(&ticket.sha256.0) }
+    let stretch = offset / STRETCH_BYTES;
+    let similar =
+        Hash::of_chunk(&[&ticket.repository.as_bytes()[..], &stretch.to_le_bytes()].concat());
+    let shorten = |hash: &[u8; 32]| u128::from_le_bytes(*hash.first_chunk().expect("it is longer"));
+    Content { similar: shorten(similar.as_bytes()), file: shorten(&ticket.sha256.0), stretch }
 }

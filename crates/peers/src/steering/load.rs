@@ -2,9 +2,12 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+
+use super::{CROWD, Content};
 
 /// How often the processors' use is read. The kernel counts it in steps of 10 ms.
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -17,16 +20,28 @@ pub(super) struct Load {
 
 #[derive(Default)]
 struct State {
-    /// How many downloads there are of each piece of content.
-    downloads: HashMap<u128, u32>,
+    files: HashMap<u128, File>,
     all_downloads: u32,
     busy_share: f32,
     /// When the processors' use was last read, and their busy and total time until then.
     last_sample: Option<(Instant, u64, u64)>,
 }
 
+/// A file that is being downloaded.
+#[derive(Default)]
+struct File {
+    /// How many downloads there are of each stretch.
+    downloads: HashMap<u64, u32>,
+    is_crowded: Arc<AtomicBool>,
+}
+
 /// Counts one download until it is dropped.
-pub struct Download(Arc<Load>, u128);
+pub struct Download {
+    load: Arc<Load>,
+    content: Content,
+    /// Becomes true once a crowd wants the same file, even if this download came before it.
+    pub is_crowded: Arc<AtomicBool>,
+}
 
 impl Load {
     pub(super) fn new() -> Arc<Self> {
@@ -36,17 +51,23 @@ impl Load {
 
     /// The downloads for each core plus the busy share of the processors, and how many of the
     /// downloads are of `content`. The first reacts at once, and the second sees all other work.
-    pub(super) fn now(&self, content: u128) -> (f32, u32) {
+    pub(super) fn now(&self, content: Content) -> (f32, u32) {
         let state = self.state.lock();
         let load = state.all_downloads as f32 / self.cores + state.busy_share;
-        (load, state.downloads.get(&content).copied().unwrap_or(0))
+        let downloads =
+            state.files.get(&content.file).and_then(|it| it.downloads.get(&content.stretch));
+        (load, downloads.copied().unwrap_or(0))
     }
 
-    pub(super) fn begin(self: &Arc<Self>, content: u128) -> Download {
+    pub(super) fn begin(self: &Arc<Self>, content: Content, is_crowded: bool) -> Download {
         let mut state = self.state.lock();
         state.all_downloads += 1;
-        *state.downloads.entry(content).or_default() += 1;
-        Download(self.clone(), content)
+        let file = state.files.entry(content.file).or_default();
+        let downloads = file.downloads.entry(content.stretch).or_default();
+        // Downloads that were steered at the same moment did not see each other in their probes.
+        file.is_crowded.fetch_or(is_crowded || *downloads >= CROWD, Ordering::Relaxed);
+        *downloads += 1;
+        Download { load: self.clone(), content, is_crowded: file.is_crowded.clone() }
     }
 
     /// Reads the processors' use, if that is due. Where the system does not say, it stays zero.
@@ -67,12 +88,16 @@ impl Load {
 
 impl Drop for Download {
     fn drop(&mut self) {
-        let mut state = self.0.state.lock();
+        let (mut state, Content { file, stretch, .. }) = (self.load.state.lock(), self.content);
         state.all_downloads -= 1;
-        let count = state.downloads.get_mut(&self.1).expect("it was counted when it began");
+        let downloads = &mut state.files.get_mut(&file).expect("it was counted").downloads;
+        let count = downloads.get_mut(&stretch).expect("it was counted");
         *count -= 1;
         if *count == 0 {
-            state.downloads.remove(&self.1);
+            downloads.remove(&stretch);
+        }
+        if downloads.is_empty() {
+            state.files.remove(&file);
         }
     }
 }
@@ -85,4 +110,25 @@ fn processor_ticks() -> Option<(u64, u64)> {
     let ticks: Vec<u64> = columns.map(|column| column.parse().ok()).collect::<Option<_>>()?;
     let total: u64 = ticks.iter().sum();
     Some((total - ticks.get(3)? - ticks.get(4)?, total))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_many_downloads_of_the_same_bytes_are_a_crowd_and_earlier_ones_join_it() {
+        let load = Load::new();
+        let begin = |file, stretch| load.begin(Content { similar: 0, file, stretch }, false);
+        let is_crowded = |download: &Download| download.is_crowded.load(Ordering::Relaxed);
+        let other_files: Vec<_> = (1..20).map(|file| begin(file, 0)).collect();
+        let one_client: Vec<_> = (1..20).map(|stretch| begin(0, stretch)).collect();
+        assert!(!other_files.iter().chain(&one_client).any(is_crowded));
+
+        let crowd: Vec<_> = (0..=CROWD).map(|_| begin(0, 0)).collect();
+        assert!(crowd.iter().chain(&one_client).all(is_crowded));
+        assert!(!other_files.iter().any(is_crowded));
+        drop((crowd, one_client));
+        assert!(!is_crowded(&begin(0, 0)));
+    }
 }

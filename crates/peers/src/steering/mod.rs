@@ -16,8 +16,8 @@ mod probe;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tessera_runtime::fault;
 use tessera_runtime::phase::{Phase, timed};
 use tokio::time::timeout;
@@ -45,13 +45,15 @@ const FRONT_PATIENCE: Duration = Duration::from_millis(250);
 /// With this many downloads of one piece of content under way, the next is part of a crowd.
 const CROWD: u32 = 3;
 
-/// What a download reads, as two hashes.
-#[derive(Clone, Copy)]
+/// What a download reads.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Content {
-    /// The same for downloads that are likely to share chunks. It decides the homes.
+    /// A hash that is the same for downloads that are likely to share chunks. It decides the homes.
     pub similar: u128,
-    /// The same only for downloads of the same bytes. Several of those are a crowd.
-    pub exact: u128,
+    /// A hash of the file.
+    pub file: u128,
+    /// The part of the file in which it starts. Several downloads of one stretch are a crowd.
+    pub stretch: u64,
 }
 
 /// Where a download is to be served.
@@ -98,9 +100,9 @@ impl Steering {
         std::thread::Builder::new().name("probes".into()).spawn(answer).map(drop)
     }
 
-    /// Counts a download of `content` towards this gateway's load.
-    pub fn begin(&self, content: Content) -> Download {
-        self.load.begin(content.exact)
+    /// Counts a download of `content` towards this gateway's load. `is_crowded` is from its [`Choice`].
+    pub fn begin(&self, content: Content, is_crowded: bool) -> Download {
+        self.load.begin(content, is_crowded)
     }
 
     /// Chooses a gateway for a download of `bytes`. If it is another, it is sent what `knowledge`
@@ -111,7 +113,7 @@ impl Steering {
         bytes: u64,
         knowledge: impl FnOnce() -> Option<(H, Duration)>,
     ) -> Choice {
-        let (own_load, own_downloads) = self.load.now(content.exact);
+        let (own_load, own_downloads) = self.load.now(content);
         // A test needs a redirect for certain, however busy its machine is.
         let (own_load, patience) = match fault::is_closed("serving-in-place") {
             true => (f32::MAX, Duration::from_secs(1)),
@@ -137,7 +139,7 @@ impl Steering {
         let direct = |number: usize| candidates[number].direct.as_ref().expect("each has one");
         let others = candidates.iter().enumerate().filter(|(_, it)| !members.is_own(it));
         let others: Vec<_> = others.map(|(number, _)| (number, direct(number))).collect();
-        let Ok(round) = Round::begin(&self.peers.signer, &others, content.exact).await else {
+        let Ok(round) = Round::begin(&self.peers.signer, &others, content).await else {
             return choice;
         };
 

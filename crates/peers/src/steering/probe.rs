@@ -16,8 +16,8 @@ use tessera_accounts::Signer;
 use tessera_runtime::{Timestamp, random};
 use tokio::net::UdpSocket;
 
-use super::Steering;
 use super::load::SAMPLE_INTERVAL;
+use super::{Content, Steering};
 use crate::{Direct, SIGNED_FOR};
 
 const REQUEST: &str = "probe";
@@ -29,7 +29,7 @@ enum Request<H> {
     Probe {
         round: u64,
         candidate: usize,
-        content: u128,
+        content: Content,
         /// Where the download would be sent. A gateway that has inherited a dead one's address, or
         /// that was restarted with another URL, must not vouch for it.
         direct_url: String,
@@ -67,7 +67,7 @@ impl<'a> Round<'a> {
     pub(super) async fn begin(
         signer: &'a Signer,
         candidates: &[(usize, &Direct)],
-        content: u128,
+        content: Content,
     ) -> io::Result<Self> {
         let addresses = || candidates.iter().map(|(_, direct)| direct.probes.ip());
         let own: IpAddr = match addresses().next() {

@@ -20,6 +20,7 @@ pub(crate) mod whole;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -78,21 +79,23 @@ impl Store {
     ///
     /// While an engine is unavailable the stream stalls; it fails only when patience runs out.
     pub fn read(&self, root: &Root, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
-        self.read_by(Route::Cached, root, range)
+        self.read_by(None, root, range)
     }
 
-    /// The same, for a file that many gateways are reading. They share its fetches.
+    /// The same, for a file that many gateways may be reading. They share the fetches that begin
+    /// while `is_crowded` is true.
     pub fn read_with_crowd(
         &self,
         root: &Root,
         range: Range<u64>,
+        is_crowded: Arc<AtomicBool>,
     ) -> BoxStream<'static, Result<Bytes>> {
-        self.read_by(Route::ForACrowd, root, range)
+        self.read_by(Some(is_crowded), root, range)
     }
 
     fn read_by(
         &self,
-        route: Route,
+        is_crowded: Option<Arc<AtomicBool>>,
         root: &Root,
         range: Range<u64>,
     ) -> BoxStream<'static, Result<Bytes>> {
@@ -106,7 +109,7 @@ impl Store {
         let reader = Reader {
             store: self.clone(),
             _counted: streams.clone(),
-            route,
+            is_crowded,
             manifest: root.manifest.clone(),
             ahead: ReadAhead::new(range.clone(), share_bytes, *read_ahead_bytes),
             timetable: Timetable::new(range.clone()),
@@ -164,7 +167,7 @@ impl Store {
 struct Reader {
     store: Store,
     _counted: Arc<()>,
-    route: Route,
+    is_crowded: Option<Arc<AtomicBool>>,
     manifest: Manifest,
     remaining: Range<u64>,
     ahead: ReadAhead,
@@ -203,7 +206,7 @@ impl Reader {
         let batch = start..batch.end + rest;
         let interest = if is_short { Interest::New } else { Interest::Counted };
         let requested =
-            self.store.request(&pieces, interest, (self.timetable.due_at(start), self.route));
+            self.store.request(&pieces, interest, (self.timetable.due_at(start), self.route()));
         if requested.began_fetch {
             self.ahead.was_too_early(batch.end);
         }
@@ -214,6 +217,11 @@ impl Reader {
         self.store.0.metrics.read_bytes.inc_by(batch.end - batch.start);
         self.remaining.start = batch.end;
         Ok(Some((bytes, self)))
+    }
+
+    fn route(&self) -> Route {
+        let is_crowded = self.is_crowded.as_ref().is_some_and(|it| it.load(Ordering::Relaxed));
+        if is_crowded { Route::ForACrowd } else { Route::Cached }
     }
 
     /// Where a step had better end: cutting a run in two would cost another request.
@@ -230,7 +238,7 @@ impl Reader {
     /// Starts to bring a range into the cache. Any error is met again by the batch that needs it.
     fn prefetch(&self, range: Range<u64>) -> Option<AbortOnDropHandle<()>> {
         let (store, manifest) = (self.store.clone(), self.manifest.clone());
-        let due = (self.timetable.due_at(range.start), self.route);
+        let due = (self.timetable.due_at(range.start), self.route());
         let mut prefetch = Box::pin(async move {
             if let Ok(pieces) = store.plan(&manifest, range).await {
                 store.request(&pieces, Interest::New, due);

@@ -4,12 +4,15 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Result;
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use lab_cluster::Node;
+use lab_driver::Protocol;
 use lab_scenarios::eventually;
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
 
-use crate::{Site, restart_with, status_of};
+use crate::{Site, get, redirect_of, restart_with, status_of};
 
 /// A site whose front gateway sends its datagrams to an attacker, who passes them on or not.
 struct Tapped {
@@ -124,6 +127,37 @@ async fn an_old_answer_does_not_make_a_dead_gateway_look_alive() -> Result<()> {
     tokio::select! {
         failed = replay => failed,
         served = tapped.site.ensure_served_in_place() => served,
+    }
+}
+
+/// A tiny file is stored in its root.
+#[tokio::test]
+async fn no_datagram_carries_the_bytes_of_a_file() -> Result<()> {
+    const SECRET: &str = "a password that is in a private file";
+    let Tapped { site, socket } = Tapped::start().await?;
+    site.model.push(Protocol::WholeFile, "main", "tiny", SECRET.as_bytes().to_vec()).await?;
+    let listen = async {
+        let mut front = site.target.address;
+        loop {
+            let (datagram, sender) = receive(&socket).await?;
+            let decoded = URL_SAFE_NO_PAD.decode(&datagram)?;
+            assert!(!String::from_utf8_lossy(&decoded).contains(SECRET));
+            if sender == site.target.address {
+                socket.send_to(&datagram, front).await?;
+            } else {
+                front = sender;
+                socket.send_to(&datagram, site.target.address).await?;
+            }
+        }
+    };
+    let steer = eventually("the file is steered", async || {
+        let url = site.model.resolve("main", "tiny").await?.url;
+        Ok(redirect_of(get(&url)?).await?.is_some())
+    });
+    tokio::select! {
+        biased;
+        failed = listen => failed,
+        steered = steer => steered,
     }
 }
 

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, Gate, Node, NodeOptions};
 use lab_driver::{Client, Protocol, Repository};
 use lab_scenarios::files::{MIB, ensure_same, noise};
-use lab_scenarios::{Relay, eventually};
+use lab_scenarios::{Kind, Relay, eventually};
+use lab_tools::python::{XET_1_1_3, XET_1_1_10, XET_1_2};
 use reqwest::redirect::Policy;
 use reqwest::{RequestBuilder, StatusCode};
 
@@ -17,6 +18,9 @@ const MODEL: &str = "ada/model";
 const PATH: &str = "weights";
 /// `huggingface_hub` writes 10 MiB at a time, and Xet fetches 16, so this takes two of each.
 const SIZE: usize = 20 * MIB;
+
+const OLD_XET: [Kind; 3] =
+    [Kind::Python(XET_1_1_3), Kind::Python(XET_1_1_10), Kind::Python(XET_1_2)];
 
 /// Two gateways, and one file.
 struct Site {

@@ -10,7 +10,7 @@ use lab_scenarios::{Direction, Kind, RealClient, User, eventually};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
-use crate::{MODEL, PATH, SIZE, Site, file, get, redirect_of, restart_with, status_of};
+use crate::{MODEL, OLD_XET, PATH, SIZE, Site, file, get, redirect_of, restart_with, status_of};
 
 #[tokio::test]
 async fn both_protocols_are_redirected_once_and_keep_their_ranges() -> Result<()> {
@@ -39,6 +39,19 @@ async fn wget_and_the_first_request_of_hf_transfer_are_served_in_place() -> Resu
     assert_eq!(site.relay.count(Direction::Sent), 0);
     let first_byte = get(&site.public_url().await?)?.header("range", "bytes=0-0");
     assert_eq!(redirect_of(first_byte).await?, None);
+    Ok(())
+}
+
+/// They would wait for ever on a frozen node, where a load balancer would close their connection.
+#[tokio::test]
+async fn old_releases_of_hf_xet_are_served_in_place() -> Result<()> {
+    let site = Site::start().await?;
+    let user =
+        User { endpoint: site.front.url.clone(), name: "ada".into(), token: ADMIN_TOKEN.into() };
+    for kind in OLD_XET {
+        ensure_same(&RealClient::new(kind, &user)?.download(MODEL, PATH).await?, &file())?;
+        assert_eq!(site.relay.count(Direction::Sent), 0, "{kind}");
+    }
     Ok(())
 }
 

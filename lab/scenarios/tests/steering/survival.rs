@@ -9,11 +9,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lab_cluster::{ADMIN_TOKEN, Node, binary};
 use lab_scenarios::files::{MIB, ensure_same};
 use lab_scenarios::{Direction, Fault, Kind, RealClient, Relay, User, eventually};
-use lab_tools::python::{HUB_0_25, RELEASES, XET_1_2};
+use lab_tools::python::{HUB_0_25, RELEASES, XET_1_4};
 use tempfile::TempDir;
 use tokio::process::Command;
 
-use crate::{MODEL, PATH, Site, file};
+use crate::{MODEL, OLD_XET, PATH, Site, file};
 
 /// `huggingface_hub` has kept 10 MiB by then, so it has something to resume from.
 const STALL_AT: usize = 12 * MIB;
@@ -85,10 +85,11 @@ fn without_xet() -> impl Iterator<Item = Kind> {
     RELEASES.into_iter().filter(|release| release.xet.is_some()).map(Kind::PythonWithoutXet)
 }
 
-/// wget is never steered.
+/// wget and old releases of `hf_xet` are never steered.
 fn steered_clients() -> Vec<Client> {
     let mut kinds = Kind::all();
     kinds.retain(|kind| !matches!(kind, Kind::Wget | Kind::PythonWithoutXet(_)));
+    kinds.retain(|kind| !OLD_XET.contains(kind));
     kinds.extend(without_xet().chain([Kind::Aria2]));
     kinds.into_iter().map(Client::Real).chain([Client::Ours]).collect()
 }
@@ -116,7 +117,7 @@ async fn whoever_survives_a_killed_gateway_survives_a_killed_target() -> Result<
         anyhow::Ok(survives.then_some(client))
     });
     let survivors: Vec<_> = stream::iter(runs).buffer_unordered(5).try_collect().await?;
-    let known = [Kind::NEW, Kind::Python(XET_1_2), Kind::GitLfs, Kind::Aria2].map(Client::Real);
+    let known = [Kind::NEW, Kind::Python(XET_1_4), Kind::GitLfs, Kind::Aria2].map(Client::Real);
     for client in known.into_iter().chain([Client::Ours]) {
         ensure!(survivors.contains(&Some(client)), "{client} should have survived both");
     }
@@ -124,8 +125,8 @@ async fn whoever_survives_a_killed_gateway_survives_a_killed_target() -> Result<
 }
 
 /// These give up on a silent connection within a minute. `hf_xet` 1.4 and later do so after two to
-/// five minutes, and are left out. The other clients never do, with or without steering, except
-/// `huggingface_hub` 0.16, which fails.
+/// five minutes, and are left out. curl, `hf_transfer` and `huggingface_hub` 0.16 do not survive a
+/// frozen gateway either, even if a load balancer closes their connections.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn whoever_survives_a_frozen_gateway_survives_a_frozen_target() -> Result<()> {
     let kinds =

@@ -185,7 +185,8 @@ impl Wire {
         let mut url = url.to_owned();
         *self.steered_to.lock() = None;
         for _ in 0..=MAX_REDIRECTS {
-            let mut request = self.http.get(&url);
+            // A Xet fetch that does not name its client is never steered.
+            let mut request = self.http.get(&url).header("user-agent", "tessera-lab");
             if let Some((first, last)) = range {
                 request = request.header("range", format!("bytes={first}-{last}"));
             }
