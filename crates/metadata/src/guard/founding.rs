@@ -13,6 +13,9 @@ use tokio::time::sleep;
 use super::report::{Report, Stage};
 use super::{Peer, RETRY_INTERVAL};
 
+/// How often a silent member is asked again before it is taken to be stopped or running.
+const MAX_SILENCES: usize = 30;
+
 /// Returns once both others have been seen with a mark.
 pub(super) async fn wait_for_marks(group: &str, others: &[Peer; 2]) {
     wait_for_each(group, others, |stage| matches!(stage, Some(Stage::Marked | Stage::Founding)))
@@ -26,9 +29,41 @@ pub(super) async fn wait_until_seen(group: &str, others: &[Peer; 2]) {
 
 async fn wait_for_each(group: &str, others: &[Peer; 2], is_done: impl Fn(Option<Stage>) -> bool) {
     let wait_for = async |other| {
-        while !is_done(Report::fetch(group, other).await.map(|report| report.stage)) {
+        // A member that is only slow may still need our report, and could never found without it.
+        let mut silences = 0;
+        loop {
+            let report = Report::fetch_in_time(group, other).await;
+            silences = if report.is_err() { silences + 1 } else { 0 };
+            let stage = report.ok().flatten().map(|report| report.stage);
+            if !(1..MAX_SILENCES).contains(&silences) && is_done(stage) {
+                break;
+            }
             sleep(RETRY_INTERVAL / 4).await;
         }
     };
     future::join_all(others.iter().map(wait_for)).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_member_that_is_slow_to_report_is_asked_again() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let others = ["b", "c"].map(|name| format!("{name}={url},{url}").parse().unwrap());
+        let stay_silent = async {
+            let mut connections = Vec::new();
+            while connections.len() <= others.len() {
+                connections.push(listener.accept().await.unwrap());
+            }
+        };
+        tokio::select! {
+            () = wait_until_seen("group", &others) => panic!("silence was taken for a start"),
+            () = stay_silent => {}
+        }
+    }
 }

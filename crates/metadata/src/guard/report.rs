@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::wal::LogEnd;
@@ -52,13 +53,25 @@ impl Report {
 
     /// `None` unless `peer` is stopped and its guard is waiting.
     pub(super) async fn fetch(group: &str, peer: &Peer) -> Option<Self> {
+        Self::fetch_in_time(group, peer).await.ok()?
+    }
+
+    /// The same, but an error if `peer` neither answers nor refuses in time.
+    pub(super) async fn fetch_in_time(
+        group: &str,
+        peer: &Peer,
+    ) -> std::result::Result<Option<Self>, Elapsed> {
+        timeout(TIMEOUT, Self::ask(group, peer)).await
+    }
+
+    async fn ask(group: &str, peer: &Peer) -> Option<Self> {
         let mut line = String::new();
         let ask = async {
             let mut stream = TcpStream::connect(peer.peer.address()).await?;
             stream.write_all(QUESTION).await?;
             stream.take(MAX_LINE_BYTES).read_to_string(&mut line).await
         };
-        timeout(TIMEOUT, ask).await.ok()?.ok()?;
+        ask.await.ok()?;
         let (group, name) = (group.into(), peer.name.clone());
         let mut report = Self { group, name, log_end: None, stage: Stage::Unmarked };
         match line.strip_prefix(&report.heading())?.strip_suffix('\n')? {
