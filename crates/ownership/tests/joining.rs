@@ -52,8 +52,12 @@ async fn buckets_in_the_wrong_order_or_with_unclaimed_objects_are_refused() {
     let (site, first, second, foreign) = (Site::default(), bucket(), bucket(), bucket());
     site.join(&[&first, &second]).await.unwrap();
     foreign.put("holiday.jpg", "photo".into()).await.unwrap();
-    let (replaced, added) = ([&first, &foreign], [&first, &second, &foreign]);
-    for wrong in [&[&second, &first][..], &[&first, &first], &replaced, &added] {
+    let replaced = site.join(&[&first, &foreign]).await;
+    assert!(
+        matches!(replaced, Err(Error::Objects(ObjectsError::Unclaimed { .. }))),
+        "{replaced:?}"
+    );
+    for wrong in [&[&second, &first][..], &[&first, &first], &[&first, &second, &foreign]] {
         let refusal = site.join(wrong).await;
         assert!(
             matches!(refusal, Err(Error::Objects(ObjectsError::NotOurs { .. }))),
