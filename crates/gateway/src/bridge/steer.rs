@@ -30,6 +30,7 @@ const STEERED_IN_A_CROWD: &str = "steered=crowd";
 /// What steering needs to know of a request.
 pub(crate) struct Steerable {
     uri: Uri,
+    names_its_client: bool,
     /// Whether its client would not survive the loss of the node that it was redirected to.
     must_stay: bool,
 }
@@ -38,14 +39,10 @@ impl<S: Sync> FromRequestParts<S> for Steerable {
     type Rejection = std::convert::Infallible;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Self::Rejection> {
-        let must_stay = match parts.headers.get(USER_AGENT) {
-            // wget retries at the URL that it was redirected to, even if that node has died.
-            Some(agent) => agent.as_bytes().starts_with(b"Wget"),
-            // hf_xet up to 1.2 does not name itself in a fetch. It waits for ever on a silent
-            // connection, so it needs a load balancer to close the one to a frozen node.
-            None => !parts.uri.path().starts_with("/content/"),
-        };
-        Ok(Self { uri: parts.uri.clone(), must_stay })
+        let agent = parts.headers.get(USER_AGENT);
+        // wget retries at the URL that it was redirected to, even if that node has died.
+        let must_stay = agent.is_some_and(|agent| agent.as_bytes().starts_with(b"Wget"));
+        Ok(Self { uri: parts.uri.clone(), names_its_client: agent.is_some(), must_stay })
     }
 }
 
@@ -56,6 +53,12 @@ pub(crate) enum Served {
 }
 
 impl Steerable {
+    /// The same request, known to be a Xet fetch. hf_xet up to 1.2 does not name itself in one. It
+    /// waits for ever on a silent connection, so it needs a load balancer to leave a frozen node.
+    pub(crate) fn for_xet(self) -> Self {
+        Self { must_stay: self.must_stay || !self.names_its_client, ..self }
+    }
+
     /// Starts to read `range` of a ticket's file, unless another gateway is to.
     pub(crate) async fn read(
         &self,

@@ -93,7 +93,7 @@ pub(super) async fn fetch(
         Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(segment.wire_bytes())),
     };
     let range = segment.in_file(&Segment::chunks_in(&wire));
-    let plain = match steerable.read(&gateway, &ticket, range).await? {
+    let plain = match steerable.for_xet().read(&gateway, &ticket, range).await? {
         Served::Here(plain) => plain,
         Served::Elsewhere(redirect) => return Ok(redirect),
     };
