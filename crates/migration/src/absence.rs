@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tessera_legacy::Error as LegacyError;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Error, Migration, Remaining, Result, Selection};
 
@@ -15,6 +15,9 @@ pub(crate) const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Before `verify` it ought to be on, so it gets longer, but still less than a client's HEAD allows.
 const MORE_PATIENCE: Duration = Duration::from_secs(2);
+/// For this long after the hub was found silent, it gets less time, so that a missing name is not slow.
+const SILENCE_REMEMBERED: Duration = Duration::from_secs(30);
+const BRIEF_PATIENCE: Duration = Duration::from_millis(100);
 
 impl Migration {
     /// The answer to `question`, or `None` if none comes soon and every repository has switched.
@@ -33,15 +36,22 @@ impl Migration {
         question: impl Future<Output = Result<T>>,
     ) -> Result<Option<T>> {
         let falls_silent = async {
+            let last = *self.found_silent.lock();
+            if last.is_some_and(|last| last.elapsed() < SILENCE_REMEMBERED)
+                && self.is_silent(BRIEF_PATIENCE).await
+            {
+                return;
+            }
             sleep(PATIENCE).await;
-            while !self.is_silent().await {
+            while !self.is_silent(PATIENCE).await {
                 sleep(PATIENCE).await;
             }
+            *self.found_silent.lock() = Some(Instant::now());
         };
         tokio::select! {
             biased;
             answer = question => match answer {
-                Err(Error::Legacy(_)) if self.is_silent().await => Ok(None),
+                Err(Error::Legacy(_)) if self.is_silent(PATIENCE).await => Ok(None),
                 answer => answer.map(Some),
             },
             () = falls_silent => Ok(None),
@@ -49,8 +59,8 @@ impl Migration {
     }
 
     /// Whether the legacy hub fails even the cheapest question.
-    async fn is_silent(&self) -> bool {
-        let greeting = timeout(PATIENCE, self.legacy.operator()).await;
+    async fn is_silent(&self, patience: Duration) -> bool {
+        let greeting = timeout(patience, self.legacy.operator()).await;
         !matches!(greeting, Ok(Ok(_) | Err(LegacyError::OperatorRejected)))
     }
 

@@ -142,6 +142,8 @@ pub struct Shared {
     control: Mutex<Option<(Arc<control::Control>, Instant)>>,
     /// When this node last found that the legacy hub's denials can be believed.
     found_credible: Mutex<Option<Instant>>,
+    /// When this node last waited in vain for any answer from the legacy hub.
+    found_silent: Mutex<Option<Instant>>,
     /// Whether this node has seen that no repository is left to switch.
     all_switched: tokio::sync::Mutex<bool>,
     /// Never a reason to answer: see [`Migration::likely_legacy`].
@@ -196,6 +198,7 @@ impl Migration {
             metrics: metrics::Metrics::default(),
             control: Mutex::new(None),
             found_credible: Mutex::new(None),
+            found_silent: Mutex::new(None),
             all_switched: tokio::sync::Mutex::default(),
             lately_forwarded: Cache::new(CACHED_ITEMS),
             tokens_asked: Cache::new(CACHED_ITEMS),
