@@ -45,6 +45,9 @@ repository. A successor now explains nothing if the neighbours have vanished too
 This evidence cannot tell a deletion from a hub that was restored from a backup older than that one repository. The copy
 stays set aside in either case, and `verify` names it in a note.
 
+**A token that lost its role for a few seconds** was recorded as not being an operator's, and `verify` then failed for ever.
+The record now counts only while the token still cannot see that repository.
+
 **A terse `whoami`.** A token that belongs to a service may get an answer with no name, or a 404. `start` failed on both.
 
 **A repository that returned during its switch** lost its record of progress, and then failed `verify` for ever. The

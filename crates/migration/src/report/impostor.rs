@@ -2,7 +2,7 @@
 //! private repositories seem not to exist, so they would be neither copied nor missed.
 //!
 //! Invariant (kept): no verification passes with a token that is forbidden to write to a repository
-//! that it sees (`compare.rs`), or that has failed to see one that a user's token saw (here).
+//! that it sees (`compare.rs`), or that still fails to see one that a user's token saw (here).
 //! And none says that the hub can be turned off without positive evidence: either the token may
 //! write to a repository that its holder has no ordinary right to, or an inventory vouches for the
 //! listing.
@@ -92,7 +92,10 @@ impl Migration {
             let problem = format!("TESSERA_LEGACY_TOKEN may not write to it, {ADVICE}");
             (proof, against) = (None, Some((name.clone(), problem)));
         }
-        if let Some(found) = self.metadata.get(&self.token_key::<Impostor>()).await? {
+        // A token that had only lost its role for a while sees that private repository again.
+        if let Some(found) = self.metadata.get(&self.token_key::<Impostor>()).await?
+            && !self.incarnation_there(&found.value.hidden).await?.is_some_and(|it| it.private)
+        {
             let problem = format!("TESSERA_LEGACY_TOKEN cannot see it, {ADVICE}");
             (proof, against) = (None, Some((found.value.hidden, problem)));
         }
