@@ -19,6 +19,7 @@ pub struct NodeOptions {
     arguments: Vec<String>,
     environment: Vec<(String, String)>,
     data: Option<Arc<TempDir>>,
+    may_be_unready: bool,
 }
 
 impl NodeOptions {
@@ -54,6 +55,11 @@ impl NodeOptions {
         self
     }
 
+    /// For a node that will never be ready. Starting it waits only until it answers.
+    pub fn unready(self) -> Self {
+        Self { may_be_unready: true, ..self }
+    }
+
     /// Starts the node and waits until it is ready.
     pub async fn start(self) -> Result<Node> {
         let folder = TempDir::with_prefix("tessera-node-")?;
@@ -64,6 +70,7 @@ impl NodeOptions {
         let gates = Gates::new(folder.path().join("gates"))?;
         let (address, admin_address) = (free_address()?, free_address()?);
         let url = format!("http://{address}");
+        let health = if self.may_be_unready { "live" } else { "ready" };
         let process = Launch::new(
             &format!("node-{}", address.port()),
             binary("tessera")?,
@@ -76,7 +83,7 @@ impl NodeOptions {
         .env("TESSERA_ADMIN_TOKEN", ADMIN_TOKEN)
         .env("TESSERA_GATES", gates.folder())
         .envs(self.environment)
-        .ready_when(Ready::Answering(format!("{url}/health/ready")))
+        .ready_when(Ready::Answering(format!("{url}/health/{health}")))
         .start()
         .await?;
         let operator = Operator {

@@ -6,6 +6,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use tessera_runtime::simulation::{self, Simulation};
 use tokio::runtime::Runtime;
 
@@ -95,17 +97,18 @@ impl Story {
         }
     }
 
-    async fn tell(self, world: &Arc<World>) {
+    /// The future is boxed, because it is hundreds of kilobytes and each caller would copy it on its stack.
+    fn tell(self, world: &Arc<World>) -> LocalBoxFuture<'_, ()> {
         match self {
-            Self::Collection => collection::tell(world).await,
-            Self::Migration => migration::tell(world).await,
-            Self::SweepRace => collection::race::tell(world).await,
-            Self::SwitchRace => migration::race::tell(world).await,
-            Self::Outages => files::tell(world, Trouble::Outages).await,
-            Self::Damage => files::tell(world, Trouble::Damage).await,
-            Self::FilesAtSwitch => files::tell(world, Trouble::Switch).await,
-            Self::Lies => migration::lies::tell(world).await,
-            Self::Mistakes => files::mistakes::tell(world).await,
+            Self::Collection => collection::tell(world).boxed_local(),
+            Self::Migration => migration::tell(world).boxed_local(),
+            Self::SweepRace => collection::race::tell(world).boxed_local(),
+            Self::SwitchRace => migration::race::tell(world).boxed_local(),
+            Self::Outages => files::tell(world, Trouble::Outages).boxed_local(),
+            Self::Damage => files::tell(world, Trouble::Damage).boxed_local(),
+            Self::FilesAtSwitch => files::tell(world, Trouble::Switch).boxed_local(),
+            Self::Lies => migration::lies::tell(world).boxed_local(),
+            Self::Mistakes => files::mistakes::tell(world).boxed_local(),
         }
     }
 }

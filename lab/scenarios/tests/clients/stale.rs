@@ -69,7 +69,7 @@ async fn every_release_fails_if_the_gateway_is_still_stuck_in_the_last_round() -
 #[tokio::test]
 async fn no_release_hides_a_gateways_error_behind_its_cache() -> Result<()> {
     let (_legacy, node, mut clients) = overtaken().await?;
-    let without_legacy = Node::options().beside(&node).start().await?;
+    let without_legacy = Node::options().beside(&node).unready().start().await?;
     for client in &mut clients {
         client.user.endpoint.clone_from(&without_legacy.url);
     }
