@@ -68,6 +68,31 @@ The last never locks the original out, because the copy refuses before it writes
 of etcd groups, are left to the record of progress. A copy that brings its own directory of objects shares
 nothing, and may start.
 
+## Telling a clone from its original
+
+A review found two holes in the above, by reading. A clone of a whole disk keeps the inode, and a store from version 0.1 has
+recorded none, so two copies could both start before either had recorded progress. The record was only a count, and was read only
+at the start, so both then ran and collected. And a directory of objects had no such record, because we had assumed that it always goes back together
+with the metadata. That is false when someone copies old `metadata.sqlite*` files over the new ones. Our tests had only ever started a copy
+*after* the original had moved on, and only with objects in S3. With running processes, a collection with `--grace 0s` deleted an
+acknowledged file's pack in both cases.
+
+| Option | Against |
+|---|---|
+| One object in the cell for each start, listed before each deletion | The objects must be pruned, and the start needs a write, which a full cell refuses. A clone of a running store also knows the original's run, so each object must carry progress anyway. |
+| Record each commit in the cell before it is acknowledged | It is the only complete answer, and adds a `PUT` to every commit. |
+| **Name the run in the one checkpoint, and read the checkpoint before replacing it** | One more page in each SQLite commit, and one or two `GET`s for each checkpoint. |
+
+Each process draws a run id, and each commit notes its number under that id in the same transaction, so no crash can come between the two. A
+database includes a checkpoint if it has that commit from that run. A process that finds one that it does not include refuses to start. If
+it is already running, it writes a mark in the cell, and both copies then refuse to delete. A takeover begins a new epoch, which has no mark.
+Only reads are needed to start or to delete, so a full cell locks nobody out. A damaged checkpoint in a directory is ignored, since it would never read
+better. `models/clones.pml` has the protocol.
+
+Three gaps remain. A copy is protected only once its commit has reached the cell, which usually takes under a second, and until then only the trash's grace keeps
+its objects. Both copies go on serving, and one's writes are forgotten at the takeover. And a clone of a machine's memory keeps the run id, so it is
+noticed only when one copy finds the other's count ahead of its own.
+
 ## How many cells must answer
 
 Requiring all would let one cell that is down keep a whole cluster from restarting. Requiring none was the

@@ -31,7 +31,7 @@ pub enum Error {
     #[error("the metadata store is damaged ({cause}); restore it from a backup")]
     DamagedStore { cause: String },
     #[error(
-        "the metadata store has lost its last {lost} commit(s), probably to damage in its log; copy the data directory, and then restore a backup, or delete {tally} to go on without them"
+        "the metadata store has lost its last {lost} commit(s), probably to damage in its log; copy the data directory, and then restore a backup, or delete {tally} and run `tessera backup take-over` to go on without them"
     )]
     LostCommits { lost: i64, tally: String },
     #[error(
@@ -39,6 +39,11 @@ pub enum Error {
          the right disk back, or run `tessera backup take-over` to go on without them"
     )]
     OldDisk { lost: i64 },
+    #[error(
+        "another copy of this metadata store has used the same objects, so nothing may be deleted; \
+         stop both, and run `tessera backup take-over` on the one to keep"
+    )]
+    Diverged,
     #[error(
         "etcd group {group} has lost acknowledged writes, and is stopped; put its right disks back, \
          or see `tessera etcd accept-loss --help`"
@@ -78,6 +83,7 @@ impl Error {
             | Self::DamagedStore { .. }
             | Self::LostCommits { .. }
             | Self::OldDisk { .. }
+            | Self::Diverged
             | Self::WentBack { .. }
             | Self::MembersDisagree { .. }
             | Self::UnusableBackup { .. } => ErrorKind::Corrupt,

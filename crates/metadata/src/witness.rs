@@ -20,6 +20,12 @@ pub trait ProgressWitness: Send + Sync + 'static {
 
     /// Replaces a value.
     async fn write(&self, name: &str, value: Bytes) -> Result<()>;
+
+    /// Whether the values are in local files. A damaged one then reads the same however often it
+    /// is asked for, so the store goes on without it instead of waiting.
+    fn is_local(&self) -> bool {
+        false
+    }
 }
 
 /// A point in the history of a store, or of one etcd group.
@@ -34,11 +40,11 @@ pub(crate) struct Checkpoint {
 
 impl Checkpoint {
     /// The latest checkpoint that the witness has under `name`. If every copy is damaged, it cannot
-    /// tell, and that is an error.
+    /// tell, and that is an error unless the witness is local.
     pub(crate) async fn witnessed(witness: &dyn ProgressWitness, name: &str) -> Result<Self> {
         let copies = witness.read(name).await?;
-        match copies.iter().filter_map(|copy| Self::decode(copy)).max() {
-            None if !copies.is_empty() => Err(Error::Unavailable {
+        match Self::latest(&copies) {
+            None if !copies.is_empty() && !witness.is_local() => Err(Error::Unavailable {
                 cause: format!(
                     "the record of its progress is damaged; if that lasts, remove the objects \
                      markers/progress/*/{name}"
@@ -46,6 +52,11 @@ impl Checkpoint {
             }),
             latest => Ok(latest.unwrap_or_default()),
         }
+    }
+
+    /// The latest of the copies that are not damaged.
+    pub(crate) fn latest(copies: &[Bytes]) -> Option<Self> {
+        copies.iter().filter_map(|copy| Self::decode(copy)).max()
     }
 
     /// Encoded checkpoints sort by their progress.

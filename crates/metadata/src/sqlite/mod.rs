@@ -10,6 +10,7 @@
 
 mod checkpoints;
 mod private;
+mod runs;
 mod tally;
 mod turns;
 mod versions;
@@ -18,7 +19,7 @@ use std::convert::Infallible;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
 use async_trait::async_trait;
@@ -32,6 +33,8 @@ use tessera_runtime::Reserve;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
+use self::checkpoints::Checkpoints;
+use self::runs::Run;
 use self::tally::Tally;
 use self::turns::Turns;
 use crate::engine::{Change, Engine, Entry, Page, Verdict};
@@ -59,8 +62,10 @@ pub struct SqliteEngine {
     readers: Arc<Readers>,
     reader_slots: Arc<Semaphore>,
     reserve: Reserve,
+    run: Run,
     /// The number of this process's latest commit.
     latest: watch::Receiver<i64>,
+    checkpoints: OnceLock<Arc<Checkpoints>>,
     /// The task that informs the witness, which ends when the engine is dropped.
     background: Mutex<JoinSet<Infallible>>,
 }
@@ -117,7 +122,8 @@ impl SqliteEngine {
         let (changes, waiting) = mpsc::channel(MAX_WAITING_CHANGES);
         let thread = std::thread::Builder::new().name("sqlite-writer".into());
         let (committed, latest) = watch::channel(0);
-        let write = move || write_until_closed(writer, &tally, &committed, waiting);
+        let run = Run::random();
+        let write = move || write_until_closed(writer, run, &tally, &committed, waiting);
         let thread = thread.spawn(write).map_err(io_error)?;
         let readers = Arc::new(Readers { path, idle: Mutex::default() });
         let reader_slots = Arc::new(Semaphore::new(MAX_READERS));
@@ -127,7 +133,9 @@ impl SqliteEngine {
             readers,
             reader_slots,
             reserve,
+            run,
             latest,
+            checkpoints: OnceLock::new(),
             background: Mutex::default(),
         })
     }
@@ -203,14 +211,23 @@ impl Engine for SqliteEngine {
     }
 
     async fn use_witness(&self, witness: Arc<dyn ProgressWitness>) -> Result<()> {
-        let witnessed = checkpoints::witnessed(&*witness).await?;
-        let lost = witnessed.saturating_sub(self.read(commits).await?);
-        if lost > 0 {
-            return Err(Error::OldDisk { lost });
-        }
-        let publishing = checkpoints::keep_publishing(witness, self.latest.clone(), witnessed);
-        self.background.lock().spawn(publishing);
+        let (path, latest) = (self.readers.path.clone(), self.latest.clone());
+        let checkpoints = Arc::new(Checkpoints::open(witness, path, self.run, latest).await?);
+        assert!(self.checkpoints.set(checkpoints.clone()).is_ok(), "an engine has one witness");
+        self.background.lock().spawn(checkpoints.keep_publishing());
         Ok(())
+    }
+
+    async fn confirm_current(&self) -> Result<()> {
+        match self.checkpoints.get() {
+            Some(checkpoints) => checkpoints.confirm().await,
+            None => Ok(()),
+        }
+    }
+
+    async fn problems(&self) -> Vec<String> {
+        let has_diverged = self.checkpoints.get().is_some_and(|it| it.has_diverged());
+        Vec::from_iter(has_diverged.then(|| Error::Diverged.to_string()))
     }
 
     async fn check_structure(&self) -> Result<()> {
@@ -248,6 +265,7 @@ fn prepare(writer: &Connection, tallied: i64) -> rusqlite::Result<i64> {
     let lost = tallied.saturating_sub(commits(writer)?);
     if lost <= 0 {
         versions::prepare(writer)?;
+        writer.execute_batch(runs::SCHEMA)?;
         writer.set_db_config(KEEP_LOG, false)?;
         // A process that was killed may have left a commit that is readable but not yet synced.
         writer.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?;
@@ -278,13 +296,14 @@ fn entry(row: &Row<'_>) -> rusqlite::Result<Entry> {
 
 fn write_until_closed(
     mut connection: Connection,
+    run: Run,
     tally: &Tally,
     committed: &watch::Sender<i64>,
     mut waiting: mpsc::Receiver<WaitingChange>,
 ) {
     let (mut batch, mut turns) = (Vec::new(), Turns::default());
     while waiting.blocking_recv_many(&mut batch, MAX_CHANGES_PER_SYNC) > 0 {
-        let (verdicts, commit) = match write_batch(&mut connection, &batch) {
+        let (verdicts, commit) = match write_batch(&mut connection, run, &batch) {
             Ok((verdicts, commit)) => (Ok(verdicts), commit),
             Err(error) => (Err(error), None),
         };
@@ -311,6 +330,7 @@ fn write_until_closed(
 /// Returns a verdict for each change, and the number of the commit if one was made.
 fn write_batch(
     connection: &mut Connection,
+    run: Run,
     batch: &[WaitingChange],
 ) -> Result<(Vec<Verdict>, Option<i64>)> {
     let transaction = connection
@@ -323,6 +343,7 @@ fn write_batch(
         return Ok((verdicts, None));
     }
     let number = count_commit(&transaction).map_err(sqlite_error)?;
+    run.note_commit(&transaction, number).map_err(sqlite_error)?;
     match transaction.commit().map_err(sqlite_error) {
         Ok(()) => Ok((verdicts, Some(number))),
         Err(Error::Full) => Err(Error::Full),

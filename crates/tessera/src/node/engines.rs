@@ -109,11 +109,8 @@ impl Engines {
         let location = self.location()?;
         let join = || async { Ok(join(&metadata, objects.clone(), location).await?) };
         let objects = until_answered(join).await?;
-        // A directory of objects is on the metadata's own disk, and would go back with it.
-        if self.has_cells() {
-            let witness = Arc::new(CellWitness::new(&objects));
-            until_answered(|| async { Ok(metadata.use_witness(witness.clone()).await?) }).await?;
-        }
+        let witness = Arc::new(CellWitness::new(&objects, !self.has_cells()));
+        until_answered(|| async { Ok(metadata.use_witness(witness.clone()).await?) }).await?;
         Ok((metadata, objects))
     }
 }

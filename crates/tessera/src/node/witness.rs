@@ -31,10 +31,12 @@ pub(super) struct CellWitness {
     /// they are asked too, but only the first time that each name is read.
     others: Vec<Markers>,
     read_before: Mutex<HashSet<String>>,
+    /// Whether the one cell is a directory.
+    is_local: bool,
 }
 
 impl CellWitness {
-    pub(super) fn new(objects: &Objects) -> Self {
+    pub(super) fn new(objects: &Objects, is_local: bool) -> Self {
         let own: Vec<_> =
             objects.cells().filter(|cell| objects.is_writable(*cell)).take(CELLS).collect();
         let markers = |cell| objects.markers(cell, "progress");
@@ -42,6 +44,7 @@ impl CellWitness {
             others: objects.cells().filter(|cell| !own.contains(cell)).map(markers).collect(),
             own: own.into_iter().map(markers).collect(),
             read_before: Mutex::default(),
+            is_local,
         }
     }
 }
@@ -61,6 +64,10 @@ impl ProgressWitness for CellWitness {
     async fn write(&self, name: &str, value: Bytes) -> Result<()> {
         let writes = self.own.iter().map(|markers| markers.put(name, value.clone()));
         at_least_one(writes.collect()).await.map(drop)
+    }
+
+    fn is_local(&self) -> bool {
+        self.is_local
     }
 }
 
