@@ -76,8 +76,10 @@ async fn silent_shards_stall_nobody() -> Result<()> {
         let model = scene.client(&[name]).await?.model(&format!("{name}/den"));
         model.create(false).await?;
         let shard = Costly::empty_files(&model, 1).await?;
-        silent.push(shard.leave_open(scene.node.address, 255 * MIB).await?);
-        model.refs().await?;
+        for _ in 0..2 {
+            silent.push(shard.leave_open(scene.node.address, 255 * MIB).await?);
+            model.refs().await?;
+        }
     }
     push_and_pull(&scene).await
 }
