@@ -56,6 +56,18 @@ The target is twice, and all ten attacks together miss it. Run in seven separate
 We first guessed that bounding memory would protect latency too. It did not: a reply of 24 MiB occupies a thread that also serves downloads. So a request
 that has charged 4 MiB takes turns with others like it on a quarter of the threads, and that thread's other tasks move away meanwhile.
 
+## What a second attack found
+
+A reviewer attacked a node with 128 MiB of `request_memory`, and found two faults in what a request holds *while it waits*. Our tests had
+asked only what it holds once it has been served.
+
+- **Memory.** A repository's list of files was charged a page at a time, but after the page had been read. A thousand anonymous requests
+  each held 2,000 paths while they waited, and took the node from 247 to 1,342 MiB. A page is now charged before it is read. Charging a whole
+  page at once would have made every small repository wait for the budget, so pages start at 32 files and double.
+- **A place in a cache.** One request reads a tree from the legacy hub for all who want it, and is charged for the reply. An anonymous client
+  used up its own share and then asked for a tree, and the owner's listing had no answer when it gave up after 40 s. Not charging that reading
+  would have left it unbounded, and not sharing it would multiply the hub's load. So a reader that has to wait gives up its place, and reads alone.
+
 ## What is left
 
 - The charges are estimates, made by reading the code. The benchmark and the fuzzer check them only for the cases that they try.

@@ -46,7 +46,7 @@ pub use imported::{
 };
 pub use last_download::LastDownload;
 pub use locate::{Located, Snapshot};
-pub use name::{Kind, RefName, RepositoryName, check_path};
+pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};
 pub use pending::Pending;
 pub use pointer::PointerLength;
 pub use refs::{Head, Ref};

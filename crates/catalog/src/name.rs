@@ -11,7 +11,8 @@ use crate::{Error, Result};
 
 const MAX_NAME_BYTES: usize = 96;
 const MAX_REF_BYTES: usize = 255;
-const MAX_PATH_BYTES: usize = 1024;
+/// The longest path that a commit may give a file.
+pub const MAX_PATH_BYTES: usize = 1024;
 
 /// Models and datasets behave alike, but each has its own names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

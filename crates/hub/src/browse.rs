@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
-    BlobId, CommitId, DEFAULT_BRANCH, Entry, Error as CatalogError, File, Repository,
-    RepositoryName, Snapshot,
+    BlobId, CommitId, DEFAULT_BRANCH, Entry, Error as CatalogError, File, MAX_PATH_BYTES,
+    Repository, RepositoryName, Snapshot,
 };
 use tessera_chunking::Hash;
 use tessera_runtime::charge;
@@ -14,9 +14,11 @@ use crate::forwarded::There;
 use crate::repositories::summarise;
 use crate::{Error, FileInfo, Hub, Info, Item, Page, Result, TreeEntry};
 
+/// Even with the longest paths, so many files take less than any request may have for nothing.
+const FIRST_FILES: usize = 32;
 const FILES_AT_ONCE: usize = 2000;
 /// What a file takes, apart from its path, in all the forms that it has on the way to a reply.
-const LISTED_FILE_BYTES: usize = 400;
+pub(crate) const LISTED_FILE_BYTES: usize = 400;
 
 impl Hub {
     /// A repository at `revision`, with all its files if `with_files`.
@@ -51,11 +53,17 @@ impl Hub {
     ) -> Result<Info> {
         let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
         let (mut files, mut from) = (Vec::new(), with_files.then(String::new));
+        let mut unused_bytes = 0;
         while let Some(first) = from {
-            let page = tree.files("", &first, FILES_AT_ONCE).await?;
-            charge(page.iter().map(|(path, _)| path.len() + LISTED_FILE_BYTES).sum()).await;
-            let last = page.get(FILES_AT_ONCE - 1);
-            from = last.map(|(path, _)| format!("{path}\0"));
+            // A page is charged before it is read, or each request that waits for memory would hold
+            // one. Pages start small, so that listing a small repository never has to wait.
+            let limit = files.len().clamp(FIRST_FILES, FILES_AT_ONCE);
+            let most_bytes = limit * (MAX_PATH_BYTES + LISTED_FILE_BYTES);
+            charge(most_bytes.saturating_sub(unused_bytes)).await;
+            let page = tree.files("", &first, limit).await?;
+            let used_bytes = page.iter().map(|(path, _)| path.len() + LISTED_FILE_BYTES).sum();
+            unused_bytes = most_bytes.saturating_sub(used_bytes);
+            from = page.get(limit - 1).map(|(path, _)| format!("{path}\0"));
             files.extend(page);
         }
         if snapshot.may_hide_files() {

@@ -24,7 +24,7 @@ pub use buffer::Buffer;
 pub use clock::Timestamp;
 pub use error::ErrorKind;
 pub use gate::{Gate, Turn};
-pub use meter::{Meter, OverBudget, charge, identify};
+pub use meter::{Meter, OverBudget, charge, identify, unless_short_of_memory};
 pub use patience::patiently;
 pub use pool::{Pool, Share};
 pub use reserve::Reserve;

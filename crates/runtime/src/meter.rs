@@ -41,6 +41,8 @@ struct Shared {
     bytes: AtomicU64,
     charge: Mutex<Option<Charge>>,
     refusal: SetOnce<OverBudget>,
+    /// Set when the request first has to wait for memory.
+    has_waited: SetOnce<()>,
 }
 
 impl Meter {
@@ -54,8 +56,8 @@ impl Meter {
 
     /// A meter at zero.
     pub fn new(budget: Budget, holder: SharedHolder) -> Self {
-        let (bytes, charge, refusal) = Default::default();
-        Self(Arc::new(Shared { budget, holder, bytes, charge, refusal }))
+        let (bytes, charge, refusal, has_waited) = Default::default();
+        Self(Arc::new(Shared { budget, holder, bytes, charge, refusal, has_waited }))
     }
 
     /// The meter of the request that this task is serving.
@@ -105,9 +107,12 @@ impl Meter {
         }
         if owed > 0 {
             let charge = charge.get_or_insert_with(|| budget.open(holder.get()));
-            // It is boxed so that the many futures which may charge stay small.
-            let growing = Box::pin(timeout(LONGEST_WAIT, charge.grow(owed.min(bytes))));
-            growing.await.map_err(|_| OverBudget::Busy)?;
+            if !charge.try_grow(owed.min(bytes)) {
+                self.0.has_waited.set(()).ok();
+                // It is boxed so that the many futures which may charge stay small.
+                let growing = Box::pin(timeout(LONGEST_WAIT, charge.grow(owed.min(bytes))));
+                growing.await.map_err(|_| OverBudget::Busy)?;
+            }
         }
         let before = self.0.bytes.swap(total, Ordering::Relaxed);
         drop(charge);
@@ -125,6 +130,18 @@ pub async fn charge(bytes: usize) {
     if let Err(refusal) = meter.add(bytes as u64).await {
         meter.0.refusal.set(refusal).ok();
         pending().await
+    }
+}
+
+/// Runs work that other requests may be waiting for, such as filling an entry of a cache. If this
+/// request has to wait for memory, the work is dropped and the result is `None`. Otherwise a holder
+/// who had used up its own share could make everyone else wait with it.
+pub async fn unless_short_of_memory<T>(work: impl Future<Output = T>) -> Option<T> {
+    let Some(meter) = Meter::current() else { return Some(work.await) };
+    tokio::select! {
+        biased;
+        _ = meter.0.has_waited.wait() => None,
+        outcome = work => Some(outcome),
     }
 }
 

@@ -10,6 +10,8 @@ mod requests;
 mod stored;
 mod xet;
 
+pub use crate::requests::memory_of_unread_listings;
+
 /// One family of parsers.
 #[derive(Clone, Copy, Debug)]
 pub struct Target {

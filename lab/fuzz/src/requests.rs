@@ -87,6 +87,10 @@ fn batch(operation: &str, file: &[u8]) -> Vec<u8> {
 
 impl Site {
     async fn open() -> Self {
+        Self::with(tessera_gateway::Settings::default()).await
+    }
+
+    async fn with(gateway: tessera_gateway::Settings) -> Self {
         let settings =
             tessera_store::Settings { cache_bytes: 0, ..tessera_store::Settings::default() };
         let store = Store::new(metadata(), Objects::in_memory(), settings);
@@ -98,8 +102,7 @@ impl Site {
             signer,
             tessera_hub::Settings { url_lifetime: LONGEST_REQUEST },
         );
-        let settings =
-            tessera_gateway::Settings { public_url: Some("/".into()), ..Default::default() };
+        let settings = tessera_gateway::Settings { public_url: Some("/".into()), ..gateway };
         let weights: Vec<_> = (0..2_500_u32).flat_map(u32::to_le_bytes).collect();
         let routes = router(hub, settings);
         let mut site = Self { routes, weights, content: String::new(), is_changed: false };
@@ -298,5 +301,27 @@ fn verify(input: &[u8]) -> bool {
         assert_eq!(signer.verify::<String>("content", &text).is_ok(), text == signed);
         assert!(signer.verify::<String>("upload", &text).is_err());
         text == signed
+    })
+}
+
+/// The most memory that a gateway holds while so many clients ask for a long list of files and
+/// read none of it.
+pub fn memory_of_unread_listings(clients: usize, request_memory_bytes: u64) -> usize {
+    simulate(async {
+        let settings = tessera_gateway::Settings { request_memory_bytes, ..Default::default() };
+        let mut site = Site::with(settings).await;
+        let oid = Sha256::of(&site.weights);
+        let folder = vec!["d".repeat(200); 4].join("/");
+        let file =
+            |number| ("lfsFile", json!({ "path": format!("{folder}/{number}"), "oid": oid }));
+        site.json(&commit(&Vec::from_iter((0..2500).map(file)))).await;
+        let whole = site.json(&request(&format!("GET {API}"), AS_OPERATOR, "")).await;
+        assert_eq!(whole["siblings"].as_array().unwrap().len(), 2501);
+
+        crate::memory::begin();
+        let ask = |_| site.routes.clone().call(Request::get(API).body(Body::empty()).unwrap());
+        let replies = futures::future::join_all((0..clients).map(ask));
+        tokio::time::timeout(Duration::from_secs(1), replies).await.ok();
+        crate::memory::peak_bytes()
     })
 }

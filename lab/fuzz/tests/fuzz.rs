@@ -57,3 +57,10 @@ fn an_input_that_costs_far_more_than_its_size_fails() {
 fn no_parser_panics_hangs_or_gives_a_wrong_answer() {
     TARGETS.iter().for_each(search);
 }
+
+#[test]
+fn a_listing_that_waits_for_memory_holds_little_meanwhile() {
+    let (clients, budget, each) = (200, 32 << 20, 128 << 10);
+    let peak = lab_fuzz::memory_of_unread_listings(clients, budget as u64);
+    assert!(peak < budget + clients * each, "{} MiB were held", peak >> 20);
+}

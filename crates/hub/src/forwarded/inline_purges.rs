@@ -11,6 +11,7 @@ use tessera_catalog::{BlobId, CommitId, Error as CatalogError, Repository};
 use tessera_chunking::Sha256;
 use tessera_store::{Purges, RepositoryId};
 
+use super::cached::get_or_read;
 use crate::{Error, Hub, Result};
 
 const READS_AT_ONCE: usize = 8;
@@ -36,14 +37,14 @@ impl Hub {
         let legacy = forwarding.migration.legacy();
         let blobs: Vec<_> = files.iter().map(|(_, blob)| *blob).collect();
         let hash = |(path, blob): (String, BlobId)| async move {
-            let read = async {
+            let read = || async {
                 let content = legacy.read_inline(&repository.name, commit, &path).await?;
                 match BlobId::of(&content) == blob {
                     true => Ok(Sha256::of(&content)),
                     false => Err(Error::DamagedOnLegacy(path.clone())),
                 }
             };
-            forwarding.inline_hashes.get_or_insert_async(&blob, read).await
+            get_or_read(&forwarding.inline_hashes, &blob, read).await
         };
         let hashes = stream::iter(files).map(hash).buffered(READS_AT_ONCE).boxed();
         let purged =

@@ -10,6 +10,7 @@
 //! behind our back, now private, stays hidden.
 
 mod bytes;
+mod cached;
 mod inline_purges;
 mod listing;
 mod reads;

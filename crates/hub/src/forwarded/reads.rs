@@ -14,11 +14,13 @@ use futures::{StreamExt, TryStreamExt};
 use tessera_catalog::{BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository};
 use tessera_chunking::{Hash, Sha256};
 use tessera_legacy::{self as legacy, Content, Folder, all_commits, all_pages};
+use tessera_runtime::charge;
 use tessera_store::{FileId, RepositoryId};
 use tokio::time::Instant;
 
 use super::There;
 use super::trees::Listing;
+use crate::browse::LISTED_FILE_BYTES;
 use crate::served::Sighting;
 use crate::{
     ContentTicket, Error, FileInfo, Hub, Info, Item, LfsFile, LogEntry, Page, Resolved, Result,
@@ -105,6 +107,8 @@ impl There<'_> {
         let mut files = Vec::new();
         if with_files && theirs.commit.is_some() {
             let listing = self.listing(&theirs, Folder::EVERYTHING).await?;
+            // If the listing came from the cache, nothing has been charged for it yet.
+            charge(listing.keys().map(|path| path.len() + LISTED_FILE_BYTES).sum()).await;
             files.extend(listing.iter().filter_map(|(path, file)| Some((path.clone(), (*file)?))));
         }
         let purged = self.purged_among(files.iter().filter_map(|(_, file)| file.sha256)).await?;

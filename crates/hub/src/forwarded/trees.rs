@@ -13,6 +13,7 @@ use quick_cache::sync::Cache;
 use tessera_catalog::{CommitId, RepositoryName};
 use tessera_legacy::{self as legacy, Absent, Credential, Folder, LegacyHub, all_pages};
 
+use super::cached::get_or_read;
 use crate::Result;
 
 const CACHED_LISTINGS: usize = 64;
@@ -74,16 +75,16 @@ impl Trees {
             recursive: folder.recursive,
         };
         let earlier = self.0.remove_if(&key, |cached| !cached.is_confirmed);
-        let read = async {
+        let read = || async {
             let entries =
                 all_pages(|cursor| hub.tree(credential, &theirs.name, commit, folder, cursor));
             let listing = Arc::new(arrange(entries.try_collect().await?, folder));
             // An empty one costs little to read again, and a hub that is wrong may give it for long.
-            let is_confirmed =
-                !listing.is_empty() && earlier.is_some_and(|(_, it)| it.listing == listing);
+            let is_confirmed = !listing.is_empty()
+                && earlier.as_ref().is_some_and(|(_, it)| it.listing == listing);
             Ok::<_, legacy::Error>(Cached { listing, is_confirmed })
         };
-        match self.0.get_or_insert_async(&key, read).await {
+        match get_or_read(&self.0, &key, read).await {
             Err(error) if error.absent() == Some(Absent::Entry) && !folder.path.is_empty() => {
                 Ok(Arc::default())
             }
