@@ -26,7 +26,7 @@ pub struct LastDownload {
     content: BlobId,
     /// When `content` was first handed out in place of another.
     changed_at: Option<Timestamp>,
-    /// No more than [`LONGEST_DOWNLOAD`] before `content` was last handed out.
+    /// No more than `LONGEST_DOWNLOAD` before `content` was last handed out.
     pub renewed: Timestamp,
 }
 
