@@ -15,7 +15,7 @@ use serde_json::json;
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 use tessera_legacy::{
-    Absent, Credential, Deadlines, Error, HttpHub, LegacyHub, Object, Write, all_pages,
+    Absent, Credential, Deadlines, Error, HttpHub, LegacyHub, Object, Role, Write, all_pages,
 };
 use tokio::net::TcpListener;
 
@@ -234,4 +234,31 @@ async fn the_operators_token_goes_to_no_other_server_that_the_hub_names() {
         hub.upload(&name, object(), stream::iter([Ok(CONTENT.into())]).boxed()).await.unwrap();
     }
     all_pages(|cursor| hub.objects(&name, cursor)).try_collect::<Vec<_>>().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_few_false_denials_do_not_make_a_token_limited() {
+    /// The hub has no listings, and always admits the operator.
+    fn deny_the_user_if(is_denied: bool, url: &str, request: &Request) -> Response {
+        if request.method() == "GET" {
+            return axum::Json(json!([])).into_response();
+        }
+        if is_denied && request.headers()["authorization"] == "Bearer hf_ada" {
+            return (StatusCode::NOT_FOUND, [("x-error-code", "RepoNotFound")]).into_response();
+        }
+        let answer = json!({ "oid": Sha256::of(b"?"), "size": 1, "actions": { "download": { "href": url } } });
+        axum::Json(json!({ "objects": [answer] })).into_response()
+    }
+    let role = async |hub: HttpHub| hub.probe("hf_ada", "ada", Some(&name())).await.unwrap().role;
+
+    let (strict, _) = hub(|url, request, _| deny_the_user_if(true, url, &request)).await;
+    assert_eq!(role(strict).await, Some(Role::Limited));
+
+    static BATCHES: AtomicUsize = AtomicUsize::new(0);
+    let (flaky, _) = hub(|url, request, _| {
+        let is_denied = request.method() == "POST" && BATCHES.fetch_add(1, SeqCst) < 20;
+        deny_the_user_if(is_denied, url, &request)
+    })
+    .await;
+    assert_eq!(role(flaky).await, None);
 }

@@ -1,5 +1,6 @@
 //! Finds out what a token may do by trying it, since `whoami` need not say. Nothing is changed.
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use tessera_accounts::Access;
 use tessera_catalog::{Kind, RepositoryName};
@@ -7,6 +8,18 @@ use tessera_chunking::Sha256;
 
 use super::{HttpHub, wire};
 use crate::{Absent, Credential, Error, Listed, Object, Probe, Refusal, Repository, Result, Role};
+
+/// How often each of two tokens is tried before we believe that the hub treats them differently.
+///
+/// That belief lasts, so it must not come from a hub that is denying requests at random. Whatever
+/// share it denies, it refuses one token this often and admits the other as often less than once in
+/// 16 million times.
+const TRIES: usize = 12;
+
+/// Whether `question` is answered with a yes on each of [`TRIES`] tries, which run at once.
+async fn always<F: Future<Output = Result<bool>>>(question: impl Fn() -> F) -> Result<bool> {
+    Ok(try_join_all((0..TRIES).map(|_| question())).await?.into_iter().all(|yes| yes))
+}
 
 impl HttpHub {
     /// Two repositories are enough to expose a token that is for only one. A private repository
@@ -46,9 +59,10 @@ impl HttpHub {
             None => Ok((to_write.status == 403).then_some(Role::Everywhere(Access::Read))),
             Some(to_read) => {
                 // The user is refused both before and after the operator is let in, so it was there.
+                let may_read = |credential| self.ask_leave(credential, name, Access::Read);
                 let is_limited = is_about_rights(&to_read)
-                    && self.ask_leave(&Credential::Operator, name, Access::Read).await?
-                    && self.refusal(user, name, Access::Read).await?.is_some();
+                    && always(|| may_read(&Credential::Operator)).await?
+                    && always(|| may_read(user).map_ok(|may| !may)).await?;
                 Ok(is_limited.then_some(Role::Limited))
             }
         }
@@ -119,7 +133,9 @@ impl HttpHub {
             Err(error) if error.absent() == Some(Absent::Repository) => Ok(false),
             found => Ok::<_, Error>(found?.named(&seen.name)?.id == seen.id),
         };
-        let is_hidden = seen.private && !sees(&Credential::Operator).await? && sees(user).await?;
+        let is_hidden = seen.private
+            && always(|| sees(&Credential::Operator).map_ok(|sees| !sees)).await?
+            && always(|| sees(user)).await?;
         Ok(is_hidden.then(|| seen.name.clone()))
     }
 }
