@@ -17,6 +17,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Sending](sending.md) | That the copy was worth removing, and that huge pages are free. |
 | | [The cache](cache.md) | That one hop must beat two. |
 | | [A cold node's first second](cold-start.md) | That cheaper changes add up to a faster node, and that a full disk should be shared fairly. |
+| | [Being on time on separate machines](steering.md) | That a resolve waited for etcd, and that three good runs meant that we had arrived. |
 | | [When steering goes wrong](steering-failures.md) | That a client which survives a dead node also survives a frozen one. |
 | | [Writing](writing.md) | That an upload may keep its memory while its sender dawdles. |
 | | [What a written byte costs](written-bytes.md) | That hashing two files at once would gain most. |
