@@ -54,6 +54,8 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
         .with_context(|| format!("cannot create {}; choose another with --data", data.display()))?;
     let admin_token = admin_token(settings, output)?;
 
+    // These are checked first, so that a node with wrong settings never takes a connection.
+    let direct_url = direct_url(settings)?;
     let tls = Tls::configured(network)?;
     let bind = async |address: &str, flag: &str| {
         let hint = || format!("cannot listen on {address}; choose another address with {flag}");
@@ -66,7 +68,6 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let default_name = || format!("{}:{}", process::host_name(), operators.address.port());
     let name = settings.name.clone().unwrap_or_else(default_name);
     let gateway_url = settings.roles.contains(&Role::Gateway).then(|| node_url(settings, &clients));
-    let direct_url = direct_url(settings)?;
     let probes = direct_url.as_ref().map(|_| UdpSocket::bind(clients.address)).transpose();
     let probes = probes.with_context(|| format!("cannot listen for UDP on {}", clients.address))?;
     let drain_delay =
