@@ -29,10 +29,12 @@ and a push needs one. A resolve of a small file does not count, because a hub ma
 What decides after the switch is learnt by trying the token on two of each owner's repositories, and on one that its listing lacks.
 That is four listings for each owner and one or two batches for each repository, repeated by a node every ten minutes while the token
 is in use, or every two if the owner has no repository. If the hub later refuses what the record allows, the token is tried again,
-on that repository too. Differing answers mark it as limited for good, because a later sample might miss the limit. A refusal
+on that repository too. Differing answers mark it as limited, and a later sample that misses the limit does not end that. A refusal
 counts only if the operator is then let in twelve times of twelve, and the user is then refused as often. So neither a deletion
 nor false 404s mark a token. At first we tried each once. Torture (seed 2864241323) then had the hub deny a fifth of all requests for a few
-seconds, which gave that pattern by chance, and an owner was locked out of their own repositories for good.
+seconds, which gave that pattern by chance, and an owner was locked out of their own repositories for good. More tries do not help if the
+hub briefly refuses all users and not the operator. So the mark also names the repositories that refused the token, and ends when the hub
+lets it write in all of them. Until then its owner is refused in switched repositories. A token that may only read needs the operator.
 
 A sample proves nothing about the other repositories. A token that is refused only in a repository that it was never tried on,
 and that the hub neither calls fine-grained nor leaves out of its listing, gains that repository at the switch. Only the operator

@@ -29,6 +29,8 @@ pub struct Adoption {
     pub unshared: BTreeSet<String>,
     /// How far the token's scope and roles can be relied on.
     pub extent: Extent,
+    /// The repositories whose refusals made the extent unknown. It is empty if there was another cause.
+    pub refused_in: BTreeSet<String>,
 }
 
 /// How well an adopted token's scope and roles describe what the legacy hub lets it do.
@@ -37,7 +39,8 @@ pub enum Extent {
     /// Nothing has shown that they are wrong.
     Whole,
     /// The hub allows it less, in some way that we do not know. It has no rights in any repository
-    /// that Tessera has authority over. Only the operator can change this.
+    /// that Tessera has authority over. It ends when the operator states the token's scope, or when
+    /// the hub lets it write in all of [`Adoption::refused_in`], since those refusals were then false.
     Unknown,
     /// The operator has stated its scope, which the hub's later answers do not change.
     Stated,
@@ -55,6 +58,10 @@ pub struct Vouched {
     pub access: Option<Access>,
     /// Whether the hub allows it less than the fields above say.
     pub is_limited: bool,
+    /// The repositories whose refusals show that.
+    pub refused_in: BTreeSet<String>,
+    /// Repositories where it was refused earlier, and has just been allowed to write.
+    pub allowed_in: BTreeSet<String>,
     /// The accounts and repositories to which the operator says that it is limited, if any.
     pub limits: Vec<Limit>,
 }
@@ -96,6 +103,7 @@ impl Vouched {
         }
         let mut scope = old.as_ref().map_or_else(Scope::everything, |old| old.scope.clone());
         let access = self.access.unwrap_or(scope.access);
+        let mut refused_in = before.map(|before| before.refused_in.clone()).unwrap_or_default();
         let extent = match before.map_or(Extent::Whole, |before| before.extent) {
             _ if !self.limits.is_empty() => {
                 scope = Scope { access, limits: self.limits.clone(), expires: None };
@@ -107,12 +115,31 @@ impl Vouched {
             }
             extent => {
                 scope.access = access;
-                if self.is_limited { Extent::Unknown } else { extent }
+                let may_end = extent == Extent::Whole || !refused_in.is_empty();
+                if self.is_limited {
+                    match may_end && !self.refused_in.is_empty() {
+                        true => refused_in.extend(self.refused_in.iter().cloned()),
+                        false => refused_in.clear(),
+                    }
+                    Extent::Unknown
+                } else if may_end && refused_in.is_subset(&self.allowed_in) {
+                    refused_in.clear();
+                    Extent::Whole
+                } else {
+                    extent
+                }
             }
         };
         let (now, Roles { writes, reads }) = (Timestamp::now(), roles);
-        let adoption =
-            Adoption { writes, checked_at: now, disowned: false, reads, unshared, extent };
+        let adoption = Adoption {
+            writes,
+            checked_at: now,
+            disowned: false,
+            reads,
+            unshared,
+            extent,
+            refused_in,
+        };
         Token {
             hash,
             user: self.user.clone(),

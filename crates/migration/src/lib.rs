@@ -67,7 +67,7 @@ use quick_cache::sync::Cache;
 use tessera_accounts::{Accounts, TokenId};
 use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_legacy::{LegacyHub, Role};
+use tessera_legacy::{LegacyHub, Probe};
 use tessera_metadata::{Key, Metadata, Partition, Record};
 use tessera_store::Store;
 use tokio::sync::Notify;
@@ -151,7 +151,7 @@ pub struct Shared {
     /// When this node last asked the legacy hub about a token.
     tokens_asked: Cache<TokenId, Instant>,
     /// What this node found when it tried a token on an owner's repositories, and when that was.
-    tokens_probed: Cache<(TokenId, String), (Option<Role>, Instant)>,
+    tokens_probed: Cache<(TokenId, String), (Probe, Instant)>,
     permits: permits::Permits,
     exceptions: exceptions::Exceptions,
     /// When this node last said that a repository is in demand.

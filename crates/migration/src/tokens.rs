@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use tessera_accounts::{Access, Caller, TokenId, Vouched};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_legacy::{Identity, Listed, Role};
+use tessera_legacy::{Credential, Identity, Listed, Probe, Role};
 use tokio::time::{Instant, timeout};
 
 use crate::absence::CLAIM_TIMEOUT;
@@ -78,11 +78,26 @@ impl Migration {
             let also = refused_in.filter(|name| name.owner() == owner);
             Result::<_>::Ok((owner.as_str(), self.probe(secret, owner, also).await?))
         });
-        let vouched = judge(&identity, &try_join_all(probes).await?.into_iter().collect());
-        // A token stays limited, so it is noted also for an organisation that its user joins later.
-        if vouched.is_limited
-            || self.accounts.token(id).await?.is_some_and(|token| token.has_unknown_limits())
+        let probes = try_join_all(probes).await?;
+        let roles = probes.iter().map(|(owner, probe)| (*owner, probe.role)).collect();
+        let mut vouched = judge(&identity, &roles);
+        let refused_in = probes.iter().flat_map(|(_, probe)| &probe.refused_in);
+        vouched.refused_in = refused_in.map(RepositoryName::to_string).collect();
+
+        let limited = self.accounts.token(id).await?.filter(|token| token.has_unknown_limits());
+        if let Some(adoption) = limited.as_ref().and_then(|token| token.adoption.as_ref())
+            && !vouched.is_limited
         {
+            let names: Result<Vec<_>, _> =
+                adoption.refused_in.iter().map(|it| it.parse()).collect();
+            if let Ok(names) = names
+                && self.may_write_in_all(secret, &names).await?
+            {
+                vouched.allowed_in.clone_from(&adoption.refused_in);
+            }
+        }
+        // A token may stay limited, so it is noted also for an organisation that its user joins later.
+        if vouched.is_limited || limited.is_some() {
             for owner in vouched.names() {
                 self.exceptions.note_limited(owner, id).await?;
             }
@@ -97,20 +112,35 @@ impl Migration {
         secret: &str,
         owner: &str,
         also: Option<&RepositoryName>,
-    ) -> Result<Option<Role>> {
+    ) -> Result<Probe> {
         let key = (TokenId::of(Sha256::of(secret.as_bytes())), owner.to_owned());
-        if let Some((role, at)) = self.tokens_probed.get(&key).filter(|_| also.is_none()) {
-            let lifetimes = if role.is_some() { PROBE_LIFETIMES } else { EMPTY_PROBE_LIFETIMES };
-            if at.elapsed() < self.settings.token_lifetime * lifetimes {
-                return Ok(role);
+        if let Some((probe, at)) = self.tokens_probed.get(&key).filter(|_| also.is_none()) {
+            let lifetimes =
+                if probe.role.is_some() { PROBE_LIFETIMES } else { EMPTY_PROBE_LIFETIMES };
+            if at.elapsed() < self.settings.token_lifetime * lifetimes
+                && (probe.refused_in.is_empty()
+                    || !self.may_write_in_all(secret, &probe.refused_in).await?)
+            {
+                return Ok(probe);
             }
         }
         let probe = self.legacy.probe(secret, owner, also).await?;
-        if let Some(hidden) = probe.hidden_from_operator {
+        if let Some(hidden) = probe.hidden_from_operator.clone() {
             self.note_hidden(hidden).await?;
         }
-        self.tokens_probed.insert(key, (probe.role, Instant::now()));
-        Ok(probe.role)
+        self.tokens_probed.insert(key, (probe.clone(), Instant::now()));
+        Ok(probe)
+    }
+
+    /// A refusal may have been false, so it counts only until the hub allows what it had refused.
+    async fn may_write_in_all(&self, secret: &str, names: &[RepositoryName]) -> Result<bool> {
+        let user = Credential::User(secret.to_owned());
+        for name in names {
+            if !self.legacy.allows(&user, name, Access::Write).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// To be called before an account is made here. If the legacy hub already has repositories under
@@ -185,6 +215,6 @@ fn judge(identity: &Identity, tried: &BTreeMap<&str, Option<Role>>) -> Vouched {
             unexplained.filter_map(|(name, _)| access_of(&tried[&**name])).max()
         }))),
         is_limited,
-        limits: Vec::new(),
+        ..Vouched::default()
     }
 }

@@ -42,6 +42,12 @@ enum Falsehood {
 }
 
 impl Lie {
+    /// The same lie, told only about the requests that `covers` chooses.
+    pub fn only(mut self, covers: impl Fn(&Method, &str) -> bool + Send + Sync + 'static) -> Self {
+        self.covers = Box::new(covers);
+        self
+    }
+
     /// Answers each request whose method and path are covered with this status and error code.
     pub fn refuse(
         covers: impl Fn(&Method, &str) -> bool + Send + Sync + 'static,

@@ -323,8 +323,8 @@ async fn import_tokens(
                 .chain(readers)
                 .collect(),
             access: token.read_only.then_some(Access::Read),
-            is_limited: false,
             limits: token.limits.iter().map(|limit| limit.parse()).collect::<Result<_, _>>()?,
+            ..Vouched::default()
         };
         if token.same_accounts {
             for name in vouched.names() {

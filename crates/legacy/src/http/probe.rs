@@ -35,7 +35,7 @@ impl HttpHub {
         let unshown = all.iter().find(|it| it.private && shown.iter().all(|own| own.id != it.id));
         let mut names = Vec::from_iter(shown.iter().take(2).chain(unshown).map(|it| &it.name));
         names.extend(also.filter(|also| !names.contains(also)));
-        let tries = try_join_all(names.into_iter().map(|name| self.role_in(user, name)));
+        let tries = try_join_all(names.iter().map(|name| self.role_in(user, name)));
         let hidden = async {
             match shown.first() {
                 Some(seen) if all.iter().all(|it| it.id != seen.id) => {
@@ -46,7 +46,14 @@ impl HttpHub {
         };
         let (roles, hidden_from_operator) = futures::try_join!(tries, hidden)?;
         let combine = |one, other| if one == other { one } else { Role::Limited };
-        Ok(Probe { role: roles.into_iter().flatten().reduce(combine), hidden_from_operator })
+        let role = roles.iter().flatten().copied().reduce(combine);
+        let is_evidence = |there: &Option<Role>| {
+            role == Some(Role::Limited)
+                && there.is_some_and(|it| it != Role::Everywhere(Access::Write))
+        };
+        let refused = names.into_iter().zip(&roles).filter(|(_, there)| is_evidence(there));
+        let refused_in = refused.map(|(name, _)| name.clone()).collect();
+        Ok(Probe { role, refused_in, hidden_from_operator })
     }
 
     /// `None` if the answers show nothing about the token, as when the repository has been deleted.

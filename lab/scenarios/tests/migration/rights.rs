@@ -272,3 +272,25 @@ async fn the_legacy_operators_token_does_not_operate_tessera() -> Result<()> {
     ensure!(minting.send().await?.status().is_client_error());
     Ok(())
 }
+
+#[tokio::test]
+async fn an_owner_whom_the_hub_refused_by_mistake_gets_her_rights_back() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup { nodes: SHORT_MEMORY, ..Setup::default() }).await?;
+    secret(&world, "ada/one").await?;
+    world.switch_all().await?;
+    secret(&world, "ada/two").await?;
+    let [one, two] = ["ada/one", "ada/two"].map(|id| through(&world, ADA, id));
+    let pointer = Content::from(weights(1)).pointer().await;
+
+    let mistake =
+        liar.tell(Lie::demoted(ADA, BOB).only(|_, path| path.ends_with("/objects/batch")));
+    eventually("her token is taken to be limited", async || {
+        Ok(is_refused(two.batch_upload(&pointer).await)
+            && is_refused(one.batch_upload(&pointer).await))
+    })
+    .await?;
+    drop(mistake);
+    eventually("it has its rights again", async || Ok(one.batch_upload(&pointer).await.is_ok()))
+        .await?;
+    ensure_readable(&one).await
+}
