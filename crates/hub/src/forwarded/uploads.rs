@@ -96,16 +96,32 @@ impl Hub {
     /// Sees to it that the legacy hub has those of these files that have roots, unless the
     /// repository has switched or been deleted. Returns whether any had to be sent.
     pub(crate) async fn mirror(&self, repository: RepositoryId, files: &[Sha256]) -> Result<bool> {
-        if self.forwarding.is_none() {
-            return Ok(false);
-        }
+        let Some(migration) = self.migration() else { return Ok(false) };
+        // A repository that is only set aside may return, and the legacy hub would then lack the
+        // files. So the user gets the hub's denial, and not an acknowledgement.
+        let once_it_has_left = || async {
+            if migration.bring_back(repository).await?.is_none()
+                && let Some(name) = migration.name_if_set_aside(repository).await?
+            {
+                return Err(tessera_catalog::Error::RepositoryNotFound(name).into());
+            }
+            let now = self.catalog.find(repository).await?;
+            match self.forwarding_for(now.as_ref())?.and(now) {
+                Some(_) => Err(legacy::Error::NotSent { reason: "it was denied".into() }.into()),
+                None => Ok::<_, Error>(false),
+            }
+        };
         hold(|| async {
-            let Some(repository) = self.catalog.find(repository).await? else { return Ok(false) };
+            let Some(repository) = self.catalog.find(repository).await? else {
+                return once_it_has_left().await;
+            };
             let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
                 return Ok(false);
             };
             match self.send_lacking(forwarding, &repository, files).await {
-                Err(_) if forwarding.migration.has_left(&repository).await? => Ok(false),
+                Err(_) if forwarding.migration.has_left(&repository).await? => {
+                    once_it_has_left().await
+                }
                 // The name still stands for it, so the hub has contradicted itself.
                 Err(Error::Legacy(denial)) if denial.absent().is_some() => {
                     Err(legacy::Error::NotSent { reason: denial.to_string() }.into())
