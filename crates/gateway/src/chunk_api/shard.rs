@@ -63,10 +63,11 @@ pub(super) async fn answer_as_it_goes(
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(frames)).into_response())
 }
 
+/// `status` is our own addition. It is what the same error would have had on `/v1`.
 fn error_frame(Error { status, message, .. }: Error) -> Value {
     let retryable =
         matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::INSUFFICIENT_STORAGE);
-    json!({ "type": "error", "message": message, "retryable": retryable })
+    json!({ "type": "error", "message": message, "retryable": retryable, "status": status.as_u16() })
 }
 
 /// Reads a shard, and starts to accept it in a task that ends if the connection does.

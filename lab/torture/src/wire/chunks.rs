@@ -119,7 +119,10 @@ impl Wire {
         match (last["type"].as_str(), last["retryable"].as_bool()) {
             (Some("result"), _) => Ok(Answer::Done),
             (Some("error"), Some(false)) => {
-                Err(Answer::Refused { status: 400, message: shortened(text(&last["message"])?) })
+                // A refusal is judged as on the route that is not streamed, where it has a status.
+                let status = last["status"].as_u64().filter(|it| (400..500).contains(it));
+                let status = status.map_or(400, |it| it as u16);
+                Err(Answer::Refused { status, message: shortened(text(&last["message"])?) })
             }
             _ => Err(Answer::Lost(last.to_string())),
         }
