@@ -40,7 +40,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/slow-requests:
     get:
-      summary: This node's latest 16,384 reads that took 2 ms or more, newest first
+      summary: This node's latest 16,384 requests that took 2 ms or more, newest first
       responses:
         "200":
           description: Done

@@ -57,7 +57,7 @@ to it.
   gives that lag: if it is more than a few milliseconds, the run measured the machine.
 
 Pushes have no deadline in the definition. Here one fails the run if it takes more than 10 s; the
-report's "on time" column for them is for information only. The legacy hub and the load generator
+report's "on time" column for them, which allows twice a pull's time, does not decide the verdict. The legacy hub and the load generator
 are reported, but are not among the busy cores.
 
 ## First runs

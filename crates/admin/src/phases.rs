@@ -39,9 +39,10 @@ impl Phases {
         Self { totals, slow: Mutex::default() }
     }
 
-    pub(crate) fn record(&self, id: u64, timer: &Timer) {
+    /// The totals are of reads alone, because a long upload would hide many short downloads.
+    pub(crate) fn record(&self, id: u64, timer: &Timer, is_read: bool) {
         let spent = timer.spent();
-        for ((_, time), total) in spent.iter().zip(&self.totals) {
+        for ((_, time), total) in spent.iter().zip(&self.totals).filter(|_| is_read) {
             total.inc_by(time.as_secs_f64());
         }
         if spent.iter().map(|(_, time)| time).sum::<Duration>() >= SLOW {

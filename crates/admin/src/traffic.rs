@@ -228,9 +228,7 @@ impl Drop for OpenRequest {
     fn drop(&mut self) {
         self.stop_waiting();
         self.traffic.open_requests.dec();
-        if self.is_read {
-            self.traffic.phases.record(self.id, &self.timer);
-        }
+        self.traffic.phases.record(self.id, &self.timer, self.is_read);
     }
 }
 

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use serde::de::DeserializeOwned;
 use tessera_runtime::Meter;
+use tessera_runtime::phase::{Phase, timed};
 use tokio::time::timeout;
 
 use crate::Shared;
@@ -48,7 +49,7 @@ impl Incoming {
         if self.ended {
             return Ok(None);
         }
-        let piece = match timeout(LONGEST_SILENCE, self.pieces.next()).await {
+        let piece = match timed(Phase::Send, timeout(LONGEST_SILENCE, self.pieces.next())).await {
             Ok(piece) => piece.transpose().map_err(io::Error::other),
             Err(_) => {
                 Err(io::Error::new(io::ErrorKind::TimedOut, "nothing arrived for five minutes"))

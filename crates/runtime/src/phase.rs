@@ -25,7 +25,7 @@ pub enum Phase {
     ObjectStore,
     /// This node: its processor, its memory, or a fetch that another request began.
     Queue,
-    /// The client or the network, which had not yet taken the last bytes.
+    /// The client or the network, which had not yet taken the last bytes, or sent the next.
     Send,
 }
 

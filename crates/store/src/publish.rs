@@ -14,6 +14,7 @@ use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Pack};
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
 use tessera_objects::{Cell, ObjectKey};
+use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Timestamp, fault, random};
 
 use crate::{PackRecord, Result, Store, Trashed};
@@ -107,7 +108,8 @@ impl Store {
         let intent = self.commit(transaction).await?.expect("it has no conditions");
 
         fault::gate("before-put").await;
-        self.objects().put(&object, pack.parts.iter().cloned().collect()).await?;
+        let put = self.objects().put(&object, pack.parts.iter().cloned().collect());
+        timed(Phase::ObjectStore, put).await?;
         self.0.metrics.stored_bytes.inc_by(pack.table.object_bytes());
         fault::gate("after-put").await;
 

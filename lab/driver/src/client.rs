@@ -1,14 +1,13 @@
 //! One caller's connections to one hub.
 
 use std::ops::Range;
-use std::time::Instant;
 
 use reqwest::{Method, RequestBuilder, Response, header, redirect};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::whole_file::ranged;
-use crate::{Error, Exchange, Repository, Result, trace};
+use crate::{Error, Repository, Result, trace};
 
 /// A hub and a token. Clones share their connections.
 #[derive(Debug, Clone)]
@@ -114,13 +113,10 @@ pub(crate) async fn send(request: RequestBuilder) -> Result<Response> {
     let (http, request) = request.build_split();
     let request = request.map_err(Error::malformed)?;
     let method = request.method().clone();
-    let sent = Instant::now();
+    let sent = trace::Sent::now(request.url().path());
     let response = http.execute(request).await?;
-    let (status, answered) = (response.status().as_u16(), Instant::now());
-    trace::record(|| {
-        let (id, path) = (text(&response, "x-request-id"), response.url().path().to_owned());
-        Exchange { id, status, path, sent, answered }
-    });
+    let status = response.status().as_u16();
+    sent.answered(status, text(&response, "x-request-id"));
     if status < 400 {
         return Ok(response);
     }

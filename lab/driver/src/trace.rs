@@ -1,10 +1,14 @@
 //! Records the requests that a transfer makes, so that its time can be accounted for.
 
-use std::cell::RefCell;
+use std::sync::Arc;
 use std::time::Instant;
 
+use parking_lot::Mutex;
+
+type Trace = Arc<Mutex<Vec<Exchange>>>;
+
 tokio::task_local! {
-    static EXCHANGES: RefCell<Vec<Exchange>>;
+    static TRACE: Option<Trace>;
 }
 
 /// One request, up to the headers of its answer.
@@ -12,7 +16,7 @@ tokio::task_local! {
 pub struct Exchange {
     /// The answer's `x-request-id`, if it had one.
     pub id: Option<String>,
-    /// The answer's status.
+    /// The answer's status, or 0 if the request failed or was given up before it had one.
     pub status: u16,
     /// The path of the request's URL.
     pub path: String,
@@ -24,10 +28,41 @@ pub struct Exchange {
 
 /// Runs `transfer`, and also returns its requests in the order in which they were answered.
 pub async fn traced<T>(transfer: impl Future<Output = T>) -> (T, Vec<Exchange>) {
-    let run = async { (transfer.await, EXCHANGES.with(RefCell::take)) };
-    EXCHANGES.scope(RefCell::default(), run).await
+    let trace = Trace::default();
+    let outcome = TRACE.scope(Some(trace.clone()), transfer).await;
+    (outcome, std::mem::take(&mut trace.lock()))
 }
 
-pub(crate) fn record(exchange: impl FnOnce() -> Exchange) {
-    let _ = EXCHANGES.try_with(|all| all.borrow_mut().push(exchange()));
+/// Makes a task that is about to be spawned part of the present transfer.
+pub(crate) fn inherit<F: Future>(task: F) -> impl Future<Output = F::Output> {
+    TRACE.scope(current(), task)
+}
+
+fn current() -> Option<Trace> {
+    TRACE.try_with(Clone::clone).ok().flatten()
+}
+
+/// A request that is waiting for its answer. It is recorded when this is dropped.
+pub(crate) struct Sent(Option<(Trace, Exchange)>);
+
+impl Sent {
+    pub(crate) fn now(path: &str) -> Self {
+        let (sent, answered) = (Instant::now(), Instant::now());
+        let exchange = || Exchange { id: None, status: 0, path: path.into(), sent, answered };
+        Self(current().map(|trace| (trace, exchange())))
+    }
+
+    pub(crate) fn answered(mut self, status: u16, id: Option<String>) {
+        if let Some((_, exchange)) = &mut self.0 {
+            (exchange.status, exchange.id) = (status, id);
+        }
+    }
+}
+
+impl Drop for Sent {
+    fn drop(&mut self) {
+        if let Some((trace, exchange)) = self.0.take() {
+            trace.lock().push(Exchange { answered: Instant::now(), ..exchange });
+        }
+    }
 }

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use crate::client::{perform, send};
 use crate::content::compute;
 use crate::repository::escape;
-use crate::{Content, Error, Pointer, Repository, Result, XetSession};
+use crate::{Content, Error, Pointer, Repository, Result, XetSession, trace};
 
 const BLOCK_BYTES: u64 = 8_000_000;
 const QUERY_ONE_CHUNK_IN: u64 = 1024;
@@ -205,10 +205,10 @@ impl XetUpload {
         let hash = tree(&listed).pack_hash();
         self.wait_until_sending(PACKS_IN_FLIGHT - 1).await?;
         let session = self.session.clone();
-        self.sending.spawn(async move {
+        self.sending.spawn(trace::inherit(async move {
             let body = compute(move || xorb::encode(chunks, Scheme::GroupedLz4)).await;
             session.send_pack(&hash, body).await
-        });
+        }));
         self.packs[index] = hash;
         self.shard.packs.push(ListedPack { hash, chunks: listed });
         self.sent_bytes += plain_bytes as u64;

@@ -12,6 +12,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::stream;
 use serde_json::{Value, json};
+use tessera_runtime::phase::inherit;
 use tessera_runtime::{Meter, background};
 use tessera_store::{StatedFile, Term};
 use tessera_xet::{ListedFile, Shard};
@@ -92,7 +93,7 @@ async fn begin(
             async { Ok(gateway.hub.accept_files(&pass, &files(whole, &meter).await?).await?) };
         meter.run(gateway.limits.in_turns(&meter, std::pin::pin!(work))).await?
     };
-    Ok(AbortOnDropHandle::new(tokio::spawn(accept.in_current_span())))
+    Ok(AbortOnDropHandle::new(tokio::spawn(inherit(accept.in_current_span()))))
 }
 
 /// A shard also lists its packs' chunks, but we believe only our own tables.

@@ -9,6 +9,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
 use tessera_hub::{Hub, Object, hold};
+use tessera_runtime::phase::inherit;
 use tracing::Instrument;
 
 use crate::Shared;
@@ -30,8 +31,9 @@ pub(super) async fn receive(
         body.drain().await;
         outcome
     };
-    let sha256 =
-        tokio::spawn(receiving.in_current_span()).await.expect("an upload does not panic")?;
+    let sha256 = tokio::spawn(inherit(receiving.in_current_span()))
+        .await
+        .expect("an upload does not panic")?;
     Ok(([(ETAG, format!("\"{sha256}\""))], Json(json!({}))).into_response())
 }
 

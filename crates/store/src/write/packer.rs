@@ -6,6 +6,7 @@ use futures::future::join_all;
 use tessera_chunking::Hash;
 use tessera_formats::{Encoded, ManifestBuilder, Pack, encode};
 use tessera_runtime::background;
+use tessera_runtime::phase::inherit;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Chunk;
@@ -102,13 +103,13 @@ impl<'a> Packer<'a> {
         let (store, pin) = (self.store.clone(), self.pins.next());
         let (stored, ordinal) = (self.stored.clone(), self.flushed);
         self.flushed += 1;
-        self.storing.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+        self.storing.push_back(AbortOnDropHandle::new(tokio::spawn(inherit(async move {
             let _memory = memory;
             store.pin(&pin, Pinned::Packs(vec![pack.hash])).await?;
             store.store_pinned(&pack).await?;
             stored.send_modify(|all| _ = all.insert(ordinal, pack.hash));
             Ok(())
-        })));
+        }))));
         Ok(())
     }
 

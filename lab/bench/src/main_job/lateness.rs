@@ -18,13 +18,13 @@ const SHORT_BYTES: u64 = 4 << 20;
 /// Time that no node accounts for: connecting, the wire, and waiting to be read at either end.
 const NETWORK: &str = "network";
 
-/// A stretch of one pull. Together they last from its first request to its last byte.
+/// A stretch of one transfer. Those of a pull last from its first request to its last byte.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Stage {
-    name: String,
-    seconds: f64,
+    pub(super) name: String,
+    pub(super) seconds: f64,
     /// The ids of the requests that were served in it.
-    requests: Vec<String>,
+    pub(super) requests: Vec<String>,
 }
 
 /// Divides a pull that ended at `end`. `reconstruct` is a Xet client's token and first
@@ -86,7 +86,7 @@ struct LatePull {
     spent_ms: BTreeMap<String, f64>,
 }
 
-fn spent_ms(sample: &Sample, phases: &Phases) -> BTreeMap<String, f64> {
+pub(super) fn spent_ms(sample: &Sample, phases: &Phases) -> BTreeMap<String, f64> {
     let mut spent = BTreeMap::from([("load generator".to_owned(), sample.lag_seconds * 1e3)]);
     for stage in &sample.stages {
         for (phase, seconds) in stage.by_phase(phases) {

@@ -17,7 +17,7 @@ use super::estate::{Estate, TOKEN, path};
 use super::record::{Class, Outcome, Record, Sample};
 use super::schedule::{Kind, Transfer, schedule};
 use super::workload::{Workload, allowed_seconds};
-use super::{lateness, retry};
+use super::{lateness, push_times, retry};
 use crate::processes::{LOAD, Processes};
 
 /// A transfer is given up after this long, which is far more than the largest pull is allowed.
@@ -167,7 +167,7 @@ impl Job {
         let Transfer { start, protocol, version, ref kind, .. } = self.transfer;
         let (due, size, path) = (run_start + start, self.checkpoint.size(), path(version));
         let lag_seconds = due.elapsed().as_secs_f64();
-        let mut stages = Vec::new();
+        let stages;
         let (class, bytes, outcome) = match kind {
             Kind::Pull(range) => {
                 let pull = self.pull(protocol, range.clone());
@@ -182,7 +182,10 @@ impl Job {
                     self.repository.push(protocol, "main", &path, content).await?;
                     Ok(Outcome::Verified)
                 };
-                (Class::Push, size, until(due + PATIENCE, push).await)
+                let began = std::time::Instant::now();
+                let (outcome, exchanges) = lab_driver::traced(until(due + PATIENCE, push)).await;
+                stages = push_times::stages(exchanges, began..std::time::Instant::now());
+                (Class::Push, size, outcome)
             }
         };
         Sample {

@@ -12,6 +12,7 @@ mod lateness;
 pub(crate) mod load;
 mod machines;
 pub(crate) mod operate;
+mod push_times;
 pub(crate) mod record;
 mod report;
 mod retry;

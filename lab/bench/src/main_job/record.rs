@@ -7,7 +7,7 @@ use lab_driver::Protocol;
 use serde::{Deserialize, Serialize};
 
 use super::lateness::{Phases, Stage};
-use super::workload::{Workload, allowed_seconds};
+use super::workload::{PUSH_ALLOWANCE, Workload, allowed_seconds};
 use crate::metrics::Metrics;
 use crate::processes::MachineUse;
 
@@ -35,7 +35,6 @@ pub(crate) struct Sample {
     pub(crate) lag_seconds: f64,
     pub(crate) seconds: f64,
     pub(crate) outcome: Outcome,
-    /// Of a pull.
     pub(crate) stages: Vec<Stage>,
 }
 
@@ -58,7 +57,11 @@ pub(crate) enum Outcome {
 
 impl Sample {
     pub(crate) fn is_on_time(&self) -> bool {
-        self.outcome == Outcome::Verified && self.seconds <= allowed_seconds(self.bytes)
+        self.outcome == Outcome::Verified && self.seconds <= self.allowed_seconds()
+    }
+
+    pub(crate) fn allowed_seconds(&self) -> f64 {
+        allowed_seconds(self.bytes) * if self.class == Class::Push { PUSH_ALLOWANCE } else { 1.0 }
     }
 }
 

@@ -9,9 +9,10 @@ use serde::Serialize;
 
 use super::estate::Estate;
 use super::lateness::{Lateness, Phases};
+use super::push_times::PushTimes;
 use super::record::{Class, Operations, Outcome, Record, Sample};
 use super::schedule::schedule;
-use super::workload::{LEAST_MIGRATION_SHARE, ON_TIME_SHARE, Workload, allowed_seconds, gigabits};
+use super::workload::{LEAST_MIGRATION_SHARE, ON_TIME_SHARE, Workload, gigabits};
 use crate::processes::{GATEWAY, LEGACY_HUB, LOAD, MachineUse};
 use crate::quantile;
 
@@ -44,6 +45,7 @@ pub(crate) struct Report {
     lag_p99_ms: f64,
     errors: Vec<String>,
     lateness: Lateness,
+    push_times: PushTimes,
     machines: BTreeMap<String, Vec<MachineUse>>,
     /// What all gateways sent, to anyone, for each byte that was pulled.
     sent_per_byte_served: f64,
@@ -70,7 +72,7 @@ impl Row {
         let on_time = samples.iter().filter(|sample| sample.is_on_time()).count();
         let milliseconds =
             |share| quantile(samples.iter().map(|sample| sample.seconds * 1e3), share);
-        let used = samples.iter().map(|sample| sample.seconds / allowed_seconds(sample.bytes));
+        let used = samples.iter().map(|sample| sample.seconds / sample.allowed_seconds());
         Self {
             name: name.to_string(),
             count: samples.len(),
@@ -111,11 +113,10 @@ impl Report {
             }
         }
         let (no_phases, gateways) = (Phases::new(), machines.get(GATEWAY).into_iter().flatten());
+        let phases = operations.as_ref().map_or(&no_phases, |it| &it.phases);
         let mut report = Self {
-            lateness: Lateness::new(
-                samples,
-                operations.as_ref().map_or(&no_phases, |it| &it.phases),
-            ),
+            lateness: Lateness::new(samples, phases),
+            push_times: PushTimes::new(samples, phases),
             machines: machines.clone(),
             sent_per_byte_served: gateways.map(|it| it.sent_bytes as f64).sum::<f64>()
                 / workload.read_bytes(),
@@ -188,6 +189,10 @@ fn rows(samples: &[Sample]) -> Vec<Row> {
         let wanted = |sample: &Sample| (sample.class, sample.protocol) == (Class::Push, protocol);
         rows.push(Row::new(format!("{protocol} pushes"), samples, wanted));
     }
+    for (part, in_backlog) in [("switched", false), ("backlog", true)] {
+        let wanted = |it: &Sample| (it.class, it.in_backlog) == (Class::Push, in_backlog);
+        rows.push(Row::new(format!("pushes, {part}"), samples, wanted));
+    }
     rows
 }
 
@@ -235,7 +240,7 @@ impl fmt::Display for Report {
         writeln!(out, "  load lag    {:.1} ms at p99", self.lag_p99_ms)?;
         writeln!(out, "  commits     {:.0} a second", self.metadata_commits_per_second)?;
         self.show_machines(out)?;
-        write!(out, "{}", self.lateness)?;
+        write!(out, "{}{}", self.lateness, self.push_times)?;
         self.errors.iter().try_for_each(|error| writeln!(out, "  error       {error}"))
     }
 }

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) const ON_TIME_SHARE: f64 = 0.99;
 /// Pushed bytes for each byte read.
 pub(crate) const PUSH_SHARE: f64 = 0.10;
+/// A push is on time within this many times what a pull of the same size is allowed.
+pub(crate) const PUSH_ALLOWANCE: f64 = 2.0;
 /// Migrated bytes for each byte read: the least that passes, and the limit that is set.
 pub(crate) const LEAST_MIGRATION_SHARE: f64 = 0.22;
 pub(crate) const MIGRATION_SHARE: f64 = 0.25;
