@@ -261,7 +261,7 @@ impl Hub {
         let repository = self.reopen(ticket.holder(), ticket.repository, Access::Write).await?;
         let root = self.store.root(repository.id, &ticket.object.sha256).await?;
         self.believe_refusal(&repository, check_against(ticket.object, root.as_ref())).await?;
-        self.mirror(repository.id, &[ticket.object.sha256]).await.map(drop)
+        self.mirror(repository.id, &[ticket.object.sha256]).await
     }
 }
 

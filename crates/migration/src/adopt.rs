@@ -137,13 +137,6 @@ impl Migration {
         Ok(now.filter(|now| now.id == id && !now.deleted))
     }
 
-    /// The name of an incarnation that is only set aside, and so may return.
-    pub async fn name_if_set_aside(&self, id: RepositoryId) -> Result<Option<RepositoryName>> {
-        let Some(name) = self.catalog.name_of(id).await? else { return Ok(None) };
-        let now = self.catalog.lookup(&name).await?.filter(|now| now.id == id && now.deleted);
-        Ok((now.is_some() && self.is_set_aside(now.as_ref()).await?).then_some(name))
-    }
-
     /// Whether an incarnation still has its name, on whichever side has authority.
     pub async fn has_its_name(&self, repository: &Repository) -> Result<bool> {
         let seen = self.catalog.lookup(&repository.name).await?;

@@ -6,6 +6,10 @@
 //! Invariant (saved): unless the repository has switched or been deleted, it is also acknowledged
 //! only once the legacy hub has it whole. So the legacy hub stays complete, and the operator
 //! can back out.
+//!
+//! While the legacy hub denies a repository it takes no files, and we cannot tell that from a
+//! deletion. An upload that has its root by then is acknowledged. If the repository returns, the
+//! commit that names the file sends it (`writes.rs`), so the hub has every file that was committed.
 
 use std::pin::pin;
 
@@ -88,40 +92,24 @@ impl Hub {
             Ok(()) => Ok(()),
             Err(error) => {
                 tracing::debug!(%error, "an upload is sent to the legacy hub again, from the store");
-                self.mirror(repository.id, &[sha256]).await.map(drop)
+                self.mirror(repository.id, &[sha256]).await
             }
         }
     }
 
     /// Sees to it that the legacy hub has those of these files that have roots, unless the
-    /// repository has switched or been deleted. Returns whether any had to be sent.
-    pub(crate) async fn mirror(&self, repository: RepositoryId, files: &[Sha256]) -> Result<bool> {
-        let Some(migration) = self.migration() else { return Ok(false) };
-        // A repository that is only set aside may return, and the legacy hub would then lack the
-        // files. So the user gets the hub's denial, and not an acknowledgement.
-        let once_it_has_left = || async {
-            if migration.bring_back(repository).await?.is_none()
-                && let Some(name) = migration.name_if_set_aside(repository).await?
-            {
-                return Err(tessera_catalog::Error::RepositoryNotFound(name).into());
-            }
-            let now = self.catalog.find(repository).await?;
-            match self.forwarding_for(now.as_ref())?.and(now) {
-                Some(_) => Err(legacy::Error::NotSent { reason: "it was denied".into() }.into()),
-                None => Ok::<_, Error>(false),
-            }
-        };
+    /// repository has switched, been deleted or been set aside.
+    pub(crate) async fn mirror(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
+        let Some(migration) = self.migration() else { return Ok(()) };
         hold(|| async {
-            let Some(repository) = self.catalog.find(repository).await? else {
-                return once_it_has_left().await;
+            let repository = match self.catalog.find(repository).await? {
+                None => migration.bring_back(repository).await?,
+                found => found,
             };
-            let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
-                return Ok(false);
-            };
+            let forwarding = self.forwarding_for(repository.as_ref())?;
+            let Some((forwarding, repository)) = forwarding.zip(repository) else { return Ok(()) };
             match self.send_lacking(forwarding, &repository, files).await {
-                Err(_) if forwarding.migration.has_left(&repository).await? => {
-                    once_it_has_left().await
-                }
+                Err(_) if forwarding.migration.has_left(&repository).await? => Ok(()),
                 // The name still stands for it, so the hub has contradicted itself.
                 Err(Error::Legacy(denial)) if denial.absent().is_some() => {
                     Err(legacy::Error::NotSent { reason: denial.to_string() }.into())
@@ -137,23 +125,30 @@ impl Hub {
         forwarding: &Forwarding,
         repository: &Repository,
         files: &[Sha256],
-    ) -> Result<bool> {
+    ) -> Result<()> {
+        let copies = stream::iter(self.lacking(forwarding, repository, files).await?)
+            .map(|(object, root)| self.send_whole(forwarding, repository, object, root));
+        copies.buffered(COPIES_AT_ONCE).boxed().try_collect::<()>().await
+    }
+
+    /// Those of these files that have roots, and that the legacy hub does not have.
+    pub(super) async fn lacking(
+        &self,
+        forwarding: &Forwarding,
+        repository: &Repository,
+        files: &[Sha256],
+    ) -> Result<Vec<(Object, Root)>> {
         let roots = files.iter().copied().zip(self.store.roots(repository.id, files).await?);
         let rooted = roots.filter_map(|(sha256, root)| Some((sha256, root?)));
         let rooted: Vec<_> =
             rooted.map(|(sha256, root)| (Object { sha256, size: root.size }, root)).collect();
         let objects: Vec<_> = rooted.iter().map(|(object, _)| *object).collect();
         let held = forwarding.migration.legacy().has(&repository.name, &objects).await?;
-        let lacking: Vec<_> = rooted
+        Ok(rooted
             .into_iter()
             .zip(held)
             .filter_map(|(file, held)| (!held).then_some(file))
-            .collect();
-        let any = !lacking.is_empty();
-        let copies = stream::iter(lacking)
-            .map(|(object, root)| self.send_whole(forwarding, repository, object, root));
-        copies.buffered(COPIES_AT_ONCE).boxed().try_collect::<()>().await?;
-        Ok(any)
+            .collect())
     }
 
     async fn send_whole(

@@ -161,12 +161,19 @@ impl Hub {
             (draft.caller.clone(), draft.repository.name.clone(), draft.repository.id);
         let mut write = Write::Commit(self.spell_commit(&mut draft).await?);
         let mut outcome = forwarding.commit(&caller, &draft.repository, &mut write).await;
-        if matches!(&outcome, Err(Error::Legacy(refusal)) if refusal.status() == Some(400)) {
-            // A gateway may have died between the two stores, unknown to a client that had seen the root.
-            let large: Vec<_> =
-                puts(&draft).filter(|(_, file)| file.lfs).map(|(_, file)| file.sha256).collect();
-            if self.mirror(id, &large).await? {
-                outcome = forwarding.commit(&caller, &draft.repository, &mut write).await;
+        let large: Vec<_> =
+            puts(&draft).filter(|(_, file)| file.lfs).map(|(_, file)| file.sha256).collect();
+        // The legacy hub may lack a file that has its root, because a gateway died between the two
+        // stores, or because the hub denied the repository during the upload.
+        if is_bad_request(&outcome) && !large.is_empty() {
+            self.mirror(id, &large).await?;
+            outcome = forwarding.commit(&caller, &draft.repository, &mut write).await;
+            // A hub that denied the repository again was sent nothing. The user is not to blame.
+            if is_bad_request(&outcome)
+                && !self.lacking(forwarding, &draft.repository, &large).await?.is_empty()
+            {
+                let reason = "the legacy hub did not take a file of the commit".into();
+                return Err(legacy::Error::NotSent { reason }.into());
             }
         }
         let missed = match outcome? {
@@ -260,4 +267,8 @@ fn puts(draft: &Draft) -> impl Iterator<Item = (&str, &File)> {
         Change::Put(path, file) => Some((&**path, file)),
         Change::DeleteFile(_) | Change::DeleteFolder(_) => None,
     })
+}
+
+fn is_bad_request<T>(outcome: &Result<T>) -> bool {
+    matches!(outcome, Err(Error::Legacy(refusal)) if refusal.status() == Some(400))
 }

@@ -286,6 +286,37 @@ async fn a_write_under_way_is_not_refused_for_a_denial_that_has_passed() -> Resu
 }
 
 #[tokio::test]
+async fn a_commit_of_a_file_that_was_uploaded_during_a_denial_is_never_blamed() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    let content = Content::from(weights(1));
+    let pointer = content.pointer().await;
+    let held = world.gateway.gates.close("upload-before-legacy")?;
+    let upload = model.upload(Protocol::Xet, "main", &pointer, &content);
+    let deny = async { Ok(liar.tell(Lie::no_repository(ID))) };
+    let (uploaded, denial) = overtake(held, upload, deny).await?;
+    uploaded?;
+    denial.end();
+
+    // The hub refuses the commit for the file that it lacks, and then denies the repository again.
+    let edits = [Edit::Large(WEIGHTS, &pointer)];
+    let held = world.gateway.gates.close("upload-before-legacy")?;
+    let deny = async {
+        let is_commit = |_: &Method, path: &str| path.contains("/commit/");
+        let elsewhere =
+            move |method: &Method, path: &str| path.contains(ID) && !is_commit(method, path);
+        Ok(liar.tell(Lie::no_repository(ID).only(elsewhere)))
+    };
+    let (committed, denial) = overtake(held, model.commit("main", &edits), deny).await?;
+    ensure!(committed.is_err_and(|error| error.status() != Some(400)), "the user was blamed");
+    denial.end();
+
+    model.commit("main", &edits).await?;
+    ensure!(world.direct(ID).pull(Protocol::WholeFile, "main", WEIGHTS).await? == weights(1));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_private_upload_never_lands_in_the_next_repository_of_that_name() -> Result<()> {
     for protocol in Protocol::BOTH {
         let world = World::start().await?;
