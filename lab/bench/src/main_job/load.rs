@@ -15,16 +15,18 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::estate::{Estate, TOKEN, path};
 use super::record::{Class, Outcome, Record, Sample};
+use super::retry::Balancer;
 use super::schedule::{Kind, Transfer, schedule};
 use super::workload::{Workload, allowed_seconds};
-use super::{lateness, push_times, retry};
+use super::{lateness, push_times, waits};
 use crate::processes::{LOAD, Processes};
 
 /// A transfer is given up after this long, which is far more than the largest pull is allowed.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A client that retries may first have to sit out a timeout.
+const PATIENCE_WITH_RETRIES: Duration = Duration::from_secs(30);
 const READ_BACK_PATIENCE: Duration = Duration::from_secs(60);
 const READ_BACKS_IN_FLIGHT: usize = 8;
-const GATEWAYS_TRIED: usize = 3;
 /// The name of the one file that plain web servers have.
 pub(crate) const REFERENCE_FILE: &str = "reference";
 
@@ -37,7 +39,7 @@ pub(crate) struct Share {
     /// How many load machines there are.
     #[arg(long, default_value_t = 1)]
     pub(crate) count: usize,
-    /// Repeats a pull that fails at the next gateway. For runs with faults: the main job has none.
+    /// Repeats a transfer that fails at the next gateway. For runs with faults: the main job has none.
     #[arg(long)]
     pub(crate) retries: bool,
     /// With a value, the machines share only the pushes, or only the pulls.
@@ -83,12 +85,12 @@ pub(crate) async fn play(
 ) -> Result<Record> {
     let client = Client::new(&gateways[0]).token(TOKEN);
     let mine = share.of(&workload, estate).into_iter();
+    let balancer = share.retries.then(|| Balancer::start(gateways));
     // Clients know nothing of where data lives, so gateways simply take turns.
-    let job = |(transfer, turn)| {
-        let urls = gateways.iter().cycle().skip(turn % gateways.len());
-        let urls = urls.take(if share.retries { GATEWAYS_TRIED } else { 1 });
-        let client = client.in_new_process();
-        Job::new(transfer, estate, urls.map(|url| client.at(url)).collect())
+    let job = |(transfer, turn): (Transfer, usize)| {
+        let client = client.in_new_process().at(&gateways[turn % gateways.len()]);
+        let balancer = balancer.clone().map(|balancer| (balancer, turn));
+        Job { balancer, ..Job::new(transfer, estate, client) }
     };
     play_jobs(workload, mine.map(job).collect(), start).await
 }
@@ -104,7 +106,7 @@ pub(crate) async fn play_reference(
     let mine = share.of(&workload, estate).into_iter();
     let job = |(transfer, turn): (Transfer, usize)| {
         let client = Client::new(&servers[turn % servers.len()]);
-        Job { reference: Some(reference.clone()), ..Job::new(transfer, estate, vec![client]) }
+        Job { reference: Some(reference.clone()), ..Job::new(transfer, estate, client) }
     };
     play_jobs(workload, mine.map(job).collect(), start).await
 }
@@ -140,8 +142,9 @@ async fn play_jobs(workload: Workload, jobs: Vec<Job>, start: Instant) -> Result
 struct Job {
     transfer: Transfer,
     repository: Repository,
-    /// More than one if pulls are retried.
-    gateways: Vec<Client>,
+    client: Client,
+    /// If the transfer is retried: where, and the number of the gateway that is tried first.
+    balancer: Option<(Balancer, usize)>,
     checkpoint: Arc<Checkpoint>,
     in_backlog: bool,
     /// The file that is pulled in place of `checkpoint`, from a plain web server.
@@ -149,14 +152,15 @@ struct Job {
 }
 
 impl Job {
-    fn new(transfer: Transfer, estate: &Estate, gateways: Vec<Client>) -> Self {
+    fn new(transfer: Transfer, estate: &Estate, client: Client) -> Self {
         let model = &estate.0[transfer.model];
         let checkpoint = model.versions.get(transfer.version).cloned();
         let new = || Arc::new(model.chain.version(transfer.version as u32).build());
         Self {
             checkpoint: checkpoint.unwrap_or_else(new),
-            repository: gateways[0].model(&model.id),
-            gateways,
+            repository: client.model(&model.id),
+            client,
+            balancer: None,
             in_backlog: model.in_backlog,
             reference: None,
             transfer,
@@ -167,23 +171,28 @@ impl Job {
         let Transfer { start, protocol, version, ref kind, .. } = self.transfer;
         let (due, size, path) = (run_start + start, self.checkpoint.size(), path(version));
         let lag_seconds = due.elapsed().as_secs_f64();
+        let deadline = due + if self.balancer.is_some() { PATIENCE_WITH_RETRIES } else { PATIENCE };
+        let mut longest_wait = Duration::ZERO;
         let stages;
         let (class, bytes, outcome) = match kind {
             Kind::Pull(range) => {
                 let pull = self.pull(protocol, range.clone());
                 let class = if *range == (0..size) { Class::File } else { Class::Range };
-                let (outcome, exchanges) = lab_driver::traced(until(due + PATIENCE, pull)).await;
+                let pull = waits::longest(due, until(deadline, pull));
+                let ((outcome, waited), exchanges) = lab_driver::traced(pull).await;
+                longest_wait = waited;
                 stages = lateness::stages(&exchanges, std::time::Instant::now());
                 (class, range.end - range.start, outcome)
             }
             Kind::Push => {
-                let content = Content::Generated(self.checkpoint.clone());
-                let push = async {
-                    self.repository.push(protocol, "main", &path, content).await?;
+                let path = &path;
+                let push = self.attempt(|repository| async move {
+                    let content = Content::Generated(self.checkpoint.clone());
+                    repository.push(protocol, "main", path, content).await?;
                     Ok(Outcome::Verified)
-                };
+                });
                 let began = std::time::Instant::now();
-                let (outcome, exchanges) = lab_driver::traced(until(due + PATIENCE, push)).await;
+                let (outcome, exchanges) = lab_driver::traced(until(deadline, push)).await;
                 stages = push_times::stages(exchanges, began..std::time::Instant::now());
                 (Class::Push, size, outcome)
             }
@@ -196,6 +205,7 @@ impl Job {
             start_seconds: start.as_secs_f64(),
             lag_seconds,
             seconds: due.elapsed().as_secs_f64(),
+            longest_wait_seconds: longest_wait.as_secs_f64(),
             outcome,
             stages,
         }
@@ -213,14 +223,23 @@ impl Job {
             return pull_reference(&self.repository, reference, range).await;
         }
         let path = &path(self.transfer.version);
-        let attempt = |gateway: &Client| {
-            let (repository, range) = (gateway.model(self.repository.id()), range.clone());
-            async move { pull(&repository, protocol, path, &self.checkpoint, range).await }
+        let range = &range;
+        self.attempt(|repository| async move {
+            pull(&repository, protocol, path, &self.checkpoint, range.clone()).await
+        })
+        .await
+    }
+
+    /// Runs `transfer` once, or until it succeeds if there is a balancer.
+    async fn attempt<F: Future<Output = lab_driver::Result<Outcome>>>(
+        &self,
+        transfer: impl Fn(Repository) -> F,
+    ) -> lab_driver::Result<Outcome> {
+        let Some((balancer, first)) = &self.balancer else {
+            return transfer(self.repository.clone()).await;
         };
-        match &self.gateways[..] {
-            [only] => attempt(only).await,
-            several => Ok(retry::at_each(several, attempt).await),
-        }
+        let at = |url| transfer(self.client.at(url).model(self.repository.id()));
+        Ok(balancer.insist(*first, at).await)
     }
 }
 
@@ -266,6 +285,7 @@ async fn read(
 ) -> lab_driver::Result<Outcome> {
     let differs = AtomicBool::new(false);
     let check = |offset, bytes: &[u8]| {
+        waits::note_bytes();
         differs.fetch_or(!expected.matches(offset, bytes), Ordering::Relaxed);
     };
     let streamed = repository.stream(protocol, file, range, &check).await;

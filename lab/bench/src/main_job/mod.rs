@@ -7,6 +7,7 @@
 //! `steps` offers each part as a command of its own, for many machines. `machines` runs all of them
 //! from one layout file.
 
+mod delivery;
 pub(crate) mod estate;
 mod lateness;
 pub(crate) mod load;
@@ -20,6 +21,7 @@ mod saturate;
 pub(crate) mod schedule;
 mod search;
 mod steps;
+mod waits;
 pub(crate) mod workload;
 
 /// The command line of `tessera-lab bench`.

@@ -34,6 +34,8 @@ pub(crate) struct Sample {
     /// From then until the load generator began it, and until it ended.
     pub(crate) lag_seconds: f64,
     pub(crate) seconds: f64,
+    /// The longest time for which a pull received nothing.
+    pub(crate) longest_wait_seconds: f64,
     pub(crate) outcome: Outcome,
     pub(crate) stages: Vec<Stage>,
 }

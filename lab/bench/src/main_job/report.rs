@@ -7,6 +7,7 @@ use lab_data::format_bytes;
 use lab_driver::Protocol;
 use serde::Serialize;
 
+use super::delivery::Delivery;
 use super::estate::Estate;
 use super::lateness::{Lateness, Phases};
 use super::push_times::PushTimes;
@@ -29,6 +30,7 @@ pub(crate) struct Report {
     estate_bytes: u64,
     cache_bytes: u64,
     transfers: Vec<Row>,
+    delivery: Delivery,
     push_gbps: f64,
     migration_gbps: f64,
     /// What gateways passed on from the legacy hub to users.
@@ -127,6 +129,7 @@ impl Report {
             estate_bytes: estate.bytes(),
             cache_bytes: estate.cache_bytes(),
             transfers: rows(samples),
+            delivery: Delivery::of(samples, seconds),
             push_gbps: gigabits(pushed.sum::<u64>() as f64) / seconds,
             migration_gbps: gigabits(counted(MIGRATED_BYTES)) / seconds,
             relayed_gbps: gigabits(counted("migration_relayed_bytes")) / seconds,
@@ -217,6 +220,7 @@ impl fmt::Display for Report {
             write!(out, "  {name:18}{count:7}{:8.1}%{errors:8}", 100.0 * row.on_time_share)?;
             writeln!(out, "{p50_ms:9.1}{p99_ms:9.1}{most_ms:9.1}{p99_of_allowance:13.2}")?;
         }
+        write!(out, "{}", self.delivery)?;
         for (name, rate) in [
             ("pushes", self.push_gbps),
             ("migration", self.migration_gbps),
@@ -290,6 +294,7 @@ mod tests {
                 start_seconds: 0.0,
                 lag_seconds: 0.0,
                 seconds: 2.09,
+                longest_wait_seconds: 0.0,
                 outcome: Outcome::Verified,
                 stages: Vec::new(),
             });

@@ -5,6 +5,7 @@
 //! the estate that has switched before the run, make the caches cold, play the load and report.
 
 mod barrier;
+mod fault;
 mod idle;
 mod layout;
 pub(super) mod namespaces;
@@ -43,6 +44,9 @@ A run is a load in Gb/s, and more words after commas:
   12,pulls                only the pulls, of the last estate
   16,nginx                the same pulls from nginx's memory: the ceiling
   idle                    one cold pull at a time, beside nginx
+  9,kill=gateway          with a process killed for the last two thirds of the load:
+                          gateway, front, etcd (a leader), etcd-follower or osd
+  9,freeze=osd            the same, but frozen
   12,TESSERA_LOG=debug    with a setting for the nodes
   12,tessera=PATH         with another build for the nodes";
 
@@ -179,7 +183,11 @@ impl Machine {
         let description = cluster.describe();
         let operator = |url: &String| Operator { admin_url: url.clone(), ..cluster.operator() };
         // Workers come last. The operator's commands go to one of them, and so delay no pull.
-        let nodes: Vec<_> = description.admin_urls.iter().rev().map(operator).collect();
+        let mut nodes: Vec<_> = description.admin_urls.iter().map(operator).collect();
+        if let Some(victim) = run.fault.and_then(|fault| fault.node(&self.layout)) {
+            nodes.remove(victim);
+        }
+        nodes.reverse();
 
         if run.kind == Kind::Main {
             self.restart_nodes(barrier, cluster).await?;
@@ -195,7 +203,13 @@ impl Machine {
             sleep(Duration::from_millis(1500 + 100 * self.layout.gateways.len() as u64)).await;
             self.step(barrier, dropped).await?;
         }
-        let records = self.play(run, estate, workload, &description.gateways, &nodes).await;
+        let start = Instant::now() + TIME_TO_PLAN;
+        let fault = async {
+            let Some(fault) = run.fault else { return Ok(()) };
+            fault.inflict((cluster, &self.layout), workload, start).await
+        };
+        let play = self.play(run, estate, (workload, start), &description.gateways, &nodes);
+        let records = tokio::try_join!(play, fault).map(|(records, ())| records);
         barrier.wait(records.with_context(|| format!("on {}", self.args.machine))).await?;
         let reported = self.report(run, estate, barrier.take_records());
         self.step(barrier, reported).await
@@ -215,14 +229,14 @@ impl Machine {
         &self,
         run: &Run,
         estate: &Estate,
-        workload: Workload,
+        (workload, start): (Workload, Instant),
         gateways: &[String],
         nodes: &[Operator],
     ) -> Result<Vec<Record>> {
-        let (machine, start) = (&self.args.machine, Instant::now() + TIME_TO_PLAN);
+        let (machine, retries) = (&self.args.machine, run.fault.is_some());
         let share_among = |machines: &[String], pushes| {
             let index = machines.iter().position(|it| it == machine)?;
-            Some(Share { index, count: machines.len(), retries: false, pushes: Some(pushes) })
+            Some(Share { index, count: machines.len(), retries, pushes: Some(pushes) })
         };
         let share =
             share_among(&self.layout.load, false).or(share_among(&self.layout.pushers, true));

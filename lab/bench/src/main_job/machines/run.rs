@@ -6,6 +6,8 @@ use std::str::FromStr;
 
 use anyhow::{Error, Result, bail};
 
+use super::fault::Fault;
+
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Kind {
     /// The main job, on new data.
@@ -26,6 +28,8 @@ pub(super) struct Run {
     pub(super) hot_file: bool,
     /// Whether every gateway gets pulls and pushes alike, whatever the layout says.
     pub(super) no_fronts: bool,
+    /// A process that is killed or frozen meanwhile. Clients then retry.
+    pub(super) fault: Option<Fault>,
     /// Another build of `tessera` for the nodes. It must be able to open the store as it is then.
     pub(super) program: Option<PathBuf>,
     /// Settings for the nodes.
@@ -43,6 +47,7 @@ impl FromStr for Run {
             gbps: 0.0,
             hot_file: false,
             no_fronts: false,
+            fault: None,
             program,
             environment,
         };
@@ -53,6 +58,9 @@ impl FromStr for Run {
                 ("idle", _) => run.kind = Kind::Idle,
                 ("no-fronts", _) => run.no_fronts = true,
                 ("hot", _) => run.hot_file = true,
+                (_, Some((verb @ ("kill" | "freeze"), victim))) => {
+                    run.fault = Some(Fault { victim: victim.parse()?, freezes: verb == "freeze" })
+                }
                 (_, Some(("tessera", path))) => run.program = Some(path.into()),
                 (_, Some((name, value))) => _ = run.environment.insert(name.into(), value.into()),
                 _ => run.gbps = word.parse()?,
