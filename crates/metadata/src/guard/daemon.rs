@@ -14,6 +14,8 @@ use crate::etcd::batches::MAX_TXN_OPERATIONS;
 /// `journal/engines.md` gives the reasons.
 const TUNING: &[&str] = &[
     "--pre-vote",
+    "--heartbeat-interval=50",
+    "--election-timeout=500",
     "--quota-backend-bytes=8589934592",
     "--snapshot-count=10000",
     "--auto-compaction-mode=periodic",
