@@ -27,17 +27,7 @@ impl Processes {
         let found = fs::read_dir("/proc")?.filter_map(|entry| {
             let pid = entry.ok()?.file_name().to_str()?.parse().ok()?;
             let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
-            let words = command.split('\0').filter_map(|word| word.rsplit('/').next());
-            let role = match words.take(2).collect::<Vec<_>>()[..] {
-                ["tessera", "serve"] => TESSERA,
-                ["tessera-lab", "legacy-hub"] => LEGACY_HUB,
-                ["tessera", "etcd"] | ["etcd", ..] => "etcd",
-                ["ceph-mon", ..] => "mon",
-                ["ceph-osd", ..] => "osd",
-                ["radosgw", ..] => "rgw",
-                _ => return None,
-            };
-            Some((role.to_owned(), pid))
+            Some((role_of(&command)?.to_owned(), pid))
         });
         Ok(Self(found.collect()))
     }
@@ -61,6 +51,21 @@ impl Processes {
         }
         (outcome, used)
     }
+}
+
+/// The role of a daemon, from its command line. Our own are known by their arguments too, since
+/// another build of `tessera` may have any name.
+fn role_of(command: &str) -> Option<&'static str> {
+    let words: Vec<_> = command.split('\0').filter_map(|word| word.rsplit('/').next()).collect();
+    Some(match words[..] {
+        [name, "serve", ..] if name == TESSERA || words.contains(&"--admin-listen") => TESSERA,
+        [_, "legacy-hub", ..] => LEGACY_HUB,
+        [_, "etcd", "run", ..] | ["etcd", ..] => "etcd",
+        ["ceph-mon", ..] => "mon",
+        ["ceph-osd", ..] => "osd",
+        ["radosgw", ..] => "rgw",
+        _ => return None,
+    })
 }
 
 /// User and system time so far, or `None` if the process has gone.
@@ -163,4 +168,17 @@ pub(crate) fn free_disk_bytes() -> Result<u64> {
 pub(crate) fn allow_many_connections() -> Result<()> {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_counted_whatever_its_program_is_called() {
+        let role = |command: &str| role_of(&command.replace(' ', "\0"));
+        assert_eq!(role("/bin/old-build serve --admin-listen 127.0.0.1:1"), Some(TESSERA));
+        assert_eq!(role("/bin/old-build etcd run --name a"), Some("etcd"));
+        assert_eq!(role("/bin/mkdocs serve"), None);
+    }
 }

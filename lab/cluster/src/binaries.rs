@@ -1,24 +1,24 @@
 //! Finds the project's own binaries.
 
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 
-static CHOSEN_TESSERA: OnceLock<PathBuf> = OnceLock::new();
+static CHOSEN_TESSERA: Mutex<Option<PathBuf>> = Mutex::new(None);
 
-/// Makes this process run `program` wherever it would run `tessera`. The first choice stands.
+/// Makes this process run `program` from now on, wherever it would run `tessera`.
 pub fn choose_tessera(program: &Path) -> Result<()> {
     let program = program.canonicalize().with_context(|| format!("no {}", program.display()))?;
-    CHOSEN_TESSERA.get_or_init(|| program);
+    *CHOSEN_TESSERA.lock() = Some(program);
     Ok(())
 }
 
 /// The path of `tessera` or `tessera-lab`: in `$TESSERA_BINARIES`, or else from the same build as
 /// the running program or test.
 pub fn binary(name: &str) -> Result<PathBuf> {
-    if let Some(program) = CHOSEN_TESSERA.get().filter(|_| name == "tessera") {
-        return Ok(program.clone());
+    if let Some(program) = CHOSEN_TESSERA.lock().clone().filter(|_| name == "tessera") {
+        return Ok(program);
     }
     let folders = match std::env::var_os("TESSERA_BINARIES") {
         Some(folder) => vec![std::path::absolute(folder)?],

@@ -192,9 +192,9 @@ impl Cluster {
         future::try_join_all(nodes.map(|daemon| self.kill(&daemon.name))).await.map(drop)
     }
 
-    /// Changes the program and the variables with which nodes are started from now on.
-    pub fn set_nodes(&mut self, program: Option<PathBuf>, environment: BTreeMap<String, String>) {
-        (self.plan.options.node_program, self.plan.options.environment) = (program, environment);
+    /// Changes the variables with which nodes are started from now on.
+    pub fn set_environment(&mut self, environment: BTreeMap<String, String>) {
+        self.plan.options.environment = environment;
     }
 
     /// Gives a stopped daemon an empty disk. The folder itself stays, as it may be a mount point.

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
-use tessera_metadata::EtcdSettings;
 use tessera_objects::S3Settings;
 
 use super::{Cluster, Daemon, Role};
@@ -15,14 +14,24 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Serialize)]
 struct Configuration {
     partitions: u16,
-    etcd: EtcdSettings,
-    cells: Vec<S3Settings>,
+    etcd: toml::Table,
+    cells: Vec<toml::Table>,
+}
+
+/// The settings that differ from their defaults. An older build refuses a setting that it does not
+/// know, so leaving the others out lets it read the same file.
+fn without_defaults<S: Default + Serialize>(settings: &S) -> Result<toml::Table> {
+    let (mut table, defaults) =
+        (toml::Table::try_from(settings)?, toml::Table::try_from(S::default())?);
+    table.retain(|name, value| defaults.get(name) != Some(value));
+    Ok(table)
 }
 
 impl Cluster {
     /// A configuration file with which `tessera serve` joins this cluster, knowing of `cells`.
     pub fn node_configuration(&self, cells: Vec<S3Settings>) -> Result<String> {
-        let (partitions, etcd) = (self.plan.options.partitions, self.etcd_config());
+        let (partitions, etcd) = (self.plan.options.partitions, without_defaults(&self.etcd_config())?);
+        let cells = cells.iter().map(without_defaults).collect::<Result<_>>()?;
         Ok(toml::to_string(&Configuration { partitions, etcd, cells })?)
     }
 
@@ -67,5 +76,16 @@ impl Cluster {
                 .error_for_status()
         };
         probe.await.is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_is_described_without_the_settings_that_older_builds_lack() {
+        let cell = S3Settings { bucket: "packs".into(), ..S3Settings::default() };
+        assert_eq!(without_defaults(&cell).unwrap().to_string(), "bucket = \"packs\"\n");
     }
 }

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::ops::Range;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -83,8 +82,6 @@ pub struct Options {
     pub etcd_flags: Vec<String>,
     /// Variables for the nodes and guards, kept so that a restart has them too.
     pub environment: BTreeMap<String, String>,
-    /// Another build of `tessera`, for the nodes.
-    pub node_program: Option<PathBuf>,
 }
 
 impl Default for Options {
@@ -100,7 +97,6 @@ impl Default for Options {
             ceph_settings: String::new(),
             etcd_flags: Vec::new(),
             environment,
-            node_program: None,
         }
     }
 }

@@ -123,9 +123,7 @@ impl Cluster {
     pub(super) fn launch_tessera(&self, daemon: &Daemon) -> Result<Launch> {
         let variables = self.plan.options.environment.iter();
         let kept = variables.filter(|(name, _)| std::env::var_os(name).is_none());
-        let chosen = self.plan.options.node_program.clone().filter(|_| daemon.is_node());
-        let program = chosen.map_or_else(|| binary("tessera"), Ok)?;
-        Ok(Launch::new(&daemon.name, program, self.log_file(&daemon.name)).envs(kept))
+        Ok(Launch::new(&daemon.name, binary("tessera")?, self.log_file(&daemon.name)).envs(kept))
     }
 
     async fn serves(&self, daemon: &Daemon) -> bool {

@@ -18,6 +18,7 @@ pub(super) struct Layout {
     pub(super) gateways: Vec<String>,
     /// So many of the gateways, from the first on, are front gateways. They get all pulls, and the
     /// others get all pushes.
+    #[serde(default)]
     pub(super) fronts: usize,
     #[serde(deserialize_with = "list")]
     pub(super) workers: Vec<String>,
@@ -119,9 +120,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_reference_layout_names_every_machine_once() {
-        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("reference-cluster.toml");
-        let layout = Layout::read(&path).unwrap();
-        assert!((0..layout.count()).all(|number| layout.role_of(&format!("m{number}")).is_some()));
+    fn each_example_layout_names_every_machine_once() {
+        for name in ["reference-cluster.toml", "small-cluster.toml"] {
+            let layout = Layout::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join(name)).unwrap();
+            let is_named = |number| layout.role_of(&format!("m{number}")).is_some();
+            assert!((0..layout.count()).all(is_named), "{name}");
+        }
     }
 }

@@ -5,6 +5,7 @@
 //! the estate that has switched before the run, make the caches cold, play the load and report.
 
 mod barrier;
+mod build;
 mod fault;
 mod idle;
 mod layout;
@@ -17,10 +18,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::{Cluster, Lifetime, Operator, Options, Plan, Process};
+use lab_cluster::{Cluster, Lifetime, Operator, Options, Plan, Process, binary};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::barrier::Barrier;
+use self::build::Build;
 use self::layout::{Layout, address_of};
 use self::run::{Kind, Run};
 use self::servers::{LEGACY_PORT, NGINX_PORT, urls};
@@ -48,7 +50,7 @@ A run is a load in Gb/s, and more words after commas:
                           gateway, front, etcd (a leader), etcd-follower or osd
   9,freeze=osd            the same, but frozen
   12,TESSERA_LOG=debug    with a setting for the nodes
-  12,tessera=PATH         with another build for the nodes";
+  12,tessera=PATH         with another build for the nodes and the operator";
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -71,6 +73,9 @@ pub(crate) struct Args {
     /// A folder, on the operator's machine, for each run's report as JSON.
     #[arg(long, value_name = "DIR")]
     reports: Option<PathBuf>,
+    /// The `tessera` to measure, instead of the one beside this program.
+    #[arg(long, value_name = "PATH")]
+    tessera: Option<PathBuf>,
     #[command(flatten)]
     shape: Shape,
 }
@@ -98,7 +103,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let (workloads, is_operator) = (args.workloads()?, args.machine == layout.operator);
     let address = (address_of(&layout.operator)?, BARRIER_PORT).into();
     let mut barrier = Barrier::new(address, layout.count(), is_operator).await?;
-    let machine = Machine { args, layout, role, is_operator };
+    let program = args.tessera.clone().map_or_else(|| binary("tessera"), Ok)?;
+    let machine = Machine { args, layout, role, is_operator, program };
 
     let outcome = async {
         let seeded = machine.args.runs.iter().zip(&workloads).filter(|it| it.0.kind == Kind::Main);
@@ -127,6 +133,8 @@ struct Machine {
     layout: Layout,
     role: &'static str,
     is_operator: bool,
+    /// The `tessera` of etcd's guards, and of every run that names no other.
+    program: PathBuf,
 }
 
 impl Machine {
@@ -142,6 +150,7 @@ impl Machine {
         servers: &mut Vec<Process>,
     ) -> Result<Cluster> {
         let (Args { machine, dir, runs, .. }, layout) = (&self.args, &self.layout);
+        Build::choose(&self.program).await?;
         std::fs::create_dir_all(dir)?;
         ensure!(dir.read_dir()?.next().is_none(), "{} is not empty", dir.display());
         if layout.legacy.contains(machine) {
@@ -172,14 +181,16 @@ impl Machine {
         estate: &Estate,
         workload: Workload,
     ) -> Result<()> {
+        let build = Build::choose(run.program.as_ref().unwrap_or(&self.program)).await?;
+        let fronts = if run.no_fronts || !build.has_fronts { 0 } else { self.layout.fronts };
         let cache_bytes = estate.cache_bytes() / self.layout.gateways.len() as u64;
         let mut environment = run.environment.clone();
         environment.entry("TESSERA_CACHE_MEMORY".into()).or_insert(format!("{cache_bytes}B"));
-        if self.layout.gateways[..self.fronts(run)].contains(&self.args.machine) {
+        if self.layout.gateways[..fronts].contains(&self.args.machine) {
             environment.insert("TESSERA_LAB_STEERING".into(), "off".into());
             environment.insert("TESSERA_FRONT".into(), "true".into());
         }
-        cluster.set_nodes(run.program.clone(), environment);
+        cluster.set_environment(environment);
         let description = cluster.describe();
         let operator = |url: &String| Operator { admin_url: url.clone(), ..cluster.operator() };
         // Workers come last. The operator's commands go to one of them, and so delay no pull.
@@ -208,15 +219,12 @@ impl Machine {
             let Some(fault) = run.fault else { return Ok(()) };
             fault.inflict((cluster, &self.layout), workload, start).await
         };
-        let play = self.play(run, estate, (workload, start), &description.gateways, &nodes);
+        let gateways = description.gateways.split_at(fronts);
+        let play = self.play(run, estate, (workload, start), gateways, &nodes);
         let records = tokio::try_join!(play, fault).map(|(records, ())| records);
         barrier.wait(records.with_context(|| format!("on {}", self.args.machine))).await?;
         let reported = self.report(run, estate, barrier.take_records());
         self.step(barrier, reported).await
-    }
-
-    fn fronts(&self, run: &Run) -> usize {
-        if run.no_fronts { 0 } else { self.layout.fronts }
     }
 
     async fn restart_nodes(&self, barrier: &mut Barrier, cluster: &Cluster) -> Result<()> {
@@ -230,7 +238,7 @@ impl Machine {
         run: &Run,
         estate: &Estate,
         (workload, start): (Workload, Instant),
-        gateways: &[String],
+        (fronts, others): (&[String], &[String]),
         nodes: &[Operator],
     ) -> Result<Vec<Record>> {
         let (machine, retries) = (&self.args.machine, run.fault.is_some());
@@ -242,7 +250,6 @@ impl Machine {
             share_among(&self.layout.load, false).or(share_among(&self.layout.pushers, true));
         let (servers, reference) =
             (urls(&self.layout.gateways, NGINX_PORT)?, Arc::new(servers::reference()));
-        let (fronts, others) = gateways.split_at(self.fronts(run));
         let is_pusher = self.layout.pushers.contains(machine);
         let gateways = if is_pusher || fronts.is_empty() { others } else { fronts };
         if run.kind == Kind::Idle {

@@ -24,8 +24,8 @@ pub(crate) struct Args {
     /// An empty folder for each machine's disks and logs.
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
-    /// What each machine can send, and what it can receive.
-    #[arg(long, value_name = "MBIT/S", default_value_t = 2000)]
+    /// What each machine can send and receive, in both directions together.
+    #[arg(long, value_name = "MBIT/S", default_value_t = 1600)]
     link_mbit: u32,
     /// Added to each packet on its way to or from a machine, so a round trip takes four times this.
     /// A program outside the kernel does it, which costs processor time and limits the link further.

@@ -16,11 +16,21 @@ attach_with_delay() {
     sleep infinity | tool wirefilter -v "/run/$1:tap://$1-far" -d "$DELAY_MS" &
 }
 
+# Passes all packets of the link $1, in both directions, through one queue of limited speed.
+limit() {
+    tool ip link add "$1-queue" up type ifb
+    tool tc qdisc add dev "$1-queue" root tbf rate "${LINK_MBIT}mbit" burst 256kb latency 20ms
+    tool tc qdisc add dev "$1" clsact
+    for direction in ingress egress; do
+        tool tc filter add dev "$1" $direction protocol ip u32 match u32 0 0 \
+            action mirred egress redirect dev "$1-queue"
+    done
+}
+
 mount -t tmpfs run /run
 echo "127.0.0.1 localhost $(hostname)" >/run/hosts
 mount --bind /run/hosts /etc/hosts
 tool ip link add network up type bridge
-limit="root tbf rate ${LINK_MBIT}mbit burst 256kb latency 20ms"
 
 number=0
 for machine in $MACHINES; do
@@ -31,8 +41,7 @@ for machine in $MACHINES; do
     tool ip -n "$machine" address add "10.0.0.$number/24" dev eth0
     tool ip -n "$machine" link set eth0 up
     tool ip -n "$machine" link set lo up
-    tool tc -n "$machine" qdisc add dev eth0 $limit
-    tool tc qdisc add dev "$link" $limit
+    limit "$link"
     if [ "$DELAY_MS" = 0 ]; then
         tool ip link set "$link" master network up
     else

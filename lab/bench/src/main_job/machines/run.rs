@@ -30,7 +30,8 @@ pub(super) struct Run {
     pub(super) no_fronts: bool,
     /// A process that is killed or frozen meanwhile. Clients then retry.
     pub(super) fault: Option<Fault>,
-    /// Another build of `tessera` for the nodes. It must be able to open the store as it is then.
+    /// Another build of `tessera` for the nodes and the operator. It must be able to open the
+    /// store as it is then.
     pub(super) program: Option<PathBuf>,
     /// Settings for the nodes.
     pub(super) environment: BTreeMap<String, String>,
