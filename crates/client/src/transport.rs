@@ -10,7 +10,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::CONTENT_LENGTH;
-use reqwest::{Body, Method, RequestBuilder, Response, Url};
+use reqwest::redirect::{Attempt, Policy};
+use reqwest::{Body, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tessera_runtime::ErrorKind;
@@ -43,7 +44,8 @@ impl Transport {
         settings.streams = settings.streams.max(1);
         let agent = concat!("tessera/", env!("CARGO_PKG_VERSION"));
         // Streams of HTTP/2 would share one connection's window, and stall together.
-        let http = reqwest::Client::builder().user_agent(agent).http1_only().build()?;
+        let http = reqwest::Client::builder().user_agent(agent).http1_only();
+        let http = http.redirect(Policy::custom(follow_unless_steered)).build()?;
         Ok(Self { settings, progress: Arc::default(), http, hub })
     }
 
@@ -162,7 +164,7 @@ impl Transport {
 
     async fn check(&self, answer: Response) -> Result<Response> {
         let status = answer.status();
-        if status.is_success() {
+        if status.is_success() || status == StatusCode::TEMPORARY_REDIRECT {
             return Ok(answer);
         }
         let header = answer.headers().get("x-error-message");
@@ -176,6 +178,12 @@ impl Transport {
             false => Error::Answer { status: status.as_u16(), message },
         })
     }
+}
+
+/// A download follows a redirect to another node by itself, so that it can note the URL before it.
+fn follow_unless_steered(attempt: Attempt) -> reqwest::redirect::Action {
+    let is_steered = attempt.url().query_pairs().any(|(name, _)| name == "steered");
+    if is_steered { attempt.stop() } else { Policy::default().redirect(attempt) }
 }
 
 #[cfg(test)]

@@ -20,6 +20,7 @@
 mod chunk_set;
 mod codec;
 mod error;
+mod frame;
 mod manifest;
 mod pack;
 mod table;
@@ -27,6 +28,7 @@ mod table;
 pub use chunk_set::ChunkSet;
 pub use codec::{Codec, Encoded, checksum, encode};
 pub use error::{Error, Result};
+pub use frame::{Frame, FrameParser};
 pub use manifest::{Built, Index, ManifestBuilder, Page, Run};
 pub use pack::{MAX_PACK_BYTES, MAX_PACK_CHUNKS, Pack, PackBuilder};
 pub use table::{Entry, Table};

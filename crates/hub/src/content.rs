@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tessera_store::{Error as StoreError, FileId, Manifest};
+use tessera_store::{Error as StoreError, FileId, Form, Frame, Manifest};
 
 use crate::served::Standing;
 use crate::{ContentTicket, Error, Hub, Result, hold};
@@ -22,16 +22,19 @@ impl Hub {
         ticket: &ContentTicket,
         range: Range<u64>,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
-        self.read_with(ticket, range, None).await
+        let frames = self.read_frames(ticket, range, Form::Plain, None).await?;
+        Ok(frames.map_ok(|frame| frame.bytes).boxed())
     }
 
-    /// The same, sharing its fetches with other gateways whenever `is_crowded` is true.
-    pub async fn read_with(
+    /// The same in either form, sharing its fetches with other gateways whenever `is_crowded` is
+    /// true. A file that is still on the legacy hub has only raw frames.
+    pub async fn read_frames(
         &self,
         ticket: &ContentTicket,
         range: Range<u64>,
+        form: Form,
         is_crowded: Option<Arc<AtomicBool>>,
-    ) -> Result<BoxStream<'static, Result<Bytes>>> {
+    ) -> Result<BoxStream<'static, Result<Frame>>> {
         let root = match self.standing(ticket.repository, ticket.sha256).await? {
             Standing::Rooted(root) if root.size == ticket.size => root,
             Standing::Rooted(root) => {
@@ -39,7 +42,8 @@ impl Hub {
                 return Err(Error::WrongObjectSize { sha256, stored, claimed });
             }
             Standing::Rootless { failed_hash } => {
-                return Box::pin(self.read_rootless(ticket, range, failed_hash)).await;
+                let bytes = Box::pin(self.read_rootless(ticket, range, failed_hash)).await?;
+                return Ok(bytes.map_ok(Frame::raw).boxed());
             }
             _ => return Err(Error::ObjectNotFound(ticket.sha256)),
         };
@@ -47,10 +51,8 @@ impl Hub {
             hub: self.clone(),
             file: FileId { repository: ticket.repository, sha256: ticket.sha256 },
             manifest: root.manifest.clone(),
-            source: match is_crowded {
-                Some(is_crowded) => self.store.read_with_crowd(&root, range.clone(), is_crowded),
-                None => self.store.read(&root, range.clone()),
-            },
+            form,
+            source: self.store.read_frames(&root, range.clone(), form, is_crowded),
             left: range,
         };
         Ok(stream::try_unfold(download, Download::next).boxed())
@@ -61,18 +63,19 @@ struct Download {
     hub: Hub,
     file: FileId,
     manifest: Manifest,
-    source: BoxStream<'static, Result<Bytes, StoreError>>,
+    form: Form,
+    source: BoxStream<'static, Result<Frame, StoreError>>,
     left: Range<u64>,
 }
 
 impl Download {
-    async fn next(mut self) -> Result<Option<(Bytes, Self)>> {
+    async fn next(mut self) -> Result<Option<(Frame, Self)>> {
         loop {
             match self.source.try_next().await {
                 Ok(None) => return Ok(None),
-                Ok(Some(piece)) => {
-                    self.left.start += piece.len() as u64;
-                    return Ok(Some((piece, self)));
+                Ok(Some(frame)) => {
+                    self.left.start += frame.plain_bytes as u64;
+                    return Ok(Some((frame, self)));
                 }
                 Err(error @ (StoreError::Gone { .. } | StoreError::Damaged { .. })) => {
                     Box::pin(self.move_to_new_root(error)).await?;
@@ -90,7 +93,7 @@ impl Download {
         if root.manifest == self.manifest {
             return Err(error.into());
         }
-        self.source = hub.store.read(&root, self.left.clone());
+        self.source = hub.store.read_frames(&root, self.left.clone(), self.form, None);
         self.manifest = root.manifest.clone();
         Ok(())
     }

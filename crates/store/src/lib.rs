@@ -56,11 +56,13 @@ pub use pin::{Pin, Pinned, UploadId};
 pub use publish::{Intent, Published, Staged};
 pub use purge::{Purged, Purges, Witness};
 pub use quota::Quota;
+pub use read::Form;
 pub use recent::Recent;
 pub use rely::Origin;
 pub use repository::{RepositoryId, Retired};
 pub use root::Root;
 pub use settings::Settings;
+pub use tessera_formats::Frame;
 pub use trash::{Garbage, Reason, Trashed};
 pub use write::{Claim, Importing, WriteOptions};
 

@@ -36,12 +36,27 @@ impl Client {
         Self { http: self.chunk_http.clone(), ..self.at(url) }
     }
 
+    /// The same client, over the connections that `other` has opened.
+    pub(crate) fn over_connections_of(self, other: &Self) -> Self {
+        Self { http: other.http.clone(), ..self }
+    }
+
     /// GETs bytes at a signed URL, with no token, and follows a redirect to another node.
     pub(crate) async fn fetch(&self, url: &str, range: Option<&Range<u64>>) -> Result<Response> {
-        let get = |url: &str| match range {
-            Some(range) => send(ranged(self.http.get(url), range)),
-            None => send(self.http.get(url)),
+        let ask = |request| match range {
+            Some(range) => ranged(request, range),
+            None => request,
         };
+        self.fetch_with(url, ask).await
+    }
+
+    /// The same, with the headers that `ask` adds.
+    pub(crate) async fn fetch_with(
+        &self,
+        url: &str,
+        ask: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Response> {
+        let get = |url: &str| send(ask(self.http.get(url)));
         let response = get(url).await?;
         match text(&response, "location").filter(|_| response.status().is_redirection()) {
             Some(node) => get(&node).await,

@@ -20,6 +20,7 @@ mod client;
 mod content;
 mod costly;
 mod error;
+mod own_download;
 mod repository;
 mod trace;
 mod transfer;

@@ -27,6 +27,7 @@ pub struct Target {
 pub const TARGETS: &[Target] = &[
     stored::PACK,
     stored::CODEC,
+    stored::FRAMES,
     stored::MANIFEST,
     xet::XORB,
     xet::SHARD,

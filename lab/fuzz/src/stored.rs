@@ -3,14 +3,15 @@
 use bytes::Bytes;
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
 use tessera_formats::{
-    Built, Codec, Encoded, Entry, Index, MAX_PACK_CHUNKS, ManifestBuilder, Pack, PackBuilder, Page,
-    Table, checksum, encode,
+    Built, Codec, Encoded, Entry, Frame, FrameParser, Index, MAX_PACK_CHUNKS, ManifestBuilder,
+    Pack, PackBuilder, Page, Table, checksum, encode,
 };
 
 use crate::{Target, samples};
 
 pub(crate) const PACK: Target = Target { name: "pack", seeds: packs, run: read_pack };
 pub(crate) const CODEC: Target = Target { name: "codec", seeds: chunks, run: read_chunk };
+pub(crate) const FRAMES: Target = Target { name: "frames", seeds: bodies, run: read_frames };
 pub(crate) const MANIFEST: Target = Target { name: "manifest", seeds: pages, run: read_page };
 
 const CODECS: [Codec; 3] = [Codec::Raw, Codec::Zstd, Codec::Planes];
@@ -79,6 +80,25 @@ fn read_chunk(input: &[u8]) -> bool {
 fn decode(Encoded { codec, bytes, plain_bytes, checksum }: Encoded) -> Option<Bytes> {
     let stored = 0..bytes.len() as u64;
     Entry { hash: Hash([0; 32]), plain_bytes, stored, codec, checksum }.decode(bytes).ok()
+}
+
+/// What `tessera pull` is sent.
+fn bodies() -> Vec<Vec<u8>> {
+    let send = |plain: &Vec<u8>| {
+        let Encoded { codec, bytes, .. } = encode(plain);
+        Frame { codec, plain_bytes: plain.len(), bytes }.on_wire().concat()
+    };
+    vec![samples().iter().flat_map(send).collect()]
+}
+
+fn read_frames(input: &[u8]) -> bool {
+    let mut parser = FrameParser::default();
+    parser.push(input);
+    std::iter::from_fn(|| parser.next_frame().transpose()).all(|frame| {
+        let Ok(frame) = frame else { return false };
+        let plain_bytes = frame.plain_bytes;
+        frame.decode().inspect(|plain| assert_eq!(plain.len(), plain_bytes)).is_ok()
+    })
 }
 
 fn pages() -> Vec<Vec<u8>> {

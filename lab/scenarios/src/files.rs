@@ -14,6 +14,13 @@ pub fn noise(seed: u64, length: usize) -> Vec<u8> {
     bytes
 }
 
+/// 16-bit floats, which are stored in about two thirds of their bytes, as real weights are.
+pub fn weights(seed: u64, length: usize) -> Vec<u8> {
+    let mut bytes = noise(seed, length);
+    bytes.iter_mut().skip(1).step_by(2).for_each(|high| *high = *high & 0x81 | 0x3c);
+    bytes
+}
+
 /// Stretches of noise, of 16-bit floats, of text and of zeros, so that every codec is used.
 pub fn mixture(seed: u64, length: usize) -> Vec<u8> {
     let mut bytes = noise(seed, length);

@@ -129,14 +129,16 @@ impl Assembly {
         })
     }
 
-    /// The runs of chunks still to fetch, each distinct chunk once, each run about `most_bytes` at most.
-    pub(super) fn missing(&self, most_bytes: usize) -> Vec<Range<usize>> {
+    /// The runs of chunks still to fetch, each distinct chunk once. The file is divided into
+    /// stretches of `stretch_bytes`, and all chunks of a run start in the same one.
+    pub(super) fn missing(&self, stretch_bytes: u64) -> Vec<Range<usize>> {
         let mut runs: Vec<Range<usize>> = Vec::new();
+        let stretch = |index: usize| self.layout.offsets[index] / stretch_bytes;
         let is_first = |index: usize| self.first[&self.layout.hashes[index]] == index;
         for index in (0..self.layout.count()).filter(|&index| self.lacks(index) && is_first(index))
         {
             match runs.last_mut() {
-                Some(run) if run.end == index && self.layout.length(run.clone()) < most_bytes => {
+                Some(run) if run.end == index && stretch(run.start) == stretch(index) => {
                     run.end += 1
                 }
                 _ => runs.push(index..index + 1),

@@ -23,7 +23,8 @@ use super::source::Source;
 use crate::chunk_api::ChunkApi;
 use crate::{Error, Result};
 
-const RANGE_BYTES: usize = 16 << 20;
+/// Gateways steer by stretches of this size, so each range goes to the node that caches it.
+const RANGE_BYTES: u64 = 16 << 20;
 /// Chunks are verified and written this many at a time, which is all that an interruption loses.
 const BATCH_CHUNKS: usize = 32;
 /// A local file is searched in segments, side by side.
@@ -163,12 +164,13 @@ async fn fetch(source: &Source<'_>, assembly: &Arc<Assembly>, run: Range<usize>)
         let mut reader = source.open(layout.span(first..run.end)).await?;
         for start in (first..run.end).step_by(BATCH_CHUNKS) {
             let batch = start..run.end.min(start + BATCH_CHUNKS);
-            let pieces = reader.take(layout.length(batch.clone())).await?;
+            let received = reader.take(layout.length(batch.clone())).await?;
             let assembly = assembly.clone();
-            if !compute(move || assembly.accept(batch, &pieces.concat())).await? {
+            if !compute(move || assembly.accept(batch, &received.decode()?.concat())).await? {
                 return Err(Error::Mismatch(format!("a chunk of {}", source.entry.path)));
             }
         }
+        reader.finish().await;
         Ok(())
     };
     source.client.transport.retry("fetching a range", attempt).await

@@ -9,6 +9,7 @@ mod chunked;
 mod destination;
 mod nearby;
 mod partial;
+mod reader;
 mod source;
 mod whole;
 

@@ -1,12 +1,17 @@
 //! Ranges of one version of one file.
+//!
+//! Every range, and every repeat of one, is asked for under the hub's public name. A gateway may
+//! steer it to another node. So the ranges of a file come from many nodes at once, and none of them
+//! is asked again once it has failed.
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::header::RANGE;
+use reqwest::header::{ACCEPT, LOCATION, RANGE};
 use reqwest::{Method, Response, StatusCode, Url};
+use tessera_formats::Frame;
 
+use super::reader::Reader;
 use crate::{Client, Entry, Error, Repository, Result};
 
 pub(super) struct Source<'a> {
@@ -14,7 +19,8 @@ pub(super) struct Source<'a> {
     pub(super) entry: &'a Entry,
     /// It names a commit, so it always leads to the same bytes.
     url: Url,
-    /// Where it last led. This saves a round trip for each range, until it fails or expires.
+    /// The signed URL that it last led to. This saves a round trip for each range, until it fails or
+    /// expires.
     shortcut: Mutex<Option<Url>>,
 }
 
@@ -34,8 +40,11 @@ impl<'a> Source<'a> {
     pub(super) async fn open(&self, range: Range<u64>) -> Result<Reader<'a>> {
         let transport = &self.client.transport;
         let header = format!("bytes={}-{}", range.start, range.end - 1);
-        let get =
-            |url: Url| transport.send(transport.request(Method::GET, &url).header(RANGE, &header));
+        let accepted = format!("{}, */*", Frame::MEDIA_TYPE);
+        let get = |url: Url| {
+            let request = transport.request(Method::GET, &url);
+            transport.send(request.header(RANGE, &header).header(ACCEPT, &accepted))
+        };
         let shortcut = self.shortcut.lock().clone();
         let answer = match get(shortcut.clone().unwrap_or_else(|| self.url.clone())).await {
             Err(error) if shortcut.is_some() && error.status() == Some(403) => {
@@ -44,35 +53,21 @@ impl<'a> Source<'a> {
             answer => answer,
         };
         *self.shortcut.lock() = answer.as_ref().ok().map(|answer| answer.url().clone());
-        let answer = answer?;
-        if answer.status() != StatusCode::PARTIAL_CONTENT && range != (0..self.entry.size) {
+        let mut answer = answer?;
+        if answer.status() == StatusCode::TEMPORARY_REDIRECT {
+            answer = get(steered_to(&answer)?).await?;
+        }
+        let is_partial = answer.status() == StatusCode::PARTIAL_CONTENT;
+        let reader = Reader::new(self.client, answer);
+        if !is_partial && !reader.is_framed() && range != (0..self.entry.size) {
             return Err(Error::garbled("it ignores the range that was asked for"));
         }
-        Ok(Reader { client: self.client, answer, unread: Bytes::new() })
+        Ok(reader)
     }
 }
 
-/// The body of a range.
-pub(super) struct Reader<'a> {
-    client: &'a Client,
-    answer: Response,
-    unread: Bytes,
-}
-
-impl Reader<'_> {
-    /// Exactly the next `length` bytes, in the pieces in which they came.
-    pub(super) async fn take(&mut self, mut length: usize) -> Result<Vec<Bytes>> {
-        let mut pieces = Vec::new();
-        while length > 0 {
-            if self.unread.is_empty() {
-                let piece = self.client.transport.piece(&mut self.answer).await?;
-                self.unread = piece.ok_or_else(|| Error::garbled("a range ends early"))?;
-                self.client.progress().transfer(self.unread.len());
-            }
-            let piece = self.unread.split_to(length.min(self.unread.len()));
-            length -= piece.len();
-            pieces.push(piece);
-        }
-        Ok(pieces)
-    }
+fn steered_to(redirect: &Response) -> Result<Url> {
+    let location = redirect.headers().get(LOCATION).and_then(|value| value.to_str().ok());
+    let url = location.and_then(|location| redirect.url().join(location).ok());
+    url.ok_or_else(|| Error::garbled("a redirect leads nowhere"))
 }

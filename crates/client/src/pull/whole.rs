@@ -80,7 +80,12 @@ async fn complete(source: &Source<'_>, partial: &Arc<Partial>) -> Result<Digest>
 
 async fn fetch(source: &Source<'_>, range: Range<u64>) -> Result<Vec<Bytes>> {
     let length = (range.end - range.start) as usize;
-    let attempt = || async { source.open(range.clone()).await?.take(length).await };
+    let attempt = || async {
+        let mut reader = source.open(range.clone()).await?;
+        let received = reader.take(length).await?;
+        reader.finish().await;
+        compute(move || received.decode()).await
+    };
     source.client.transport.retry("fetching a range", attempt).await
 }
 

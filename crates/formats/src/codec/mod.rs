@@ -26,7 +26,8 @@ pub enum Codec {
 }
 
 impl Codec {
-    pub(crate) fn from_tag(tag: u8) -> Option<Self> {
+    /// The codec that has this number, if this release knows one.
+    pub fn from_tag(tag: u8) -> Option<Self> {
         [Self::Raw, Self::Zstd, Self::Planes].into_iter().find(|codec| *codec as u8 == tag)
     }
 }

@@ -4,6 +4,7 @@
 //! they cannot all be had the connection breaks, which no client takes for success.
 
 mod body;
+mod frames;
 mod range;
 mod steer;
 
@@ -23,6 +24,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tessera_hub::{ContentTicket, Hub};
+use tessera_store::Form;
 
 pub(crate) use self::body::{Source, respond};
 pub(crate) use self::range::{Wanted, content_range, unsatisfiable};
@@ -72,7 +74,10 @@ async fn answer(
         Wanted::Nothing if size > 0 => return Ok(unsatisfiable(size)),
         Wanted::Nothing | Wanted::Several(_) => 0..0,
     };
-    let source = match steerable.read(gateway, ticket, range).await? {
+    let is_framed = !range.is_empty() && !resumes_another_file && frames::are_accepted(request);
+    let form = if is_framed { Form::Stored } else { Form::Plain };
+    let source = match steerable.read(gateway, ticket, range, form).await? {
+        Served::Here(source) if is_framed => return frames::respond(source).await,
         Served::Here(source) => source,
         Served::Elsewhere(redirect) => return Ok(redirect),
     };

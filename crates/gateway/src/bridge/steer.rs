@@ -15,8 +15,9 @@ use futures::StreamExt;
 use tessera_chunking::Hash;
 use tessera_hub::ContentTicket;
 use tessera_peers::{Choice, Content};
+use tessera_store::Form;
 
-use super::Source;
+use super::{Source, frames};
 use crate::Gateway;
 use crate::error::Result;
 
@@ -65,11 +66,13 @@ impl Steerable {
         gateway: &Gateway,
         ticket: &ContentTicket,
         range: Range<u64>,
+        form: Form,
     ) -> Result<Served> {
         let (hub, bytes) = (&gateway.hub, range.end - range.start);
         // hf_transfer asks for one byte first, and sends all its ranges to wherever that came from.
         let Some(steering) = gateway.settings.steering.as_ref().filter(|_| bytes > 1) else {
-            return Ok(Served::Here(hub.read(ticket, range).await?));
+            let source = hub.read_frames(ticket, range, form, None).await?;
+            return Ok(Served::Here(frames::on_wire(source, form)));
         };
         let content = content_at(ticket, range.start);
         let choice = match self.uri.query() {
@@ -90,7 +93,8 @@ impl Steerable {
         // Such a client is served wherever it arrives, so only keepers can spare its fetches.
         let shares =
             if self.must_stay { Arc::new(true.into()) } else { download.is_crowded.clone() };
-        let source = hub.read_with(ticket, range, Some(shares)).await?;
+        let source =
+            frames::on_wire(hub.read_frames(ticket, range, form, Some(shares)).await?, form);
         Ok(Served::Here(source.inspect(move |_| _ = &download).boxed()))
     }
 }

@@ -7,6 +7,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::BufMut;
 use serde::Serialize;
+use tessera_store::Form;
 use tessera_xet::reconstruction::{FetchV1, Term, V1, V2};
 
 use super::Named;
@@ -93,7 +94,7 @@ pub(super) async fn fetch(
         Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(segment.wire_bytes())),
     };
     let range = segment.in_file(&Segment::chunks_in(&wire));
-    let plain = match steerable.for_xet().read(&gateway, &ticket, range).await? {
+    let plain = match steerable.for_xet().read(&gateway, &ticket, range, Form::Plain).await? {
         Served::Here(plain) => plain,
         Served::Elsewhere(redirect) => return Ok(redirect),
     };

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use tessera_cache::{Flights, Promised, Span};
 use tessera_chunking::Hash;
+use tessera_runtime::Gate;
 use tessera_runtime::phase::inherit;
-use tessera_runtime::{Buffer, Gate};
 use tokio::time::Instant;
 
 use super::due::Due;
 use super::open::Route;
 use super::plan::Piece;
-use super::{OpenPack, Reading};
+use super::{Form, OpenPack, Reading};
 use crate::{Error, Result, Settings, Store};
 
 /// A request costs an object store about as much as this many unwanted bytes in another.
@@ -50,7 +50,7 @@ pub(super) enum Interest {
 }
 
 pub(super) struct Requested {
-    /// The whole chunk of each piece.
+    /// The cache's entry for each piece's chunk, from which [`Form::frame`] makes the piece.
     pub(super) chunks: Vec<Promised<Error>>,
     /// Whether any was neither in the cache nor on its way.
     pub(super) began_fetch: bool,
@@ -63,12 +63,11 @@ impl Store {
         let entry = pack.table.entries().get(number as usize);
         let length =
             entry.ok_or_else(|| Error::damaged(&pack.hash, "a chunk is missing"))?.plain_bytes;
-        let piece = Piece { pack, number, within: 0..length as usize };
-        self.request(&[piece], Interest::New, (Instant::now(), Route::Cached))
-            .chunks
-            .remove(0)
-            .wait()
-            .await
+        let pieces = [Piece { pack, number, within: 0..length as usize }];
+        let due = (Instant::now(), Route::Cached);
+        let cached = self.request(&pieces, Interest::New, due, Form::Plain).chunks.remove(0);
+        let frame = Form::Plain.frame(&pieces[0], cached.wait().await?, &self.0.reading.chunks);
+        Ok(frame.map_err(|error| Error::damaged(&pieces[0].pack.hash, error))?.bytes)
     }
 
     /// Finds each piece's chunk in the cache or on its way, and starts fetching the rest.
@@ -77,6 +76,7 @@ impl Store {
         pieces: &[Piece],
         interest: Interest,
         (at, route): (Instant, Route),
+        form: Form,
     ) -> Requested {
         let reading = &self.0.reading;
         let mut missing: BTreeMap<Hash, (&Arc<OpenPack>, Vec<u32>)> = BTreeMap::new();
@@ -105,7 +105,7 @@ impl Store {
                     pack.clone(),
                     neighbours,
                     due.clone(),
-                    route,
+                    (route, form),
                 )));
             }
         }
@@ -113,7 +113,13 @@ impl Store {
     }
 
     /// Fetches chunks, and hands them to the cache and to whoever waits for them.
-    async fn deliver(self, pack: Arc<OpenPack>, numbers: Arc<[u32]>, due: Due, route: Route) {
+    async fn deliver(
+        self,
+        pack: Arc<OpenPack>,
+        numbers: Arc<[u32]>,
+        due: Due,
+        (route, form): (Route, Form),
+    ) {
         let Reading { chunks: cache, fetching, .. } = &self.0.reading;
         let entries = pack.table.entries();
         let plain_bytes: u64 =
@@ -124,7 +130,7 @@ impl Store {
 
         let fetched = self
             .with_pack(pack.clone(), route, |pack, route| {
-                self.fetch(pack, numbers.clone(), route, &due)
+                self.fetch(pack, numbers.clone(), (route, form), &due)
             })
             .await;
         for (position, &number) in numbers.iter().enumerate() {
@@ -145,7 +151,7 @@ impl Store {
         &self,
         pack: Arc<OpenPack>,
         numbers: Arc<[u32]>,
-        route: Route,
+        (route, form): (Route, Form),
         due: &Due,
     ) -> Result<Vec<Bytes>> {
         let places: Option<Vec<_>> = numbers.iter().map(|&number| stored(&pack, number)).collect();
@@ -164,10 +170,8 @@ impl Store {
             pieces.skip((place.start - position) as usize);
             position = place.end;
             let stored = pieces.take((place.end - place.start) as usize);
-            let mut plain = Buffer::new(entry.plain_bytes as usize);
-            let decoded = entry.decode_into(&stored, &mut plain);
-            decoded.map_err(|error| Error::damaged(&pack.hash, error))?;
-            chunks.push(plain.freeze());
+            let kept = form.keep(entry, &stored);
+            chunks.push(kept.map_err(|error| Error::damaged(&pack.hash, error))?);
             if chunks.len() % CHUNKS_PER_TURN == 0 {
                 tokio::task::yield_now().await;
             }

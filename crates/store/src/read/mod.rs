@@ -5,13 +5,15 @@
 //!
 //! A manifest names packs and chunk numbers, so there is no chunk index to ask. `plan` turns a
 //! range into pieces of chunks, `fetch` gets the chunks that the cache lacks, `ahead` decides how
-//! early, and `due` in what order. A stream holds one small batch and reads ahead only into the cache,
-//! so a slow reader costs little memory.
+//! early, and `due` in what order. `form` says whether a chunk is cached and sent plain or encoded.
+//! A stream holds one small batch and reads ahead only into the cache, so a slow reader costs little
+//! memory.
 
 mod ahead;
 mod ceiling;
 mod due;
 mod fetch;
+mod form;
 mod inspect;
 mod open;
 mod plan;
@@ -29,16 +31,17 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use quick_cache::sync::Cache;
 use tessera_cache::MemoryCache;
 use tessera_chunking::Hash;
-use tessera_formats::{Index, Page};
+use tessera_formats::{Frame, Index, Page};
 use tessera_runtime::phase::inherit;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::ahead::ReadAhead;
 use self::due::Timetable;
 use self::fetch::{Fetching, Interest};
+pub use self::form::Form;
 pub(crate) use self::open::OpenPack;
 use self::open::{OpenPacks, Route};
-use crate::{Manifest, Result, Root, Settings, Store};
+use crate::{Error, Manifest, Result, Root, Settings, Store};
 
 /// The most tables that are loaded for a read that may never come.
 const EXPECTED_PACKS: usize = 16;
@@ -79,30 +82,22 @@ impl Store {
     ///
     /// While an engine is unavailable the stream stalls; it fails only when patience runs out.
     pub fn read(&self, root: &Root, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
-        self.read_by(None, root, range)
+        self.read_frames(root, range, Form::Plain, None).map_ok(|frame| frame.bytes).boxed()
     }
 
-    /// The same, for a file that many gateways may be reading. They share the fetches that begin
-    /// while `is_crowded` is true.
-    pub fn read_with_crowd(
+    /// The same in either form. If many gateways may be reading the file, they share the fetches
+    /// that begin while `is_crowded` is true.
+    pub fn read_frames(
         &self,
         root: &Root,
         range: Range<u64>,
-        is_crowded: Arc<AtomicBool>,
-    ) -> BoxStream<'static, Result<Bytes>> {
-        self.read_by(Some(is_crowded), root, range)
-    }
-
-    fn read_by(
-        &self,
+        form: Form,
         is_crowded: Option<Arc<AtomicBool>>,
-        root: &Root,
-        range: Range<u64>,
-    ) -> BoxStream<'static, Result<Bytes>> {
+    ) -> BoxStream<'static, Result<Frame>> {
         assert!(range.start <= range.end && range.end <= root.size, "{range:?} of {}", root.size);
         if let Manifest::Embedded(bytes) = &root.manifest {
             let bytes = bytes.slice(range.start as usize..range.end as usize);
-            return stream::iter((!bytes.is_empty()).then_some(Ok(bytes))).boxed();
+            return stream::iter((!bytes.is_empty()).then_some(Ok(Frame::raw(bytes)))).boxed();
         }
         let Reading { streams, waiting_room_bytes, read_ahead_bytes, .. } = &self.0.reading;
         let share_bytes = waiting_room_bytes / Arc::strong_count(streams) as u64;
@@ -110,6 +105,7 @@ impl Store {
             store: self.clone(),
             _counted: streams.clone(),
             is_crowded,
+            form,
             manifest: root.manifest.clone(),
             ahead: ReadAhead::new(range.clone(), share_bytes, *read_ahead_bytes),
             timetable: Timetable::new(range.clone()),
@@ -168,6 +164,7 @@ struct Reader {
     store: Store,
     _counted: Arc<()>,
     is_crowded: Option<Arc<AtomicBool>>,
+    form: Form,
     manifest: Manifest,
     remaining: Range<u64>,
     ahead: ReadAhead,
@@ -177,7 +174,7 @@ struct Reader {
 }
 
 impl Reader {
-    async fn next_batch(mut self) -> Result<Option<(Vec<Bytes>, Self)>> {
+    async fn next_batch(mut self) -> Result<Option<(Vec<Frame>, Self)>> {
         let Range { start, end } = self.remaining;
         if start == end {
             return Ok(None);
@@ -205,18 +202,19 @@ impl Reader {
         last.within.end += rest as usize;
         let batch = start..batch.end + rest;
         let interest = if is_short { Interest::New } else { Interest::Counted };
-        let requested =
-            self.store.request(&pieces, interest, (self.timetable.due_at(start), self.route()));
+        let due = (self.timetable.due_at(start), self.route());
+        let requested = self.store.request(&pieces, interest, due, self.form);
         if requested.began_fetch {
             self.ahead.was_too_early(batch.end);
         }
-        let mut bytes = Vec::with_capacity(pieces.len());
+        let mut frames = Vec::with_capacity(pieces.len());
         for (piece, chunk) in pieces.iter().zip(requested.chunks) {
-            bytes.push(chunk.wait().await?.slice(piece.within.clone()));
+            let frame = self.form.frame(piece, chunk.wait().await?, &self.store.0.reading.chunks);
+            frames.push(frame.map_err(|error| Error::damaged(&piece.pack.hash, error))?);
         }
         self.store.0.metrics.read_bytes.inc_by(batch.end - batch.start);
         self.remaining.start = batch.end;
-        Ok(Some((bytes, self)))
+        Ok(Some((frames, self)))
     }
 
     fn route(&self) -> Route {
@@ -238,10 +236,10 @@ impl Reader {
     /// Starts to bring a range into the cache. Any error is met again by the batch that needs it.
     fn prefetch(&self, range: Range<u64>) -> Option<AbortOnDropHandle<()>> {
         let (store, manifest) = (self.store.clone(), self.manifest.clone());
-        let due = (self.timetable.due_at(range.start), self.route());
+        let (due, form) = ((self.timetable.due_at(range.start), self.route()), self.form);
         let mut prefetch = Box::pin(async move {
             if let Ok(pieces) = store.plan(&manifest, range).await {
-                store.request(&pieces, Interest::New, due);
+                store.request(&pieces, Interest::New, due, form);
             }
         });
         // With the tables at hand there is nothing to wait for, and a task would be wasted.

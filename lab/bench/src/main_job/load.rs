@@ -90,7 +90,11 @@ pub(crate) async fn play(
     let job = |(transfer, turn): (Transfer, usize)| {
         let client = client.in_new_process().at(&gateways[turn % gateways.len()]);
         let balancer = balancer.clone().map(|balancer| (balancer, turn));
-        Job { balancer, ..Job::new(transfer, estate, client) }
+        Job {
+            balancer,
+            own_client: workload.shape.own_client,
+            ..Job::new(transfer, estate, client)
+        }
     };
     play_jobs(workload, mine.map(job).collect(), start).await
 }
@@ -147,6 +151,8 @@ struct Job {
     balancer: Option<(Balancer, usize)>,
     checkpoint: Arc<Checkpoint>,
     in_backlog: bool,
+    /// Whether a Xet pull is made as `tessera pull` makes it.
+    own_client: bool,
     /// The file that is pulled in place of `checkpoint`, from a plain web server.
     reference: Option<Arc<Checkpoint>>,
 }
@@ -162,6 +168,7 @@ impl Job {
             client,
             balancer: None,
             in_backlog: model.in_backlog,
+            own_client: false,
             reference: None,
             transfer,
         }
@@ -223,9 +230,10 @@ impl Job {
             return pull_reference(&self.repository, reference, range).await;
         }
         let path = &path(self.transfer.version);
-        let range = &range;
+        let is_own = self.own_client && protocol == Protocol::Xet;
+        let (puller, range) = (if is_own { Puller::Own } else { Puller::Stock(protocol) }, &range);
         self.attempt(|repository| async move {
-            pull(&repository, protocol, path, &self.checkpoint, range.clone()).await
+            pull(&repository, puller, path, &self.checkpoint, range.clone()).await
         })
         .await
     }
@@ -243,10 +251,25 @@ impl Job {
     }
 }
 
+/// The client that a pull imitates.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Puller {
+    /// `huggingface_hub`, with or without `hf_xet`.
+    Stock(Protocol),
+    /// `tessera pull`.
+    Own,
+}
+
+impl From<Protocol> for Puller {
+    fn from(protocol: Protocol) -> Self {
+        Self::Stock(protocol)
+    }
+}
+
 /// Pulls a range of a file that is known to exist on `main`, and checks it.
 pub(crate) async fn pull(
     repository: &Repository,
-    protocol: Protocol,
+    puller: impl Into<Puller>,
     path: &str,
     expected: &Checkpoint,
     range: Range<u64>,
@@ -259,10 +282,11 @@ pub(crate) async fn pull(
     if file.size != expected.size() {
         return wrong("has the wrong size");
     }
-    if protocol == Protocol::Xet && file.xet.is_none() {
+    let puller = puller.into();
+    if puller == Protocol::Xet.into() && file.xet.is_none() {
         return Ok(Outcome::Failed("the file is not offered as chunks".into()));
     }
-    read(repository, protocol, &file, expected, range).await
+    read(repository, puller, &file, expected, range).await
 }
 
 /// Pulls a range of the one file that a plain web server has, and checks it.
@@ -273,12 +297,12 @@ pub(crate) async fn pull_reference(
 ) -> lab_driver::Result<Outcome> {
     let (commit, etag, url) = (String::new(), String::new(), format!("/{REFERENCE_FILE}"));
     let file = Resolved { commit, etag, size: expected.size(), url, redirected: false, xet: None };
-    read(server, Protocol::WholeFile, &file, expected, range).await
+    read(server, Protocol::WholeFile.into(), &file, expected, range).await
 }
 
 async fn read(
     repository: &Repository,
-    protocol: Protocol,
+    puller: Puller,
     file: &Resolved,
     expected: &Checkpoint,
     range: Range<u64>,
@@ -288,7 +312,10 @@ async fn read(
         waits::note_bytes();
         differs.fetch_or(!expected.matches(offset, bytes), Ordering::Relaxed);
     };
-    let streamed = repository.stream(protocol, file, range, &check).await;
+    let streamed = match puller {
+        Puller::Stock(protocol) => repository.stream(protocol, file, range, &check).await,
+        Puller::Own => repository.stream_as_own_client(file, range, &check).await,
+    };
     if differs.into_inner() {
         Ok(Outcome::Wrong(format!("{} in {} has wrong bytes", file.etag, repository.id())))
     } else {

@@ -210,6 +210,12 @@ impl fmt::Display for Report {
         if shape.spare_legacy_hub {
             writeln!(out, "  no push went to the legacy hub, which is easier than the main job")?;
         }
+        if shape.own_client {
+            writeln!(
+                out,
+                "  the xet pulls were made as tessera pull makes them, and not as hf_xet"
+            )?;
+        }
         if shape.pulls_only {
             writeln!(out, "  there were only pulls, which is easier than the main job")?;
         }

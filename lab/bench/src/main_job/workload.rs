@@ -55,6 +55,10 @@ pub(crate) struct Shape {
     /// Gives half of all pulls to one file.
     #[arg(long)]
     pub(crate) hot_file: bool,
+    /// Makes the Xet pulls as `tessera pull` would, and not as hf_xet does. The report says so.
+    #[arg(long)]
+    #[serde(default)]
+    pub(crate) own_client: bool,
     /// Leaves out the pushes and the migration, to show what they cost.
     #[arg(skip)]
     pub(crate) pulls_only: bool,

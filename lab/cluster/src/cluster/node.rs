@@ -30,7 +30,8 @@ fn without_defaults<S: Default + Serialize>(settings: &S) -> Result<toml::Table>
 impl Cluster {
     /// A configuration file with which `tessera serve` joins this cluster, knowing of `cells`.
     pub fn node_configuration(&self, cells: Vec<S3Settings>) -> Result<String> {
-        let (partitions, etcd) = (self.plan.options.partitions, without_defaults(&self.etcd_config())?);
+        let (partitions, etcd) =
+            (self.plan.options.partitions, without_defaults(&self.etcd_config())?);
         let cells = cells.iter().map(without_defaults).collect::<Result<_>>()?;
         Ok(toml::to_string(&Configuration { partitions, etcd, cells })?)
     }

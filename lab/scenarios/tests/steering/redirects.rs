@@ -129,3 +129,28 @@ async fn a_front_gateway_serves_short_downloads_and_long_ones_only_when_it_is_al
     site.target.process.kill();
     site.ensure_served_in_place().await
 }
+
+/// With one stream, the second range is asked for after the first has come from the other node.
+#[tokio::test]
+async fn our_own_client_has_each_of_its_ranges_steered_afresh() -> Result<()> {
+    let (site, folder) = (Site::start().await?, tempfile::tempdir()?);
+    let downloads = async || {
+        let page = get(&format!("{}/metrics", site.front.operator.admin_url))?.send().await?;
+        let page = page.text().await?;
+        let counts = page.lines().filter(|line| line.starts_with("tessera_http_requests_total"));
+        let counts = counts.filter(|line| line.contains("/content/"));
+        anyhow::Ok(
+            counts.filter_map(|line| line.rsplit(' ').next()?.parse::<u32>().ok()).sum::<u32>(),
+        )
+    };
+    let before = downloads().await?;
+    let mut pull = site.front.operator.command(&["pull", MODEL, "--streams", "1"])?;
+    let output = pull.env("TESSERA_URL", &site.front.url).current_dir(&folder).arg("--to=in");
+    let output = output.output().await?;
+    assert!(output.status.success(), "{output:?}");
+    eventually("the public name was asked for both ranges", async || {
+        Ok(downloads().await? >= before + 2)
+    })
+    .await?;
+    ensure_same(&std::fs::read(folder.path().join("in").join(PATH))?, &file())
+}

@@ -7,6 +7,7 @@ mod crashes;
 mod damage;
 mod deletions;
 mod duplicates;
+mod frames;
 mod full_disk;
 mod quotas;
 

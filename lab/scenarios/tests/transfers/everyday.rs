@@ -1,7 +1,7 @@
 //! When nothing goes wrong.
 
 use anyhow::Result;
-use lab_scenarios::files::{MIB, ensure_same, mixture, next_checkpoint, noise};
+use lab_scenarios::files::{MIB, ensure_same, mixture, next_checkpoint, noise, weights};
 use lab_scenarios::{Deployment, Kind, RealClient};
 use serde_json::{Value, json};
 
@@ -106,4 +106,14 @@ async fn each_mistake_has_its_exit_code_and_its_fix() -> Result<()> {
     desk.fails(&format!("ls --attempts 2 --url http://{nowhere}"), 8, "--url").await?;
     desk.user.token = "wrong".into();
     desk.fails("log", 4, "401").await
+}
+
+#[tokio::test]
+async fn a_pull_receives_weights_as_they_are_stored() -> Result<()> {
+    let (desk, bytes) = (Desk::new().await?, weights(1, 20 * MIB));
+    desk.write("model.bin", &bytes)?;
+    desk.run("push model.bin").await?;
+    let received = desk.run("pull --to in").await?.received;
+    assert!(received < bytes.len() * 7 / 10, "{received}");
+    desk.holds("in/model.bin", &bytes)
 }

@@ -42,6 +42,7 @@ const EXAMPLES: &str = "\
 A run is a load in Gb/s, and more words after commas:
   12                      the main job, on new data
   12,hot                  the same, with half of all pulls for one file
+  12,own-client           with the Xet pulls made as tessera pull makes them
   12,no-fronts            with pulls and pushes at every gateway
   12,pulls                only the pulls, of the last estate
   16,nginx                the same pulls from nginx's memory: the ceiling
@@ -90,7 +91,8 @@ impl Args {
                 _ => workloads.last().context("the first run must be a main job")?.0,
             };
             let pulls_only = run.kind != Kind::Main;
-            let shape = Shape { hot_file: run.hot_file, pulls_only, ..self.shape };
+            let own_client = run.own_client || self.shape.own_client;
+            let shape = Shape { hot_file: run.hot_file, own_client, pulls_only, ..self.shape };
             workloads.push((estate, Workload { seed: estate.seed, gbps: run.gbps, shape }));
         }
         Ok(workloads)

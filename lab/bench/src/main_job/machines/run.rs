@@ -26,6 +26,8 @@ pub(super) struct Run {
     pub(super) kind: Kind,
     pub(super) gbps: f64,
     pub(super) hot_file: bool,
+    /// Whether the Xet pulls are made as `tessera pull` makes them.
+    pub(super) own_client: bool,
     /// Whether every gateway gets pulls and pushes alike, whatever the layout says.
     pub(super) no_fronts: bool,
     /// A process that is killed or frozen meanwhile. Clients then retry.
@@ -47,6 +49,7 @@ impl FromStr for Run {
             kind: Kind::Main,
             gbps: 0.0,
             hot_file: false,
+            own_client: false,
             no_fronts: false,
             fault: None,
             program,
@@ -58,6 +61,7 @@ impl FromStr for Run {
                 ("nginx", _) => run.kind = Kind::Nginx,
                 ("idle", _) => run.kind = Kind::Idle,
                 ("no-fronts", _) => run.no_fronts = true,
+                ("own-client", _) => run.own_client = true,
                 ("hot", _) => run.hot_file = true,
                 (_, Some((verb @ ("kill" | "freeze"), victim))) => {
                     run.fault = Some(Fault { victim: victim.parse()?, freezes: verb == "freeze" })
