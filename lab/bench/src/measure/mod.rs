@@ -13,6 +13,7 @@ mod etcd_group;
 mod failover;
 mod fragmentation;
 mod large_file;
+mod large_push;
 mod long_manifest;
 mod many_repositories;
 mod migration_cost;
@@ -71,6 +72,8 @@ enum Benchmark {
     Fragmentation(fragmentation::Args),
     /// The speed and the node's peak memory for one large file, up and down.
     LargeFile(large_file::Args),
+    /// A push of 12 GB as chunks to the local cluster, and of the next checkpoint.
+    LargePush(large_push::Args),
     /// Range reads from a file of 1.5 million chunks, against those from a small file.
     LongManifest(long_manifest::Args),
     /// The cost and memory of migrating 400,000 small repositories.
@@ -111,6 +114,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Failover(args) => failover::run(args).await?,
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
         Benchmark::LargeFile(args) => large_file::run(args).await?,
+        Benchmark::LargePush(args) => large_push::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
         Benchmark::MigrationCost(args) => migration_cost::run(args).await?,

@@ -27,8 +27,9 @@ else:
 print(json.dumps({'seconds': time.monotonic() - began}))
 ";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub(super) enum Program {
+    /// Our own client.
     Tessera,
     /// The newest `hf_xet`.
     Xet,

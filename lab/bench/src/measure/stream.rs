@@ -68,7 +68,7 @@ async fn cost(node: &Node, work: impl Future<Output = Result<()>>) -> Result<Cos
 }
 
 /// In bytes a second. The best pass is the one that other work disturbed least.
-fn sha256_speed() -> f64 {
+pub(super) fn sha256_speed() -> f64 {
     let bytes = vec![1; 16 << 20];
     let pass = |_| {
         let began = Instant::now();
