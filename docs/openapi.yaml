@@ -333,6 +333,15 @@ paths:
           description: What the copy lacks
           content: { application/json: { schema: { $ref: "#/components/schemas/Salvaged" } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/migration/recover:
+    post:
+      summary: Make the repository into which verification will copy a shadowed legacy repository
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Recover" } } }
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
   /api/migration/attach:
     post:
       summary: State the address of the store's legacy hub
@@ -879,6 +888,12 @@ components:
         legacy_id: { type: string }
         since: { type: string, format: date-time }
         cause: { type: string, enum: [renamed, unconfirmed_deletion, before_the_start, unexplained] }
+    Recover:
+      type: object
+      required: [repository, new_name]
+      properties:
+        repository: { type: string }
+        new_name: { type: string }
     Salvage:
       type: object
       required: [repository, legacy_id]

@@ -40,7 +40,8 @@ pub enum Extent {
     Whole,
     /// The hub allows it less, in some way that we do not know. It has no rights in any repository
     /// that Tessera has authority over. It ends when the operator states the token's scope, or when
-    /// the hub lets it write in all of [`Adoption::refused_in`], since those refusals were then false.
+    /// the hub gives it its usual rights in all of [`Adoption::refused_in`], since those refusals
+    /// were then false.
     Unknown,
     /// The operator has stated its scope, which the hub's later answers do not change.
     Stated,
@@ -60,7 +61,7 @@ pub struct Vouched {
     pub is_limited: bool,
     /// The repositories whose refusals show that.
     pub refused_in: BTreeSet<String>,
-    /// Repositories where it was refused earlier, and has just been allowed to write.
+    /// Repositories where it was refused earlier, and has just been given its usual rights.
     pub allowed_in: BTreeSet<String>,
     /// The accounts and repositories to which the operator says that it is limited, if any.
     pub limits: Vec<Limit>,

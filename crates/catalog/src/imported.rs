@@ -55,6 +55,22 @@ impl ForwardedCommit {
     }
 }
 
+/// A commit that a gateway has sent to the legacy hub, and whose id it has not been told. It is known
+/// by the hash of its title, and is recorded only in a repository that has an [`EarlyPurge`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SentCommit(Sha256);
+
+impl Record for SentCommit {
+    const TABLE: &'static str = "sent-commit";
+}
+
+impl SentCommit {
+    /// The record for a commit with this title. A hub may trim the title, or keep only one line.
+    pub fn of(title: &str) -> Self {
+        Self(Sha256::of(title.trim().lines().next().unwrap_or("").trim().as_bytes()))
+    }
+}
+
 /// A commit that a gateway has seen a legacy ref reach, and that no worker has accounted for yet.
 /// It must be imported, even if the ref is deleted first.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use tessera_store::{RepositoryId, Retired};
 use crate::tree::{Node, is_half_full};
 use crate::{
     Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, ForwardedCommit,
-    ImportedRef, PointerLength, Ref, RefChange, RepositoryName, Result, TagObject,
+    ImportedRef, PointerLength, Ref, RefChange, RepositoryName, Result, SentCommit, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -64,6 +64,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<PointerLength>()).await?;
         self.metadata.delete_all(id.key::<Acknowledged>()).await?;
         self.metadata.delete_all(id.key::<ForwardedCommit>()).await?;
+        self.metadata.delete_all(id.key::<SentCommit>()).await?;
         self.metadata.delete_all(id.key::<RefChange>()).await?;
         self.metadata.delete_all(id.key::<EarlyPurge>()).await?;
         self.metadata.delete_all(id.key::<Commit>()).await?;

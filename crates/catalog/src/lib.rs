@@ -42,7 +42,7 @@ pub use error::{Error, Result};
 pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, lfs_pointer};
 pub use imported::{
-    Acknowledged, AppliedAnew, EarlyPurge, ForwardedCommit, ImportedRef, RefChange,
+    Acknowledged, AppliedAnew, EarlyPurge, ForwardedCommit, ImportedRef, RefChange, SentCommit,
 };
 pub use last_download::LastDownload;
 pub use locate::{Located, Snapshot};
@@ -73,7 +73,7 @@ pub struct Catalog {
 /// What one node remembers. Losing any of it costs only time.
 struct Memory {
     nodes: tree::NodeCache,
-    heads: Cache<(RepositoryId, CommitId), Head>,
+    heads: Cache<(RepositoryId, Option<Version>, CommitId), Head>,
     names: Cache<RepositoryId, RepositoryName>,
     conventions: Cache<RepositoryId, Conventions>,
     /// The id that a name had when last read. Only ever a guess, checked by the read that uses it.

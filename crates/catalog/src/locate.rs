@@ -77,8 +77,9 @@ impl Catalog {
                     continue;
                 }
             }
+            let purges = purges.map(|purges| purges.version);
             let pinned = match commit {
-                Some(commit) => self.head_by_id(id, commit).await?,
+                Some(commit) => self.head_by_id(id, purges, commit).await?,
                 None => None,
             };
             let named = [first_found, second_found].map(|found| found?.value.0);
@@ -95,12 +96,11 @@ impl Catalog {
                     continue;
                 }
                 (None, [None, None]) => match self.commit_by_digits(id, revision).await? {
-                    Some(commit) => self.head_by_id(id, commit).await?,
+                    Some(commit) => self.head_by_id(id, purges, commit).await?,
                     None => None,
                 },
                 (pinned, [first, second]) => pinned.or(first).or(second),
             };
-            let purges = purges.map(|purges| purges.version);
             let snapshot = head.map(|head| Snapshot { repository: id, head, purges });
             return Ok(Some(Located { repository, snapshot }));
         }
@@ -146,12 +146,18 @@ impl Catalog {
         repository.id
     }
 
-    async fn head_by_id(&self, repository: RepositoryId, id: CommitId) -> Result<Option<Head>> {
-        if let Some(head) = self.memory.heads.get(&(repository, id)) {
+    /// `migrate verify` may correct a commit's tree, and then changes the version of `purges` too.
+    async fn head_by_id(
+        &self,
+        repository: RepositoryId,
+        purges: Option<Version>,
+        id: CommitId,
+    ) -> Result<Option<Head>> {
+        if let Some(head) = self.memory.heads.get(&(repository, purges, id)) {
             return Ok(Some(head));
         }
         let head = self.commit_by_id(repository, id).await?.map(|commit| commit.head(id));
-        Ok(head.inspect(|head| self.memory.heads.insert((repository, id), *head)))
+        Ok(head.inspect(|head| self.memory.heads.insert((repository, purges, id), *head)))
     }
 }
 

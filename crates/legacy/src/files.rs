@@ -4,6 +4,9 @@
 //! is also worked out here, for the same folder in a similar tree that the caller has. Where the two
 //! are equal, so are the folders. So nothing rests on the hub's ids being real: if they are not, or
 //! if a folder holds a link or an executable, the ids differ and the folder is listed.
+//!
+//! A listing may come back short or stale, and nothing in it shows that. So one that will be kept is
+//! checked against the hub's other routes first.
 
 use std::collections::BTreeMap;
 
@@ -11,11 +14,15 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{BlobId, CommitId, RepositoryName};
 
-use crate::{Credential, Entry, File, Folder, LegacyHub, Result, all_pages};
+use crate::{Credential, Entry, Error, File, Folder, LegacyHub, Result, all_pages};
 
 /// A folder with no more files than this fits in a page, and is cheapest to list whole.
 pub const LARGE_TREE_FILES: usize = 1000;
 const FOLDERS_AT_ONCE: usize = 8;
+/// How often a commit is listed again before the hub is taken to be failing.
+const MAX_REPEATS: usize = 3;
+/// Where two routes differ, a third is asked about this many of the paths.
+const DISPUTED_PATHS_ASKED: usize = 50;
 
 /// Files, sorted by their full paths.
 pub type Files = Vec<(String, File)>;
@@ -38,6 +45,78 @@ pub async fn list_files(
 ) -> Result<Listing> {
     let Listing { files, spared } = Lister { hub, repository, commit }.list("", similar).await?;
     Ok(Listing { files: BTreeMap::from_iter(files).into_iter().collect(), spared })
+}
+
+/// What the hub's other routes say of a listing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Opinion {
+    /// They show the same files.
+    Agrees,
+    /// They show nothing against it, but they do not show all of it.
+    Unsure,
+    /// They show that it is wrong.
+    Disagrees,
+}
+
+/// Returns a commit's files once a second answer agrees with them. `files` is the first answer.
+///
+/// The second comes from another route if it can, since one route may be wrong for a while. That
+/// route always sends every file, so `is_worth_whole_reply` may be false for a large tree. The commit
+/// is then only listed again, which skips the folders whose ids prove that they are right.
+pub async fn confirm_files(
+    hub: &dyn LegacyHub,
+    repository: &RepositoryName,
+    commit: CommitId,
+    mut files: Files,
+    is_worth_whole_reply: bool,
+) -> Result<Files> {
+    for _ in 0..MAX_REPEATS {
+        let mut opinion = Opinion::Unsure;
+        if is_worth_whole_reply || files.len() <= LARGE_TREE_FILES {
+            let listed = files.iter().map(|(path, file)| (&**path, *file)).collect();
+            opinion = second_opinion(hub, repository, commit, Folder::EVERYTHING, listed).await?;
+        }
+        if opinion == Opinion::Agrees {
+            return Ok(files);
+        }
+        let again = list_files(hub, repository, commit, &files).await?.files;
+        if opinion == Opinion::Unsure && again == files {
+            return Ok(files);
+        }
+        files = again;
+    }
+    Err(Error::unknown(format!("its answers about the files of commit {commit} disagree")))
+}
+
+/// Compares the files that were `listed` in a folder with the commit's `siblings`. Those may be cut
+/// short, so where the two differ the hub is asked about the paths themselves.
+pub async fn second_opinion(
+    hub: &dyn LegacyHub,
+    repository: &RepositoryName,
+    commit: CommitId,
+    folder: Folder<'_>,
+    listed: BTreeMap<&str, File>,
+) -> Result<Opinion> {
+    let mut siblings = BTreeMap::from_iter(hub.siblings(repository, commit).await?);
+    let prefix = if folder.path.is_empty() { String::new() } else { format!("{}/", folder.path) };
+    siblings.retain(|path, _| {
+        path.strip_prefix(&prefix).is_some_and(|rest| folder.recursive || !rest.contains('/'))
+    });
+    let differing = siblings.iter().filter(|(path, blob)| {
+        listed.get(path.as_str()).is_none_or(|file| blob.is_some_and(|blob| blob != file.blob))
+    });
+    let extra = listed.keys().copied().filter(|path| !siblings.contains_key(*path));
+    let disputed = differing.map(|(path, _)| path.as_str()).chain(extra);
+    let disputed: Vec<_> = disputed.take(DISPUTED_PATHS_ASKED).map(str::to_owned).collect();
+    if disputed.is_empty() {
+        let has_ids = siblings.values().all(Option::is_some);
+        return Ok(if has_ids { Opinion::Agrees } else { Opinion::Unsure });
+    }
+    let revision = commit.to_string();
+    let found = hub.paths(&Credential::Operator, repository, &revision, &disputed).await?;
+    let found: BTreeMap<_, _> = found.iter().filter_map(|it| Some((&it.path, it.file?))).collect();
+    let is_upheld = disputed.iter().all(|path| found.get(path) == listed.get(path.as_str()));
+    Ok(if is_upheld { Opinion::Unsure } else { Opinion::Disagrees })
 }
 
 struct Lister<'a> {

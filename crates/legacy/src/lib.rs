@@ -15,11 +15,13 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tessera_accounts::Access;
-use tessera_catalog::{CommitId, Kind, RefName, RepositoryName};
+use tessera_catalog::{BlobId, CommitId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 
 pub use error::{Absent, Error, Refusal, Result};
-pub use files::{Files, LARGE_TREE_FILES, Listing, list_files};
+pub use files::{
+    Files, LARGE_TREE_FILES, Listing, Opinion, confirm_files, list_files, second_opinion,
+};
 pub use http::{Deadlines, HttpHub, SetupError};
 pub use model::{
     Change, Commit, Content, Credential, Cursor, Entry, File, Folder, Identity, Listed, NewCommit,
@@ -37,7 +39,7 @@ pub type Body = BoxStream<'static, Result<Bytes>>;
 ///
 /// Some of the hub's answers cannot be relied on, and so no call passes them on:
 /// - The `siblings` of a repository are cut short when there are many. Files are listed only by
-///   [`Self::tree`], which is paged and takes a commit id.
+///   [`Self::tree`], which is paged and takes a commit id. [`Self::siblings`] only checks that.
 /// - The length of a redirect is not the length of a file. An inline file's size comes from the
 ///   reply that carries its bytes, and a download fails if its reply states an unexpected size.
 ///
@@ -145,6 +147,14 @@ pub trait LegacyHub: Send + Sync + 'static {
         folder: Folder<'_>,
         cursor: Option<Cursor>,
     ) -> Result<Page<Entry>>;
+
+    /// Some of a commit's files, and usually all, by another route than [`Self::tree`]. Each comes
+    /// with its blob id if the hub gives that.
+    async fn siblings(
+        &self,
+        repository: &RepositoryName,
+        commit: CommitId,
+    ) -> Result<Vec<(String, Option<BlobId>)>>;
 
     /// The entries at those of `paths` that exist.
     async fn paths(

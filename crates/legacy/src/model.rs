@@ -47,8 +47,8 @@ pub enum Role {
 pub struct Probe {
     /// `None` if there was nowhere to try.
     pub role: Option<Role>,
-    /// If the role is limited, the repositories in which it was not allowed to write.
-    pub refused_in: Vec<RepositoryName>,
+    /// Each repository that it was tried on, with the most that it may do there.
+    pub tried: Vec<(RepositoryName, Option<Access>)>,
     /// A repository that it sees, and the operator's token does not.
     pub hidden_from_operator: Option<RepositoryName>,
 }

@@ -67,7 +67,8 @@ impl Control {
         self.estate_is_known() && !self.listed_nothing || self.verified.is_some()
     }
 
-    /// Whether `verify` has said that the legacy hub can be turned off. It is then asked no more.
+    /// Whether `verify` has said that the legacy hub can be turned off, with no condition. It is
+    /// then asked no more.
     pub(crate) fn hub_is_released(&self) -> bool {
         self.verified.is_some() && !self.is_token_unproved
     }

@@ -39,6 +39,8 @@ pub enum Error {
     HubNotCredible(&'static str),
     #[error("{name} ({legacy_id}) is not set aside: see `tessera migrate set-aside`")]
     NotSetAside { name: RepositoryName, legacy_id: String },
+    #[error("{0} hides no legacy repository that has yet to be recovered")]
+    NotShadowed(RepositoryName),
     #[error("our copy lacks {0}: add --accept-loss to keep the rest")]
     Incomplete(crate::Salvaged),
     #[error("the job has been given to another worker")]
@@ -84,7 +86,7 @@ impl Error {
             Self::BadWaiver(_) | Self::UnfitHub(_) => ErrorKind::Invalid,
             Self::OtherIncarnation(_) | Self::HubNotCredible(_) => ErrorKind::Retry,
             Self::NameSetAside(_) | Self::Incomplete(_) => ErrorKind::Conflict,
-            Self::NotSetAside { .. } => ErrorKind::NotFound,
+            Self::NotSetAside { .. } | Self::NotShadowed(_) => ErrorKind::NotFound,
             Self::Legacy(error) => error.kind(),
             Self::Catalog(error) => error.kind().if_decided_afresh(),
             Self::Accounts(error) => error.kind().if_decided_afresh(),

@@ -233,7 +233,9 @@ impl Migration {
                 }
             }
             let mut note = None;
-            if !matches!(write, Write::Commit(_)) {
+            if matches!(write, Write::Commit(_)) {
+                patiently(|| self.note_commit(&entry)).await?;
+            } else {
                 note = patiently(|| self.note_write(&seen, &entry)).await?;
                 if note.is_none() {
                     continue;

@@ -9,7 +9,7 @@
 //! | when a forwarded request may be answered | `forward.rs` |
 //! | the switch | `switch.rs` |
 //! | which legacy repository a name stands for | `adopt.rs` |
-//! | what happens when the legacy hub denies a repository | `set_aside.rs`, `vacancy.rs`, `neighbours.rs`, `salvage.rs` |
+//! | what happens when the legacy hub denies a repository | `set_aside.rs`, `vacancy.rs`, `neighbours.rs`, `salvage.rs`, `shadowed.rs` |
 //! | why a false list of refs does no harm | `backwards.rs`, `write_log.rs` |
 //! | what blocks a switch, and how it is waived | `obstacle.rs` |
 //! | a rename on the legacy hub | `rename.rs`, `aliases.rs`, `purge_index.rs`, `old_copies.rs` |
@@ -43,11 +43,13 @@ mod preflight;
 mod progress;
 mod purge_index;
 mod purges;
+mod refusals;
 mod rename;
 mod report;
 mod salvage;
 mod sample;
 mod set_aside;
+mod shadowed;
 mod switch;
 mod tokens;
 mod under_way;
@@ -136,6 +138,7 @@ pub struct Shared {
     legacy: Arc<dyn LegacyHub>,
     aliases: aliases::Aliases,
     neighbours: neighbours::Neighbours,
+    refusals: refusals::Refusals,
     settings: Settings,
     metrics: metrics::Metrics,
     /// The operator's orders, and when the reading of them began.
@@ -191,6 +194,7 @@ impl Migration {
             permits: permits::Permits::default(),
             aliases: aliases::Aliases::new(catalog.clone(), legacy.clone()),
             neighbours: neighbours::Neighbours::new(store.metadata().clone(), legacy.clone()),
+            refusals: refusals::Refusals::new(store.metadata().clone(), legacy.clone()),
             store,
             catalog,
             accounts,

@@ -31,7 +31,8 @@ pub enum Reason {
     Space,
     /// The legacy hub denies, or does not list, a repository that it had.
     Denied,
-    /// The operator's inventory names a repository that Tessera never found on the legacy hub.
+    /// The operator's inventory, or the listing that `start` saw, names a repository that workers
+    /// never found on the legacy hub.
     NotFound,
     /// A ref vanished or moved back, and no write through a gateway explains it.
     WentBackwards,
@@ -39,6 +40,10 @@ pub enum Reason {
     PushedAfterPurge,
     /// The legacy hub gives some token rights in the repository that Tessera cannot express.
     UnknownRights,
+    /// An imported commit has a file that the legacy hub does not list for it, or lists otherwise.
+    FilesDiffer,
+    /// A repository that was made here has the name of one on the legacy hub.
+    Shadowed,
 }
 
 /// How much one waiver can cover.
@@ -67,6 +72,8 @@ impl Reason {
         Self::WentBackwards,
         Self::PushedAfterPurge,
         Self::UnknownRights,
+        Self::FilesDiffer,
+        Self::Shadowed,
     ];
 
     /// How commands and reports spell it. Waivers are stored under this, so it never changes.
@@ -112,6 +119,12 @@ impl Reason {
             Self::UnknownRights => {
                 ("unknown-rights", AnyRepositories, "such tokens lose their rights in it")
             }
+            Self::FilesDiffer => (
+                "files-differ",
+                OneRepository,
+                "`verify` gives such commits the legacy hub's files",
+            ),
+            Self::Shadowed => ("shadowed", OneRepository, "the legacy repository is left behind"),
         }
     }
 }

@@ -5,15 +5,17 @@
 //!
 //! Invariant (kept): a file that was pushed to the hub directly after its purge is not dropped
 //! silently. Before `migrate start`, a purge records where the hub's refs stood. A later commit that
-//! adds the file again, and did not pass through a gateway, blocks the switch. The file is not simply brought back, because that commit
-//! may only have moved it, and a purged file may be a leaked secret.
+//! holds the file, and did not pass through a gateway, blocks the switch: the hub does not show
+//! whether its author pushed the file again or only left it alone. The file is not simply brought
+//! back, because it may be a leaked secret. A push that makes no commit leaves no trace at all, so
+//! `verify` also names every file that was purged before the start.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use tessera_catalog::{
     Commit, CommitId, EarlyPurge, Error as CatalogError, ForwardedCommit, RefName, Repository,
-    TagObject,
+    SentCommit, TagObject,
 };
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Credential};
@@ -176,7 +178,7 @@ impl Migration {
         }
     }
 
-    /// An obstacle for each file that an imported commit added after an early purge of that file.
+    /// An obstacle for each file that a commit holds, which was pushed directly after its purge.
     pub(crate) async fn pushed_after_purge(
         &self,
         repository: RepositoryId,
@@ -197,25 +199,38 @@ impl Migration {
         let direct = self.pushed_directly(repository, &commits).await?;
 
         let mut found = BTreeMap::new();
-        for (mut before, files) in groups {
+        for (mut before, mut files) in groups {
             if let Before::Heads(heads) = &mut before {
                 self.peel(repository, heads).await?;
             }
             for id in later_commits(&commits, &before).into_iter().filter(|it| direct.contains(it))
             {
-                for (path, sha256) in self.added(repository, &commits, id, &files).await? {
-                    found.entry(sha256).or_insert((path, id));
+                if files.is_empty() {
+                    break;
+                }
+                let tree = self.catalog.tree(repository, commits[&id].tree);
+                for (path, file) in tree.files("", "", usize::MAX).await? {
+                    if files.remove(&file.sha256) {
+                        found.insert(file.sha256, (path, id));
+                    }
                 }
             }
         }
         let obstacle = |(sha256, (path, commit))| {
             let detail = format!(
-                "commit {commit} put {sha256} at {path} on the legacy hub, after that file had been \
-                 purged here. Upload it through a gateway to keep it, or purge it again"
+                "commit {commit} was pushed to the legacy hub directly after {sha256} had been \
+                 purged here, and has that file at {path}. Upload it through a gateway to keep it, \
+                 or purge it again"
             );
             Obstacle::new(Reason::PushedAfterPurge, detail)
         };
         Ok(found.into_iter().map(obstacle).collect())
+    }
+
+    /// The files that were purged while direct pushes were still possible, and still are purged.
+    pub(crate) async fn early_purges(&self, repository: RepositoryId) -> Result<Vec<Sha256>> {
+        let purges = self.purges_in(repository).await?.into_iter();
+        Ok(purges.filter_map(|(sha256, _, early)| early?.0.map(|_| sha256)).collect())
     }
 
     /// The commits that someone has put on a ref without passing through a gateway. A ref that was
@@ -245,7 +260,17 @@ impl Migration {
         direct.extend(reached(commits, never_created));
         let keys: Vec<_> = direct.iter().map(|it| ForwardedCommit::key(repository, *it)).collect();
         let marks = direct.into_iter().zip(self.metadata.get_many(&keys).await?);
-        Ok(marks.filter_map(|(commit, mark)| mark.is_none().then_some(commit)).collect())
+        let mut direct: BTreeSet<_> =
+            marks.filter_map(|(commit, mark)| mark.is_none().then_some(commit)).collect();
+        // A gateway that never got the answer to a commit could not mark it.
+        let mut unanswered = self.metadata.scan_all(repository.key::<SentCommit>());
+        while let Some((_, sent)) = unanswered.try_next().await? {
+            let made = direct.iter().find(|id| SentCommit::of(&commits[id].title) == sent.value);
+            if let Some(id) = made.copied() {
+                direct.remove(&id);
+            }
+        }
+        Ok(direct)
     }
 
     /// Replaces the id of each annotated tag with that of its commit.
@@ -255,35 +280,6 @@ impl Migration {
             *head = object.map_or(*head, |object| object.value.commit);
         }
         Ok(())
-    }
-
-    /// Where a commit puts any of these files. A commit that changes nothing counts as putting all
-    /// that it holds, since that is what pushing a file again to its old path looks like.
-    async fn added(
-        &self,
-        repository: RepositoryId,
-        commits: &BTreeMap<CommitId, Commit>,
-        id: CommitId,
-        files: &BTreeSet<Sha256>,
-    ) -> Result<Vec<(String, Sha256)>> {
-        let commit = &commits[&id];
-        // A merge adds nothing that one of its parents had.
-        let bases = commit.ancestors().filter_map(|id| commits.get(&id)).map(|parent| parent.tree);
-        let mut bases: Vec<_> = bases.collect();
-        bases.retain(|base| *base != commit.tree || commit.merge.is_some());
-        let mut added =
-            self.catalog.tree(repository, commit.tree).files("", "", usize::MAX).await?;
-        added.retain(|(_, file)| files.contains(&file.sha256));
-        for base in bases {
-            let (base, mut lacking) = (self.catalog.tree(repository, base), Vec::new());
-            for (path, file) in added {
-                if base.get(&path).await? != Some(file) {
-                    lacking.push((path, file));
-                }
-            }
-            added = lacking;
-        }
-        Ok(added.into_iter().map(|(path, file)| (path, file.sha256)).collect())
     }
 
     /// Each purged file, when it was purged, and where the refs stood if that was before the start.

@@ -71,18 +71,29 @@ impl Migration {
         let hash = Sha256::of(secret.as_bytes());
         let id = TokenId::of(hash);
         let Some(identity) = self.legacy.whoami(secret).await? else {
-            return Ok(self.accounts.disown(id).await?);
+            if !self.refusals.forgets_operator().await? {
+                self.accounts.disown(id).await?;
+            }
+            return Ok(());
         };
         let owners = [&identity.user].into_iter().chain(identity.organisations.keys());
         let probes = owners.map(|owner| async move {
             let also = refused_in.filter(|name| name.owner() == owner);
             Result::<_>::Ok((owner.as_str(), self.probe(secret, owner, also).await?))
         });
-        let probes = try_join_all(probes).await?;
+        let mut probes = try_join_all(probes).await?;
+        if self.refusals.contradicts_itself(id, &probes[0].1).await? {
+            tracing::warn!(token = %id, "the legacy hub refuses a token in its user's own repositories");
+            probes.iter_mut().for_each(|(_, probe)| *probe = Probe::default());
+        }
         let roles = probes.iter().map(|(owner, probe)| (*owner, probe.role)).collect();
         let mut vouched = judge(&identity, &roles);
-        let refused_in = probes.iter().flat_map(|(_, probe)| &probe.refused_in);
-        vouched.refused_in = refused_in.map(RepositoryName::to_string).collect();
+        if vouched.is_limited {
+            let tried = || probes.iter().flat_map(|(_, probe)| &probe.tried);
+            let most = tried().filter_map(|(_, access)| *access).max().unwrap_or(Access::Read);
+            let refused = tried().filter(|(_, access)| *access < Some(most));
+            vouched.refused_in = refused.map(|(name, _)| name.to_string()).collect();
+        }
 
         let limited = self.accounts.token(id).await?.filter(|token| token.has_unknown_limits());
         if let Some(adoption) = limited.as_ref().and_then(|token| token.adoption.as_ref())
@@ -91,7 +102,7 @@ impl Migration {
             let names: Result<Vec<_>, _> =
                 adoption.refused_in.iter().map(|it| it.parse()).collect();
             if let Ok(names) = names
-                && self.may_write_in_all(secret, &names).await?
+                && self.has_its_rights_in(secret, &vouched, &names).await?
             {
                 vouched.allowed_in.clone_from(&adoption.refused_in);
             }
@@ -118,8 +129,7 @@ impl Migration {
             let lifetimes =
                 if probe.role.is_some() { PROBE_LIFETIMES } else { EMPTY_PROBE_LIFETIMES };
             if at.elapsed() < self.settings.token_lifetime * lifetimes
-                && (probe.refused_in.is_empty()
-                    || !self.may_write_in_all(secret, &probe.refused_in).await?)
+                && self.still_refuses(secret, &probe).await?
             {
                 return Ok(probe);
             }
@@ -132,11 +142,29 @@ impl Migration {
         Ok(probe)
     }
 
-    /// A refusal may have been false, so it counts only until the hub allows what it had refused.
-    async fn may_write_in_all(&self, secret: &str, names: &[RepositoryName]) -> Result<bool> {
+    /// A refusal may have been false, so an earlier probe is reused only while the hub repeats the
+    /// strongest refusal in it.
+    async fn still_refuses(&self, secret: &str, probe: &Probe) -> Result<bool> {
+        let (name, refused) = match probe.tried.iter().min_by_key(|(_, access)| *access) {
+            Some((name, None)) => (name, Access::Read),
+            Some((name, Some(Access::Read))) => (name, Access::Write),
+            Some((_, Some(Access::Write))) | None => return Ok(true),
+        };
+        Ok(!self.legacy.allows(&Credential::User(secret.to_owned()), name, refused).await?)
+    }
+
+    /// Whether the hub now allows a token, in each of these repositories, all that `vouched` does.
+    async fn has_its_rights_in(
+        &self,
+        secret: &str,
+        vouched: &Vouched,
+        names: &[RepositoryName],
+    ) -> Result<bool> {
         let user = Credential::User(secret.to_owned());
         for name in names {
-            if !self.legacy.allows(&user, name, Access::Write).await? {
+            let limits = [vouched.access, vouched.roles.get(name.owner()).copied().flatten()];
+            let access = limits.into_iter().flatten().min().unwrap_or(Access::Write);
+            if !self.legacy.allows(&user, name, access).await? {
                 return Ok(false);
             }
         }

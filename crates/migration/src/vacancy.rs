@@ -58,20 +58,18 @@ impl Migration {
         }
     }
 
-    /// The `_id` that a user's own token is shown. It sees their private repositories even if the
-    /// operator's token has lost its role. The id is empty if the repository has no `main`.
+    /// The `_id` that the creator's token is shown, by another route than the one that has denied
+    /// the name. A user's token sees her private repositories even if the operator's has lost its
+    /// role. The id is empty if the repository has no `main`.
     async fn shown_to(
         &self,
         creator: &Credential,
         name: &RepositoryName,
     ) -> Result<Option<String>> {
-        if !matches!(creator, Credential::User(_)) {
-            return Ok(None);
-        }
         match self.legacy.revision(creator, name, "main").await {
             Ok(theirs) => Ok(Some(theirs.id)),
             Err(error) if error.absent() == Some(Absent::Revision) => Ok(Some(String::new())),
-            Err(error) if error.status().is_some() => Ok(None),
+            Err(error) if matches!(error.status(), Some(401 | 403 | 404)) => Ok(None),
             Err(error) => Err(error.into()),
         }
     }
@@ -125,6 +123,11 @@ impl Migration {
     async fn should_list_any(&self, name: &RepositoryName) -> Result<bool> {
         let ours = self.catalog.list(name.kind(), None, None, RECORDS_TRIED).await?;
         if ours.iter().any(|ours| is_legacy(ours) && ours.seen_since_start) {
+            return Ok(true);
+        }
+        if let Some(lost) = self.lost_since_proof().await?
+            && lost.repository.starts_with(name.kind().plural())
+        {
             return Ok(true);
         }
         for aside in self.set_aside().await? {

@@ -8,7 +8,9 @@
 //! sees their effect finds the explanation.
 
 use futures::TryStreamExt;
-use tessera_catalog::{Acknowledged, CommitId, ForwardedCommit, RefChange, RefName, Repository};
+use tessera_catalog::{
+    Acknowledged, CommitId, EarlyPurge, ForwardedCommit, RefChange, RefName, Repository, SentCommit,
+};
 use tessera_legacy::Write;
 use tessera_metadata::{Key, Transaction};
 use tessera_runtime::{fault, random};
@@ -29,6 +31,8 @@ pub(crate) struct LogEntry {
     commit: Option<CommitId>,
     /// Set if the write deletes the repository.
     deletion: Option<Key<Deletion>>,
+    /// Set for a commit that would block the switch if it were taken for a direct push (`purges.rs`).
+    sent: Option<(Key<SentCommit>, SentCommit)>,
 }
 
 impl Migration {
@@ -40,6 +44,7 @@ impl Migration {
             change: None,
             commit: None,
             deletion: None,
+            sent: None,
         };
         let (name, creates) = match write {
             Write::Create { .. } => return Ok(entry),
@@ -53,8 +58,18 @@ impl Migration {
             }
             Write::DeleteRef(name) => (name.clone(), Some(false)),
         };
-        let (is_started, changes) =
-            tokio::try_join!(biased; self.is_started(), self.ref_changes(to.id, Some(&name)))?;
+        let purges = to.id.key::<EarlyPurge>();
+        let (is_started, changes, purges) = tokio::try_join!(biased;
+            self.is_started(),
+            self.ref_changes(to.id, Some(&name)),
+            async { Ok(self.metadata.scan(&purges, None, 1).await?) },
+        )?;
+        if let Write::Commit(new) = write
+            && !purges.is_empty()
+        {
+            let key = to.id.key().with(random::<u64>().to_be_bytes());
+            entry.sent = Some((key, SentCommit::of(&new.title)));
+        }
         // A deletion is undone by a creation, and the others by a deletion.
         let undoes = |change: &&RefChange| change.creates == (creates == Some(false));
         let ended = changes.iter().filter(undoes).filter(|change| change.ended).count() as u64;
@@ -62,6 +77,16 @@ impl Migration {
         entry.change = creates.map(|creates| (key, creates));
         entry.reference = Some((name, is_started.then_some(ended)));
         Ok(entry)
+    }
+
+    /// Records a commit before it is sent, if that is needed.
+    pub(crate) async fn note_commit(&self, entry: &LogEntry) -> Result<()> {
+        let Some((key, sent)) = &entry.sent else { return Ok(()) };
+        let mut transaction = Transaction::new(key.partition());
+        self.store.require_alive(&mut transaction, entry.repository);
+        transaction.put(key, sent);
+        let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
+        Ok(())
     }
 
     /// The creations and deletions that were forwarded for one ref, or for all of them.
@@ -87,6 +112,7 @@ impl Migration {
         let mut transaction = Transaction::new(entry.repository.partition());
         entry.change.iter().for_each(|(key, _)| transaction.delete(key));
         entry.deletion.iter().for_each(|key| transaction.delete(key));
+        entry.sent.iter().for_each(|(key, _)| transaction.delete(key));
         if !transaction.is_empty() {
             self.metadata.commit(transaction).await.ok();
         }
@@ -119,6 +145,7 @@ impl LogEntry {
         self.put_change(&mut transaction, true);
         if let Some(made) = made {
             transaction.put(&ForwardedCommit::key(self.repository, made), &ForwardedCommit);
+            self.sent.iter().for_each(|(key, _)| transaction.delete(key));
         }
         if let (Some((name, ended)), None | Some((_, true)), Some(commit)) =
             (&self.reference, &self.change, made.or(self.commit))

@@ -95,6 +95,15 @@ impl Lie {
         Self::route(id, "/refs", refs)
     }
 
+    /// The repository's `tree` route gives this answer for every commit.
+    pub fn trees(id: &str, files: Value) -> Self {
+        let id = id.to_owned();
+        Self::edit(
+            move |_, path| route_in(&id, path).is_some_and(|route| route.starts_with("/tree/")),
+            move |it| *it = files.clone(),
+        )
+    }
+
     /// The repository has no branches and no tags.
     pub fn no_refs(id: &str) -> Self {
         Self::refs(id, json!({ "branches": [], "tags": [], "converts": [] }))

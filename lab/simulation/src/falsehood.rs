@@ -33,6 +33,12 @@ pub(crate) enum Falsehood {
     EmptyHub,
     /// The operator's token has become an ordinary user's. This always lasts a while.
     LostRole,
+    /// Its list of a commit's files ends early, as if that were all.
+    ShortTree,
+    /// It lists the files of the commit's parent.
+    StaleTree,
+    /// Each page of that list lacks its first file.
+    ShiftedTree,
 }
 
 impl Falsehood {
@@ -50,6 +56,8 @@ impl Falsehood {
         Self::LostRole,
     ];
 
+    pub(crate) const OF_TREES: &[Self] = &[Self::ShortTree, Self::StaleTree, Self::ShiftedTree];
+
     fn name(self) -> &'static str {
         match self {
             Self::ObjectAbsent => "objects falsely absent",
@@ -62,6 +70,9 @@ impl Falsehood {
             Self::ShiftedPage => "shifted pages",
             Self::EmptyHub => "answers of an empty hub",
             Self::LostRole => "answers to a token without its role",
+            Self::ShortTree => "short trees",
+            Self::StaleTree => "stale trees",
+            Self::ShiftedTree => "shifted pages of trees",
         }
     }
 }
@@ -76,6 +87,7 @@ struct State {
     /// One that is told to everyone until the given time.
     lasting: Option<(Falsehood, Instant)>,
     told: u64,
+    false_trees_told: u64,
 }
 
 impl Falsehoods {
@@ -96,6 +108,11 @@ impl Falsehoods {
     /// How many have been told so far.
     pub(crate) fn told(&self) -> u64 {
         self.0.lock().told
+    }
+
+    /// How many of those were lists of files.
+    pub(crate) fn false_trees_told(&self) -> u64 {
+        self.0.lock().false_trees_told
     }
 }
 
@@ -120,6 +137,7 @@ impl Link {
             _ => return None,
         };
         state.told += 1;
+        state.false_trees_told += u64::from(Falsehood::OF_TREES.contains(&falsehood));
         world.trace.count(falsehood.name(), 1);
         world.trace.note(&self.name, format_args!("its next call is lied to: {falsehood:?}"));
         Some(falsehood)

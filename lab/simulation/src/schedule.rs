@@ -11,6 +11,7 @@ use futures::future::LocalBoxFuture;
 use tessera_runtime::simulation::{self, Simulation};
 use tokio::runtime::Runtime;
 
+use crate::falsehood::Falsehood;
 use crate::files::{self, Trouble};
 use crate::world::World;
 use crate::{Promise, Violation, collection, migration};
@@ -66,6 +67,8 @@ pub enum Story {
     /// Pushes and purges beside an empty bucket and a copied store, and then a restore that one node
     /// of the old store lives through.
     Mistakes,
+    /// The same as `Lies`, where the false answers are lists of a commit's files.
+    FalseTrees,
 }
 
 impl Story {
@@ -80,6 +83,7 @@ impl Story {
         Self::FilesAtSwitch,
         Self::Lies,
         Self::Mistakes,
+        Self::FalseTrees,
     ];
 
     /// Its name on the command line.
@@ -94,6 +98,7 @@ impl Story {
             Self::FilesAtSwitch => "files-at-switch",
             Self::Lies => "lies",
             Self::Mistakes => "mistakes",
+            Self::FalseTrees => "false-trees",
         }
     }
 
@@ -107,7 +112,8 @@ impl Story {
             Self::Outages => files::tell(world, Trouble::Outages).boxed_local(),
             Self::Damage => files::tell(world, Trouble::Damage).boxed_local(),
             Self::FilesAtSwitch => files::tell(world, Trouble::Switch).boxed_local(),
-            Self::Lies => migration::lies::tell(world).boxed_local(),
+            Self::Lies => migration::lies::tell(world, Falsehood::OF_THE_LEGACY_HUB).boxed_local(),
+            Self::FalseTrees => migration::lies::tell(world, Falsehood::OF_TREES).boxed_local(),
             Self::Mistakes => files::mistakes::tell(world).boxed_local(),
         }
     }

@@ -140,6 +140,12 @@ fn a_legacy_hub_that_lies_loses_nothing_and_never_gets_verify_to_pass_wrongly() 
     assert_keeps_every_promise(Story::Lies, &deeds);
 }
 
+#[test]
+fn false_lists_of_files_do_not_get_past_a_switch() {
+    let deeds = ["short trees", "stale trees", "shifted pages of trees", "commits", "reads"];
+    assert_keeps_every_promise(Story::FalseTrees, &deeds);
+}
+
 /// The first run is on a thread that has run other seeds, as in a search. The replay is not.
 #[test]
 fn a_seed_decides_every_call_and_its_time() {

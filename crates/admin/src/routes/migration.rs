@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::http::HeaderMap;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
@@ -116,6 +117,16 @@ pub struct Salvage {
     pub accept_loss: bool,
 }
 
+/// A legacy repository that is shadowed, and the name under which it is to be copied.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recover {
+    /// Its name on the legacy hub.
+    pub repository: String,
+    /// A name that is not in use.
+    pub new_name: String,
+}
+
 /// A repository that is set aside, and that the operator gives up.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -212,6 +223,7 @@ pub(super) fn routes() -> Router<Admin> {
         .route("/api/migration/set-aside", get(set_aside))
         .route("/api/migration/drop", post(drop_set_aside))
         .route("/api/migration/salvage", post(salvage))
+        .route("/api/migration/recover", post(recover))
         .route("/api/migration/attach", post(attach))
         .route("/api/migration/detach", post(detach))
         // An inventory is long. The guard limits what operators may send.
@@ -291,6 +303,19 @@ async fn drop_set_aside(State(admin): State<Admin>, Json(it): Json<Dropped>) -> 
 async fn salvage(State(admin): State<Admin>, Json(it): Json<Salvage>) -> Result<Json<Salvaged>> {
     let name = it.repository.parse()?;
     Ok(Json(admin.migrating()?.salvage(&name, &it.legacy_id, it.accept_loss).await?))
+}
+
+async fn recover(
+    State(admin): State<Admin>,
+    headers: HeaderMap,
+    Json(it): Json<Recover>,
+) -> Result<Json<()>> {
+    let (migration, new_name) = (admin.migrating()?, it.new_name.parse()?);
+    let theirs = migration.find_shadowed(&it.repository.parse()?).await?;
+    let operator = super::guard::operator(&admin, &headers).await?;
+    let private = theirs.private || theirs.gated;
+    let new = admin.hub.create_repository(&operator, &new_name, private).await?;
+    Ok(Json(migration.recover_into(&theirs, &new).await?))
 }
 
 async fn begin_verification(

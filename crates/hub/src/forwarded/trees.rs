@@ -2,7 +2,8 @@
 //!
 //! The legacy hub's pages are in an order of its own, so one of our pages can be given only once
 //! the whole folder has been read. A commit's tree never changes, so it is kept. But a listing may
-//! have come back short, so it is reused only once two readings have agreed.
+//! have come back short, so it is reused only once two readings have agreed, and the hub's other
+//! routes have not contradicted them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +12,9 @@ use futures::TryStreamExt;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tessera_catalog::{CommitId, RepositoryName};
-use tessera_legacy::{self as legacy, Absent, Credential, Folder, LegacyHub, all_pages};
+use tessera_legacy::{
+    self as legacy, Absent, Credential, Folder, LegacyHub, Opinion, all_pages, second_opinion,
+};
 
 use super::cached::get_or_read;
 use crate::Result;
@@ -80,8 +83,13 @@ impl Trees {
                 all_pages(|cursor| hub.tree(credential, &theirs.name, commit, folder, cursor));
             let listing = Arc::new(arrange(entries.try_collect().await?, folder));
             // An empty one costs little to read again, and a hub that is wrong may give it for long.
-            let is_confirmed = !listing.is_empty()
+            let mut is_confirmed = !listing.is_empty()
                 && earlier.as_ref().is_some_and(|(_, it)| it.listing == listing);
+            if is_confirmed {
+                let files = listing.iter().filter_map(|(path, file)| Some((&**path, (*file)?)));
+                let opinion = second_opinion(hub, &theirs.name, commit, folder, files.collect());
+                is_confirmed = opinion.await.is_ok_and(|opinion| opinion != Opinion::Disagrees);
+            }
             Ok::<_, legacy::Error>(Cached { listing, is_confirmed })
         };
         match get_or_read(&self.0, &key, read).await {

@@ -53,7 +53,7 @@ impl Forwarding {
         };
         let Some(branch) = branch else { return self.write(caller, to, write).await };
         let began = Instant::now();
-        while let Some(head) = hold(|| self.head_to_guard_with(caller, to, &branch)).await? {
+        while let Some(head) = self.head_to_guard_with(caller, to, &branch).await? {
             set_parent(write, Some(head.to_string()));
             let outcome = self.write(caller, to, write).await;
             set_parent(write, None);
@@ -68,18 +68,59 @@ impl Forwarding {
         self.write(caller, to, write).await
     }
 
-    /// The head of a branch in this incarnation. `None` if the hub has no such branch, which leaves
-    /// no condition to set, or if the repository has switched, so that nothing will be sent.
+    /// The head of a branch in this incarnation. `None` if the repository has switched, so that
+    /// nothing will be sent, or if the hub offers no way to get a head.
+    ///
+    /// A commit to a branch that does not exist is refused here, as it would be after the switch.
+    /// The exception is the first commit of a repository that the hub made with none. An empty
+    /// commit is made before it, which gives nothing away if it lands in another repository.
     async fn head_to_guard_with(
         &self,
         caller: &Caller,
         to: &Repository,
         branch: &str,
     ) -> Result<Option<CommitId>> {
-        let asked = self.migration.legacy().revision(&Credential::Operator, &to.name, branch);
-        match asked.await {
-            Ok(theirs) if to.authority.legacy_id() == Some(&theirs.id) => Ok(theirs.commit),
-            Err(error) if error.absent() == Some(Absent::Revision) => Ok(None),
+        let look = || hold(|| self.branch_there(caller, to, branch));
+        let Some(theirs) = look().await? else { return Ok(None) };
+        if theirs.commit.is_some() {
+            return Ok(theirs.commit);
+        }
+        let (title, message) = ("initial commit".to_owned(), String::new());
+        let empty = NewCommit {
+            branch: branch.to_owned(),
+            title,
+            message,
+            parent: None,
+            changes: Vec::new(),
+        };
+        match self.write(caller, to, &Write::Commit(empty)).await {
+            Err(Error::Legacy(refusal)) if refusal.status() == Some(400) => Ok(None),
+            Err(error) => Err(error),
+            Ok(_) => Ok(look().await?.and_then(|theirs| theirs.commit)),
+        }
+    }
+
+    /// The incarnation with the branch's head, or with no commit if it is empty. `None` if it has switched.
+    async fn branch_there(
+        &self,
+        caller: &Caller,
+        to: &Repository,
+        branch: &str,
+    ) -> Result<Option<legacy::Repository>> {
+        let legacy = self.migration.legacy();
+        let mut answer = legacy.revision(&Credential::Operator, &to.name, branch).await;
+        if answer.as_ref().is_err_and(|error| error.absent() == Some(Absent::Revision)) {
+            let described = legacy.repository(&to.name).await;
+            answer = match described {
+                // Its first commit may have been made since the branch was asked for.
+                Ok(theirs) if theirs.commit.is_some() => {
+                    legacy.revision(&Credential::Operator, &to.name, branch).await
+                }
+                empty_or_failed => empty_or_failed,
+            };
+        }
+        match answer {
+            Ok(theirs) if to.authority.legacy_id() == Some(&theirs.id) => Ok(Some(theirs)),
             _ if self.migration.has_switched(to).await? => Ok(None),
             Ok(_) => Err(CatalogError::RepositoryNotFound(to.name.clone()).into()),
             Err(error) => Err(conceal(caller, &to.name, error.into())),

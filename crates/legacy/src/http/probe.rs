@@ -47,13 +47,10 @@ impl HttpHub {
         let (roles, hidden_from_operator) = futures::try_join!(tries, hidden)?;
         let combine = |one, other| if one == other { one } else { Role::Limited };
         let role = roles.iter().flatten().copied().reduce(combine);
-        let is_evidence = |there: &Option<Role>| {
-            role == Some(Role::Limited)
-                && there.is_some_and(|it| it != Role::Everywhere(Access::Write))
-        };
-        let refused = names.into_iter().zip(&roles).filter(|(_, there)| is_evidence(there));
-        let refused_in = refused.map(|(name, _)| name.clone()).collect();
-        Ok(Probe { role, refused_in, hidden_from_operator })
+        let access = |role| if let Role::Everywhere(access) = role { Some(access) } else { None };
+        let tried = names.into_iter().zip(roles);
+        let tried = tried.filter_map(|(name, role)| Some((name.clone(), access(role?)))).collect();
+        Ok(Probe { role, tried, hidden_from_operator })
     }
 
     /// `None` if the answers show nothing about the token, as when the repository has been deleted.

@@ -9,7 +9,7 @@ use reqwest::RequestBuilder;
 use reqwest::header::CONTENT_TYPE;
 use serde_json::{Value, json};
 use tessera_accounts::Access;
-use tessera_catalog::{CommitId, Kind, RefName, RepositoryName};
+use tessera_catalog::{BlobId, CommitId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 
 use super::urls::{with_path, with_revision};
@@ -173,6 +173,16 @@ impl LegacyHub for HttpHub {
         query.extend(folder.recursive.then_some(("recursive", "true")));
         let first = (url, &query[..]);
         self.page(credential, first, cursor, |entry: wire::Entry| entry.try_into()).await
+    }
+
+    async fn siblings(
+        &self,
+        repository: &RepositoryName,
+        commit: CommitId,
+    ) -> Result<Vec<(String, Option<BlobId>)>> {
+        let mut url = with_revision(self.api(repository, &["revision"]), &commit.to_string())?;
+        url.set_query(Some("blobs=true"));
+        Ok(self.get::<wire::Siblings>(&Credential::Operator, url).await?.into())
     }
 
     async fn paths(

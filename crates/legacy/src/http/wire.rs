@@ -5,7 +5,7 @@ use base64::prelude::BASE64_STANDARD;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_accounts::Access;
-use tessera_catalog::{Kind, RefName, RepositoryName};
+use tessera_catalog::{BlobId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
 
@@ -84,6 +84,25 @@ impl Repository {
             Listed::Repository(repository) if repository.name == *asked => Ok(repository),
             _ => Err(Error::not_found(model::Absent::Repository, format!("{asked} not found"))),
         }
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct Siblings {
+    siblings: Option<Vec<Sibling>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Sibling {
+    rfilename: String,
+    blob_id: Option<String>,
+}
+
+impl From<Siblings> for Vec<(String, Option<BlobId>)> {
+    fn from(Siblings { siblings }: Siblings) -> Self {
+        let siblings = siblings.into_iter().flatten();
+        siblings.map(|it| (it.rfilename, it.blob_id.and_then(|id| id.parse().ok()))).collect()
     }
 }
 

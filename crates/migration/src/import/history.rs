@@ -14,11 +14,13 @@ use tessera_catalog::{
 };
 use tessera_legacy::{self as legacy, Files, Object};
 use tessera_metadata::{Transaction, Version};
+use tessera_store::Purges;
 
 use super::ancestry::{Ancestry, Lineage};
 use super::tags::AnnotatedTags;
 use super::trees::Trees;
 use super::{Import, Occasion, REQUESTS_AT_ONCE, Wanted};
+use crate::authority::is_legacy;
 use crate::work::Haste;
 use crate::{Error, MAX_ATTEMPTS, Result};
 
@@ -105,6 +107,31 @@ impl Import<'_> {
         let heads = refs.iter().map(|(name, id)| (name.clone(), stored.heads[&tags.peel(*id)]));
         let broken_refs = broken.into_iter().map(|(name, _)| name.clone()).collect();
         Ok(Imported { heads: heads.collect(), broken_refs, new_commits })
+    }
+
+    /// Stores a commit again with these files, and secures those that it lacked. The refs that stand
+    /// at it must be [corrected](super::correct_refs) afterwards.
+    pub(crate) async fn replace_files(
+        mut self,
+        id: CommitId,
+        old: Commit,
+        files: &Files,
+    ) -> Result<()> {
+        assert!(self.occasion == Occasion::Correction, "nodes would go on using the old tree");
+        let (catalog, repository) = (&self.migration.catalog, self.repository);
+        let Commit { parent, height, title, message, authors, date, merge, .. } = old;
+        let mut stored = Stored { heads: BTreeMap::new(), version: repository.version };
+        let mut before = Files::new();
+        if let Some(parent) = parent {
+            let commit = catalog.commit_by_id(repository.id, parent).await?;
+            let head = commit.ok_or(Error::Overtaken)?.head(parent);
+            stored.heads.insert(parent, head);
+            let files = catalog.tree(repository.id, head.tree).files("", "", usize::MAX).await?;
+            before.extend(files.into_iter().map(|(path, file)| (path, file.into())));
+        }
+        let commit = legacy::Commit { id, title, message, date, authors };
+        let (lineage, changes) = (Lineage { parent, height, merge }, self.compare(&before, files));
+        self.store_batch(vec![Pending { commit, lineage, changes }], &mut stored).await
     }
 
     /// Finds every commit that the refs reach: `main`'s first, then other branches', then the rest.
@@ -241,14 +268,25 @@ impl Import<'_> {
         for (id, commit) in &commits {
             commit.put(&mut writes, repository.id, *id);
         }
+        if self.occasion == Occasion::Correction {
+            // Nodes cache a commit's tree only for as long as this record keeps its version.
+            writes.put(&repository.id.key(), &Purges);
+        }
         self.store(writes, stored).await?;
         migration.metrics.imported_commits.inc_by(commits.len() as u64);
         Ok(())
     }
 
     /// Makes these writes, unless the repository has switched or gone since the import began.
-    async fn store(&self, writes: Transaction, stored: &mut Stored) -> Result<()> {
+    async fn store(&self, mut writes: Transaction, stored: &mut Stored) -> Result<()> {
         let (migration, repository) = (self.migration, self.repository);
+        // This import began after the switch. Its repository may have another name here than on
+        // the hub (`shadowed.rs`), and only a deletion can overtake it.
+        if repository.authority.is_switched() {
+            migration.store.require_alive(&mut writes, repository.id);
+            let is_stored = migration.metadata.commit(writes).await?.is_committed();
+            return is_stored.then_some(()).ok_or(Error::Overtaken);
+        }
         for _ in 0..MAX_ATTEMPTS {
             let mut transaction = writes.clone();
             transaction
@@ -257,10 +295,7 @@ impl Import<'_> {
                 return Ok(());
             }
             // A seal that was made or broken meanwhile does not matter. A switch does.
-            let still_ours = |now: &Repository| {
-                (now.id, now.deleted, now.authority.is_switched())
-                    == (repository.id, false, repository.authority.is_switched())
-            };
+            let still_ours = |now: &Repository| now.id == repository.id && is_legacy(now);
             let now = migration.catalog.lookup(&repository.name).await?;
             stored.version = now.filter(still_ours).ok_or(Error::Overtaken)?.version;
         }

@@ -10,6 +10,7 @@
 mod ancestry;
 mod conventions;
 mod copy;
+mod correction;
 mod history;
 mod order;
 mod refs;
@@ -27,6 +28,7 @@ use tessera_metadata::Transaction;
 use tessera_store::RepositoryId;
 
 pub(crate) use conventions::keep_conventions;
+pub(crate) use correction::correct_refs;
 pub(crate) use order::correct_order;
 pub(crate) use strand::{Course, Strand, StrandId, Wanted};
 
@@ -49,6 +51,8 @@ pub(crate) enum Occasion {
     Sealed,
     /// `verify` has found something that arrived after the switch. All is copied on the spot.
     Late,
+    /// `verify` has found that a stored commit has the wrong files. All is copied on the spot.
+    Correction,
 }
 
 /// One pass over one repository.
@@ -97,12 +101,12 @@ impl<'a> Import<'a> {
         let strands = Strand::spin(migration.lacking(repository.id, wanted).await?);
         let on_the_spot = match self.occasion {
             Occasion::Sealed => false,
-            Occasion::Late => true,
+            Occasion::Late | Occasion::Correction => true,
             Occasion::Backlog | Occasion::CatchUp => {
                 strands.iter().map(Strand::bytes).sum::<u64>() <= ON_THE_SPOT_BYTES
             }
         };
-        let late = self.occasion == Occasion::Late;
+        let late = matches!(self.occasion, Occasion::Late | Occasion::Correction);
         let secure = |strand: Strand| async move {
             if on_the_spot {
                 match migration

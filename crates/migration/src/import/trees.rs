@@ -4,9 +4,8 @@
 //! parent's, so that the folders which have not changed can be skipped. If that turns out to spare
 //! little, as in a flat tree or on a hub that is not git, large trees are listed like small ones.
 //!
-//! A stored commit never changes, so a listing that came back short would hide files for good. The
-//! listings in which that would matter most, or which look as if it had happened, are therefore
-//! repeated until two agree: those of the newest commits, and those that add nothing or lose a file.
+//! A listing that came back short or stale would give a commit the wrong files after the switch. So
+//! every listing is confirmed before it is used (`confirm_files`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -14,14 +13,13 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use tessera_catalog::{CommitId, Head, Repository};
-use tessera_legacy::{Error as LegacyError, Files, LARGE_TREE_FILES, list_files};
+use tessera_legacy::{Files, LARGE_TREE_FILES, Listing, confirm_files, list_files};
 
 use super::REQUESTS_AT_ONCE;
 use crate::{Migration, Result};
 
 /// After this many large trees in a row in which little was skipped, skipping is given up.
 const MAX_DISAPPOINTMENTS: usize = 3;
-const MAX_REPEATS: usize = 3;
 
 pub(super) struct Trees<'a> {
     migration: &'a Migration,
@@ -61,44 +59,30 @@ impl<'a> Trees<'a> {
 
     /// The files of the next commit's parent, and its own.
     pub(super) async fn next(&mut self) -> Result<(Files, &Files)> {
-        let (legacy, name) = (&*self.migration.legacy, &self.repository.name);
+        let (migration, repository) = (self.migration, self.repository);
         let (commit, parent) = *self.queue.front().expect("a commit is left");
         let before = self.files_of(parent).await?;
         if before.len() <= LARGE_TREE_FILES || self.disappointments >= MAX_DISAPPOINTMENTS {
             for &(commit, _) in self.queue.iter().take(REQUESTS_AT_ONCE).skip(self.ahead.len()) {
-                let list = async move { Ok(list_files(legacy, name, commit, &[]).await?.files) };
-                self.ahead.push_back(list.boxed());
+                let is_newest = !self.parents.contains(&commit);
+                let files = async move {
+                    Ok(list(migration, repository, commit, &Files::new(), is_newest).await?.files)
+                };
+                self.ahead.push_back(files.boxed());
             }
         }
-        let mut files = match self.ahead.next().await {
+        let files = match self.ahead.next().await {
             Some(files) => files?,
             None => {
-                let listing = list_files(legacy, name, commit, &before).await?;
+                let is_newest = !self.parents.contains(&commit);
+                let listing = list(migration, repository, commit, &before, is_newest).await?;
                 let was_worthwhile = listing.spared >= before.len() / 2;
                 self.disappointments = if was_worthwhile { 0 } else { self.disappointments + 1 };
                 listing.files
             }
         };
-        let has = |path: &String| files.binary_search_by(|(other, _)| other.cmp(path)).is_ok();
-        if !self.parents.contains(&commit) || files == before || !before.iter().all(|it| has(&it.0))
-        {
-            files = self.confirmed(commit, files).await?;
-        }
         self.queue.pop_front();
         Ok((before, &self.last.insert((commit, files)).1))
-    }
-
-    async fn confirmed(&mut self, commit: CommitId, mut files: Files) -> Result<Files> {
-        let (legacy, name) = (&*self.migration.legacy, &self.repository.name);
-        for _ in 0..MAX_REPEATS {
-            let again = list_files(legacy, name, commit, &files).await?.files;
-            if again == files {
-                return Ok(files);
-            }
-            files = again;
-        }
-        let reason = format!("it lists other files for commit {commit} each time");
-        Err(LegacyError::Unknown { reason }.into())
     }
 
     async fn files_of(&mut self, parent: Option<CommitId>) -> Result<Files> {
@@ -110,12 +94,24 @@ impl<'a> Trees<'a> {
         }
         let (migration, repository) = (self.migration, self.repository);
         let Some(head) = self.stored.get(&parent) else {
-            return Ok(list_files(&*migration.legacy, &repository.name, parent, &files)
-                .await?
-                .files);
+            return Ok(list(migration, repository, parent, &files, false).await?.files);
         };
         let tree = migration.catalog.tree(repository.id, head.tree);
         let files = tree.files("", "", usize::MAX).await?.into_iter();
         Ok(files.map(|(path, file)| (path, file.into())).collect())
     }
+}
+
+/// Lists a commit and confirms the listing. The newest commit of a ref gets the strongest check
+/// whatever its size, since the commits that users make after the switch inherit its files.
+async fn list(
+    migration: &Migration,
+    repository: &Repository,
+    commit: CommitId,
+    similar: &Files,
+    is_newest: bool,
+) -> Result<Listing> {
+    let (legacy, name) = (&*migration.legacy, &repository.name);
+    let Listing { files, spared } = list_files(legacy, name, commit, similar).await?;
+    Ok(Listing { files: confirm_files(legacy, name, commit, files, is_newest).await?, spared })
 }

@@ -8,22 +8,30 @@
 //! Each ref's history is listed whole here, whereas the import pieces it together from short
 //! listings, so that the two check each other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::{CommitId, File, RefName, Repository, RepositoryName, TagObject};
-use tessera_legacy::{self as legacy, Credential, Object, all_commits, list_files};
+use tessera_catalog::{
+    Commit, CommitId, File, Head, RefName, Repository, RepositoryName, TagObject,
+};
+use tessera_legacy::{
+    self as legacy, Credential, Files, Object, all_commits, confirm_files, list_files,
+};
 
 use super::impostor::ADVICE;
 use super::read_back::Contents;
 use super::verdict::Verdict;
-use crate::import::{Import, Occasion, correct_order};
+use crate::import::{Import, Occasion, correct_order, correct_refs};
 use crate::listing::is_listed;
+use crate::shadowed::{Recovery, shadowed};
 use crate::unsupported::{broken_refs, unsupported};
 use crate::{Error, Goal, Migration, Obstacle, Reason, Result};
 
 const TREES_AT_ONCE: usize = 8;
 const PAGE_COMMITS: usize = 1000;
+
+/// A stored commit's files, sorted by their paths.
+type Tree = Vec<(String, File)>;
 
 impl Migration {
     pub(super) async fn compare(&self, name: &RepositoryName, verdict: &mut Verdict) -> Result<()> {
@@ -62,6 +70,12 @@ impl Migration {
                 .entry(sha256)
                 .or_insert(("an uncommitted object".to_owned(), File::lfs(sha256, size)));
         }
+        verdict.notes.extend(self.early_purges(ours.id).await?.iter().map(|sha256| {
+            format!(
+                "{sha256} was purged before the start, and stays purged. If someone has pushed it to \
+                 the legacy hub directly since, it must be uploaded again through a gateway"
+            )
+        }));
         self.read_all_back(&ours, contents, verdict).await
     }
 
@@ -137,9 +151,16 @@ impl Migration {
             return Ok(verdict.is_unswitched.then_some(ours));
         }
         let Some(progress) = progress else {
-            let problem = "was made on the legacy hub after the name had become Tessera's: \
-                copy what matters to another name, and delete it there";
-            verdict.problems.push(problem.to_owned());
+            match self.recovery(theirs).await? {
+                Recovery::Into(copy) => {
+                    verdict.is_recovered = true;
+                    return Ok(Some(copy));
+                }
+                Recovery::Deleted => {}
+                Recovery::Unplanned => {
+                    verdict.add(self.apply_waivers(&name.to_string(), vec![shadowed(name)]).await?)
+                }
+            }
             return Ok(None);
         };
         Ok((!ours.deleted && ours.id == progress.repository).then_some(ours))
@@ -172,16 +193,20 @@ impl Migration {
             commits.extend(theirs);
         }
 
-        let trees = stream::iter(commits)
-            .map(|id| async move { Ok::<_, Error>((id, self.matching_tree(ours, id).await?)) });
+        let trees = stream::iter(commits).map(|id| self.compare_tree(ours, id));
         let (mut trees, mut contents) = (trees.buffered(TREES_AT_ONCE).boxed(), Contents::new());
-        while let Some((id, files)) = trees.try_next().await? {
+        while let Some((files, found)) = trees.try_next().await? {
             verdict.commits += 1;
-            match files {
-                Some(files) => contents
-                    .extend(files.into_iter().map(|(path, file)| (file.sha256, (path, file)))),
-                None => verdict.problems.push(format!("commit {id} differs from the legacy hub's")),
-            }
+            verdict.problems.extend(found.problems);
+            verdict.notes.extend(found.notes);
+            verdict.waived.extend(found.waived);
+            contents.extend(files.into_iter().map(|(path, file)| (file.sha256, (path, file))));
+        }
+        for (name, Head { commit, .. }) in correct_refs(self, ours.id).await? {
+            verdict.notes.push(format!(
+                "{name} has had commits since the switch, which were made from the wrong files of \
+                 commit {commit}: tell its owner to compare it with that commit"
+            ));
         }
         Ok(contents)
     }
@@ -199,17 +224,46 @@ impl Migration {
         Ok(peeled.collect())
     }
 
-    /// A commit's files, if we have it with the legacy hub's tree.
-    async fn matching_tree(
+    /// A commit's files, and what comparing them with the legacy hub's has found.
+    ///
+    /// A commit that only lacks some files is corrected at once. To remove or replace a file takes
+    /// the operator's word, because it may be this listing that is false.
+    async fn compare_tree(&self, ours: &Repository, id: CommitId) -> Result<(Tree, Verdict)> {
+        let (legacy, mut found) = (&*self.legacy, Verdict::default());
+        let Some((commit, files)) = self.stored_files(ours, id).await? else {
+            found.problems.push(format!("commit {id} has not been imported"));
+            return Ok((Tree::new(), found));
+        };
+        let listed: Files =
+            files.iter().map(|(path, file)| (path.clone(), (*file).into())).collect();
+        let mut theirs = list_files(legacy, &ours.name, id, &listed).await?.files;
+        if theirs != listed {
+            theirs = confirm_files(legacy, &ours.name, id, theirs, true).await?;
+        }
+        if theirs == listed {
+            return Ok((files, found));
+        }
+        let there: BTreeMap<_, _> = theirs.iter().map(|(path, file)| (path, file)).collect();
+        if let Some((path, _)) = listed.iter().find(|(path, file)| there.get(path) != Some(&file)) {
+            let detail = format!("commit {id} differs from the legacy hub's at {path}");
+            let obstacles = vec![Obstacle::new(Reason::FilesDiffer, detail)];
+            found.add(self.apply_waivers(&ours.name.to_string(), obstacles).await?);
+            if !found.problems.is_empty() {
+                return Ok((files, found));
+            }
+        }
+        Import::new(self, ours, Occasion::Correction).replace_files(id, commit, &theirs).await?;
+        found.notes.push(format!("gave commit {id} the files that the legacy hub lists for it"));
+        Ok((self.stored_files(ours, id).await?.ok_or(Error::Overtaken)?.1, found))
+    }
+
+    async fn stored_files(
         &self,
         ours: &Repository,
         id: CommitId,
-    ) -> Result<Option<Vec<(String, File)>>> {
+    ) -> Result<Option<(Commit, Tree)>> {
         let Some(commit) = self.catalog.commit_by_id(ours.id, id).await? else { return Ok(None) };
         let files = self.catalog.tree(ours.id, commit.tree).files("", "", usize::MAX).await?;
-        let listed: Vec<_> =
-            files.iter().map(|(path, file)| (path.clone(), (*file).into())).collect();
-        let theirs = list_files(&*self.legacy, &ours.name, id, &listed).await?;
-        Ok((theirs.files == listed).then_some(files))
+        Ok(Some((commit, files)))
     }
 }

@@ -3,9 +3,9 @@
 //!
 //! Invariant (kept): no verification passes with a token that is forbidden to write to a repository
 //! that it sees (`compare.rs`), or that still fails to see one that a user's token saw (here).
-//! And none says that the hub can be turned off without positive evidence: either the token may
-//! write to a repository that its holder has no ordinary right to, or an inventory vouches for the
-//! listing.
+//! A token is *proved* once it may write to a repository that its holder has no ordinary right to.
+//! No verification passes with an unproved token that has replaced a proved one, unless an
+//! inventory vouches for the listing.
 
 use std::collections::BTreeSet;
 
@@ -14,6 +14,7 @@ use tessera_catalog::RepositoryName;
 use tessera_legacy::Error as LegacyError;
 use tessera_metadata::{Key, Record, Transaction};
 
+use super::verdict::Finding;
 use crate::control::HOME;
 use crate::{Migration, Result};
 
@@ -70,6 +71,7 @@ impl Migration {
         let holder = self.legacy.operator().await?;
         let mut owners = BTreeSet::new();
         if let Some(holder) = &holder {
+            self.refusals.note_operator_named().await?;
             owners.extend(holder.organisations.keys().chain([&holder.user]).map(String::as_str));
         }
         let mut others = Vec::new();
@@ -99,10 +101,27 @@ impl Migration {
             let problem = format!("TESSERA_LEGACY_TOKEN cannot see it, {ADVICE}");
             (proof, against) = (None, Some((found.value.hidden, problem)));
         }
-        if let Some(on) = proof.clone().filter(|_| earlier.is_none()) {
+        // The repository of a `start` that was refused may rightly have been deleted since.
+        if let Some(on) = proof.clone()
+            && (earlier.is_none() || !self.is_started().await?)
+        {
             self.metadata.put(&self.token_key(), &Proved { on }).await?;
         }
         Ok(Evidence { holder: holder.map(|holder| holder.user), proof, against })
+    }
+
+    /// A finding if the repository on which the token was proved has never been seen again. `start`
+    /// proves the token before any repository has a record, so this may be the only sign that the
+    /// hub has lost them all since.
+    pub(crate) async fn lost_since_proof(&self) -> Result<Option<Finding>> {
+        let Some(proved) = self.metadata.get(&self.token_key::<Proved>()).await? else {
+            return Ok(None);
+        };
+        self.look_for(&proved.value.on.to_string(), "the legacy hub once listed it").await
+    }
+
+    pub(super) async fn any_token_was_proved(&self) -> Result<bool> {
+        Ok(!self.metadata.scan(&Key::<Proved>::new(HOME), None, 1).await?.is_empty())
     }
 
     fn token_key<R: Record>(&self) -> Key<R> {

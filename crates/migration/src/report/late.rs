@@ -25,9 +25,11 @@ impl Migration {
         let mut import = Import::new(self, ours, Occasion::Late);
         import.want(late.clone());
         let imported = import.history(refs).await?;
-        verdict.notes.extend(
-            late.iter().map(|file| format!("imported {}, which arrived late", file.object.sha256)),
-        );
+        if !verdict.is_recovered {
+            let note =
+                |file: &Wanted| format!("imported {}, which arrived late", file.object.sha256);
+            verdict.notes.extend(late.iter().map(note));
+        }
         self.keep_late_refs(ours, imported.heads, verdict).await?;
         Ok(imported.broken_refs)
     }
@@ -42,7 +44,10 @@ impl Migration {
         let mut at_switch = self.imported_refs(ours.id).await?;
         for (name, head) in heads {
             let before = at_switch.remove(&name);
-            if before == Some(head) {
+            if before.is_some_and(|before| before.commit == head.commit) {
+                continue;
+            }
+            if verdict.is_recovered && self.recover_ref(ours.id, &name, head).await? {
                 continue;
             }
             let commit = head.commit;

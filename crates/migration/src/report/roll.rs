@@ -2,7 +2,8 @@
 //!
 //! Invariant (kept): every name that the legacy hub lists, and every repository in the catalog that
 //! came from the legacy hub, gets either a job that compares it or a verdict that says why it
-//! cannot be compared. So neither side can leave one out unnoticed.
+//! cannot be compared. The hub is also asked about each name that was made here. So neither
+//! side can leave one out unnoticed.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Repository, RepositoryName, RepositoryRecord};
@@ -52,6 +53,8 @@ impl Migration {
 
     /// Fails each repository of a partition that came from the legacy hub and is not in its listing.
     /// Even if the hub still answers for that one, such a listing may lack others too.
+    ///
+    /// An unlisted name that was made here is compared if the hub answers for it, since it shadows that.
     async fn report_unlisted(
         &self,
         partition: Partition,
@@ -59,8 +62,15 @@ impl Migration {
         selection: &Selection,
         round: u64,
     ) -> Result<()> {
-        for Repository { name, .. } in self.adopted_in(partition).await? {
+        for ours in self.records_in(partition).await? {
+            let name = ours.name.clone();
             if !selection.covers(&name) || listing.repositories.contains(&name) {
+                continue;
+            }
+            if !is_adopted(&ours) {
+                if ours.authority.is_switched() && self.incarnation_there(&name).await?.is_some() {
+                    self.queue_comparisons(vec![name], round).await?;
+                }
                 continue;
             }
             let obstacle = Obstacle::new(Reason::Denied, "the legacy hub no longer lists it");
@@ -95,16 +105,22 @@ impl Migration {
 
     /// A partition's repositories that were not made here, and have not been deleted.
     pub(super) async fn adopted_in(&self, partition: Partition) -> Result<Vec<Repository>> {
+        Ok(self.records_in(partition).await?.into_iter().filter(is_adopted).collect())
+    }
+
+    async fn records_in(&self, partition: Partition) -> Result<Vec<Repository>> {
         let mut records = self.metadata.scan_all(Key::<RepositoryRecord>::new(partition));
         let mut found = Vec::new();
         while let Some((key, record)) = records.try_next().await? {
-            if !record.value.deleted && record.value.authority.legacy_id().is_some() {
-                let name = String::from_utf8_lossy(key.suffix()).parse()?;
-                found.push(Repository { name, record: record.value, version: record.version });
-            }
+            let name = String::from_utf8_lossy(key.suffix()).parse()?;
+            found.push(Repository { name, record: record.value, version: record.version });
         }
         Ok(found)
     }
+}
+
+fn is_adopted(repository: &Repository) -> bool {
+    !repository.deleted && repository.authority.legacy_id().is_some()
 }
 
 /// Why Tessera cannot hold a repository whose name is not a [`RepositoryName`].

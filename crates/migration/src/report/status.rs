@@ -81,7 +81,7 @@ impl Migration {
             Remaining::Work | Remaining::Blocked if control.paused => Phase::Paused,
             Remaining::Work | Remaining::Blocked => Phase::Running,
             Remaining::Nothing if total.unswitched() > 0 => Phase::Idle,
-            Remaining::Nothing if control.hub_is_released() => Phase::Verified,
+            Remaining::Nothing if control.verified.is_some() => Phase::Verified,
             Remaining::Nothing => Phase::Switched,
         };
         let (then, copied_then) = census.readings[0];

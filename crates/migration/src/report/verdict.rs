@@ -26,6 +26,8 @@ pub(super) struct Verdict {
     pub(super) waived: Vec<String>,
     /// Whether the operator has asked for it to be copied but not switched.
     pub(super) is_unswitched: bool,
+    /// Whether it is shadowed, and is copied under another name.
+    pub(super) is_recovered: bool,
 }
 
 impl Record for Verdict {
@@ -113,8 +115,8 @@ impl Finding {
 pub struct Verification {
     /// Whether there were no problems.
     pub passed: bool,
-    /// Whether there were none, the round covered every repository, each has switched, and
-    /// something shows that none was hidden from the token.
+    /// Whether there were none, the round covered every repository, and each has switched. Unless
+    /// [`Basis::covers_every_owner`], this assumes that no repository was hidden from the token.
     pub legacy_can_be_turned_off: bool,
     /// Whether the round covered every repository, and not a selection.
     pub whole: bool,

@@ -4,8 +4,9 @@
 //! round is shared between all nodes and survives their crashes. `compare.rs` does one repository.
 //!
 //! Invariant (kept): a round says that the legacy hub can be turned off only if it covered every
-//! repository, found no problem, had a steady listing and evidence that the listing is complete,
-//! and at its end the catalog holds no repository that has not switched.
+//! repository, found no problem, had a steady listing, and at its end the catalog holds no
+//! repository that has not switched. If nothing shows that the token sees every owner's repositories,
+//! the verdict states that as its condition, and gateways go on asking the hub about unknown names.
 
 use std::collections::BTreeSet;
 
@@ -86,14 +87,13 @@ impl Migration {
             report.problems = self.last_objections(&report.basis).await?;
         }
         report.passed = report.problems.is_empty();
-        let is_finished = report.passed && is_final;
-        report.legacy_can_be_turned_off = is_finished && report.basis.covers_every_owner();
+        report.legacy_can_be_turned_off = report.passed && is_final;
 
         // A part that passes says nothing of the whole, but a part that fails does.
         let decides = report.whole || !report.passed;
         let control = self.change_control(|control, _| {
             if control.rounds_asked == round && decides {
-                control.verified = is_finished.then(Timestamp::now);
+                control.verified = report.legacy_can_be_turned_off.then(Timestamp::now);
                 control.is_token_unproved = !report.basis.covers_every_owner();
             }
         });
@@ -156,7 +156,11 @@ impl Migration {
                      aside: `tessera migrate drop {name} {legacy_id}` frees the space"
                 ));
             } else {
-                let obstacles = vec![denial(&name, &legacy_id)];
+                let mut obstacles = vec![denial(&name, &legacy_id)];
+                if cause == Cause::BeforeTheStart {
+                    obstacles[0].detail += ". Its owner may have deleted it there before the start. \
+                        But the hub shows nothing else that it had then, so it may have lost its disk";
+                }
                 verdict.add(self.apply_waivers(&name.to_string(), obstacles).await?);
             }
             report.add_findings(&name.to_string(), verdict);
@@ -195,6 +199,12 @@ impl Migration {
         if !basis.listing_was_steady {
             let message = "it changed each time that it was read, so it may have skipped a \
                 repository: see that nothing reaches the legacy hub except through gateways";
+            findings.push(Finding::new(THE_LISTING, message));
+        }
+        findings.extend(self.lost_since_proof().await?);
+        if !basis.covers_every_owner() && self.any_token_was_proved().await? {
+            let message = "an earlier TESSERA_LEGACY_TOKEN was shown to be an operator's, and \
+                nothing shows that this one is: correct it, or give --inventory";
             findings.push(Finding::new(THE_LISTING, message));
         }
         // A gateway may have found a repository since the round was listed.

@@ -359,6 +359,42 @@ async fn a_private_commit_never_lands_in_the_next_repository_of_that_name() -> R
 }
 
 #[tokio::test]
+async fn nor_does_a_private_commit_to_a_branch_that_does_not_exist() -> Result<()> {
+    for (legacy, branch) in [(&[][..], "side"), (&["--born-empty"], "main")] {
+        let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+        let (model, direct) = (world.model(ID), world.direct(ID));
+        direct.create(true).await?;
+        let on_its_way = world.gateway.gates.close("write-before-forward")?;
+        let remake = async {
+            on_its_way.reached().await?;
+            direct.delete().await?;
+            direct.create(false).await?;
+            if branch != "main" {
+                direct.create_branch(branch, "main").await?;
+            }
+            on_its_way.open();
+            std::future::pending().await
+        };
+        let edits = [Edit::Inline(NOTE, b"secret")];
+        let is_refused = tokio::select! {
+            commit = model.commit(branch, &edits) => commit.is_err(),
+            failed = remake => return failed,
+        };
+        ensure!(is_refused && direct.resolve(branch, NOTE).await.is_err(), "it landed there");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_first_commit_of_an_empty_private_repository_is_still_made() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--born-empty"], ..Setup::default() }).await?;
+    let model = world.model(ID);
+    model.create(true).await?;
+    write_note_meanwhile(&model, "first").await??;
+    ensure_file(&model, "main", NOTE, b"first").await
+}
+
+#[tokio::test]
 async fn a_private_commit_that_keeps_losing_races_is_never_sent_without_its_condition() -> Result<()>
 {
     let (world, liar) = World::with_liar(Setup::default()).await?;
@@ -396,7 +432,8 @@ async fn a_verify_that_passed_on_an_empty_hub_hides_nothing_when_its_disk_is_bac
     let model = world.old_model(ID).await?;
     world.restart_hub_empty().await?;
     world.switch_all().await?;
-    ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == false);
+    let text = world.gateway.operator.run(&["migrate", "verify"]).await?;
+    ensure!(text.contains("can be turned off if the 0 repositories that it listed"), "{text}");
     world.restart_hub_whole().await?;
     ensure!(model.create(false).await.is_err(), "it was shadowed");
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await

@@ -14,6 +14,7 @@ mod real_hub;
 mod remade;
 mod rights;
 mod salvage;
+mod shadowed;
 mod short_listings;
 mod survival;
 mod switch;

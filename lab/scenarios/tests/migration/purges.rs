@@ -5,19 +5,20 @@ use lab_driver::{Content, Edit, Protocol};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::overtake;
 
-use crate::world::{NOTE, WEIGHTS, World, ensure_file, weights, write_note};
+use crate::world::{NOTE, WEIGHTS, World, ensure_file, weights, write_note_meanwhile};
 
 const ID: &str = "ada/model";
 
 #[tokio::test]
 async fn a_purged_file_that_is_pushed_again_directly_blocks_the_switch() -> Result<()> {
-    for (path, is_wanted) in [("again.bin", true), (WEIGHTS, false)] {
+    // At its old path, the commit differs from its parent only by the note.
+    for (path, is_wanted) in [("again.bin", true), (WEIGHTS, true), (WEIGHTS, false)] {
         let mut world = World::start().await?;
         let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
         let content = Content::from(weights(0));
         let pointer = content.pointer().await;
         model.purge(&pointer.sha256).await?;
-        direct.push(Protocol::WholeFile, "main", path, &content).await?;
+        direct.commit("main", &[Edit::Large(path, &pointer), Edit::Inline(NOTE, b"new")]).await?;
         world.migrate(&["start"]).await?;
         world.blocked_by("pushed-after-purge").await?;
 
@@ -33,14 +34,32 @@ async fn a_purged_file_that_is_pushed_again_directly_blocks_the_switch() -> Resu
 }
 
 #[tokio::test]
-async fn other_direct_commits_after_a_purge_block_nothing() -> Result<()> {
-    let world = World::start().await?;
+async fn direct_commits_without_the_purged_file_block_nothing_and_verify_names_it() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let sha256 = Content::from(weights(0)).pointer().await.sha256;
+    model.purge(&sha256).await?;
+    world.direct(ID).push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+    world.switch_all().await?;
+    ensure!(world.turn_off().await?.iter().any(|note| note.contains(&sha256)));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_whose_gateway_died_is_not_taken_for_a_direct_push() -> Result<()> {
+    let mut world = World::start().await?;
     let model = world.old_model(ID).await?;
     model.purge(&Content::from(weights(0)).pointer().await.sha256).await?;
-    write_note(&world.direct(ID), "second").await?;
+    let landed = world.gateway.gates.close("write-after-forward")?;
+    let commit = write_note_meanwhile(&model, "second");
+    landed.reached().await?;
+    world.gateway.process.kill();
+    landed.open();
+    ensure!(commit.await?.is_err());
+    world.gateway.process.restart().await?;
     world.switch_all().await?;
     ensure!(model.resolve("main", WEIGHTS).await.is_err());
-    Ok(())
+    ensure_file(&model, "main", NOTE, b"second").await
 }
 
 #[tokio::test]

@@ -294,3 +294,51 @@ async fn an_owner_whom_the_hub_refused_by_mistake_gets_her_rights_back() -> Resu
         .await?;
     ensure_readable(&one).await
 }
+
+#[tokio::test]
+async fn a_token_that_only_reads_gets_its_rights_back_too() -> Result<()> {
+    let legacy = &["--user=ada:hf_reader", "--read-only-tokens=hf_reader"];
+    let setup = Setup { legacy, nodes: SHORT_MEMORY, ..Setup::default() };
+    let (world, liar) = World::with_liar(setup).await?;
+    secret(&world, "ada/one").await?;
+    world.switch_all().await?;
+    let one = through(&world, "hf_reader", "ada/one");
+
+    let is_batch = |_: &_, path: &str| path.ends_with("/objects/batch");
+    let mistake = liar.tell(Lie::demoted("hf_reader", BOB).only(is_batch));
+    ensure_closed(&one).await?;
+    drop(mistake);
+    eventually("it reads again", async || Ok(ensure_readable(&one).await.is_ok())).await?;
+    ensure!(is_refused(one.delete().await));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hub_that_starts_to_refuse_a_user_does_not_close_her_switched_repositories() -> Result<()>
+{
+    let lies = [
+        // It refuses her in her own repositories, although it still knows her token.
+        Lie::demoted("hf_second", BOB).only(|_, path| path.ends_with("/objects/batch")),
+        // It knows nobody's token, not even the operator's.
+        Lie::refuse(|_, path| path == "/api/whoami-v2", 401, ""),
+    ];
+    for lie in lies {
+        let legacy = &["--user=ada:hf_second"];
+        let setup = Setup { legacy, nodes: SHORT_MEMORY, ..Setup::default() };
+        let (world, liar) = World::with_liar(setup).await?;
+        secret(&world, "ada/one").await?;
+        let one = through(&world, "hf_second", "ada/one");
+        ensure_readable(&one).await?;
+        world.switch_all().await?;
+
+        let lying = liar.tell(lie);
+        // Trying a token takes fewer requests than this, so the gateway has acted on the lie.
+        eventually("the hub has been asked again and again", async || {
+            ensure_readable(&one).await?;
+            Ok(lying.times() > 32)
+        })
+        .await?;
+        one.push(Protocol::Xet, "main", WEIGHTS, weights(1)).await?;
+    }
+    Ok(())
+}

@@ -1,9 +1,14 @@
-//! A legacy hub whose list of a commit's files comes back short, as if that were all.
+//! A legacy hub whose list of a commit's files comes back short, as if that were all, or stale.
 
 use anyhow::{Result, ensure};
 use lab_cluster::Lie;
+use lab_driver::{Edit, Repository};
+use lab_scenarios::eventually;
+use serde_json::Value;
 
-use crate::world::{NOTE, Setup, WEIGHTS, World, ensure_file, texts, weights};
+use crate::world::{
+    NOTE, Setup, WEIGHTS, World, ensure_file, ensure_refused, texts, weights, write_note,
+};
 
 const ID: &str = "ada/model";
 
@@ -39,6 +44,106 @@ async fn a_gateway_does_not_go_on_repeating_one_short_listing() -> Result<()> {
     let lying = liar.tell(leave_out(WEIGHTS, &model.resolve("main", NOTE).await?.commit));
     model.info("main").await?;
     ensure!(lying.times() == 1);
+    ensure!(model.info("main").await?["siblings"].to_string().contains(WEIGHTS), "it is hidden");
+    Ok(())
+}
+
+/// Gives a repository a commit that adds two files, and a later one that changes them both.
+async fn with_an_older_commit(world: &World) -> Result<(Repository, String)> {
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let older = direct.commit("main", &[Edit::Inline("a", b"1"), Edit::Inline("b", b"2")]).await?;
+    direct.commit("main", &[Edit::Inline("a", b"3"), Edit::Inline("b", b"4")]).await?;
+    Ok((model, older))
+}
+
+/// Changes the list of a commit's files on each of these routes, for as long as it is told.
+fn edit_files(
+    routes: &'static [&str],
+    commit: &str,
+    edit: impl Fn(&mut Vec<Value>) + Send + Sync + 'static,
+) -> Lie {
+    let ends = Vec::from_iter(routes.iter().map(|route| format!("/{route}/{commit}")));
+    let edit = move |answer: &mut Value| {
+        let files = if answer.is_array() { answer } else { &mut answer["siblings"] };
+        files.as_array_mut().into_iter().for_each(&edit);
+    };
+    Lie::edit(move |_, path| ends.iter().any(|end| path.ends_with(end)), edit)
+}
+
+fn without(file: &'static str) -> impl Fn(&mut Vec<Value>) {
+    move |all| all.retain(|it| it["path"] != file && it["rfilename"] != file)
+}
+
+const EVERY_ROUTE: &[&str] = &["tree", "revision", "paths-info"];
+
+#[tokio::test]
+async fn an_older_commit_does_not_switch_while_its_listing_is_short() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, older) = with_an_older_commit(&world).await?;
+    let lying = liar.tell(edit_files(&["tree"], &older, without("b")));
+    world.migrate(&["start"]).await?;
+    eventually("the import is held up", async || {
+        ensure!(world.stage(ID).await? != "switched", "it switched without the file");
+        Ok(world.migrate(&["status"]).await?["blocked"].to_string().contains(&older))
+    })
+    .await?;
+    lying.end();
+    world.switch_all().await?;
+    world.legacy.process.kill();
+    ensure_file(&model, &older, "b", b"2").await
+}
+
+#[tokio::test]
+async fn verify_gives_a_commit_the_file_that_every_route_had_left_out() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, older) = with_an_older_commit(&world).await?;
+    world.direct(ID).create_branch("old", &older).await?;
+    world.direct(ID).create_branch("used", &older).await?;
+    let lying = liar.tell(edit_files(EVERY_ROUTE, &older, without("b")));
+    world.switch_all().await?;
+    lying.end();
+    // This also puts the wrong tree into the gateway's caches.
+    for revision in [&*older, "old"] {
+        ensure!(model.resolve(revision, "b").await.is_err(), "the lie was noticed");
+    }
+    let later = model.commit("used", &[Edit::Inline("c", b"5")]).await?;
+
+    let notes = world.turn_off().await?;
+    ensure!(notes.iter().any(|it| it.contains("used has had commits")), "{notes:?}");
+    ensure!(model.resolve("used", "c").await?.commit == later);
+    for revision in [&*older, "old"] {
+        ensure_file(&model, revision, "b", b"2").await?;
+    }
+    ensure_file(&model, "main", "b", b"4").await?;
+    world.gateway.operator.run(&["check", "--read-data"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn verify_takes_a_file_out_of_a_commit_only_on_the_operators_word() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    let commit = write_note(&world.direct(ID), "second").await?;
+    world.switch_all().await?;
+    let _lying = liar.tell(edit_files(EVERY_ROUTE, &commit, without(NOTE)));
+    ensure_refused(world.migrate(&["verify"]).await, &["files-differ", NOTE])?;
+    ensure_file(&model, "main", NOTE, b"second").await?;
+
+    world.migrate(&["waive", ID, "files-differ"]).await?;
+    world.migrate(&["verify"]).await?;
+    ensure!(model.resolve("main", NOTE).await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_gateway_does_not_keep_a_listing_that_was_short_twice() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    let commit = model.resolve("main", NOTE).await?.commit;
+    let lying = liar.tell(edit_files(&["tree"], &commit, without(WEIGHTS)));
+    for _ in 0..3 {
+        let _may_be_short = model.info("main").await;
+    }
+    lying.end();
     ensure!(model.info("main").await?["siblings"].to_string().contains(WEIGHTS), "it is hidden");
     Ok(())
 }

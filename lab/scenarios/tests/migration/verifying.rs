@@ -45,7 +45,7 @@ async fn verify_fails_for_a_repository_that_is_set_aside_until_it_is_dropped() -
     world.restart_hub_empty().await?;
     world.old_model("lab/new").await?;
     world.switch_all().await?;
-    ensure_refused(world.migrate(&["verify"]).await, &[ID, "set aside"])?;
+    ensure_refused(world.migrate(&["verify"]).await, &[ID, "set aside", "lost its disk"])?;
     world.migrate(&["drop", ID, &id]).await?;
     world.turn_off().await.map(drop)
 }
@@ -72,7 +72,7 @@ async fn verify_fails_once_the_token_has_become_an_ordinary_users() -> Result<()
 }
 
 #[tokio::test]
-async fn a_token_that_sees_only_its_own_needs_an_inventory_to_end_the_migration() -> Result<()> {
+async fn a_token_that_sees_only_its_own_gets_a_verdict_with_a_condition() -> Result<()> {
     let legacy = LegacyHub::start_with(&["--user=ada:hf_ada", "--user=bob:hf_bob"]).await?;
     Client::new(&legacy.url).token(ADA).model("ada/secret").create(true).await?;
     Client::new(&legacy.url).token(BOB).model("bob/own").create(false).await?;
@@ -82,16 +82,29 @@ async fn a_token_that_sees_only_its_own_needs_an_inventory_to_end_the_migration(
         async |flags: &[&str]| node.operator.run(&[&["migrate", "verify"], flags].concat()).await;
 
     let text = verify(&[]).await?;
-    ensure!(!text.contains("can be turned off") && text.contains("token of bob"), "{text}");
-    ensure!(node.operator.json(&["migrate", "status"]).await?["phase"] == "switched");
+    let condition = "can be turned off if the 1 repositories that it listed are all";
+    ensure!(text.contains(condition) && text.contains("token of bob"), "{text}");
     let (_file, too_short) = inventory("")?;
-    ensure!(!verify(&[&too_short]).await?.contains("can be turned off"));
+    ensure!(verify(&[&too_short]).await?.contains(condition));
     let (_file, whole) = inventory("# From the database.\nmodels/bob/own\nada/secret\n")?;
     ensure_refused(verify(&[&whole]).await, &["models/ada/secret: not-found"])?;
 
     node.operator.run(&["migrate", "waive", "ada/secret", "not-found"]).await?;
     ensure!(verify(&[&whole]).await?.contains("The legacy hub can be turned off."));
     Ok(())
+}
+
+#[tokio::test]
+async fn an_unproved_token_that_replaces_a_proved_one_fails_verify() -> Result<()> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada", "--user=bob:hf_bob"]).await?;
+    Client::new(&legacy.url).token(BOB).model("bob/own").create(false).await?;
+    let mut node = Node::options().legacy(&legacy.url).start().await?;
+    node.operator.migrate().await?;
+    Client::new(&legacy.url).token(ADA).model("ada/secret").create(true).await?;
+    node.process.terminate().await?;
+    let options = Node::options().legacy(&legacy.url).env("TESSERA_LEGACY_TOKEN", BOB);
+    let node = options.beside(&node).start().await?;
+    ensure_refused(node.operator.run(&["migrate", "verify"]).await, &["an earlier TESSERA"])
 }
 
 #[tokio::test]

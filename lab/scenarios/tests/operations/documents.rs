@@ -144,6 +144,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
             "/api/migration/drop" | "/api/migration/salvage" => {
                 json!({"repository": name, "legacy_id": "none"})
             }
+            "/api/migration/recover" => json!({"repository": name, "new_name": "ada/recovered"}),
             _ => json!({}),
         };
         for (method, operation) in members(operations).iter().filter(|each| each.0 != "parameters")
@@ -156,8 +157,11 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
                 "{method} {path}"
             );
             let response = request().bearer_auth(ADMIN_TOKEN).send().await?;
-            if matches!(&**path, "/api/migration/drop" | "/api/migration/salvage") {
-                assert_eq!(response.status(), 404, "nothing is set aside");
+            if matches!(
+                &**path,
+                "/api/migration/drop" | "/api/migration/salvage" | "/api/migration/recover"
+            ) {
+                assert_eq!(response.status(), 404, "nothing is set aside or shadowed");
                 continue;
             }
             let answer: Value = response.error_for_status()?.json().await?;

@@ -50,6 +50,13 @@ async fn every_promise_is_kept_when_the_legacy_hub_lies() -> Result<()> {
         .await
 }
 
+#[tokio::test]
+async fn every_promise_is_kept_when_the_legacy_hub_lists_the_wrong_files() -> Result<()> {
+    let lies = "short-trees,shifted-trees,stale-trees";
+    keeps_every_promise(&format!("--embedded --duration 30s --stint 4s --teams 2 --faults {lies}"))
+        .await
+}
+
 /// Plants `bug` in every node, and expects a run without faults to fail and to name `promise`.
 async fn is_caught(bug: &str, promise: &str, arguments: &str) -> Result<()> {
     let folder = tempfile::tempdir()?;

@@ -2,17 +2,21 @@
 
 use tessera_legacy::Result;
 
-use super::Estate;
+use super::{Estate, PAGE_ITEMS};
 use crate::dice::{below, one_of};
 use crate::falsehood::Falsehood;
 use crate::link::Kind;
 
 /// The lies that a call of this kind can be told.
 pub(super) fn possible_for(kind: Kind<'_>) -> &'static [Falsehood] {
-    use Falsehood::{Denial, EmptyHub, EmptyRefs, LostRole, ShiftedPage, StaleRefs};
+    use Falsehood::{
+        Denial, EmptyHub, EmptyRefs, LostRole, ShiftedPage, ShiftedTree, ShortTree, StaleRefs,
+        StaleTree,
+    };
     match kind {
         Kind::Read("repositories", _) => &[ShiftedPage, EmptyHub, LostRole],
         Kind::Read("refs", _) => &[Denial, StaleRefs, EmptyRefs, EmptyHub, LostRole],
+        Kind::Read("tree", _) => &[Denial, EmptyHub, LostRole, ShortTree, StaleTree, ShiftedTree],
         _ => &[Denial, EmptyHub, LostRole],
     }
 }
@@ -43,6 +47,23 @@ fn as_told(mut estate: Estate, lie: Falsehood) -> Estate {
         Falsehood::StaleRefs => {
             for repository in repositories.values_mut().filter(|it| !it.earlier_refs.is_empty()) {
                 repository.refs = one_of(&repository.earlier_refs);
+            }
+        }
+        Falsehood::ShortTree | Falsehood::StaleTree | Falsehood::ShiftedTree => {
+            for repository in repositories.values_mut() {
+                let truth = repository.versions.clone();
+                for version in repository.versions.values_mut() {
+                    let files = std::mem::take(&mut version.files).into_iter();
+                    version.files = match lie {
+                        Falsehood::ShortTree => files.rev().skip(1).collect(),
+                        Falsehood::StaleTree => {
+                            version.parent.map(|it| truth[&it].files.clone()).unwrap_or_default()
+                        }
+                        _ => (files.enumerate())
+                            .filter_map(|(at, file)| (at % (PAGE_ITEMS + 1) != 0).then_some(file))
+                            .collect(),
+                    };
+                }
             }
         }
         other => unreachable!("{other:?} is not the legacy hub's"),

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tessera_accounts::Access;
-use tessera_catalog::{CommitId, Kind as RepositoryKind, RefName, RepositoryName};
+use tessera_catalog::{BlobId, CommitId, Kind as RepositoryKind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{
     Absent, Body, Commit, Content, Credential, Cursor, Entry, Error, Folder, Identity, LegacyHub,
@@ -60,8 +60,13 @@ impl Link {
             .await
     }
 
-    async fn entries(&self, name: &RepositoryName, revision: String) -> Result<Vec<Entry>> {
-        self.read("tree", name, move |_, found| {
+    async fn entries(
+        &self,
+        verb: &'static str,
+        name: &RepositoryName,
+        revision: String,
+    ) -> Result<Vec<Entry>> {
+        self.read(verb, name, move |_, found| {
             let files = found.version(&revision)?.files.iter();
             Ok(files
                 .map(|(path, (file, _))| Entry {
@@ -190,8 +195,17 @@ impl LegacyHub for Link {
         cursor: Option<Cursor>,
     ) -> Result<Page<Entry>> {
         assert_eq!(folder.path, "", "simulated repositories have no folders");
-        let entries = self.entries(name, commit.to_string()).await?.into_iter();
+        let entries = self.entries("tree", name, commit.to_string()).await?.into_iter();
         Ok(page(entries.map(|entry| (entry.path.clone(), entry)), cursor))
+    }
+
+    async fn siblings(
+        &self,
+        name: &RepositoryName,
+        commit: CommitId,
+    ) -> Result<Vec<(String, Option<BlobId>)>> {
+        let entries = self.entries("siblings", name, commit.to_string()).await?.into_iter();
+        Ok(entries.map(|entry| (entry.path, entry.file.map(|file| file.blob))).collect())
     }
 
     async fn paths(
@@ -201,7 +215,7 @@ impl LegacyHub for Link {
         revision: &str,
         paths: &[String],
     ) -> Result<Vec<Entry>> {
-        let entries = self.entries(name, revision.to_owned()).await?.into_iter();
+        let entries = self.entries("paths", name, revision.to_owned()).await?.into_iter();
         Ok(entries.filter(|entry| paths.contains(&entry.path)).collect())
     }
 

@@ -85,9 +85,15 @@ impl Plot {
     async fn read(&self, node: &Node, ledger: &Ledger) -> Result<()> {
         let (Node { hub, caller, .. }, (owed, era)) = (node, ledger.now());
         node.note(format_args!("reads {}", ledger.name));
+        let false_trees = || node.world().falsehoods.false_trees_told();
+        let told_before = false_trees();
+        let was_switched =
+            node.world().record_of(&ledger.name).is_some_and(|it| it.authority.is_switched());
         let info = hub.info(caller, &ledger.name, "main", true).await?;
         let paths: Vec<_> = info.files.into_iter().map(|(path, _)| path).collect();
-        if ledger.era() == era {
+        // Until the switch, a client may be given the list that the legacy hub has just given.
+        let is_hearsay = false_trees() > told_before && !was_switched;
+        if ledger.era() == era && !is_hearsay {
             fresh::check(node.world(), &owed, &paths.iter().cloned().collect());
         }
         let file = |path: &String| (path.clone(), self.written.lock()[path].clone());

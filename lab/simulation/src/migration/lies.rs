@@ -18,9 +18,9 @@ use crate::falsehood::Falsehood;
 use crate::node::Node;
 use crate::world::World;
 
-pub(crate) async fn tell(world: &Arc<World>) {
+pub(crate) async fn tell(world: &Arc<World>, falsehoods: &[Falsehood]) {
     world.put_in_front_of_legacy_hub(Settings::default());
-    world.falsehoods.allow_some_of(Falsehood::OF_THE_LEGACY_HUB);
+    world.falsehoods.allow_some_of(falsehoods);
     let plot = &Plot::draw(world);
     world.legacy.lock().prepare_for_lies();
     let clients = (0..1 + below(3)).map(|number| plot.client(world, number));

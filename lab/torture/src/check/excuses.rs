@@ -57,6 +57,9 @@ impl<'a> Circumstances<'a> {
         let could_be_told = |fault: &&Fault| match Kind::from_str(&fault.kind, false) {
             Ok(Kind::FalseDenial | Kind::EmptyHub | Kind::LostRole) => is_denial,
             Ok(Kind::StaleRefs | Kind::EmptyRefs) => *call == Call::Refs,
+            Ok(Kind::ShortTrees | Kind::ShiftedTrees | Kind::StaleTrees) => {
+                matches!(answer, Answer::Tree { .. })
+            }
             _ => false,
         };
         self.may_need_the_legacy_hub() && self.faults.iter().any(could_be_told)

@@ -26,7 +26,10 @@ pub(super) async fn tell(stage: &Stage, kind: Kind, length: Duration) -> Result<
             };
             vec![Lie::refuse(covers, 404, "RepoNotFound")]
         }
-        Kind::StaleRefs => stale_refs(stage).await?,
+        Kind::StaleRefs => stale_answers(stage, "refs", Lie::refs).await?,
+        Kind::StaleTrees => stale_answers(stage, "tree/main?recursive=true", Lie::trees).await?,
+        Kind::ShortTrees => vec![edit_trees(|page| drop(page.pop()))],
+        Kind::ShiftedTrees => vec![edit_trees(|page| drop(page.drain(..page.len().min(1))))],
         Kind::EmptyRefs => {
             let empty =
                 |refs: &mut Value| *refs = json!({ "branches": [], "tags": [], "converts": [] });
@@ -68,8 +71,19 @@ fn edit_listings(edit: fn(&mut Vec<Value>)) -> Lie {
     )
 }
 
-/// Notes the refs that the repositories of each listing's first page have now, to be told later.
-async fn stale_refs(stage: &Stage) -> Result<Vec<Lie>> {
+fn edit_trees(edit: fn(&mut Vec<Value>)) -> Lie {
+    Lie::edit(
+        |_, path| path.contains("/tree/"),
+        move |page| page.as_array_mut().into_iter().for_each(edit),
+    )
+}
+
+/// Notes what a route now answers for each repository on the first pages, to be told later.
+async fn stale_answers(
+    stage: &Stage,
+    route: &str,
+    lie: fn(&str, Value) -> Lie,
+) -> Result<Vec<Lie>> {
     let (http, mut lies) = (http_client()?, Vec::new());
     let get = async |path: String| {
         let request = http.get(format!("{}/api/{path}", stage.legacy_url));
@@ -80,7 +94,7 @@ async fn stale_refs(stage: &Stage) -> Result<Vec<Lie>> {
         for listed in get(kind.into()).await?.as_array().context("a listing is an array")? {
             let id = listed["id"].as_str().context("a listed repository has an id")?;
             // It may have been deleted since it was listed.
-            lies.extend(get(format!("{kind}/{id}/refs")).await.map(|refs| Lie::refs(id, refs)));
+            lies.extend(get(format!("{kind}/{id}/{route}")).await.map(|answer| lie(id, answer)));
         }
     }
     sleep(REPLICA_LAG).await;

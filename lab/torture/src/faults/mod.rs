@@ -280,7 +280,10 @@ impl<'a> Nemesis<'a> {
             | Kind::EmptyRefs
             | Kind::ShiftedPages
             | Kind::EmptyHub
-            | Kind::LostRole => lies::tell(stage, kind, long / 2).await?,
+            | Kind::LostRole
+            | Kind::ShortTrees
+            | Kind::ShiftedTrees
+            | Kind::StaleTrees => lies::tell(stage, kind, long / 2).await?,
             Kind::EmptyBucket => mistakes::give_an_empty_bucket(stage).await?,
             Kind::CopiedStore => mistakes::collect_from_a_copy(stage, long / 2).await?,
             Kind::FrozenThroughRestore => mistakes::restore_around(stage, member, long / 4).await?,

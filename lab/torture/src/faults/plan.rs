@@ -43,6 +43,12 @@ pub enum Kind {
     EmptyHub,
     /// It takes the operator's token for an ordinary user's.
     LostRole,
+    /// Each page of its list of a commit's files lacks the last file.
+    ShortTrees,
+    /// Each such page lacks the first file.
+    ShiftedTrees,
+    /// It lists the files that `main` had some seconds ago, whichever commit is asked for.
+    StaleTrees,
     /// The operator starts another node of an embedded store, with an empty bucket.
     EmptyBucket,
     /// The operator starts a node on an old copy of its metadata, and collects there.
@@ -73,6 +79,9 @@ impl Kind {
                 | Self::ShiftedPages
                 | Self::EmptyHub
                 | Self::LostRole
+                | Self::ShortTrees
+                | Self::ShiftedTrees
+                | Self::StaleTrees
         )
     }
 

@@ -184,18 +184,21 @@ pub(super) fn verification(report: &Verification) -> String {
 }
 
 fn conclusion(report: &Verification) -> String {
-    if report.legacy_can_be_turned_off {
+    if report.legacy_can_be_turned_off && report.basis.covers_every_owner() {
         "The legacy hub can be turned off.".to_owned()
+    } else if report.legacy_can_be_turned_off {
+        format!(
+            "The legacy hub can be turned off if the {} repositories that it listed are all that it \
+             has. It showed this token no other owner's, and an ordinary user's token or a hub \
+             without its disk would look the same. If in doubt, run this again with --inventory.",
+            report.basis.listed
+        )
     } else if report.unswitched > 0 {
         format!(
             "All that was copied reads back. The legacy hub must stay on, because {} of these \
              repositories have not switched: `tessera migrate start` switches them.",
             report.unswitched
         )
-    } else if report.whole {
-        "All that this token sees has been moved, but nothing shows that it sees everything. \
-         Before you stop the legacy hub, run this again with --inventory."
-            .to_owned()
     } else {
         "These repositories no longer need the legacy hub.".to_owned()
     }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use reqwest::{Method, Url};
 use serde_json::json;
 use tessera_admin::routes::migration::{
-    Attach, Detach, Dropped, PlanRequest, Rate, Salvage, Selected, Start, StatusQuery,
+    Attach, Detach, Dropped, PlanRequest, Rate, Recover, Salvage, Selected, Start, StatusQuery,
     VerifyRequest, Waiver,
 };
 use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, Salvaged, SetAside, Status};
@@ -196,6 +196,19 @@ enum Verb {
         #[arg(long)]
         accept_loss: bool,
     },
+    /// Copy a legacy repository that `verify` calls shadowed, under another name
+    ///
+    /// The repository that was made here keeps its name. This makes a new one, and then runs `verify`
+    /// on the shadowed name, which copies it. If that is interrupted, any later `verify` goes on with it.
+    #[command(
+        after_help = "Examples:\n  tessera migrate recover models/lab/llama models/lab/llama-old"
+    )]
+    Recover {
+        /// models/OWNER/NAME or datasets/OWNER/NAME, as on the legacy hub
+        repository: String,
+        /// A name that is not in use
+        new_name: String,
+    },
     /// Keep old tokens working that no gateway has seen yet
     ///
     /// Each line is `TOKEN USER [ORG,ORG:read]`. In place of a token it may have `sha256:` and the
@@ -328,6 +341,14 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             let request = Salvage { repository, legacy_id, accept_loss };
             let salvaged: Salvaged = operator.post("/api/migration/salvage", &request).await?;
             output.result(&salvaged, format!("Salvaged. It is known to lack {salvaged}."));
+        }
+        Verb::Recover { repository, new_name } => {
+            let selected =
+                Selected { accounts: Vec::new(), repositories: vec![repository.clone()] };
+            operator
+                .post::<()>("/api/migration/recover", &Recover { repository, new_name })
+                .await?;
+            follow::verify(&operator, &VerifyRequest { selected, inventory: None }, output).await?
         }
         Verb::ImportTokens { file, terms } => {
             tokens::import(&operator, &file, &terms, output).await?

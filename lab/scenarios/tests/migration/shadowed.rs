@@ -1,0 +1,79 @@
+//! A repository is made under the name of one that the legacy hub has hidden from the beginning.
+
+use anyhow::{Result, ensure};
+use lab_cluster::{ADMIN_TOKEN, Lie};
+use lab_driver::{Client, Protocol};
+
+use crate::world::{
+    BOB, NOTE, Setup, WEIGHTS, World, ensure_file, ensure_head, ensure_refused, weights, write_note,
+};
+
+const ID: &str = "ada/model";
+const RECOVERED: &str = "ada/recovered";
+
+#[tokio::test]
+async fn a_shadowed_repository_fails_verify_by_name_until_it_is_recovered() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("lab/other").await?;
+    let (model, direct) = (world.model(ID), world.direct(ID));
+    direct.create(true).await?;
+    direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+    direct.create_branch("side", "main").await?;
+    let old = write_note(&direct, "old").await?;
+
+    let (denied, unlisted) = (liar.tell(Lie::no_repository(ID)), liar.tell(Lie::unlisted(ID)));
+    world.switch_all().await?;
+    model.create(false).await?;
+    let new = write_note(&model, "new").await?;
+    denied.end();
+    ensure_refused(world.migrate(&["verify"]).await, &[ID, "shadowed: ", "migrate recover"])?;
+    unlisted.end();
+    ensure_refused(world.migrate(&["verify"]).await, &[ID, "shadowed: "])?;
+
+    ensure_refused(world.migrate(&["recover", "lab/other", RECOVERED]).await, &["hides no"])?;
+    ensure_refused(world.migrate(&["recover", ID, "lab/other"]).await, &["exists"])?;
+    world.migrate(&["recover", ID, RECOVERED]).await?;
+    ensure!(world.turn_off().await?.is_empty());
+    world.gateway.operator.run(&["gc", "run", "--grace=0s"]).await?;
+    world.gateway.operator.run(&["check", "--read-data"]).await?;
+
+    let recovered = world.model(RECOVERED);
+    ensure_head(&recovered, &old, "old").await?;
+    ensure_file(&recovered, "side", WEIGHTS, &weights(1)).await?;
+    ensure_head(&model, &new, "new").await?;
+    let outsider = Client::new(&world.gateway.url).token(BOB).model(RECOVERED);
+    ensure!(outsider.resolve("main", NOTE).await.is_err(), "it became public");
+    Ok(())
+}
+
+#[tokio::test]
+async fn one_route_that_denies_an_unlisted_repository_does_not_free_its_name() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("lab/other").await?;
+    world.old_model(ID).await?;
+    let _unlisted = liar.tell(Lie::unlisted(ID));
+    world.switch_all().await?;
+    let is_summary = |_: &_, path: &str| path == format!("/api/models/{ID}");
+    let _denied = liar.tell(Lie::refuse(is_summary, 404, "RepoNotFound"));
+    let created = Client::new(&world.gateway.url).token(ADMIN_TOKEN).model(ID).create(false).await;
+    ensure!(created.is_err_and(|error| error.status() == Some(409)), "it was shadowed");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hub_that_is_emptied_just_after_the_start_frees_no_name_and_fails_verify() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.migrate(&["pause"]).await?;
+    world.migrate(&["start"]).await?;
+    world.restart_hub_empty().await?;
+    world.migrate(&["resume"]).await?;
+    world.wait().await?;
+    ensure!(model.create(false).await.is_err(), "it was shadowed");
+    ensure_refused(world.migrate(&["verify"]).await, &[ID, "not-found"])?;
+
+    world.restart_hub_whole().await?;
+    world.switch_all().await?;
+    world.turn_off().await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
