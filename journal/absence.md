@@ -54,7 +54,8 @@ That leaves a hub which has never shown the repository to us, hides it on every 
 wrong. No read can tell that from the truth. The simulation's story of lies, whose estate has one or two repositories,
 reaches this case. Forwarding the creation would get a 409 from a hub that only hides the repository. We did not do
 that, because a hub on an empty directory would accept it, and because new repositories would again be born on the hub.
-Nothing is destroyed in this case: the hub keeps its repository, and `verify` fails and names it.
+Nothing is destroyed in this case: the hub keeps its repository, `verify` fails and names it, and
+[`migrate recover`](second-answers.md) copies it.
 
 ## Refs that go backwards
 
@@ -86,7 +87,7 @@ The hub knows nothing of purges, so before the start a user can commit a purged 
 is what that user wants. But a commit that only moves the file looks the same, and the file may be a leaked secret. So
 the switch is blocked until someone uploads the file through a gateway, purges it again, or waives the obstacle. A purge
 before the start records the hub's heads, so that "later" needs no clock. A push of the same bytes to the same path,
-beside other changes, leaves no trace on the hub, and is not found.
+beside other changes, leaves no trace on the hub, so [any direct commit that holds the file](second-answers.md) now counts.
 
 At first every later commit was a suspect, and that blocked healthy repositories: see [the review](legacy-review.md).
 
@@ -101,8 +102,8 @@ The hub's routes take names, so a write that stalls can land in the next reposit
   costs one more request to the hub.
 - A commit with inline files to a private repository, before the start, is given its branch's head as `parentCommit`,
   which is the only condition that the hub offers. If it loses the race for the branch, it is sent again with the new
-  head. We first sent it without one after four losses, which gave up the protection whenever the branch was busy. Only a
-  commit to a branch that does not exist has no condition to carry.
+  head. We first sent it without one after four losses, which gave up the protection whenever the branch was busy. A
+  commit to a branch that does not exist has no condition to carry, and [is handled otherwise](second-answers.md).
 
 ## Two answers that were wrong, and one that is not
 

@@ -58,7 +58,7 @@ worker now starts over when that record has gone.
 **A short list of files.** A stored commit never changes, so one listing that lacked a file took it out of `main` for good.
 `verify` noticed, but could not mend it. Listing every commit twice would double the commonest request of an import. So we
 repeat only the listings of the newest commits, and those that lose a file or add nothing, until two agree. An older
-commit whose listing lacks only some of its new files is still left for `verify` to report. A gateway cached such a listing
+commit whose listing lacks only some of its new files was left for `verify` to report, until [every listing was confirmed](second-answers.md). A gateway cached such a listing
 too, and now reuses one only when two readings have agreed.
 
 **Silence.** Once the hub had been listed to its end, a name with no record was taken to be free if the hub failed, or took

@@ -34,7 +34,7 @@ counts only if the operator is then let in twelve times of twelve, and the user 
 nor false 404s mark a token. At first we tried each once. Torture (seed 2864241323) then had the hub deny a fifth of all requests for a few
 seconds, which gave that pattern by chance, and an owner was locked out of their own repositories for good. More tries do not help if the
 hub briefly refuses all users and not the operator. So the mark also names the repositories that refused the token, and ends when the hub
-lets it write in all of them. Until then its owner is refused in switched repositories. A token that may only read needs the operator.
+gives it its usual rights in all of them. [Some refusals are not believed at all](second-answers.md).
 
 A sample proves nothing about the other repositories. A token that is refused only in a repository that it was never tried on,
 and that the hub neither calls fine-grained nor leaves out of its listing, gains that repository at the switch. Only the operator

@@ -59,7 +59,7 @@ If the token sees only its holder's repositories, no harmless request tells the 
 | Try to create a repository under another owner | It changes the hub if it works. |
 | Fail without an inventory | A healthy hub with one owner must pass with no more flags. |
 | Pass, and say that the hub can be turned off | That was the known limit. |
-| Pass, but ask for an inventory in place of saying so | Chosen. |
+| Pass, but ask for an inventory in place of saying so | Chosen at first. The verdict [now states its condition](second-answers.md). |
 
 We first looked for the evidence only during `verify`. An existing scenario then failed, because its only repository
 had been deleted by that time. So the evidence is now stored under the token's hash, from the first `start` on.

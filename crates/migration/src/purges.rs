@@ -26,7 +26,7 @@ use tessera_store::{Purged, RepositoryId};
 use crate::authority::is_legacy;
 use crate::purge_index::PurgeIndex;
 use crate::set_aside::Former;
-use crate::{Migration, Obstacle, Reason, Result};
+use crate::{Migration, Obstacle, OldCopies, Reason, Result};
 
 /// A purge records at most this many heads. Leaving one out can only block a switch needlessly.
 const MAX_HEADS: usize = 256;
@@ -181,9 +181,10 @@ impl Migration {
     /// An obstacle for each file that a commit holds, which was pushed directly after its purge.
     pub(crate) async fn pushed_after_purge(
         &self,
-        repository: RepositoryId,
+        ours: &Repository,
         started: Timestamp,
     ) -> Result<Vec<Obstacle>> {
+        let repository = ours.id;
         let mut groups = BTreeMap::<Before, BTreeSet<Sha256>>::new();
         for (sha256, at, early) in self.purges_in(repository).await? {
             if let Some(before) = Before::a_purge(early, at, started) {
@@ -196,15 +197,16 @@ impl Migration {
         let commits = self.metadata.scan_all(repository.key::<Commit>());
         let commits = commits.map_ok(|(key, found)| (Commit::id_in(&key), found.value));
         let commits: BTreeMap<CommitId, Commit> = commits.try_collect().await?;
-        let direct = self.pushed_directly(repository, &commits).await?;
+        let on_refs = self.pushed_to_refs(repository, &commits).await?;
 
         let mut found = BTreeMap::new();
         for (mut before, mut files) in groups {
             if let Before::Heads(heads) = &mut before {
                 self.peel(repository, heads).await?;
             }
-            for id in later_commits(&commits, &before).into_iter().filter(|it| direct.contains(it))
-            {
+            let mut later = later_commits(&commits, &before);
+            later.retain(|id| on_refs.contains(id));
+            for id in self.not_forwarded(ours, &commits, later).await? {
                 if files.is_empty() {
                     break;
                 }
@@ -233,9 +235,9 @@ impl Migration {
         Ok(purges.filter_map(|(sha256, _, early)| early?.0.map(|_| sha256)).collect())
     }
 
-    /// The commits that someone has put on a ref without passing through a gateway. A ref that was
-    /// created through a gateway is not blamed for the history that it was created with.
-    async fn pushed_directly(
+    /// The commits that someone has put on a ref. A ref that was created through a gateway is not
+    /// blamed for the history that it was created with.
+    async fn pushed_to_refs(
         &self,
         repository: RepositoryId,
         commits: &BTreeMap<CommitId, Commit>,
@@ -248,29 +250,47 @@ impl Migration {
             let (heads, starts) = refs.entry(change.name).or_default();
             if change.creates { starts } else { heads }.extend(change.commit);
         }
-        let (mut direct, mut never_created) = (BTreeSet::new(), Vec::new());
+        let (mut pushed, mut never_created) = (BTreeSet::new(), Vec::new());
         for (mut heads, starts) in refs.into_values() {
             heads.retain(|head| !starts.contains(head));
             if starts.is_empty() || heads.is_empty() {
                 never_created.extend(heads);
             } else {
-                direct.extend(&reached(commits, heads) - &reached(commits, starts));
+                pushed.extend(&reached(commits, heads) - &reached(commits, starts));
             }
         }
-        direct.extend(reached(commits, never_created));
-        let keys: Vec<_> = direct.iter().map(|it| ForwardedCommit::key(repository, *it)).collect();
-        let marks = direct.into_iter().zip(self.metadata.get_many(&keys).await?);
-        let mut direct: BTreeSet<_> =
-            marks.filter_map(|(commit, mark)| mark.is_none().then_some(commit)).collect();
+        pushed.extend(reached(commits, never_created));
+        Ok(pushed)
+    }
+
+    /// Those of `suspects` that no gateway has forwarded. A gateway records a commit in the copy
+    /// that had the name at the time, which is another one if the hub gave a false id or a new name.
+    async fn not_forwarded(
+        &self,
+        ours: &Repository,
+        commits: &BTreeMap<CommitId, Commit>,
+        mut suspects: Vec<CommitId>,
+    ) -> Result<Vec<CommitId>> {
+        let mut copies = self.other_copies(ours).await?;
+        copies.extend(OldCopies::new(&self.store, &self.catalog).of(ours).await?);
+        copies.insert(ours.id);
+        let mut unanswered = Vec::<SentCommit>::new();
+        for copy in copies {
+            // These are read first, because one transaction replaces such a record with a mark.
+            let sent = self.metadata.scan_all(copy.key()).map_ok(|(_, sent)| sent.value);
+            unanswered.extend(sent.try_collect::<Vec<SentCommit>>().await?);
+            let keys: Vec<_> = suspects.iter().map(|id| ForwardedCommit::key(copy, *id)).collect();
+            let mut marks = self.metadata.get_many(&keys).await?.into_iter();
+            suspects.retain(|_| marks.next().flatten().is_none());
+        }
         // A gateway that never got the answer to a commit could not mark it.
-        let mut unanswered = self.metadata.scan_all(repository.key::<SentCommit>());
-        while let Some((_, sent)) = unanswered.try_next().await? {
-            let made = direct.iter().find(|id| SentCommit::of(&commits[id].title) == sent.value);
-            if let Some(id) = made.copied() {
-                direct.remove(&id);
+        for sent in unanswered {
+            let made = suspects.iter().position(|id| SentCommit::of(&commits[id].title) == sent);
+            if let Some(at) = made {
+                suspects.remove(at);
             }
         }
-        Ok(direct)
+        Ok(suspects)
     }
 
     /// Replaces the id of each annotated tag with that of its commit.

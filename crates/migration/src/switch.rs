@@ -79,7 +79,7 @@ impl Migration {
             return Ok(Left::Finished);
         }
         let started = control.started.ok_or(Error::NotStarted)?;
-        self.require_waived(name, self.pushed_after_purge(seen.id, started).await?).await?;
+        self.require_waived(name, self.pushed_after_purge(&seen, started).await?).await?;
         self.aliases.keep_any_case(&seen).await?;
         self.switch(seen).await
     }

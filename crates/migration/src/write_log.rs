@@ -31,7 +31,7 @@ pub(crate) struct LogEntry {
     commit: Option<CommitId>,
     /// Set if the write deletes the repository.
     deletion: Option<Key<Deletion>>,
-    /// Set for a commit that would block the switch if it were taken for a direct push (`purges.rs`).
+    /// Set for a commit that could block the switch if it were taken for a direct push (`purges.rs`).
     sent: Option<(Key<SentCommit>, SentCommit)>,
 }
 

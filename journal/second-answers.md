@@ -1,0 +1,77 @@
+# The false answers that were still believed
+
+Two reviews ([absence](absence.md), [a second look](legacy-review.md)) left a list of cases in which the legacy hub could still make
+Tessera lose something or answer wrongly. They were known from reading the code, and each was first written as a scenario. Nothing
+here was timed.
+
+**Why our checks missed them.** The simulation and torture lied about repositories and refs, and never about a commit's files. The
+simulation's clients did not create a name that the hub had never shown, because no right outcome existed. And one scenario
+required the loss of a purged file's second push, under the name of "other commits block nothing".
+
+## A commit's files
+
+A listing that lacked one of an older commit's new files was imported as it was. We had repeated only the listings that looked
+suspicious, and a route that is wrong for a few seconds is wrong twice.
+
+| Option | Why not, or why |
+|---|---|
+| Compute git's id of the root tree | It would be a proof, but the hub does not give that id. |
+| Ask the parent about each path that its child adds | It misses a file that is left out of every listing. |
+| List every commit twice | It does not help against a route that stays wrong. |
+| **Compare every listing with the commit's `siblings`** | It is one request to another route, and replaces three rules about which listings to repeat. |
+
+`siblings` may be cut short, so it never supplies a file. Where the two differ, `paths-info` decides, and the commit is also listed
+again. So an older commit costs one more request than before, and three more on a hub that cuts `siblings` short. `siblings` cannot skip
+unchanged folders, so an older commit with more than 1,000 files is only listed twice. Writing this showed a second fault: the parent of a
+side branch was listed again without any check, and a false answer there would have corrupted the child.
+
+If every route is wrong, `verify` stores the commit again. We first meant it to believe the hub. But then a short listing during `verify`
+would remove a file that had been imported rightly, so it only adds files unless the operator agrees to more. Nodes cached a commit's
+tree for ever. That cache is now keyed by a record that every read already fetches, so a correction costs reads nothing.
+
+## A purged file that is pushed again
+
+The hub keeps a purged file in its tree. So a direct commit that pushes it again to its old path is identical to one that leaves it alone.
+
+| Option | Why not, or why |
+|---|---|
+| Bring the file back | It may be a leaked secret. |
+| Delete the path on the hub when it is purged | That adds a commit to every branch, and Tessera never deletes legacy data. |
+| Refuse purges before the start | A leaked secret cannot wait. |
+| **Block the switch for any direct commit that holds the file** | It needs a purge and a direct commit, both during the cut-in. It also removed the comparison with each parent. |
+
+The wider rule made two innocent kinds of commit look direct. One whose gateway died before marking it is now recorded by its title before it
+is sent, only in a repository that has had a purge. One that was marked in another copy of the repository, under a false id, was found by an existing
+scenario. A client that sees nothing to change sends no commit, and no rule can find that. So `verify` names every purge from before the start.
+
+## A shadowed repository
+
+We weighed giving the name back to the legacy repository. But writes to the new one have been acknowledged, and nodes rely on a switch
+being final. Keeping the legacy history on branches of the new one, as for late commits, could publish a private repository. So the operator
+chooses another name, and `verify` imports into that with the code that it has for late arrivals. It also asks the hub about every name
+that was made here, since the listing may be what hides it.
+
+Holding all creations until a listing has been believed would never end on a hub that is really empty. Instead the repository on which `start`
+proved its token must turn up again. Before that rule, a hub that was emptied between `start` and the first listing passed `verify` outright.
+
+## Refusals of a user
+
+Asking the hub about each switched repository would not help while it refuses her everywhere. Ignoring all refusals after a switch would
+keep a revoked token alive. So only two answers are ignored, each of which contradicts an earlier one in a way that no revocation does
+(`refusals.rs`). A member who is refused in all of an organisation's repositories looks just like one who has lost her role, and is refused
+until the hub relents. The price is that a token whose scope is edited, on a hub whose `whoami` does not say so, may keep its earlier rights.
+
+## The verdict without proof
+
+If the hub lists only the token holder's repositories, `verify` exited 0 and withheld its sentence, so a script and a person came to
+different conclusions. Failing would break the rule that a healthy hub passes with no flags. So it passes and states its condition. It fails if
+there is a reason to doubt: an earlier token was proved, and this one is not.
+
+We kept one case that needs the operator. If the hub's only repository was seen by a gateway and then deleted directly, the hub looks
+exactly like one without its disk, and our copy may be the last.
+
+## A commit to a branch that does not exist
+
+It had no head to give as `parentCommit`, so its private bytes could land in the next repository of that name. It is now refused without being
+sent. The first commit of a repository that the hub made empty is preceded by an empty commit, which gives it a head. A hub that makes
+repositories empty *and* refuses empty commits offers no condition at all, and that first commit is sent without one.
