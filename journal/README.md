@@ -39,6 +39,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Which legacy hub a node has](attachment.md) | That one flag could say both "stop asking the hub" and "turn it off". |
 | | [When the legacy hub denies a repository, or goes backwards](absence.md) | That a hub which answers is telling the truth. |
 | | [A second look at the legacy hub's false answers](legacy-review.md) | That doubting the hub costs a healthy one nothing. |
+| | [The false answers that were still believed](second-answers.md) | That no false list of files, purge or name loses anything silently. |
 | | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
 | Collecting | [Collection](collection.md) | |
