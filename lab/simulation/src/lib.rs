@@ -6,6 +6,7 @@
 //! Some stories also cut nodes off, answer them falsely (`falsehood.rs`), or let bytes rot.
 //! Each promise has a checker of its own (`promises/`). `overtaking/` uses the same nodes with no
 //! dice: it halts each request at each of its calls, and lets a deletion, purge or switch pass.
+//! `costs/` uses them with no faults, to count the calls of a push and of a migration.
 //!
 //! ```
 //! use lab_simulation::{Schedule, Story};
@@ -16,6 +17,7 @@
 
 mod collection;
 mod content;
+pub mod costs;
 mod dice;
 mod falsehood;
 mod files;

@@ -71,6 +71,10 @@ impl Link {
         describe: impl FnOnce() -> String,
         effect: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, Failure> {
+        if let Some(log) = &self.world.call_log {
+            let latency = log.note(kind, describe());
+            return Ok(self.exchange(latency / 2, latency / 2, false, String::new(), effect).await);
+        }
         self.wait_until_able().await;
         let (climate, writes) = (&self.world.climate, matches!(kind, Kind::Write(..)));
         let is_cut_off = self.cut_off_until.lock().is_some_and(|end| Instant::now() < end);

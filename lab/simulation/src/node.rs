@@ -84,19 +84,16 @@ impl Node {
 
     fn assemble(link: Link, metadata: Metadata, objects: Objects) -> Self {
         let world = link.world.clone();
-        // A cache that had to choose what to evict would choose by a hash that no seed controls.
-        let cache_bytes = if chance(0.7) { 0 } else { 64 << 20 };
-        let pack_bytes = (one_of(&[1, 2, 4, 4]) * BLOCK_BYTES) as u64;
-        let store = Store::new(
-            metadata,
-            objects,
-            tessera_store::Settings {
-                cache_bytes,
-                pack_bytes,
-                inspect_reused: world.inspects_reused_chunks(),
-                ..tessera_store::Settings::default()
-            },
-        );
+        let mut settings = tessera_store::Settings {
+            inspect_reused: world.inspects_reused_chunks(),
+            ..tessera_store::Settings::default()
+        };
+        if world.call_log.is_none() {
+            // A cache that had to choose what to evict would choose by a hash that no seed controls.
+            settings.cache_bytes = if chance(0.7) { 0 } else { 64 << 20 };
+            settings.pack_bytes = (one_of(&[1, 2, 4, 4]) * BLOCK_BYTES) as u64;
+        }
+        let store = Store::new(metadata, objects, settings);
         let accounts = Accounts::new(store.metadata().clone(), [TOKEN]);
         let caller = at_once(accounts.authenticate(TOKEN)).expect("it is the operator's");
         let signer = at_once(Signer::open(&world.truth));

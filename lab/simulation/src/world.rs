@@ -12,6 +12,7 @@ use tessera_objects::{MemoryBucket, Objects};
 use tessera_store::Store;
 use tokio_util::sync::CancellationToken;
 
+use crate::costs::CallLog;
 use crate::dice::one_of;
 use crate::falsehood::Falsehoods;
 use crate::legacy::Estate;
@@ -23,6 +24,7 @@ use crate::{Promise, Violation};
 
 /// A schedule usually makes a few hundred calls.
 const MOST_CALLS: u64 = 200_000;
+const PARTITIONS_OF_A_CLUSTER: u16 = 4096;
 
 /// All that the nodes of one schedule share.
 pub(crate) struct World {
@@ -37,6 +39,8 @@ pub(crate) struct World {
     pub(crate) falsehoods: Falsehoods,
     pub(crate) rot: Rot,
     pub(crate) trace: Trace,
+    /// Present if calls are being counted. Each then takes a fixed time, and none fails.
+    pub(crate) call_log: Option<Arc<CallLog>>,
     /// Cancelled by the first violation.
     pub(crate) broken: CancellationToken,
     violation: Mutex<Option<Violation>>,
@@ -49,9 +53,17 @@ pub(crate) struct World {
 
 impl World {
     pub(crate) fn new(keep_lines: bool) -> Arc<Self> {
+        Self::with(one_of(&[1, 1, 2, 3]), keep_lines, None)
+    }
+
+    pub(crate) fn counting_calls(log: Arc<CallLog>) -> Arc<Self> {
+        Self::with(PARTITIONS_OF_A_CLUSTER, false, Some(log))
+    }
+
+    fn with(partitions: u16, keep_lines: bool, call_log: Option<Arc<CallLog>>) -> Arc<Self> {
         let engine = Arc::new(MemoryEngine::default());
         Arc::new(Self {
-            truth: Metadata::new(engine.clone(), one_of(&[1, 1, 2, 3])),
+            truth: Metadata::new(engine.clone(), partitions),
             engine,
             bucket: Arc::default(),
             legacy: Mutex::default(),
@@ -64,7 +76,8 @@ impl World {
             violation: Mutex::default(),
             is_calm: AtomicBool::new(true),
             inspects_reused_chunks: AtomicBool::new(false),
-            is_audited: AtomicBool::new(true),
+            is_audited: AtomicBool::new(call_log.is_none()),
+            call_log,
             calls: AtomicU64::new(0),
             reachable: Reachable::default(),
         })

@@ -16,6 +16,7 @@ mod large_file;
 mod large_push;
 mod long_manifest;
 mod many_repositories;
+mod metadata_calls;
 mod migration_cost;
 mod migration_dedup;
 mod open_streams;
@@ -78,6 +79,8 @@ enum Benchmark {
     LongManifest(long_manifest::Args),
     /// The cost and memory of migrating 400,000 small repositories.
     ManyRepositories(many_repositories::Args),
+    /// The metadata calls of a push and of a migrated file, and which of them follow each other.
+    MetadataCalls(metadata_calls::Args),
     /// Pulls at p99 with migration running, against without.
     MigrationCost(migration_cost::Args),
     /// What a migrated estate takes, against exact deduplication, with many workers.
@@ -117,6 +120,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::LargePush(args) => large_push::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
+        Benchmark::MetadataCalls(args) => metadata_calls::run(args)?,
         Benchmark::MigrationCost(args) => migration_cost::run(args).await?,
         Benchmark::MigrationDedup(args) => migration_dedup::run(args).await?,
         Benchmark::OpenStreams(args) => open_streams::run(args).await?,
