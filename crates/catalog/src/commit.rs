@@ -6,13 +6,13 @@
 //! Invariant (fresh): a proposal takes effect at most once. Its id is stored in the transaction
 //! that moves the branch, and every attempt first looks for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessera_chunking::Sha256;
 use tessera_metadata::Version;
 use tessera_runtime::{Timestamp, fault, random};
-use tessera_store::{RepositoryId, Retired, Witness};
+use tessera_store::{RepositoryId, Retired, Root, Witness};
 
 use crate::{
     Catalog, Commit, CommitId, Edit, Error, File, Head, MAX_ATTEMPTS, RefName, Repository, Result,
@@ -68,17 +68,24 @@ impl Catalog {
     pub async fn commit(&self, repository: &Repository, proposal: &Proposal) -> Result<Head> {
         let branch = RefName::Branch(proposal.branch.clone());
         let _turn = self.memory.turns.take(repository.id, &branch).await;
+        let puts = proposal.changes.iter().filter_map(|change| match change {
+            Change::Put(_, file) => Some(file.sha256),
+            Change::DeleteFile(_) | Change::DeleteFolder(_) => None,
+        });
+        let first_files: Vec<_> = puts.take(Witness::FILES_IN_ONE_READ).collect();
         for attempt in 1..=MAX_ATTEMPTS {
-            let (parent, version) = match self.standing(repository, proposal).await? {
+            let (standing, first) = self.standing_with(repository, proposal, &first_files).await?;
+            let (parent, version) = match standing {
                 Standing::Landed(head) => return Ok(head),
                 Standing::At(parent, version) => (parent, version),
             };
             let drafted = async {
                 let (tree, edit) =
                     self.draft_tree(repository.id, parent, &proposal.changes).await?;
-                Ok((tree, self.witness(repository.id, &edit, proposal).await?))
+                let seen = first_files.iter().copied().zip(&first.roots).collect();
+                Ok((tree, self.require_roots(repository.id, &edit, proposal, &seen).await?))
             };
-            let (tree, witness) = match drafted.await {
+            let (tree, adds_files) = match drafted.await {
                 Ok(drafted) => drafted,
                 // What is missing may have been cleared away with the whole repository.
                 Err(error) => match self.standing(repository, proposal).await? {
@@ -98,7 +105,10 @@ impl Catalog {
             };
             let mut transaction = tree.save().await?;
             self.store.require_alive(&mut transaction, repository.id);
-            witness.iter().for_each(|witness| witness.require(&mut transaction));
+            // If nothing was purged since the first roots were read, nothing was since the others were.
+            if adds_files {
+                first.require(&mut transaction);
+            }
             transaction.require(&branch.key(repository.id), version);
             let head = commit.put(&mut transaction, repository.id, proposal.id);
             branch.put(&mut transaction, repository.id, Some(head));
@@ -123,20 +133,36 @@ impl Catalog {
     }
 
     async fn standing(&self, repository: &Repository, proposal: &Proposal) -> Result<Standing> {
+        Ok(self.standing_with(repository, proposal, &[]).await?.0)
+    }
+
+    /// Also reads the roots of `files`, in the same call.
+    async fn standing_with(
+        &self,
+        repository: &Repository,
+        proposal: &Proposal,
+        files: &[Sha256],
+    ) -> Result<(Standing, Witness)> {
         let branch = RefName::Branch(proposal.branch.clone());
         let no_branch = || Error::RevisionNotFound(proposal.branch.clone());
         if !branch.fits_a_key() {
             return Err(no_branch());
         }
         let id = repository.id;
-        let keys = (&Commit::key(id, proposal.id), &id.key::<Retired>(), &branch.key(id));
-        let seen = match self.metadata.get_together(keys).await? {
-            (Some(ours), ..) => return Ok(Standing::Landed(ours.value.head(proposal.id))),
+        let keys = (Commit::key(id, proposal.id), id.key::<Retired>(), branch.key(id));
+        let (found, roots) = self.metadata.get_together((keys, Witness::keys(id, files))).await?;
+        let witness = Witness::read(id, roots);
+        let seen = match found {
+            (Some(ours), ..) => {
+                return Ok((Standing::Landed(ours.value.head(proposal.id)), witness));
+            }
             (None, Some(_), _) => return Err(repository.not_found()),
             // A legacy repository may have come with no commit at all.
             (None, None, None) if branch == RefName::main() && proposal.parent.is_none() => {
                 let is_the_default = self.conventions(id).await?.default_branch() == branch;
-                return is_the_default.then_some(Standing::At(None, None)).ok_or_else(no_branch);
+                return is_the_default
+                    .then_some((Standing::At(None, None), witness))
+                    .ok_or_else(no_branch);
             }
             (None, None, seen) => seen.ok_or_else(no_branch)?,
         };
@@ -145,7 +171,7 @@ impl Catalog {
             Some(digits) if !head.commit.to_string().starts_with(&digits.to_ascii_lowercase()) => {
                 Err(Error::StaleParent(head.commit))
             }
-            _ => Ok(Standing::At(Some(head), Some(seen.version))),
+            _ => Ok((Standing::At(Some(head), Some(seen.version)), witness)),
         }
     }
 
@@ -201,32 +227,34 @@ impl Catalog {
         Ok((tree, edit))
     }
 
-    /// Sees a root for every file that the edit adds. The first witness speaks for them all: if
-    /// nothing was purged since it looked, nothing was purged since the others did.
-    async fn witness(
+    /// Sees a root for every file that the edit adds, reading those that have not been `seen`.
+    /// Returns whether it adds any.
+    async fn require_roots(
         &self,
         repository: RepositoryId,
         edit: &Edit,
         proposal: &Proposal,
-    ) -> Result<Option<Witness>> {
+        seen: &BTreeMap<Sha256, &Option<Root>>,
+    ) -> Result<bool> {
         let needs_root = |(_, file): &(&str, File)| {
             file.lfs || !proposal.stored_afterwards.contains(&file.sha256)
         };
         let added: Vec<(&str, File)> = edit.puts("").filter(needs_root).collect();
-        let mut first = None;
         for batch in added.chunks(ROOTS_AT_ONCE) {
-            let files: Vec<_> = batch.iter().map(|(_, file)| file.sha256).collect();
-            let witness = self.store.witness_roots(repository, &files).await?;
-            for (&(path, file), root) in batch.iter().zip(&witness.roots) {
+            let files = batch.iter().map(|(_, file)| file.sha256);
+            let unseen: Vec<_> = files.filter(|sha256| !seen.contains_key(sha256)).collect();
+            let roots = self.store.roots(repository, &unseen).await?;
+            let read: BTreeMap<_, _> = unseen.into_iter().zip(&roots).collect();
+            for &(path, file) in batch {
+                let root = seen.get(&file.sha256).unwrap_or_else(|| &read[&file.sha256]);
                 let stored = root.as_ref().ok_or_else(|| Error::NotUploaded(path.to_owned()))?.size;
                 if stored != file.size {
                     let path = path.to_owned();
                     return Err(Error::WrongSize { path, stored, claimed: file.size });
                 }
             }
-            first.get_or_insert(witness);
         }
-        Ok(first)
+        Ok(!added.is_empty())
     }
 }
 

@@ -67,7 +67,7 @@ impl Catalog {
                 guess = Some(self.remember(&repository));
                 continue;
             }
-            if repository.deleted {
+            if repository.deleted || !repository.authority.is_switched() {
                 return Ok(Some(Located { repository, snapshot: None }));
             }
             if means_default {

@@ -7,7 +7,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{
-    Error as MetadataError, Key, Outcome, Record, Transaction, Version, Versioned,
+    Error as MetadataError, Key, Keys, Outcome, Record, Transaction, Version, Versioned,
 };
 use tessera_runtime::Timestamp;
 use tessera_store::{RepositoryId, Retired};
@@ -125,11 +125,32 @@ impl Catalog {
 
     /// A name's record, **which may be a tombstone**, by a linearizable read.
     pub async fn lookup(&self, name: &RepositoryName) -> Result<Option<Repository>> {
-        let found = self.metadata.get(&self.name_key(name)).await?;
+        Ok(self.looked_up(name, self.metadata.get(&self.name_key(name)).await?))
+    }
+
+    /// Like [`Self::lookup`], and reads some records of the incarnation at the same instant. Those
+    /// are given only if this node could guess which incarnation has the name.
+    pub async fn lookup_with<K: Keys>(
+        &self,
+        name: &RepositoryName,
+        keys: impl FnOnce(RepositoryId) -> K,
+    ) -> Result<(Option<Repository>, Option<(RepositoryId, K::Records)>)> {
+        let guess = self.memory.likely_ids.get(name);
+        let (found, records) =
+            self.metadata.get_together((self.name_key(name), guess.map(keys))).await?;
+        Ok((self.looked_up(name, found), guess.zip(records)))
+    }
+
+    fn looked_up(
+        &self,
+        name: &RepositoryName,
+        found: Option<Versioned<RepositoryRecord>>,
+    ) -> Option<Repository> {
         if let Some(record) = found.as_ref().filter(|record| !record.value.deleted) {
             self.memory.names.insert(record.value.id, name.clone());
+            self.memory.likely_ids.insert(name.clone(), record.value.id);
         }
-        Ok(found.map(|found| Repository::read(name, found)))
+        found.map(|found| Repository::read(name, found))
     }
 
     /// The repository that is this incarnation, unless it has been deleted.

@@ -6,8 +6,10 @@
 
 use std::future::ready;
 
+use futures::TryFutureExt;
 use tessera_accounts::{Access, Caller, Origin, SealedToken, TokenId};
 use tessera_catalog::{Error as CatalogError, Located, Repository, RepositoryName, Snapshot};
+use tessera_metadata::Keys;
 use tessera_migration::Permit;
 use tessera_store::RepositoryId;
 
@@ -38,7 +40,43 @@ impl Hub {
         name: &RepositoryName,
         access: Access,
     ) -> Result<Repository> {
-        let mut found = hold(|| self.catalog.lookup(name)).await?;
+        self.open_found(caller, name, hold(|| self.catalog.lookup(name)).await?, access).await
+    }
+
+    /// Opens a repository for a step of an upload, and reads some of its records, usually in the same
+    /// call. The next steps of that upload then need not read the name's record again.
+    pub(crate) async fn open_to_upload<K: Keys>(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        keys: impl Fn(RepositoryId) -> K,
+    ) -> Result<(Repository, K::Records)> {
+        let sighting = self.served.now();
+        let (found, guessed) = hold(|| self.catalog.lookup_with(name, &keys)).await?;
+        let opened = self.open_found(caller, name, found, Access::Write).await?;
+        self.served.admit(caller.token_id(), &opened, sighting);
+        let records = match guessed.filter(|(id, _)| *id == opened.id) {
+            Some((_, records)) => records,
+            None => {
+                // The name's key is there in case the caller has none.
+                let read = || {
+                    self.store
+                        .metadata()
+                        .get_together((self.catalog.name_key(name), keys(opened.id)))
+                };
+                hold(|| read().err_into::<CatalogError>()).await?.1
+            }
+        };
+        Ok((opened, records))
+    }
+
+    async fn open_found(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        mut found: Option<Repository>,
+        access: Access,
+    ) -> Result<Repository> {
         if let Some(forwarding) = self.forwarding_for(found.as_ref())? {
             found = hold(|| forwarding.migration.confirm(name, found.clone())).await?;
         }
@@ -130,6 +168,25 @@ impl Hub {
         self.readmit(holder, found.ok_or(Error::RightsEnded)?, access).await
     }
 
+    /// Like [`Self::reopen`] for writing, but content with a record that was seen a moment ago, if
+    /// that `suffices`. The store refuses every write to an incarnation that has been deleted since.
+    pub(crate) async fn reopen_to_upload(
+        &self,
+        holder: Holder<'_>,
+        id: RepositoryId,
+        suffices: fn(&Repository) -> bool,
+    ) -> Result<Repository> {
+        if let Some(found) = self.served.admitted(holder.0, id).filter(suffices)
+            && let Ok(repository) = self.readmit(holder, found, Access::Write).await
+        {
+            return Ok(repository);
+        }
+        let sighting = self.served.now();
+        let repository = self.reopen(holder, id, Access::Write).await?;
+        self.served.admit(holder.0, &repository, sighting);
+        Ok(repository)
+    }
+
     /// Like [`Self::reopen`] for making a root, which is acknowledged whatever deletion follows. So
     /// one that has already happened on the legacy hub, behind our back, must be noticed now.
     pub(crate) async fn reopen_to_store(
@@ -137,7 +194,7 @@ impl Hub {
         holder: Holder<'_>,
         id: RepositoryId,
     ) -> Result<Repository> {
-        let repository = self.reopen(holder, id, Access::Write).await?;
+        let repository = self.reopen_to_upload(holder, id, |it| it.authority.is_switched()).await?;
         let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
             return Ok(repository);
         };

@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::Stream;
+use futures::{Stream, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, SealedToken, TokenId};
 use tessera_catalog::RepositoryName;
@@ -18,7 +18,8 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, Record};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::{
-    Error as StoreError, FileId, Grantee, OfferedPack, RepositoryId, StatedFile, Upload, UploadId,
+    Error as StoreError, FileId, Grantee, OfferedPack, Purges, RepositoryId, StatedFile, Upload,
+    UploadId,
 };
 
 use crate::access::Holder;
@@ -81,42 +82,44 @@ impl Hub {
         (name, revision): (&RepositoryName, &str),
         access: Access,
     ) -> Result<IssuedPass> {
+        if access == Access::Write {
+            return self.issue_pass_to_write(caller, name).await;
+        }
         let (token, sighting) = (caller.token_id(), self.served.now());
         let repository = match self.served.admitted_at(token, revision) {
-            Some(resolved) if access == Access::Read && resolved.name == *name => resolved.id,
+            Some(resolved) if resolved.name == *name => resolved.id,
             _ => {
                 let opened = self.open(caller, name, access).await?;
                 self.served.admit(token, &opened, sighting);
                 opened.id
             }
         };
-        let (upload, memory) = match access {
-            Access::Read => (None, "read".to_owned()),
-            Access::Write => {
-                (Some(UploadId::random()), hold(|| self.memory(caller, repository)).await?)
-            }
-        };
-        let expires = Timestamp::now() + PASS_LIFETIME;
-        Ok(IssuedPass {
-            pass: self.signer.sign(
-                PURPOSE,
-                &Pass { repository, token, upload, legacy_token: self.signer.seal(caller) },
-                expires,
-            ),
-            expires,
-            memory,
-        })
+        let legacy_token = self.signer.seal(caller);
+        Ok(self.sign_pass(&Pass { repository, token, upload: None, legacy_token }, "read".into()))
     }
 
-    /// The part of the URL that selects which of its memories an uploading client uses.
-    async fn memory(&self, caller: &Caller, repository: RepositoryId) -> Result<String> {
-        let key = self.epoch_key(caller.token_id());
-        let (epoch, purges) =
-            futures::join!(self.store.metadata().get(&key), self.store.purges_version(repository));
-        let epoch = epoch.map_err(StoreError::from)?.map_or(0, |epoch| epoch.value.0);
-        let purges = purges?.map_or([0; 16], |version| version.0);
-        let state = Sha256::of(&[grantee(caller).0, *repository.as_bytes(), purges].concat());
-        Ok(format!("{}-{epoch:x}", hex::encode(&state.0[..16])))
+    async fn issue_pass_to_write(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+    ) -> Result<IssuedPass> {
+        let (token, key) = (caller.token_id(), self.epoch_key(caller.token_id()));
+        let ((opened, purges), epoch) = futures::try_join!(
+            self.open_to_upload(caller, name, |id| id.key::<Purges>()),
+            hold(|| self.store.metadata().get(&key).err_into::<StoreError>()),
+        )?;
+        // This part of the URL selects which of its memories the client uses.
+        let purges = purges.map_or([0; 16], |purges| purges.version.0);
+        let state = Sha256::of(&[grantee(caller).0, *opened.id.as_bytes(), purges].concat());
+        let epoch = epoch.map_or(0, |epoch| epoch.value.0);
+        let memory = format!("{}-{epoch:x}", hex::encode(&state.0[..16]));
+        let (upload, legacy_token) = (Some(UploadId::random()), self.signer.seal(caller));
+        Ok(self.sign_pass(&Pass { repository: opened.id, token, upload, legacy_token }, memory))
+    }
+
+    fn sign_pass(&self, pass: &Pass, memory: String) -> IssuedPass {
+        let expires = Timestamp::now() + PASS_LIFETIME;
+        IssuedPass { pass: self.signer.sign(PURPOSE, pass, expires), expires, memory }
     }
 
     /// The pass that a request shows, if it is ours and has not expired.
@@ -188,10 +191,10 @@ impl Hub {
     /// Makes roots of the files of a shard. Success is the acknowledgement.
     pub async fn accept_files(&self, pass: &Pass, files: &[StatedFile]) -> Result<()> {
         let upload = self.admit_upload(pass).await?;
+        let repository = self.reopen_to_store(pass.holder(), pass.repository).await?;
         if files.is_empty() {
             return Ok(());
         }
-        let repository = self.reopen_to_store(pass.holder(), pass.repository).await?;
         let failure = OnceLock::new();
         let may_read = async |other| {
             let outcome = self.may_read(pass.holder(), other).await;
@@ -216,15 +219,14 @@ impl Hub {
                 Err(Error::StaleChunks(error))
             }
             Err(error) => Err(error),
+            Ok(_) if repository.authority.is_switched() => Ok(()),
             Ok(rooted) => {
                 let rooted: Vec<_> = rooted.into_iter().map(|(sha256, _)| sha256).collect();
                 tokio::select! {
                     biased;
-                    mirrored = self.mirror(pass.repository, &rooted) => mirrored?,
-                    () = self.revoked(pass.holder()) => return Err(Error::RightsEnded),
-                };
-                self.store.end_upload(&upload, files).await.ok();
-                Ok(())
+                    mirrored = self.mirror(pass.repository, &rooted) => mirrored,
+                    () = self.revoked(pass.holder()) => Err(Error::RightsEnded),
+                }
             }
         }
     }
@@ -247,7 +249,8 @@ impl Hub {
     /// The upload that a pass is for, if its token may still write.
     pub async fn admit_upload(&self, pass: &Pass) -> Result<Upload> {
         let id = pass.upload.ok_or(Error::PassOnlyReads)?;
-        self.reopen(pass.holder(), pass.repository, Access::Write).await?;
+        // Nothing is acknowledged on this alone, so it does not matter who has authority.
+        self.reopen_to_upload(pass.holder(), pass.repository, |_| true).await?;
         let caller = self.recognise(pass.holder()).await?;
         Ok(Upload { repository: pass.repository, id, grantee: grantee(&caller) })
     }

@@ -5,6 +5,7 @@
 //! legacy hub must have the file too.
 
 use std::collections::HashSet;
+use std::future::ready;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -12,14 +13,16 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, SealedToken, TokenId};
-use tessera_catalog::{Error as CatalogError, File, RepositoryName, Snapshot, check_path};
+use tessera_catalog::{
+    Error as CatalogError, File, Repository, RepositoryName, Snapshot, check_path,
+};
 use tessera_legacy::Object;
 use tessera_runtime::Timestamp;
-use tessera_store::{Claim, Origin, RepositoryId, Root, WriteOptions};
+use tessera_store::{Claim, FileId, Origin, RepositoryId, Root, WriteOptions};
 use tokio::time::{Instant, timeout_at};
 
 use crate::access::Holder;
-use crate::forwarded::There;
+use crate::forwarded::{Side, There};
 use crate::{Error, FileInfo, Hub, Result, hold};
 
 const PURPOSE: &str = "upload";
@@ -33,6 +36,8 @@ const LFS_EXTENSIONS: &str = "7z arrow bin bz2 ckpt ftz gguf gz h5 joblib mlmode
     npz onnx ot parquet pb pickle pkl pt pth rar safetensors tar tflite tgz wasm xz zip zst";
 
 const CHECKS_AT_ONCE: usize = 16;
+/// So many roots of a batch are read in the call that opens the repository.
+const ROOTS_WITH_THE_NAME: usize = 256;
 /// git-lfs waits 30 s for a batch. A file that is not found whole by this time is asked for again.
 const LONGEST_CHECK: Duration = Duration::from_secs(20);
 
@@ -104,11 +109,16 @@ impl Hub {
         // A commit goes to the branch, but the bare name may mean a tag that hides it.
         let branch = &format!("refs/heads/{revision}");
         let there = |there| There::files_on_branch(there, (revision, branch), paths);
-        let here = |_, snapshot: Snapshot| async move {
-            let found = self.files_at(&snapshot, paths).await?;
-            Ok((snapshot.repository, self.unless_damaged(snapshot.repository, files, found).await?))
+        let read_at = async |revision| match self
+            .open_at(caller, (name, revision), Access::Write, there, ready)
+            .await?
+        {
+            Side::There(found) => Ok(found),
+            Side::Here((repository, snapshot)) => Ok::<_, Error>((
+                repository.id,
+                self.current_files(&repository, &snapshot, files).await?,
+            )),
         };
-        let read_at = |revision| self.read_at(caller, (name, revision), Access::Write, there, here);
         let mut found = read_at(branch).await;
         if matches!(found, Err(Error::Catalog(CatalogError::RevisionNotFound(_)))) {
             found = read_at(revision).await;
@@ -134,6 +144,29 @@ impl Hub {
         );
         room?;
         Ok(placements)
+    }
+
+    /// What is at the path of each announced file.
+    async fn current_files(
+        &self,
+        repository: &Repository,
+        snapshot: &Snapshot,
+        files: &[Announced],
+    ) -> Result<Vec<Option<FileInfo>>> {
+        let paths: Vec<&str> = files.iter().map(|file| file.path.as_str()).collect();
+        let look = async {
+            let found = self.files_at(snapshot, &paths).await?;
+            let current = self.unless_damaged(repository.id, files, found).await?;
+            // A tree never changes, so only a file that it has can have been missed.
+            let tree = self.catalog.tree(repository.id, snapshot.head.tree);
+            for (path, _) in paths.iter().zip(&current).filter(|(_, current)| current.is_none()) {
+                if tree.get(path).await?.is_some() {
+                    return self.believe(repository, Ok(current)).await;
+                }
+            }
+            Ok(current)
+        };
+        self.believe_refusal(repository, look.await).await
     }
 
     /// Leaves out each damaged inline file that a client may be about to skip as unchanged, so that
@@ -171,14 +204,17 @@ impl Hub {
         name: &RepositoryName,
         objects: &[Object],
     ) -> Result<Vec<Result<Option<String>>>> {
-        let opened = self.open(caller, name, Access::Write).await?;
-        let repository = opened.id;
         let hashes: Vec<_> = objects.iter().map(|object| object.sha256).collect();
+        let (first, rest) = hashes.split_at(hashes.len().min(ROOTS_WITH_THE_NAME));
+        let keys = |id| first.iter().map(|sha256| Root::key(id, sha256)).collect::<Vec<_>>();
+        let (opened, first) = self.open_to_upload(caller, name, keys).await?;
+        let repository = opened.id;
         let sizes: Vec<_> = objects.iter().map(|it| (it.size, Some(it.sha256))).collect();
-        let (roots, ()) = futures::try_join!(
-            self.store.roots(repository, &hashes),
+        let (rest, ()) = futures::try_join!(
+            self.store.roots(repository, rest),
             self.store.require_room(repository, &sizes)
         )?;
+        let roots: Vec<_> = first.into_iter().map(|root| Some(root?.value)).chain(rest).collect();
         let mirrored = match roots.iter().any(Option::is_some) {
             true => self.are_mirrored(&opened, objects).await?,
             false => vec![false; objects.len()],
@@ -258,9 +294,15 @@ impl Hub {
 
     /// Confirms that the ticket's file has been received.
     pub async fn verify(&self, ticket: &UploadTicket) -> Result<()> {
-        let repository = self.reopen(ticket.holder(), ticket.repository, Access::Write).await?;
-        let root = self.store.root(repository.id, &ticket.object.sha256).await?;
-        self.believe_refusal(&repository, check_against(ticket.object, root.as_ref())).await?;
+        let is_switched = |repository: &Repository| repository.authority.is_switched();
+        let repository =
+            self.reopen_to_upload(ticket.holder(), ticket.repository, is_switched).await?;
+        let file = FileId { repository: repository.id, sha256: ticket.object.sha256 };
+        let root = self.check(file).await?.root();
+        self.believe_refusal(&repository, check_against(ticket.object, root.as_deref())).await?;
+        if is_switched(&repository) {
+            return Ok(());
+        }
         self.mirror(repository.id, &[ticket.object.sha256]).await
     }
 }

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 use prometheus_client::registry::Registry;
 use tessera_runtime::phase::{Phase, timed};
 
-use crate::engine::{Engine, Entry};
+use crate::engine::Engine;
 use crate::record::decode;
-use crate::{Glance, Key, MAX_OPERATIONS, MemoryEngine, Partition, Record, Result, Versioned};
+use crate::{
+    Glance, Key, Keys, MAX_OPERATIONS, MemoryEngine, Partition, Record, Result, Versioned,
+};
 
 /// How many calls one `get_many` keeps in flight.
 const READS_AT_ONCE: usize = 256;
@@ -54,14 +55,20 @@ impl Metadata {
 
     /// One record.
     pub async fn get<R: Record>(&self, key: &Key<R>) -> Result<Option<Versioned<R>>> {
-        Ok(self.get_together((key,)).await?.0)
+        self.get_together(key).await
     }
 
-    /// Records of different types from one partition, all as of one instant.
-    pub async fn get_together<K: KeyTuple>(&self, keys: K) -> Result<K::Records> {
-        let (partition, encoded) = keys.encode();
+    /// Records of different types from one partition, all as of one instant. There must be at least
+    /// one key, and at most [`MAX_OPERATIONS`].
+    pub async fn get_together<K: Keys>(&self, keys: K) -> Result<K::Records> {
+        let mut encoded = Vec::new();
+        keys.encode(&mut encoded);
+        let partition = encoded[0].0;
+        assert!(encoded.iter().all(|(other, _)| *other == partition), "no read spans partitions");
+        assert!(encoded.len() <= MAX_OPERATIONS, "too many keys for one instant");
+        let encoded = encoded.into_iter().map(|(_, key)| key).collect();
         let read = self.engine.get_many(self.checked(partition), encoded);
-        keys.decode(timed(Phase::Metadata, read).await?)
+        keys.decode(&mut timed(Phase::Metadata, read).await?.iter())
     }
 
     /// Any number of records from any partitions, in the order of `keys`. Up to
@@ -159,39 +166,3 @@ impl fmt::Debug for Metadata {
         write!(formatter, "Metadata({} partitions)", self.partitions)
     }
 }
-
-/// A tuple of references to keys in one partition, for [`Metadata::get_together`].
-pub trait KeyTuple {
-    /// The matching tuple of records, each of which may be absent.
-    type Records;
-
-    #[doc(hidden)]
-    fn encode(&self) -> (Partition, Vec<Bytes>);
-
-    #[doc(hidden)]
-    fn decode(&self, entries: Vec<Option<Entry>>) -> Result<Self::Records>;
-}
-
-macro_rules! key_tuple {
-    ($($place:tt $record:ident),+) => {
-        impl<$($record: Record),+> KeyTuple for ($(&Key<$record>,)+) {
-            type Records = ($(Option<Versioned<$record>>,)+);
-
-            fn encode(&self) -> (Partition, Vec<Bytes>) {
-                let partition = self.0.partition();
-                $(assert_eq!(self.$place.partition(), partition, "no read spans partitions");)+
-                (partition, vec![$(self.$place.to_bytes()),+])
-            }
-
-            fn decode(&self, entries: Vec<Option<Entry>>) -> Result<Self::Records> {
-                Ok(($(entries[$place].as_ref().map(|entry| decode(self.$place, entry)).transpose()?,)+))
-            }
-        }
-    };
-}
-
-key_tuple!(0 A);
-key_tuple!(0 A, 1 B);
-key_tuple!(0 A, 1 B, 2 C);
-key_tuple!(0 A, 1 B, 2 C, 3 D);
-key_tuple!(0 A, 1 B, 2 C, 3 D, 4 E);

@@ -46,6 +46,19 @@ impl Transaction {
         self.write(self.own(key), None);
     }
 
+    /// Adds the conditions and writes of another transaction in the same partition.
+    pub fn include(&mut self, other: &Self) {
+        assert_eq!(other.partition, self.partition, "no transaction spans partitions");
+        self.is_repeatable &= other.is_repeatable;
+        for condition in &other.conditions {
+            self.bytes += condition.0.len();
+            self.conditions.push(condition.clone());
+        }
+        for (key, value) in &other.writes {
+            self.write(key.clone(), value.clone());
+        }
+    }
+
     /// The partition that it changes.
     pub fn partition(&self) -> Partition {
         self.partition

@@ -2,13 +2,17 @@
 //!
 //! A hint may be stale or lost. That costs space, never a promise: whatever one leads to is pinned
 //! and checked like anything else.
+//!
+//! Most of a checkpoint's chunks come from earlier files of its repository, which have given them
+//! hints already. So a file writes hints only for its other chunks, and whoever follows a hint also
+//! looks at the newest files of the repository that it leads to.
 
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256};
-use tessera_metadata::{Key, MAX_OPERATIONS, Metadata, Record, Transaction};
+use tessera_metadata::{Key, MAX_OPERATIONS, Metadata, Record, Transaction, Versioned};
 
 use crate::{RepositoryId, Result, Root, Store};
 
@@ -18,6 +22,7 @@ const DENSEST_SAMPLING: u64 = 16;
 /// More than one, because the newest may be purged, or private to someone else.
 pub(crate) const PLACES_PER_HINT: usize = 4;
 const WRITES_AT_ONCE: usize = 16;
+const ATTEMPTS: usize = 4;
 
 /// A file of some repository.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,6 +50,17 @@ impl Hint {
     pub fn key(metadata: &Metadata, chunk: &Hash) -> Key<Self> {
         Key::new(metadata.partition_of(chunk.as_bytes())).with(&chunk.as_bytes()[..16])
     }
+
+    /// Notes that a file has the chunk at this offset. Returns whether that changed anything.
+    pub(crate) fn add(&mut self, place @ (file, _): (FileId, u64)) -> bool {
+        if self.places.contains(&place) {
+            return false;
+        }
+        self.places.retain(|(other, _)| other.repository != file.repository);
+        self.places.insert(0, place);
+        self.places.truncate(PLACES_PER_HINT);
+        true
+    }
 }
 
 /// Whether a chunk at this offset of a file gets a hint.
@@ -57,55 +73,88 @@ pub(crate) fn is_sampled(chunk: &Hash, offset: u64) -> bool {
     offset == 0 || chunk.last_word().is_multiple_of(one_in)
 }
 
-/// The sampled chunks of one file, each with the offset at which it first appears.
+/// Where a file got one of its chunks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    /// Its own upload stored the chunk.
+    New,
+    /// An earlier file of its repository has it.
+    Inherited,
+    /// It was stored already, for all that is known only by another repository.
+    Foreign,
+}
+
+/// A hint as it was read, or `None` if there was none.
+pub(crate) type SeenHint = Option<Versioned<Hint>>;
+
+/// The sampled chunks of one file that need hints.
 #[derive(Default)]
-pub(crate) struct Samples(BTreeMap<Hash, u64>);
+pub(crate) struct Samples {
+    /// Each with the offset at which it first appears.
+    chunks: BTreeMap<Hash, (u64, Source)>,
+    /// The hints that the file's upload has read or written on its way.
+    pub(crate) seen: BTreeMap<Hash, SeenHint>,
+}
 
 impl Samples {
-    pub(crate) fn consider(&mut self, chunk: &Hash, offset: u64) {
-        if is_sampled(chunk, offset) {
-            self.0.entry(*chunk).or_insert(offset);
+    pub(crate) fn consider(&mut self, chunk: &Hash, offset: u64, source: Source) {
+        if source != Source::Inherited && is_sampled(chunk, offset) {
+            self.chunks.entry(*chunk).or_insert((offset, source));
         }
     }
 }
 
 impl Store {
     /// The hints for some chunks, in the order asked. A failure counts as having none.
-    pub(crate) async fn hints(&self, chunks: &[Hash]) -> Vec<Hint> {
+    pub(crate) async fn hints(&self, chunks: &[Hash]) -> Vec<SeenHint> {
         let keys: Vec<_> = chunks.iter().map(|chunk| Hint::key(self.metadata(), chunk)).collect();
-        match self.metadata().glance().get_many(&keys).await {
-            Ok(hints) => hints
-                .into_iter()
-                .map(|hint| hint.map(|hint| hint.value).unwrap_or_default())
-                .collect(),
-            Err(_) => vec![Hint::default(); chunks.len()],
-        }
+        let hints = self.metadata().glance().get_many(&keys).await;
+        hints.unwrap_or_else(|_| vec![None; chunks.len()])
     }
 
-    pub(crate) async fn write_hints(&self, file: FileId, samples: Samples) {
-        let (chunks, offsets): (Vec<_>, Vec<_>) = samples.0.into_iter().unzip();
+    pub(crate) async fn write_hints(&self, file: FileId, Samples { chunks, mut seen }: Samples) {
+        // A new chunk probably has no hint, so its hint is written on that condition without a read.
+        let is_unread = |(chunk, (_, source)): (&Hash, &(u64, Source))| {
+            (*source != Source::New && !seen.contains_key(chunk)).then_some(*chunk)
+        };
+        let unread: Vec<_> = chunks.iter().filter_map(is_unread).collect();
+        seen.extend(unread.iter().copied().zip(self.hints(&unread).await));
+
         let mut by_partition: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for ((chunk, offset), mut hint) in chunks.iter().zip(offsets).zip(self.hints(&chunks).await)
-        {
-            // An import has claimed most of its new chunks already.
-            if hint.places == [(file, offset)] {
-                continue;
-            }
-            hint.places.retain(|(other, _)| other.repository != file.repository);
-            hint.places.insert(0, (file, offset));
-            hint.places.truncate(PLACES_PER_HINT);
-            let key = Hint::key(self.metadata(), chunk);
-            by_partition.entry(key.partition()).or_default().push((key, hint));
+        for (chunk, (offset, _)) in chunks {
+            let (key, hint) = (Hint::key(self.metadata(), &chunk), seen.remove(&chunk).flatten());
+            by_partition.entry(key.partition()).or_default().push((key, offset, hint));
         }
-        let mut writes = Vec::new();
-        for batch in by_partition.values().flat_map(|hints| hints.chunks(MAX_OPERATIONS)) {
-            let mut transaction = Transaction::new(batch[0].0.partition());
-            for (key, hint) in batch {
-                transaction.put(key, hint);
-            }
-            writes.push(self.commit(transaction));
-        }
+        let batches = by_partition.values_mut().flat_map(|hints| hints.chunks_mut(MAX_OPERATIONS));
+        let writes: Vec<_> = batches.map(|batch| self.add_to_hints(file, batch)).collect();
         stream::iter(writes).buffer_unordered(WRITES_AT_ONCE).count().await;
+    }
+
+    /// Adds a file to hints of one partition, on condition that they are as they were seen. So of
+    /// two uploads that write one hint, the second has seen the first.
+    async fn add_to_hints(
+        &self,
+        file: FileId,
+        hints: &mut [(Key<Hint>, u64, SeenHint)],
+    ) -> Result<()> {
+        for _ in 0..ATTEMPTS {
+            let mut transaction = Transaction::new(hints[0].0.partition());
+            for (key, offset, seen) in &*hints {
+                let mut hint = seen.as_ref().map(|seen| seen.value.clone()).unwrap_or_default();
+                if hint.add((file, *offset)) {
+                    transaction.require(key, seen.as_ref().map(|seen| seen.version));
+                    transaction.put(key, &hint);
+                }
+            }
+            if transaction.is_empty() || self.commit(transaction).await?.is_some() {
+                break;
+            }
+            let keys: Vec<_> = hints.iter().map(|(key, ..)| key.clone()).collect();
+            for (hint, now) in hints.iter_mut().zip(self.metadata().get_many(&keys).await?) {
+                hint.2 = now;
+            }
+        }
+        Ok(())
     }
 
     /// Writes a file's hints anew, from its manifest and its packs' tables.
@@ -117,7 +166,7 @@ impl Store {
             let (_, chunks) =
                 self.list_chunks(root, offset..root.size.min(offset + STRETCH_BYTES)).await?;
             for (chunk, plain_bytes) in chunks {
-                samples.consider(&chunk, offset);
+                samples.consider(&chunk, offset, Source::Foreign);
                 offset += u64::from(plain_bytes);
             }
         }

@@ -14,6 +14,7 @@
 //! | the only way in which an object is deleted | `trash.rs` |
 //! | how damage is repaired | `heal.rs` and `repair.rs` |
 
+mod checked;
 mod chunked;
 mod error;
 mod file_log;
@@ -83,6 +84,7 @@ struct Shared {
     memory: write::Memory,
     verifying: chunked::Turns,
     partial_digests: chunked::PartialDigests,
+    checked_uploads: chunked::CheckedUploads,
     leads: write::Leads,
     ledgers: quota::Ledgers,
     /// Each whole file that is being cut holds a clone.
@@ -112,6 +114,7 @@ impl Store {
             ),
             partial_digests: chunked::PartialDigests::new(1024),
             verifying: chunked::Turns::new(),
+            checked_uploads: chunked::CheckedUploads::default(),
             leads: write::Leads::default(),
             ledgers: quota::Ledgers::default(),
             bodies: Arc::default(),

@@ -1,11 +1,14 @@
 //! Pins: what open uploads rely on. The collector treats all that a pin names as reachable.
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::{Timestamp, random};
 
+use crate::checked::Checked;
 use crate::{Error, Manifest, Offer, RepositoryId, Result, Store};
 
 /// Groups the pins of one upload.
@@ -63,11 +66,14 @@ pub(crate) struct Pins {
     pub(crate) repository: RepositoryId,
     pub(crate) upload: UploadId,
     keys: Mutex<Vec<Key<Pin>>>,
+    /// The tasks that store the write's packs add to this.
+    pub(crate) checked: Arc<Mutex<Checked>>,
 }
 
 impl Pins {
     pub(crate) fn new(repository: RepositoryId) -> Self {
-        Self { repository, upload: UploadId::random(), keys: Mutex::default() }
+        let (keys, checked) = Default::default();
+        Self { repository, upload: UploadId::random(), keys, checked }
     }
 
     /// A key for one more pin.
@@ -77,33 +83,32 @@ impl Pins {
         key
     }
 
-    pub(crate) fn into_keys(self) -> Vec<Key<Pin>> {
-        self.keys.into_inner()
+    /// Hands the duty of dropping the pins so far to the caller.
+    pub(crate) fn take_keys(&self) -> Vec<Key<Pin>> {
+        std::mem::take(&mut self.keys.lock())
+    }
+}
+
+impl Pin {
+    /// A pin that makes no offer.
+    pub(crate) fn of(pinned: Pinned) -> Self {
+        Self { pinned, since: Timestamp::now(), offer: None }
     }
 }
 
 impl Store {
     /// Writes a pin. Its packs may be relied on only once they have been checked, afterwards.
     pub(crate) async fn pin(&self, key: &Key<Pin>, pinned: Pinned) -> Result<Version> {
-        self.pin_with(key, pinned, None).await
+        self.pin_all(&[(key, &Pin::of(pinned))]).await
     }
 
-    /// Like [`Self::pin`], and records what a dedup answer has offered.
-    pub(crate) async fn pin_with(
-        &self,
-        key: &Key<Pin>,
-        pinned: Pinned,
-        offer: Option<Offer>,
-    ) -> Result<Version> {
-        let repository = RepositoryId::leading(key.suffix()).expect("made by Pin::key");
-        let pin = Pin { pinned, since: Timestamp::now(), offer };
-        let written = self.patiently(|| {
-            let mut transaction = Transaction::new(key.partition());
-            self.require_alive(&mut transaction, repository);
-            transaction.put(key, &pin);
-            self.commit(transaction)
-        });
-        written.await?.ok_or(Error::Retired)
+    /// Writes several pins of one upload in one transaction, which gives them all one version.
+    pub(crate) async fn pin_all(&self, pins: &[(&Key<Pin>, &Pin)]) -> Result<Version> {
+        let repository = RepositoryId::leading(pins[0].0.suffix()).expect("made by Pin::key");
+        let mut transaction = Transaction::new(repository.partition());
+        self.require_alive(&mut transaction, repository);
+        pins.iter().for_each(|(key, pin)| transaction.put(key, pin));
+        self.patiently(|| self.commit(transaction.clone())).await?.ok_or(Error::Retired)
     }
 
     /// Drops pins. Any that cannot be dropped now are left to the collector's timer.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Pack};
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
-use tessera_objects::{Cell, ObjectKey};
+use tessera_objects::ObjectKey;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Timestamp, fault, random};
 
@@ -80,33 +80,69 @@ pub enum Published {
     Unreadable,
 }
 
+/// An object that has an intent, and has not been written yet.
+pub(crate) struct Announced {
+    object: ObjectKey,
+    intent: Version,
+}
+
 impl Store {
     /// Announces a new object for `pack`, and then writes it. If its cell stalls or fails, that
     /// object is left to become a stray, and another is tried in another cell.
     pub async fn stage(&self, pack: &Pack) -> Result<Staged> {
-        let cell = self.objects().choose_cell();
+        self.stage_announced(pack, self.announce_anyway(pack).await?).await
+    }
+
+    /// The second half of [`Self::stage`].
+    pub(crate) async fn stage_announced(&self, pack: &Pack, first: Announced) -> Result<Staged> {
+        let cell = first.object.cell;
         tokio::select! {
             biased;
-            staged = self.stage_in(cell, pack) => match staged {
+            staged = self.write_object(pack, first) => match staged {
                 Err(_) if self.objects().is_outrun(cell) => {}
                 staged => return staged,
             },
             () = self.objects().until_outrun(cell, pack.table.object_bytes()) => {}
         }
-        self.stage_in(self.objects().choose_cell(), pack).await
+        self.write_object(pack, self.announce_anyway(pack).await?).await
     }
 
-    async fn stage_in(&self, cell: Cell, pack: &Pack) -> Result<Staged> {
+    /// Announces an object for `pack`, unless the pack has a record. Nearly every pack is new, so
+    /// this saves reading that record first. `along` is written in the same transaction.
+    pub(crate) async fn announce_if_new(
+        &self,
+        pack: &Pack,
+        along: Option<&Transaction>,
+    ) -> Option<Announced> {
+        let record = PackRecord::key(self.metadata(), &pack.hash);
+        let mut transaction = along.cloned().unwrap_or(Transaction::new(record.partition()));
+        transaction.require(&record, None);
+        self.announce_in(transaction, pack).await.ok()?
+    }
+
+    async fn announce_anyway(&self, pack: &Pack) -> Result<Announced> {
+        let transaction = Transaction::new(self.metadata().partition_of(pack.hash.as_bytes()));
+        Ok(self.announce_in(transaction, pack).await?.expect("it has no conditions"))
+    }
+
+    async fn announce_in(
+        &self,
+        mut transaction: Transaction,
+        pack: &Pack,
+    ) -> Result<Option<Announced>> {
         let nonce: u128 = if fault::planted("BUG_KEY_IS_HASH") { 0 } else { random() };
         let name = format!("{}{nonce:032x}", Intent::prefix_of(&pack.hash));
-        let object = ObjectKey { cell, name };
-
-        let key = Intent::key(self.metadata(), &pack.hash, &object);
-        let mut transaction = Transaction::new(key.partition());
+        let object = ObjectKey { cell: self.objects().choose_cell(), name };
         let intent = Intent { pack: pack.hash, object: object.clone(), since: Timestamp::now() };
-        transaction.put(&key, &intent);
-        let intent = self.commit(transaction).await?.expect("it has no conditions");
+        transaction.put(&Intent::key(self.metadata(), &pack.hash, &object), &intent);
+        Ok(self.commit(transaction).await?.map(|intent| Announced { object, intent }))
+    }
 
+    async fn write_object(
+        &self,
+        pack: &Pack,
+        Announced { object, intent }: Announced,
+    ) -> Result<Staged> {
         fault::gate("before-put").await;
         let put = self.objects().put(&object, pack.parts.iter().cloned().collect());
         timed(Phase::ObjectStore, put).await?;

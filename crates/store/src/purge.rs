@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version};
+use tessera_metadata::{Key, Keys, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::Timestamp;
 
 use crate::{FileHashAlias, RepositoryId, Result, Retired, Root, Store};
@@ -55,7 +55,23 @@ pub struct Witness {
     purges: Option<Version>,
 }
 
+type WitnessKeys = (Key<Purges>, Vec<Key<Root>>);
+
 impl Witness {
+    /// The most files for [`Self::keys`]. It leaves room for a few other keys in the same call.
+    pub const FILES_IN_ONE_READ: usize = MAX_OPERATIONS / 2;
+
+    /// What to read at one instant, for a caller who has other records of the partition to read too.
+    pub fn keys(repository: RepositoryId, files: &[Sha256]) -> WitnessKeys {
+        (repository.key(), files.iter().map(|sha256| Root::key(repository, sha256)).collect())
+    }
+
+    /// The witness that the records under [`Self::keys`] amount to.
+    pub fn read(repository: RepositoryId, (purges, roots): <WitnessKeys as Keys>::Records) -> Self {
+        let roots = roots.into_iter().map(|root| root.map(|root| root.value)).collect();
+        Self { roots, repository, purges: purges.map(|purges| purges.version) }
+    }
+
     /// Makes `transaction` conflict if anything was purged since the roots were seen.
     pub fn require(&self, transaction: &mut Transaction) {
         transaction.require(&self.repository.key::<Purges>(), self.purges);
@@ -69,9 +85,11 @@ impl Store {
         repository: RepositoryId,
         files: &[Sha256],
     ) -> Result<Witness> {
-        let purges = self.purges_version(repository).await?;
-        let roots = self.roots(repository, files).await?;
-        Ok(Witness { roots, repository, purges })
+        let (first, rest) = files.split_at(files.len().min(Witness::FILES_IN_ONE_READ));
+        let found = self.metadata().get_together(Witness::keys(repository, first)).await?;
+        let mut witness = Witness::read(repository, found);
+        witness.roots.extend(self.roots(repository, rest).await?);
+        Ok(witness)
     }
 
     /// Removes files for good, whether or not they have roots yet. The collector frees their space.

@@ -2,13 +2,16 @@
 //!
 //! Like hints, these records only guide deduplication, and failing to read or write them is fine.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_metadata::{Key, Record, Transaction, Versioned};
+use tessera_runtime::Timestamp;
 
-use crate::hint::Samples;
-use crate::{FileId, RepositoryId, Store};
+use crate::hint::{Samples, Source};
+use crate::{FileId, Origin, RepositoryId, Store};
 
 /// Enough for the shards of a large checkpoint.
 const FILES_PER_REPOSITORY: usize = 128;
@@ -21,12 +24,67 @@ const FOREIGN_RELATIVES: usize = 32;
 /// How many repositories are tried from the account, and how many more from everywhere.
 const RELATED_REPOSITORIES: usize = 3;
 const ATTEMPTS: usize = 4;
+/// A repository that keeps getting files of one size says so outside itself only this often.
+const ADVERTISED_FOR: Duration = Duration::from_secs(600);
 
 /// The latest files of a repository, or of an account.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Recent {
     /// Each with its size, newest first.
     files: Vec<(FileId, u64)>,
+    /// When a repository's record last had a file that was also made known outside it.
+    advertised: Timestamp,
+}
+
+impl Recent {
+    /// Adds a file to its repository's record, in the transaction that makes its root. If that keeps
+    /// conflicting, because many files end at once, the record is left out.
+    pub(crate) fn note(
+        transaction: &mut Transaction,
+        seen: Option<Versioned<Self>>,
+        (file, size): (FileId, u64),
+        origin: Origin,
+        attempt: usize,
+    ) {
+        if size < SMALLEST_FILE_BYTES || attempt > ATTEMPTS {
+            return;
+        }
+        let key = file.repository.key();
+        transaction.require(&key, seen.as_ref().map(|seen| seen.version));
+        let mut recent = seen.map(|seen| seen.value).unwrap_or_default();
+        if recent.should_advertise(size) {
+            recent.advertised = Timestamp::now();
+        }
+        recent.files.retain(|(other, _)| *other != file);
+        // Migration copies the newest version first, and any user's upload is newer still.
+        let place = if origin == Origin::Import { recent.files.len() } else { 0 };
+        recent.files.insert(place, (file, size));
+        recent.files.truncate(FILES_PER_REPOSITORY);
+        transaction.put(&key, &recent);
+    }
+
+    /// Whether other repositories should be told that this one has got a file of this size. They
+    /// only need to be led here, and then read this record.
+    pub(crate) fn should_advertise(&self, size: u64) -> bool {
+        self.advertised.age() > ADVERTISED_FOR || self.of_like_size(size).next().is_none()
+    }
+
+    /// Each file with its size, newest first.
+    pub(crate) fn files(&self) -> &[(FileId, u64)] {
+        &self.files
+    }
+
+    /// The files that are nearest in size, and of those the newest.
+    pub(crate) fn resembling(&self, size: u64) -> impl Iterator<Item = FileId> + use<> {
+        let mut files = self.files.clone();
+        files.sort_by_key(|&(_, other)| distance(size, other));
+        files.into_iter().map(|(file, _)| file)
+    }
+
+    pub(crate) fn of_like_size(&self, size: u64) -> impl Iterator<Item = FileId> {
+        let alike = self.files.iter().filter(move |&&(_, other)| distance(size, other) <= 2);
+        alike.map(|(file, _)| *file)
+    }
 }
 
 impl Record for Recent {
@@ -39,60 +97,42 @@ impl Store {
         Key::new(self.metadata().partition_of(repository.account())).with(repository.account())
     }
 
-    pub(crate) async fn note_recent(&self, file: FileId, size: u64) {
-        if size < SMALLEST_FILE_BYTES {
-            return;
-        }
-        let note = async |key: Key<Recent>, limit, attempts| {
-            for _ in 0..attempts {
-                let seen = self.metadata().glance().get(&key).await.ok()?;
-                let mut transaction = Transaction::new(key.partition());
-                transaction.require(&key, seen.as_ref().map(|seen| seen.version));
-                let mut recent = seen.map(|seen| seen.value).unwrap_or_default();
-                recent.files.retain(|(other, _)| *other != file);
-                recent.files.insert(0, (file, size));
-                recent.files.truncate(limit);
-                transaction.put(&key, &recent);
-                if self.commit(transaction).await.ok()?.is_some() {
-                    break;
-                }
-            }
-            Some(())
+    /// Lets the first file of another repository find this one: through its account, and by its size.
+    pub(crate) async fn advertise_repository(&self, file: FileId, size: u64) {
+        let in_account = async {
+            let key = self.account_key(file.repository);
+            let seen = self.metadata().glance().get(&key).await.ok()?;
+            let mut transaction = Transaction::new(key.partition());
+            transaction.require(&key, seen.as_ref().map(|seen| seen.version));
+            let mut recent = seen.map(|seen| seen.value).unwrap_or_default();
+            recent.files.retain(|(other, _)| *other != file);
+            recent.files.insert(0, (file, size));
+            recent.files.truncate(FILES_PER_ACCOUNT);
+            transaction.put(&key, &recent);
+            // A busy account's record is contended, and what won the race is recent too.
+            self.commit(transaction).await.ok()
         };
-        // A busy account's record is contended, and what won the race is recent too.
-        let account = note(self.account_key(file.repository), FILES_PER_ACCOUNT, 1);
         let mut by_size = Samples::default();
-        by_size.consider(&size_mark(size_class(size)), 0);
-        futures::join!(
-            note(file.repository.key(), FILES_PER_REPOSITORY, ATTEMPTS),
-            account,
-            self.write_hints(file, by_size)
-        );
+        by_size.consider(&size_mark(size_class(size)), 0, Source::Foreign);
+        futures::join!(in_account, self.write_hints(file, by_size));
     }
 
-    /// The repository's latest files, or if it has none, its account's.
-    pub(crate) async fn recent(&self, repository: RepositoryId) -> Vec<(FileId, u64)> {
-        for key in [repository.key(), self.account_key(repository)] {
-            if let Ok(Some(recent)) = self.metadata().glance().get(&key).await {
-                return recent.value.files;
-            }
-        }
-        Vec::new()
+    /// A repository's record, which is empty if it has none or it cannot be read.
+    pub(crate) async fn recent(&self, repository: RepositoryId) -> Recent {
+        self.glance_at_recent(repository.key()).await
     }
 
-    /// The recent files that are nearest in size, and of those the newest.
-    pub(crate) async fn resembling(
-        &self,
-        repository: RepositoryId,
-        size: u64,
-        count: usize,
-    ) -> Vec<FileId> {
-        if size < SMALLEST_FILE_BYTES {
-            return Vec::new();
+    /// The files of a repository's record or, if it has none, its account's.
+    pub(crate) async fn or_of_account(&self, repository: RepositoryId, own: Recent) -> Recent {
+        match own.files.is_empty() {
+            true => self.glance_at_recent(self.account_key(repository)).await,
+            false => own,
         }
-        let mut recent = self.recent(repository).await;
-        recent.sort_by_key(|&(_, other)| distance(size, other));
-        recent.into_iter().take(count).map(|(file, _)| file).collect()
+    }
+
+    async fn glance_at_recent(&self, key: Key<Recent>) -> Recent {
+        let found = self.metadata().glance().get(&key).await.ok().flatten();
+        found.map(|found| found.value).unwrap_or_default()
     }
 
     /// Files of about this size, from any of which a new one may have branched; the likeliest first.
@@ -101,11 +141,11 @@ impl Store {
     /// from the repositories that last got such a file and that its uploader `may_read`.
     pub(crate) async fn relatives<F: Future<Output = bool>>(
         &self,
-        repository: RepositoryId,
+        (repository, recent): (RepositoryId, &Recent),
         size: u64,
         may_read: impl Fn(RepositoryId) -> F,
     ) -> Vec<FileId> {
-        let mut own = self.of_like_size(repository.key(), size).await;
+        let mut own: Vec<_> = recent.of_like_size(size).collect();
         if !own.is_empty() || size < SMALLEST_FILE_BYTES {
             own.truncate(OWN_RELATIVES);
             return own;
@@ -116,7 +156,8 @@ impl Store {
             self.of_like_size(self.account_key(repository), size),
             self.hints(&marks)
         );
-        let anywhere = hints.into_iter().flat_map(|hint| hint.places).map(|(file, _)| file);
+        let anywhere =
+            hints.into_iter().flatten().flat_map(|hint| hint.value.places).map(|(file, _)| file);
         let (mut tried, mut lists) = (vec![repository], Vec::new());
         for files in [in_account, anywhere.collect()] {
             let enough = lists.len() + RELATED_REPOSITORIES;
@@ -136,9 +177,7 @@ impl Store {
     }
 
     async fn of_like_size(&self, key: Key<Recent>, size: u64) -> Vec<FileId> {
-        let recent = self.metadata().glance().get(&key).await.ok().flatten();
-        let files = recent.into_iter().flat_map(|recent| recent.value.files);
-        files.filter(|&(_, other)| distance(size, other) <= 2).map(|(file, _)| file).collect()
+        self.glance_at_recent(key).await.of_like_size(size).collect()
     }
 }
 

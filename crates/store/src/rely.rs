@@ -1,8 +1,10 @@
 //! The writer's half of collection: pin, then check, then commit (`models/gc.pml`).
 //!
-//! Invariant (reachable): a root is written only while a pin stands that was written before every
-//! one of its packs was checked. The collector condemns before it looks for pins, and a writer pins
+//! Invariant (reachable): a root is written only if, for each of its packs, a pin stands that was
+//! written before that pack was checked. The collector condemns before it looks for pins, and a writer pins
 //! before it looks for condemned chunks, so one of them always sees the other.
+//!
+//! Making a pack's first record counts as its check, since a new record has nothing condemned.
 //!
 //! Every root is made here, whoever sends the file. The types carry the order: only
 //! [`Store::secure`] makes a [`Secured`], and only a `Secured` becomes a root.
@@ -10,19 +12,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::{ChunkSet, Pack};
-use tessera_metadata::{Key, Transaction, Version, Versioned};
+use tessera_metadata::{Key, Keys, Transaction, Version, Versioned};
 use tessera_runtime::{ErrorKind, Timestamp, fault, random};
+use tokio::time::Instant;
 
+use crate::checked::{Checked, CheckedPin, RECENT};
 use crate::manifest::Draft;
+use crate::publish::Announced;
 use crate::{
-    Error, FileHashAlias, FileId, PackRecord, Pin, Pinned, Published, Purged, Purges, RepositoryId,
-    Result, Retired, Root, Store, UploadId,
+    Error, FileHashAlias, FileId, Manifest, PackRecord, Pin, Pinned, Published, Purged, Purges,
+    Recent, RepositoryId, Result, Retired, Root, Store, UploadId,
 };
 
 /// How many records are rescued at once.
 const RESCUES_AT_ONCE: usize = 16;
+/// How often a file is secured if a timer keeps ending its upload.
+const MAX_SECURINGS: usize = 3;
+/// An upload that has more pins drops the rest afterwards.
+pub(crate) const PINS_DROPPED_WITH_A_ROOT: usize = 256;
 
 /// On whose behalf a file is written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,46 +51,156 @@ pub enum Origin {
 pub(crate) struct Secured {
     repository: RepositoryId,
     pub(crate) root: Root,
-    /// A file that lies wholly in its root needs no pin.
-    pin: Option<(Key<Pin>, Version)>,
+    /// The pins that must still stand. A file that lies wholly in its root needs none.
+    pins: Vec<(Key<Pin>, Version)>,
+    /// The one of them that was written for this file alone, if any was needed.
+    own_pin: Option<Key<Pin>>,
+}
+
+impl Secured {
+    /// Whether these records of its pins, in order, are the ones that it wrote.
+    fn is_pinned_by(&self, now: &[Option<Versioned<Pin>>]) -> bool {
+        self.pins.iter().zip(now).all(|((_, version), now)| version_of(now) == Some(*version))
+    }
+}
+
+/// The records on which the making of a root depends, as they were at one moment of its request.
+pub(crate) struct Outset {
+    earlier: Option<Versioned<Root>>,
+    purged: Option<Versioned<Purged>>,
+    pub(crate) is_deleted: bool,
+    pub(crate) recent: Option<Versioned<Recent>>,
+    at: Instant,
+}
+
+impl Outset {
+    fn versions(&self) -> (Option<Version>, Option<Version>) {
+        (version_of(&self.earlier), version_of(&self.purged))
+    }
+}
+
+/// What a writer has at hand that lets [`Store::make_root`] make fewer calls.
+#[derive(Default)]
+pub(crate) struct Ending {
+    /// What it read when it began.
+    pub(crate) outset: Option<Outset>,
+    /// Deletions in the repository's partition, which are made together with the root.
+    pub(crate) tidying: Option<Transaction>,
 }
 
 impl Store {
-    /// Steps 1 and 2: pins a manifest, secures it, and then checks every pack in it.
+    /// Steps 1 and 2 for a whole file: pins its manifest, stores its last packs, and checks every
+    /// other. Packs that the upload has `checked` already need neither a new pin nor a new check.
     pub(crate) async fn secure(
         &self,
-        repository: RepositoryId,
-        upload: UploadId,
+        (repository, upload): (RepositoryId, UploadId),
         draft: Draft,
+        checked: &Checked,
     ) -> Result<Secured> {
+        let root = draft.root.clone();
+        let mut secured = Secured { repository, root, pins: Vec::new(), own_pin: None };
         if draft.root.manifest.is_embedded() {
-            return Ok(Secured { repository, root: draft.root, pin: None });
+            return Ok(secured);
         }
-        let key = Pin::key(repository, upload, &random());
+        // The packs of a paged manifest can be listed only once it is stored.
+        let mut unchecked = None;
+        if matches!(draft.root.manifest, Manifest::Inline(_)) && !self.0.settings.inspect_reused {
+            let needed = unchecked.insert(self.stored_chunks(&draft).await?);
+            secured.pins = checked.cover(needed);
+        }
+        let is_covered =
+            draft.last_pack.is_none() && unchecked.as_ref().is_some_and(BTreeMap::is_empty);
         let check_first = fault::planted("BUG_CHECK_BEFORE_PIN");
         if check_first {
-            self.check_draft(&draft).await?;
+            self.check_draft(&draft, None, None).await?;
         }
-        let version = self.pin(&key, Pinned::Manifest(draft.root.manifest.clone())).await?;
+        let mut announced = None;
+        if !is_covered {
+            let key = Pin::key(repository, upload, &random());
+            let pin = self.pin(&key, Pinned::Manifest(draft.root.manifest.clone()));
+            let announce = async { self.announce_if_new(draft.last_pack.as_ref()?, None).await };
+            let version;
+            (version, announced) = futures::join!(pin, announce);
+            secured.pins.push((key.clone(), version?));
+            secured.own_pin = Some(key);
+        }
         fault::gate("after-pin").await;
-        if !check_first && let Err(error) = self.check_draft(&draft).await {
-            self.unpin(&[key]).await;
+        if !check_first && let Err(error) = self.check_draft(&draft, announced, unchecked).await {
+            self.abandon(secured).await;
             return Err(error);
         }
         fault::gate("after-check").await;
-        Ok(Secured { repository, root: draft.root, pin: Some((key, version)) })
+        Ok(secured)
     }
 
-    async fn check_draft(&self, draft: &Draft) -> Result<()> {
+    async fn check_draft(
+        &self,
+        draft: &Draft,
+        announced: Option<Announced>,
+        unchecked: Option<BTreeMap<Hash, ChunkSet>>,
+    ) -> Result<()> {
         // A mark skips a pin whose manifest has no record, so the manifest must come first.
         match &draft.pages {
-            Some(pages) => self.store_pinned(pages).await?,
+            Some(pages) => self.store_pinned(pages, None).await?,
             None => self.check(&self.own_chunks(&draft.root.manifest).await?).await?,
         }
         if let Some(pack) = &draft.last_pack {
-            self.store_pinned(pack).await?;
+            self.store_pinned(pack, announced).await?;
         }
-        self.check(&self.listed_chunks(&draft.root.manifest).await?).await
+        match unchecked {
+            Some(unchecked) => self.check(&unchecked).await,
+            None => self.check(&self.stored_chunks(draft).await?).await,
+        }
+    }
+
+    /// The chunks that a draft lists, apart from those of the pack that it has yet to store.
+    async fn stored_chunks(&self, draft: &Draft) -> Result<BTreeMap<Hash, ChunkSet>> {
+        let mut listed = self.listed_chunks(&draft.root.manifest).await?;
+        draft.last_pack.iter().for_each(|pack| drop(listed.remove(&pack.hash)));
+        Ok(listed)
+    }
+
+    /// Steps 1 and 2 for a pack whose bytes are at hand. `along` is a write in the pack's
+    /// partition, which has been made too when this succeeds.
+    pub(crate) async fn pin_and_store(
+        &self,
+        key: Key<Pin>,
+        pack: &Pack,
+        along: Option<Transaction>,
+    ) -> Result<CheckedPin> {
+        let check_first = fault::planted("BUG_CHECK_BEFORE_PIN");
+        if check_first {
+            self.store_pinned(pack, None).await?;
+        }
+        let pin = self.pin(&key, Pinned::Packs(vec![pack.hash]));
+        let (version, announced) = futures::join!(pin, self.announce_if_new(pack, along.as_ref()));
+        let version = version?;
+        if let (Some(along), None) = (along, &announced) {
+            self.patiently(|| self.commit(along.clone())).await?;
+        }
+        if !check_first {
+            self.store_pinned(pack, announced).await?;
+        }
+        Ok(CheckedPin::new(key, version, [(pack.hash, pack.table.present())].into()))
+    }
+
+    /// Steps 1 and 2 for packs that a write could do without: those of the first of `pins`. Returns
+    /// the record of each that is sound. Its condemned chunks are not rescued and may not be used,
+    /// so that a mere candidate does not revive garbage.
+    pub(crate) async fn pin_and_check(
+        &self,
+        pins: &[(&Key<Pin>, &Pin)],
+    ) -> Result<(CheckedPin, BTreeMap<Hash, PackRecord>)> {
+        let (key, Pin { pinned: Pinned::Packs(packs), .. }) = pins[0] else {
+            unreachable!("a manifest is pinned by `secure`")
+        };
+        let version = self.pin_all(pins).await?;
+        let records = packs.iter().zip(self.pack_records(packs).await?);
+        let sound: BTreeMap<_, _> = records
+            .filter_map(|(pack, record)| Some((*pack, record.filter(|record| !record.damaged)?)))
+            .collect();
+        let usable = sound.iter().map(|(pack, record)| (*pack, record.usable())).collect();
+        Ok((CheckedPin::new(key.clone(), version, usable), sound))
     }
 
     /// Checks that chunks of pinned packs are present, and rescues those that are condemned.
@@ -98,15 +218,6 @@ impl Store {
             }
         }
         stream::iter(rescues).buffer_unordered(RESCUES_AT_ONCE).try_collect().await
-    }
-
-    /// Checks pinned packs that a write could do without: of each that is sound, the chunks that
-    /// need no rescue. Leaving the others condemned keeps a mere candidate from reviving garbage.
-    pub(crate) async fn usable(&self, packs: &[Hash]) -> Result<Vec<(Hash, ChunkSet)>> {
-        let records = packs.iter().zip(self.pack_records(packs).await?);
-        let sound = records
-            .filter_map(|(pack, record)| Some((*pack, record.filter(|record| !record.damaged)?)));
-        Ok(sound.map(|(pack, record)| (pack, record.usable())).collect())
     }
 
     async fn rescue(&self, pack: &Hash, chunks: &ChunkSet) -> Result<Rescue> {
@@ -141,15 +252,25 @@ impl Store {
         }
     }
 
-    /// Checks a pinned pack whose bytes are at hand, and stores it if any of it is missing.
-    pub(crate) async fn store_pinned(&self, pack: &Pack) -> Result<()> {
-        let all = pack.table.present();
+    /// Checks a pinned pack whose bytes are at hand, and stores it if any of it is missing. If it
+    /// was `announced` as new, its record is not read unless it turns out to have one.
+    async fn store_pinned(&self, pack: &Pack, announced: Option<Announced>) -> Result<()> {
+        let (all, announced) = (pack.table.present(), Mutex::new(announced));
         self.patiently(|| async {
             let mut staged = None;
-            while let Rescue::TooLate(replaced) = self.rescue_inspected(&pack.hash, &all).await? {
-                let candidate = match staged.take() {
-                    Some(candidate) => candidate,
-                    None => self.stage(pack).await?,
+            loop {
+                let announced = announced.lock().take();
+                let (candidate, replaced) = match announced {
+                    Some(announced) => (self.stage_announced(pack, announced).await?, None),
+                    None => match (self.rescue_inspected(&pack.hash, &all).await?, staged.take()) {
+                        (Rescue::Safe, None) => return Ok::<_, Error>(()),
+                        (Rescue::Safe, Some(loser)) => {
+                            self.discard(loser).await;
+                            return Ok(());
+                        }
+                        (Rescue::TooLate(replaced), Some(candidate)) => (candidate, replaced),
+                        (Rescue::TooLate(replaced), None) => (self.stage(pack).await?, replaced),
+                    },
                 };
                 match self.publish(&candidate, replaced.as_ref()).await? {
                     Published::Yes => {
@@ -166,45 +287,85 @@ impl Store {
                     }
                 }
             }
-            if let Some(loser) = staged {
-                self.discard(loser).await;
-            }
-            Ok::<_, Error>(())
         })
         .await
     }
 
-    /// Step 3: turns the pin into a root, if it still stands. The caller has verified `sha256`.
+    /// Reads what [`Self::make_root`] needs, and with it any `others` of the same partition.
+    pub(crate) async fn outset<K: Keys>(
+        &self,
+        file: FileId,
+        others: K,
+    ) -> Result<(Outset, K::Records)> {
+        let (FileId { repository, sha256 }, at) = (file, Instant::now());
+        let (root, tombstone) = (Root::key(repository, &sha256), Purged::key(repository, &sha256));
+        let keys =
+            (root, tombstone, repository.key::<Retired>(), repository.key::<Recent>(), others);
+        let (earlier, purged, retired, recent, others) = self.metadata().get_together(keys).await?;
+        Ok((Outset { earlier, purged, is_deleted: retired.is_some(), recent, at }, others))
+    }
+
+    /// Step 3: makes a root, if the pins still stand. The caller has verified `sha256`.
     ///
-    /// If the file has a root already, that one is kept and returned, unless it needs healing.
+    /// If the file has a root already, that one is kept and returned, unless it needs healing. If a
+    /// pin has gone, the file is secured again, since its chunks may well be there still.
     pub(crate) async fn make_root(
         &self,
-        secured: Secured,
-        sha256: &Sha256,
-        origin: Origin,
+        mut secured: Secured,
+        (sha256, origin): (&Sha256, Origin),
+        ending: Ending,
     ) -> Result<Root> {
-        let made = self.patiently(|| self.try_make_root(&secured, sha256, origin)).await;
-        if made.is_err() {
-            self.abandon(secured).await;
+        let (repository, ending) = (secured.repository, Mutex::new(ending));
+        let file = FileId { repository, sha256: *sha256 };
+        for attempt in 1.. {
+            match self.patiently(|| self.try_make_root(&secured, file, origin, &ending)).await {
+                Ok(root) => {
+                    // If the transaction's answer was lost, this may or may not have been done.
+                    if let Some(tidying) = ending.into_inner().tidying.filter(|it| !it.is_empty()) {
+                        self.commit(tidying).await.ok();
+                    }
+                    return Ok(root);
+                }
+                Err(error) => {
+                    let draft = Draft::of(secured.root.clone());
+                    self.abandon(secured).await;
+                    if !matches!(error, Error::UploadEnded) || attempt == MAX_SECURINGS {
+                        return Err(error);
+                    }
+                    let upload = (repository, UploadId::random());
+                    secured = Box::pin(self.secure(upload, draft, &Checked::default())).await?;
+                }
+            }
         }
-        made
+        unreachable!("the last attempt returns")
     }
 
     async fn try_make_root(
         &self,
         secured: &Secured,
-        sha256: &Sha256,
+        file: FileId,
         origin: Origin,
+        ending: &Mutex<Ending>,
     ) -> Result<Root> {
-        let repository = secured.repository;
+        let FileId { repository, ref sha256 } = file;
         let (key, tombstone) = (Root::key(repository, sha256), Purged::key(repository, sha256));
-        let retired = repository.key::<Retired>();
-        let look = || self.metadata().get_together((&key, &tombstone, &retired));
-        loop {
-            let (earlier, purged, deleted) = look().await?;
-            if deleted.is_some() {
-                return Err(Error::Retired);
-            }
+        let pins: Vec<_> = secured.pins.iter().map(|(key, _)| key.clone()).collect();
+        // Only the usual case is tried on what was read earlier: a new file, which nothing refuses.
+        let mut early = ending.lock().outset.take().filter(|outset| {
+            outset.versions() == (None, None) && !outset.is_deleted && outset.at.elapsed() < RECENT
+        });
+        for attempt in 1.. {
+            let outset = match early.take() {
+                Some(outset) => outset,
+                None => match self.outset(file, &pins).await? {
+                    (Outset { is_deleted: true, .. }, _) => return Err(Error::Retired),
+                    (_, now) if attempt > 1 && !secured.is_pinned_by(&now) => {
+                        return Err(Error::UploadEnded);
+                    }
+                    (outset, _) => outset,
+                },
+            };
+            let (seen, Outset { earlier, purged, recent, .. }) = (outset.versions(), outset);
             // A purged inline file comes back only after its commit, whose draft was refused if
             // there was no room.
             let is_committed = purged.is_some() && secured.root.inline && origin == Origin::User;
@@ -230,21 +391,23 @@ impl Store {
             }
             // The chunks that the file had until now will be swept, although it lives on.
             if earlier.as_ref().map_or(purged.is_some(), |it| it.value.manifest != root.manifest) {
-                self.log_replacement(FileId { repository, sha256: *sha256 }, &root).await?;
+                self.log_replacement(file, &root).await?;
             }
 
             let mut transaction = Transaction::new(repository.partition());
             self.require_alive(&mut transaction, repository);
-            let seen = (version_of(&earlier), version_of(&purged));
             transaction.require(&key, seen.0);
             transaction.require(&tombstone, seen.1);
             transaction.put(&key, &root);
-            if let Some((pin, version)) = &secured.pin {
-                if !fault::planted("BUG_COMMIT_UNFENCED") {
-                    transaction.require(pin, Some(*version));
-                }
-                transaction.delete(pin);
+            if !fault::planted("BUG_COMMIT_UNFENCED") {
+                secured
+                    .pins
+                    .iter()
+                    .for_each(|(pin, version)| transaction.require(pin, Some(*version)));
             }
+            secured.own_pin.iter().for_each(|pin| transaction.delete(pin));
+            ending.lock().tidying.iter().for_each(|tidying| transaction.include(tidying));
+            Recent::note(&mut transaction, recent, (file, root.size), origin, attempt);
             if purged.is_some() {
                 transaction.delete(&tombstone);
                 transaction.put(&repository.key(), &Purges);
@@ -258,6 +421,7 @@ impl Store {
             }
             match self.commit(transaction).await {
                 Ok(Some(_)) => {
+                    ending.lock().tidying = None;
                     if let Some(room) = room {
                         room.spend().await;
                     }
@@ -267,11 +431,13 @@ impl Store {
                 // Whether or not ours landed, the upload can be ordered just before an upload, a
                 // purge or a deletion that has happened since. Writing again would undo that purge.
                 Err(error) if error.kind() == ErrorKind::OutcomeUnknown => {
-                    let Ok((now, purged, deleted)) = look().await else { return Err(error) };
-                    if deleted.is_none() && (version_of(&now), version_of(&purged)) == seen {
+                    let Ok((now, _)) = self.outset(file, None::<Key<Pin>>).await else {
+                        return Err(error);
+                    };
+                    if !now.is_deleted && now.versions() == seen {
                         return Err(error);
                     }
-                    return match (now.filter(|_| deleted.is_none()), origin) {
+                    return match (now.earlier.filter(|_| !now.is_deleted), origin) {
                         (Some(now), _) if root.inline || !now.value.inline => Ok(now.value),
                         (None, Origin::User | Origin::Draft) => Ok(root),
                         _ => Err(error),
@@ -279,20 +445,13 @@ impl Store {
                 }
                 Err(error) => return Err(error),
             }
-            if let Some((pin, version)) = &secured.pin
-                && let (now, None) = self.metadata().get_together((pin, &retired)).await?
-                && now.is_none_or(|now| now.version != *version)
-            {
-                return Err(Error::UploadEnded);
-            }
         }
+        unreachable!("the attempts never run out")
     }
 
     /// Gives up a file that will not become a root.
     pub(crate) async fn abandon(&self, secured: Secured) {
-        if let Some((pin, _)) = secured.pin {
-            self.unpin(&[pin]).await;
-        }
+        self.unpin(secured.own_pin.as_slice()).await;
     }
 
     /// Gives `to` a file of `from`, sharing its chunks. The caller has checked the right to read it.
@@ -308,11 +467,11 @@ impl Store {
         let root = Root { created: Timestamp::now(), ..source };
         // The source's root protects nothing: it may be purged at any moment.
         let secured = if fault::planted("BUG_COPY_UNCHECKED") {
-            Secured { repository: to, root, pin: None }
+            Secured { repository: to, root, pins: Vec::new(), own_pin: None }
         } else {
-            self.secure(to, UploadId::random(), Draft::of(root)).await?
+            self.secure((to, UploadId::random()), Draft::of(root), &Checked::default()).await?
         };
-        self.make_root(secured, sha256, Origin::User).await
+        self.make_root(secured, (sha256, Origin::User), Ending::default()).await
     }
 }
 

@@ -9,7 +9,7 @@ use tessera_legacy::{self as legacy, Absent};
 use tessera_runtime::fault;
 use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, WriteOptions};
 
-use super::{REQUESTS_AT_ONCE, Wanted};
+use super::{Course, REQUESTS_AT_ONCE, Strand, Wanted};
 use crate::work::Haste;
 use crate::{Error, Migration, Result};
 
@@ -17,7 +17,7 @@ use crate::{Error, Migration, Result};
 const MAX_NAMED: usize = 20;
 
 impl Migration {
-    /// Copies small files side by side and then the rest in order, going on past those that are bad.
+    /// Copies small files side by side and then the rest, newest first, going on past those that are bad.
     pub(crate) async fn copy_files(
         &self,
         name: &RepositoryName,
@@ -28,6 +28,9 @@ impl Migration {
             self.copy_large(name, repository, &file, &|| Haste::Ordinary).await
         };
         let (small, rest): (Vec<_>, Vec<_>) = files.into_iter().partition(Wanted::is_small);
+        let strand = Strand { files: rest };
+        let mut course = Course::new(&strand, strand.files.clone());
+        let rest: Vec<_> = std::iter::from_fn(|| course.next(None)).collect();
         let small = stream::iter(small).map(copy).buffered(REQUESTS_AT_ONCE);
         let (mut copies, mut bad) =
             (small.chain(stream::iter(rest).then(copy)).boxed(), Vec::new());

@@ -17,6 +17,8 @@ use crate::{Error, Migration, Result};
 const QUANTUM: Duration = Duration::from_secs(10);
 /// A worker that is short of work divides a strand that would otherwise last this much longer.
 const WORTH_DIVIDING: Duration = Duration::from_secs(4);
+/// A job says how many bytes it has left after a file, but no more often than this.
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Migration {
     pub(super) async fn copy_strand(
@@ -69,6 +71,7 @@ impl Migration {
         };
         let mut course = Course::new(&strand, rest);
         let (at_first, mut left) = (course.bytes(), course.bytes());
+        let mut reported = began;
         loop {
             // The newest file goes first in any case, and shows how long the rest will take.
             let is_long = left < at_first
@@ -98,6 +101,10 @@ impl Migration {
                 Err(Error::BadFiles(named)) => bad.extend(named),
                 copied => left -= copied.map(|()| file.object.size)?,
             }
+            if left == 0 || reported.elapsed() < REPORT_INTERVAL {
+                continue;
+            }
+            reported = Instant::now();
             self.amend(lease, |mut job| {
                 if let Task::Strand { bytes_left, .. } = &mut job.task {
                     *bytes_left = left;

@@ -3,7 +3,7 @@
 //! Invariant (saved): everything stated is a claim. The terms, the file hash and the SHA-256 are
 //! all computed again from stored chunks before a root is made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::{pending, ready};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,17 +11,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, Sha256, Sha256Hasher, TreeHasher, verification_hash};
 use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS, ManifestBuilder};
+use tessera_metadata::{Key, Transaction};
 use tessera_runtime::background;
 
-use super::Upload;
 use super::excerpt::{Excerpt, Sources};
-use crate::hint::Samples;
+use super::{FileHashAlias, Upload};
+use crate::checked::Checked;
+use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
-use crate::rely::Secured;
-use crate::{Claim, Error, FileId, Origin, RepositoryId, Result, Root, Store};
+use crate::rely::{Ending, Outset, PINS_DROPPED_WITH_A_ROOT, Secured};
+use crate::{Claim, Error, FileId, Origin, Pin, RepositoryId, Result, Root, Store};
 
-/// How often a file is secured if a timer keeps ending its upload.
-const MAX_ATTEMPTS: usize = 3;
 const TABLES_AT_ONCE: usize = 32;
 const CHUNKS_BETWEEN_YIELDS: usize = 512;
 const CHUNKS_PER_DIGEST_STEP: usize = 32;
@@ -61,6 +61,29 @@ struct Verified {
     secured: Secured,
     sha256: Sha256,
     samples: Samples,
+    outset: Option<Outset>,
+}
+
+/// What all the files of one shard are verified against.
+struct Shard<'a> {
+    upload: &'a Upload,
+    sources: Sources,
+    checked: Checked,
+    /// The keys of the upload's pins. Each pack that it has sent has one.
+    pins: BTreeSet<Key<Pin>>,
+}
+
+impl Shard<'_> {
+    /// Where the chunks of a term come from, given the name that it has for their pack.
+    fn source_of(&self, name: &Hash) -> Source {
+        match Excerpt::parse(name) {
+            _ if self.pins.contains(&self.upload.pin_key(name.as_bytes())) => Source::New,
+            Some(excerpt) if excerpt.source.repository == self.upload.repository => {
+                Source::Inherited
+            }
+            _ => Source::Foreign,
+        }
+    }
 }
 
 impl Store {
@@ -91,13 +114,21 @@ impl Store {
         let size = |file: &StatedFile| file.terms.iter().map(|it| u64::from(it.plain_bytes)).sum();
         let sizes: Vec<_> = files.iter().map(|file| (size(file), file.sha256)).collect();
         self.require_room(upload.repository, &sizes).await?;
-        let sources = &self.sources(upload, files, may_read).await?;
+        let pins = self.pins_of(upload).await?;
+        let shard = &Shard {
+            upload,
+            sources: self.sources((upload, &pins), files, may_read).await?,
+            checked: self.0.checked_uploads.of(upload, &pins),
+            pins: pins.iter().map(|(key, _)| key.clone()).collect(),
+        };
+        let mut spent = upload.spent_pins(&pins, files);
+        drop(pins);
         let (mut verified, mut failure, has_failed) = (Vec::new(), None, AtomicBool::new(false));
         // A future takes kilobytes, so each is made only when its turn comes. After a failure no
         // more are begun, and those that have begun finish, so that their pins can be dropped.
         let mut outcomes = stream::iter(0..files.len())
             .take_while(|_| ready(!has_failed.load(Ordering::Relaxed)))
-            .map(|number| self.verify(upload, &files[number], sources))
+            .map(|number| self.verify(shard, &files[number]))
             .buffered(FILES_AT_ONCE)
             .take_until(stop)
             .boxed();
@@ -115,69 +146,80 @@ impl Store {
             }
             return failure.map_or(Ok(None), Err);
         }
-        let rooted = stream::iter(verified.into_iter().enumerate())
-            .map(|(number, file)| self.commit_file(upload, &files[number], sources, file))
+        // A shard of one file drops its pins with its root. In another, later files still need them.
+        let mut tidying = None;
+        if files.len() == 1 && spent.len() <= PINS_DROPPED_WITH_A_ROOT {
+            let tidying = tidying.insert(Transaction::new(upload.repository.partition()));
+            spent.drain(..).for_each(|pin| tidying.delete(&pin));
+        }
+        let rooted = stream::iter(verified)
+            .map(|file| self.commit_file(upload.repository, file, tidying.take()))
             .buffered(FILES_AT_ONCE);
-        Ok(Some(rooted.try_collect::<Vec<_>>().await?.into_iter().flatten().collect()))
+        let rooted: Vec<_> = rooted.try_collect().await?;
+        self.unpin(&spent).await;
+        Ok(Some(rooted.into_iter().flatten().collect()))
     }
 
-    /// Makes one file's root. If a timer has ended the upload meanwhile, only this file is secured
-    /// again: another of the same shard may have had its root, and have been purged since.
+    /// Makes one file's root, unless the repository has been deleted.
     async fn commit_file(
         &self,
-        upload: &Upload,
-        file: &StatedFile,
-        sources: &Sources,
-        mut verified: Verified,
+        repository: RepositoryId,
+        Verified { secured, sha256, samples, outset }: Verified,
+        tidying: Option<Transaction>,
     ) -> Result<Option<(Sha256, Root)>> {
-        for attempt in 1.. {
-            let Verified { secured, sha256, samples } = verified;
-            let (id, size) = (FileId { repository: upload.repository, sha256 }, secured.root.size);
-            let (root, ()) = futures::join!(
-                self.make_root(secured, &sha256, Origin::User),
-                self.advertise(id, size, samples)
-            );
-            verified = match root {
-                Ok(root) => {
-                    self.0.metrics.written_bytes.inc_by(size);
-                    return Ok(Some((sha256, root)));
-                }
-                Err(Error::Retired) => break,
-                Err(Error::UploadEnded) if attempt < MAX_ATTEMPTS => {
-                    self.verify(upload, file, sources).await?
-                }
-                Err(error) => return Err(error),
-            };
+        let (file, size) = (FileId { repository, sha256 }, secured.root.size);
+        let recent = outset.as_ref().and_then(|outset| outset.recent.as_ref());
+        let should_advertise = recent.is_none_or(|recent| recent.value.should_advertise(size));
+        let (root, ()) = futures::join!(
+            self.make_root(secured, (&sha256, Origin::User), Ending { outset, tidying }),
+            self.advertise((file, size), samples, should_advertise)
+        );
+        match root {
+            Ok(root) => {
+                self.0.metrics.written_bytes.inc_by(size);
+                Ok(Some((sha256, root)))
+            }
+            Err(Error::Retired) => Ok(None),
+            Err(error) => Err(error),
         }
-        Ok(None)
     }
 
-    async fn verify(
-        &self,
-        upload: &Upload,
-        file: &StatedFile,
-        sources: &Sources,
-    ) -> Result<Verified> {
+    async fn verify(&self, shard: &Shard<'_>, file: &StatedFile) -> Result<Verified> {
+        let Shard { upload, sources, checked, .. } = shard;
         // An empty file waits for nothing, and a shard may list a million of them.
         tokio::task::coop::consume_budget().await;
         // Grants come first, so that no other error tells a stranger whether a pack exists.
         let mut named = named_chunks(&file.terms)?;
         let stated: usize = file.terms.iter().map(|term| term.chunks.len()).sum();
         let repeats = (stated / named.values().map(ChunkSet::len).sum::<usize>().max(1)) as u64;
-        named.retain(|pack, _| sources.find(pack).is_none());
+        // This node has itself granted each pack that it has received for this upload.
+        named.retain(|pack, chunks| {
+            sources.find(pack).is_none()
+                && !checked.has(&upload.pin_key(pack.as_bytes()), pack, chunks)
+        });
         self.require_grants(upload.grantee, &named).await.map_err(|error| match error {
             Error::NotGranted { pack } if Excerpt::parse(&pack).is_some() => Error::Gone { pack },
             error => error,
         })?;
-        let (draft, samples) = self.draft(upload, file, sources, repeats).await?;
+        let (draft, samples) = self.draft(shard, file, repeats).await?;
         let claim = Claim { size: draft.root.size, sha256: file.sha256 };
-        let secured = self.secure(upload.repository, upload.id, draft).await?;
-        let digest = futures::try_join!(
-            self.digest(upload, &secured.root, repeats),
-            self.inspect_unsent(upload, &secured.root)
-        );
-        match digest.and_then(|(sha256, ())| claim.check_sha256(sha256).map(|()| sha256)) {
-            Ok(sha256) => Ok(Verified { secured, sha256, samples }),
+        let secured = self.secure((upload.repository, upload.id), draft, checked).await?;
+        let digest = async {
+            let (repository, root) = (upload.repository, &secured.root);
+            let stated = FileId { repository, sha256: file.sha256.unwrap_or(Sha256([0; 32])) };
+            let alias = FileHashAlias::key(repository, &root.file_hash);
+            match self.patiently(|| self.outset(stated, &alias)).await? {
+                (Outset { is_deleted: true, .. }, _) => Err(Error::Retired),
+                // This repository has seen the same chunks before.
+                (outset, Some(alias)) => Ok((alias.value.sha256, outset)),
+                (outset, None) => Ok((self.digest(upload, root, repeats).await?, outset)),
+            }
+        };
+        let digest = futures::try_join!(digest, self.inspect_unsent(shard, &secured.root));
+        match digest.and_then(|(found, ())| claim.check_sha256(found.0).map(|()| found)) {
+            Ok((sha256, outset)) => {
+                Ok(Verified { secured, sha256, samples, outset: file.sha256.and(Some(outset)) })
+            }
             Err(error) => {
                 self.abandon(secured).await;
                 Err(error)
@@ -186,15 +228,14 @@ impl Store {
     }
 
     /// The digest may come from caches. If a pack fails, the client's next attempt sends its bytes.
-    async fn inspect_unsent(&self, upload: &Upload, root: &Root) -> Result<()> {
+    async fn inspect_unsent(&self, shard: &Shard<'_>, root: &Root) -> Result<()> {
         if !self.0.settings.inspect_reused {
             return Ok(());
         }
-        let named = self.listed_chunks(&root.manifest).await?;
-        let keys: Vec<_> = named.keys().map(|pack| upload.pin_key(pack.as_bytes())).collect();
-        let sent = self.patiently(|| self.metadata().get_many(&keys)).await?;
-        for ((pack, chunks), sent) in named.into_iter().zip(sent) {
-            if sent.is_none() && !self.inspect(&[(pack, chunks)].into()).await? {
+        for (pack, chunks) in self.listed_chunks(&root.manifest).await? {
+            if shard.source_of(&pack) != Source::New
+                && !self.inspect(&[(pack, chunks)].into()).await?
+            {
                 return Err(Error::damaged(&pack, "it does not read back"));
             }
         }
@@ -204,11 +245,11 @@ impl Store {
     /// Checks the terms and the file hash against our own tables, and builds the manifest.
     async fn draft(
         &self,
-        upload: &Upload,
+        shard: &Shard<'_>,
         file: &StatedFile,
-        sources: &Sources,
         repeats: u64,
     ) -> Result<(Draft, Samples)> {
+        let Shard { upload, sources, .. } = shard;
         let (mut runs, mut tree, mut samples) =
             (ManifestBuilder::new(), TreeHasher::new(), Samples::default());
         let (mut size, mut unbroken_chunks) = (0, 0);
@@ -218,7 +259,7 @@ impl Store {
             let open = async |pack| self.open_pack(&pack).await;
             let mut opened = stream::iter(opening).map(open).buffered(TABLES_AT_ONCE).boxed();
             for (term, parts) in terms.iter().zip(parts) {
-                let (mut hashes, start) = (Vec::new(), size);
+                let (mut hashes, start, source) = (Vec::new(), size, shard.source_of(&term.pack));
                 let wrong = || Error::WrongTerm { pack: term.pack };
                 for (_, chunks) in parts {
                     let pack = opened.next().await.expect("one is opened for each part")?;
@@ -228,7 +269,7 @@ impl Store {
                     for (number, entry) in chunks.zip(entries) {
                         runs.push(pack.hash, number, entry.plain_bytes);
                         tree.push(entry.hash, entry.plain_bytes.into());
-                        samples.consider(&entry.hash, size);
+                        samples.consider(&entry.hash, size, source);
                         hashes.push(entry.hash);
                         size += u64::from(entry.plain_bytes);
                     }
@@ -260,11 +301,8 @@ impl Store {
         Ok((Draft::new(runs, size, file.file_hash, false)?, samples))
     }
 
-    /// A file's SHA-256: by reading it, unless this repository has seen the same chunks before.
+    /// A file's SHA-256: by reading it.
     async fn digest(&self, upload: &Upload, root: &Root, repeats: u64) -> Result<Sha256> {
-        if let Some(sha256) = self.sha256_of(upload.repository, &root.file_hash).await? {
-            return Ok(sha256);
-        }
         let key = (upload.repository, root.file_hash);
         let (mut offset, mut hasher) = self.0.partial_digests.get(&key).unwrap_or_default();
         let mut steps = self.read(root, offset..root.size).try_chunks(CHUNKS_PER_DIGEST_STEP);

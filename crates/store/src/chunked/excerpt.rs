@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_formats::{MAX_PACK_CHUNKS, Run};
 
-use super::{Grantee, StatedFile, Upload};
-use crate::{Error, FileId, Manifest, Pin, RepositoryId, Result, Root, Store};
+use super::{Grantee, StatedFile, StoredPin, Upload};
+use crate::{Error, FileId, Manifest, RepositoryId, Result, Root, Store};
 
 /// Few real packs have a name that decodes to this. Those that do are told apart by their grants.
 const TAG: [u8; 2] = *b"x1";
@@ -28,7 +28,7 @@ const WALK_BYTES: u64 = 16 << 20;
 /// A file, named briefly enough to fit in the name of a pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Source {
-    repository: RepositoryId,
+    pub(super) repository: RepositoryId,
     sha256_prefix: [u8; 8],
 }
 
@@ -122,7 +122,7 @@ impl Store {
     /// Finds the files whose excerpts `files` name, and leaves out those that they may not use.
     pub(super) async fn sources<F: Future<Output = bool>>(
         &self,
-        upload: &Upload,
+        (upload, pins): (&Upload, &[StoredPin]),
         files: &[StatedFile],
         may_read: impl Fn(RepositoryId) -> F,
     ) -> Result<Sources> {
@@ -132,10 +132,10 @@ impl Store {
         let partitions = self.metadata().partitions().len();
         wanted.retain(|source| usize::from(source.repository.partition().0) < partitions);
         let mut found = BTreeMap::new();
-        if !wanted.is_empty() {
-            for offer in self.patiently(|| self.offers_to(upload)).await? {
-                found.extend(offer.files.into_iter().filter(|(source, _)| wanted.remove(source)));
-            }
+        let offers = pins.iter().filter_map(|(_, pin)| pin.value.offer.as_ref());
+        for offer in offers.filter(|offer| offer.grantee == upload.grantee) {
+            let files = offer.files.iter().filter(|(source, _)| wanted.remove(source));
+            found.extend(files.map(|(source, manifest)| (*source, manifest.clone())));
         }
         // The rest were offered to earlier uploads, which the client remembers.
         for batch in Vec::from_iter(wanted).chunks(LOOKUPS_AT_ONCE) {
@@ -155,14 +155,6 @@ impl Store {
             }
         }
         Ok(Sources(found))
-    }
-
-    async fn offers_to(&self, upload: &Upload) -> Result<Vec<Offer>> {
-        let pins = self.metadata().scan_all(Pin::prefix(upload.repository, upload.id));
-        let offers = pins.try_filter_map(async |(_, pin)| {
-            Ok(pin.value.offer.filter(|offer| offer.grantee == upload.grantee))
-        });
-        Ok(offers.try_collect().await?)
     }
 
     /// Where the chunks of each term really lie. A term that runs past its file's end comes out short.

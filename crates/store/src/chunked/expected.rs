@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Record, Transaction};
+use tessera_metadata::{Record, Transaction, Versioned};
 use tessera_runtime::Timestamp;
 
+use super::guess::MAX_SHARES;
 use crate::recent::{SMALLEST_FILE_BYTES, distance};
-use crate::{FileId, RepositoryId, Store};
+use crate::{FileId, Recent, RepositoryId, Store};
 
 const MAX_PREDECESSORS: usize = 64;
 /// Announcements this close together are taken for one push.
@@ -38,8 +39,12 @@ impl Store {
         files.sort_by_key(|(size, _)| Reverse(*size));
         let Some(&&(mut largest_bytes, _)) = files.first() else { return };
         let key = repository.key::<Expected>();
-        let (mut recent, earlier) =
-            futures::join!(self.recent(repository), self.metadata().get(&key));
+        let keys = (&key, repository.key::<Recent>());
+        let Ok((earlier, own)) = self.metadata().get_together(keys).await else { return };
+        let recent =
+            self.or_of_account(repository, own.map(|it| it.value).unwrap_or_default()).await;
+        let assumed = Expected::or_newest(earlier.clone(), &recent);
+        let mut recent = recent.files().to_vec();
         let mut predecessors = Vec::new();
         for &&(size, replaced) in files.iter().take(MAX_PREDECESSORS) {
             let nearest = (0..recent.len()).min_by_key(|&at| distance(size, recent[at].1));
@@ -48,7 +53,15 @@ impl Store {
                 None => nearest.map(|at| recent.remove(at).0),
             });
         }
-        if let Ok(Some(earlier)) = earlier
+        // The usual push is the next version of the newest file, which is what is assumed anyway.
+        let fits_one_answer = self.0.settings.instalment_bytes / MAX_SHARES as u64;
+        if largest_bytes.max(assumed.largest_bytes) <= fits_one_answer
+            && distance(largest_bytes, assumed.largest_bytes) <= 2
+            && predecessors.iter().all(|file| assumed.predecessors.contains(file))
+        {
+            return;
+        }
+        if let Some(earlier) = earlier
             && earlier.value.since.age() < SAME_PUSH
         {
             let others =
@@ -61,15 +74,15 @@ impl Store {
         transaction.put(&key, &Expected { predecessors, largest_bytes, since: Timestamp::now() });
         self.commit(transaction).await.ok();
     }
+}
 
+impl Expected {
     /// What was announced, with the newest file; or, for a client that said nothing, the newest three.
-    pub(super) async fn expected(&self, repository: RepositoryId) -> Expected {
-        let key = repository.key::<Expected>();
-        let (recent, found) = futures::join!(self.recent(repository), self.metadata().get(&key));
-        let found = found.ok().flatten().filter(|found| found.value.since.age() < EXPECTED_FOR);
+    pub(super) fn or_newest(found: Option<Versioned<Self>>, recent: &Recent) -> Self {
+        let found = found.filter(|found| found.value.since.age() < EXPECTED_FOR);
         let is_announced = found.is_some();
         let mut expected = found.map(|found| found.value).unwrap_or_default();
-        for (file, size) in recent.into_iter().take(if is_announced { 1 } else { 3 }) {
+        for &(file, size) in recent.files().iter().take(if is_announced { 1 } else { 3 }) {
             if !expected.predecessors.contains(&file) {
                 expected.predecessors.push(file);
             }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
-use tessera_formats::ChunkSet;
+use tessera_formats::{ChunkSet, Pack};
 use tessera_metadata::{Key, Metadata, Record, Transaction, Versioned};
 use tessera_runtime::Timestamp;
 
@@ -22,7 +22,7 @@ const RENEW_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 const WRITES_AT_ONCE: usize = 32;
 
 /// Whoever holds grants: one for each set of rights, and for each client-side cache.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, std::hash::Hash, Serialize, Deserialize)]
 pub struct Grantee(pub [u8; 16]);
 
 /// Lets one grantee name some chunks of one pack. Losing it only makes a client send them again.
@@ -53,14 +53,12 @@ impl Grant {
 }
 
 impl Store {
-    /// Grants chunks, in addition to any that the grantee has.
-    pub(super) async fn grant(
-        &self,
-        grantee: Grantee,
-        chunks: &BTreeMap<Hash, ChunkSet>,
-    ) -> Result<()> {
-        let held = self.grants(grantee, chunks).await?;
-        self.extend_grants(chunks, held).await
+    /// A write that grants a whole pack. No earlier grant can be of more, so it needs no condition.
+    pub(super) fn granting(&self, grantee: Grantee, pack: &Pack) -> Transaction {
+        let key = Grant::key(self.metadata(), &pack.hash, grantee);
+        let mut transaction = Transaction::new(key.partition());
+        transaction.put(&key, &Grant { chunks: pack.table.present(), renewed: Timestamp::now() });
+        transaction
     }
 
     /// Insists that every one of these chunks has been granted.

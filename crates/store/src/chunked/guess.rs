@@ -15,12 +15,12 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::Key;
 
 use super::{Expected, Upload};
-use crate::{FileId, Pin, Pinned, RepositoryId, Result, Store};
+use crate::{FileId, Pin, Recent, RepositoryId, Result, Store};
 
 /// Of a file that a hint leads to, this much before the chunk is offered, and this much after.
 const AROUND_BYTES: (u64, u64) = (1 << 30, 15 << 30);
 /// However many predecessors share an instalment, each gets at least one part in this many.
-const MAX_SHARES: usize = 16;
+pub(super) const MAX_SHARES: usize = 16;
 const MAX_INSTALMENTS: u64 = 256;
 /// A larger file is offered no relatives, because beside it 64 MiB is nothing.
 const LARGEST_RELATIVE_BYTES: u64 = 8 << 30;
@@ -47,7 +47,8 @@ impl Store {
         chunk: &Hash,
         may_read: impl Fn(RepositoryId) -> F,
     ) -> Result<Option<Stretch>> {
-        for (file, offset) in self.hints(std::slice::from_ref(chunk)).await.remove(0).places {
+        let hint = self.hints(std::slice::from_ref(chunk)).await.remove(0);
+        for (file, offset) in hint.into_iter().flat_map(|hint| hint.value.places) {
             if (file.repository == upload.repository || may_read(file.repository).await)
                 && self.root(file.repository, &file.sha256).await?.is_some()
             {
@@ -64,15 +65,24 @@ impl Store {
         upload: &Upload,
         may_read: impl Fn(RepositoryId) -> F,
     ) -> Result<Guess> {
+        let repository = upload.repository;
+        let instalment_key = |number| {
+            upload.pin_key(Sha256::of(format!("instalment {number}").as_bytes()).as_bytes())
+        };
+        let keys = (repository.key::<Expected>(), repository.key::<Recent>(), instalment_key(0));
+        let (announced, own, first) = self.metadata().get_together(keys).await?;
+        let own = own.map(|own| own.value).unwrap_or_default();
         let Expected { mut predecessors, largest_bytes, since } =
-            self.expected(upload.repository).await;
+            Expected::or_newest(announced, &self.or_of_account(repository, own.clone()).await);
         let shares = predecessors.len().clamp(1, MAX_SHARES) as u64;
         let share = self.0.settings.instalment_bytes / shares;
-        let keys: Vec<_> = (0..largest_bytes.div_ceil(share).min(MAX_INSTALMENTS))
-            .map(|number| Sha256::of(format!("instalment {number} of {since:?}").as_bytes()))
-            .map(|label| upload.pin_key(label.as_bytes()))
-            .collect();
-        let offered = self.metadata().get_many(&keys).await?;
+        let count = largest_bytes.div_ceil(share).min(MAX_INSTALMENTS);
+        let keys: Vec<_> = (0..count).map(instalment_key).collect();
+        let later = self.metadata().get_many(keys.get(1..).unwrap_or_default()).await?;
+        // An instalment that was offered before the announcement was of other files.
+        let offered = [first].into_iter().chain(later).take(keys.len());
+        let offered: Vec<_> =
+            offered.map(|pin| pin.filter(|pin| pin.value.since >= since)).collect();
         let next = offered.iter().position(Option::is_none);
         let repeats_first = offered.first().is_some_and(|first| {
             first.as_ref().is_some_and(|first| first.value.since.age() < ANSWER_LOADED)
@@ -94,15 +104,10 @@ impl Store {
             guess.stretches.extend(predecessors.iter().map(stretch));
         }
         if (next == Some(0) || repeats_first) && largest_bytes <= LARGEST_RELATIVE_BYTES {
-            let relatives = self.relatives(upload.repository, largest_bytes, may_read).await;
+            let relatives = self.relatives((repository, &own), largest_bytes, may_read).await;
             let others = relatives.into_iter().filter(|file| !predecessors.contains(file));
             guess.stretches.extend(others.map(|file| Stretch { file, range: 0..u64::MAX }));
         }
         Ok(guess)
-    }
-
-    pub(super) async fn note_offered(&self, instalment: Option<Key<Pin>>) -> Result<()> {
-        let Some(key) = instalment else { return Ok(()) };
-        self.pin(&key, Pinned::Packs(Vec::new())).await.map(drop)
     }
 }

@@ -14,11 +14,15 @@ mod receive;
 mod turns;
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
 
 use futures::TryStreamExt;
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256};
-use tessera_metadata::{Key, Record};
+use tessera_metadata::{Key, Record, Versioned};
 
 pub(crate) use self::accept::PartialDigests;
 pub use self::accept::{StatedFile, Term};
@@ -27,10 +31,13 @@ pub use self::expected::Expected;
 pub use self::grant::{Grant, Grantee};
 pub use self::offer::OfferedPack;
 pub(crate) use self::turns::Turns;
+use crate::checked::{Checked, CheckedPin};
 use crate::{Pin, Pinned, RepositoryId, Result, Store, UploadId};
 
+const REMEMBERED_UPLOADS: usize = 1024;
+
 /// One upload of chunks.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, std::hash::Hash)]
 pub struct Upload {
     /// Where its files go.
     pub repository: RepositoryId,
@@ -43,6 +50,51 @@ pub struct Upload {
 impl Upload {
     fn pin_key(&self, label: &[u8; 32]) -> Key<Pin> {
         Pin::key(self.repository, self.id, label)
+    }
+
+    /// Those of its `pins` that it no longer needs once `files` are roots.
+    ///
+    /// No request ends an upload, and another shard may be on its way: so packs that were sent but
+    /// are in none of these files stay pinned.
+    fn spent_pins(&self, pins: &[StoredPin], files: &[StatedFile]) -> Vec<Key<Pin>> {
+        let named: BTreeSet<_> =
+            files.iter().flat_map(|file| &file.terms).map(|term| term.pack).collect();
+        let spent = pins.iter().filter(|(key, pin)| match &pin.value.pinned {
+            Pinned::Packs(packs) => match packs[..] {
+                [sent] if *key == self.pin_key(sent.as_bytes()) => named.contains(&sent),
+                _ => true,
+            },
+            Pinned::Manifest(_) => false,
+        });
+        spent.map(|(key, _)| key.clone()).collect()
+    }
+}
+
+type StoredPin = (Key<Pin>, Versioned<Pin>);
+
+/// What this node has pinned and checked for uploads that are still open. A shard usually comes to
+/// the node that got its queries and packs. If it does not, its packs are pinned and checked again.
+pub(crate) struct CheckedUploads(Cache<Upload, Arc<Mutex<Checked>>>);
+
+impl Default for CheckedUploads {
+    fn default() -> Self {
+        Self(Cache::new(REMEMBERED_UPLOADS))
+    }
+}
+
+impl CheckedUploads {
+    fn add(&self, upload: &Upload, pin: CheckedPin) {
+        let Ok(checked) = self.0.get_or_insert_with(upload, || Ok::<_, Infallible>(Arc::default()));
+        checked.lock().add(pin);
+    }
+
+    /// The checks of those of the upload's pins that are among `standing`.
+    fn of(&self, upload: &Upload, standing: &[StoredPin]) -> Checked {
+        let mut checked = self.0.get(upload).map(|it| it.lock().clone()).unwrap_or_default();
+        checked.retain(|key, version| {
+            standing.iter().any(|(other, pin)| (other, pin.version) == (key, version))
+        });
+        checked
     }
 }
 
@@ -73,23 +125,15 @@ impl Store {
         Ok(self.patiently(|| self.metadata().get(&key)).await?.map(|alias| alias.value.sha256))
     }
 
-    /// Drops the pins that an upload no longer needs, now that `files` are roots.
-    ///
-    /// No request ends an upload, and another shard may be on its way: so packs that were sent but
-    /// are in none of these files stay pinned.
+    /// Drops the pins that an upload no longer needs, now that `files` have been refused.
+    /// [`Self::accept`] does the same when it succeeds.
     pub async fn end_upload(&self, upload: &Upload, files: &[StatedFile]) -> Result<()> {
-        let named: BTreeSet<_> =
-            files.iter().flat_map(|file| &file.terms).map(|term| term.pack).collect();
-        let pins = self.metadata().scan_all(Pin::prefix(upload.repository, upload.id));
-        let pins: Vec<_> = pins.try_collect().await?;
-        let spent = pins.into_iter().filter(|(key, pin)| match &pin.value.pinned {
-            Pinned::Packs(packs) => match packs[..] {
-                [sent] if *key == upload.pin_key(sent.as_bytes()) => named.contains(&sent),
-                _ => true,
-            },
-            Pinned::Manifest(_) => false,
-        });
-        self.unpin(&spent.map(|(key, _)| key).collect::<Vec<_>>()).await;
+        self.unpin(&upload.spent_pins(&self.pins_of(upload).await?, files)).await;
         Ok(())
+    }
+
+    async fn pins_of(&self, upload: &Upload) -> Result<Vec<StoredPin>> {
+        let scan = || self.metadata().scan_all(Pin::prefix(upload.repository, upload.id));
+        self.patiently(|| scan().try_collect()).await
     }
 }

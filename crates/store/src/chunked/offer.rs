@@ -12,13 +12,14 @@ use std::ops::Range;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::{ChunkSet, MAX_PACK_BYTES, MAX_PACK_CHUNKS};
+use tessera_metadata::Key;
 
 use super::Upload;
 use super::excerpt::{Excerpt, Offer, Source};
 use super::guess::Stretch;
 use crate::manifest::PlacedRun;
 use crate::read::OpenPack;
-use crate::{Manifest, Pinned, RepositoryId, Result, Store};
+use crate::{FileId, Manifest, PackRecord, Pin, Pinned, RepositoryId, Result, Root, Store};
 
 /// Each takes 48 bytes of the answer.
 const MAX_LISTED_CHUNKS: usize = 512 << 10;
@@ -59,20 +60,32 @@ impl Store {
             self.around(upload, chunk, &may_read),
             self.guess(upload, &may_read)
         )?;
-        let chosen = self.choose(asked.into_iter().chain(guess.stretches).collect()).await?;
+        let stretches = asked.into_iter().chain(guess.stretches).collect();
+        let chosen = self.choose(upload.repository, stretches).await?;
         if chosen.is_empty() {
-            return self.note_offered(guess.instalment).await.map(|()| Vec::new());
+            if let Some(instalment) = guess.instalment {
+                self.pin(&instalment, Pinned::Packs(Vec::new())).await?;
+            }
+            return Ok(Vec::new());
         }
-        let usable = self.promise(upload, &chosen).await?;
-        let (noted, offered) =
-            futures::join!(self.note_offered(guess.instalment), self.describe(chosen, &usable));
-        noted.map(|()| offered)
+        let records = self.promise(upload, &chosen, guess.instalment).await?;
+        Ok(self.describe(chosen, records).await)
     }
 
     /// The runs of as many of `stretches`, in order, as one answer can list. A run whose chunks
     /// have all been chosen before is left out, so that its table need not be read.
-    async fn choose(&self, stretches: Vec<Stretch>) -> Result<Vec<Candidate>> {
-        let loads: Vec<_> = stretches.into_iter().map(|stretch| self.candidate(stretch)).collect();
+    async fn choose(&self, own: RepositoryId, stretches: Vec<Stretch>) -> Result<Vec<Candidate>> {
+        let files = stretches.iter().map(|stretch| stretch.file);
+        let files: Vec<_> =
+            files.filter(|file| file.repository == own).map(|file| file.sha256).collect();
+        let roots = files.iter().zip(self.patiently(|| self.roots(own, &files)).await?);
+        let mut own_roots = BTreeMap::new();
+        for (&sha256, root) in roots {
+            let file = FileId { repository: own, sha256 };
+            own_roots.entry(Source::from(file)).or_insert(root.map(|root| (file, root)));
+        }
+        let loads: Vec<_> =
+            stretches.into_iter().map(|it| self.candidate(it, &own_roots)).collect();
         let mut loaded = stream::iter(loads).buffered(LOADS_AT_ONCE);
         let (mut chosen, mut seen, mut chunks) = (Vec::new(), HashMap::<_, ChunkSet>::new(), 0);
         while let Some(candidate) = loaded.try_next().await? {
@@ -100,20 +113,30 @@ impl Store {
     }
 
     /// There is none for a file that has gone, cannot be read, or shares its short name.
-    async fn candidate(&self, Stretch { file, range }: Stretch) -> Result<Option<Candidate>> {
+    /// `own_roots` has those of the uploader's repository, which were read together.
+    async fn candidate(
+        &self,
+        Stretch { file, range }: Stretch,
+        own_roots: &BTreeMap<Source, Option<(FileId, Root)>>,
+    ) -> Result<Option<Candidate>> {
         let source = Source::from(file);
-        let root = self.source_root(source).await?.filter(|(found, _)| *found == file);
+        let root = match own_roots.get(&source) {
+            Some(root) => root.clone(),
+            None => self.source_root(source).await?,
+        };
+        let root = root.filter(|(found, _)| *found == file);
         let Some((_, root)) = root else { return Ok(None) };
         let runs = self.first_runs(&root.manifest, range.clone(), MAX_RUNS).await.ok();
         Ok(runs.map(|runs| Candidate { source, manifest: root.manifest, range, runs }))
     }
 
-    /// Pins the packs of the runs and of their manifests, and then finds the chunks that are usable.
+    /// Pins the packs of the runs and of their manifests, and then reads the records of those that are sound.
     async fn promise(
         &self,
         upload: &Upload,
         chosen: &[Candidate],
-    ) -> Result<BTreeMap<Hash, ChunkSet>> {
+        instalment: Option<Key<Pin>>,
+    ) -> Result<BTreeMap<Hash, PackRecord>> {
         let (mut packs, mut files) = (BTreeSet::new(), BTreeMap::new());
         for Candidate { source, manifest, runs, .. } in chosen {
             packs.extend(runs.iter().map(|placed| placed.run.pack));
@@ -126,17 +149,24 @@ impl Store {
         let names = files.keys().map(|&source| Excerpt { source, offset: 0 }.name());
         let label = names.chain(packs.iter().copied()).flat_map(|name| name.0);
         let key = upload.pin_key(Sha256::of(&label.collect::<Vec<_>>()).as_bytes());
-        let (packs, offer) = (Vec::from_iter(packs), Offer { grantee: upload.grantee, files });
-        self.pin_with(&key, Pinned::Packs(packs.clone()), Some(offer)).await?;
-        Ok(self.usable(&packs).await?.into_iter().collect())
+        let offer = Some(Offer { grantee: upload.grantee, files });
+        let pin = Pin { offer, ..Pin::of(Pinned::Packs(Vec::from_iter(packs))) };
+        let empty = Pin::of(Pinned::Packs(Vec::new()));
+        let pins = [(&key, &pin)].into_iter().chain(instalment.iter().map(|key| (key, &empty)));
+        let (checked, records) = self.pin_and_check(&pins.collect::<Vec<_>>()).await?;
+        self.0.checked_uploads.add(upload, checked);
+        Ok(records)
     }
 
     async fn describe(
         &self,
         chosen: Vec<Candidate>,
-        usable: &BTreeMap<Hash, ChunkSet>,
+        records: BTreeMap<Hash, PackRecord>,
     ) -> Vec<OfferedPack> {
-        let opening: Vec<_> = usable.keys().map(|pack| self.open_pack(pack)).collect();
+        let usable: BTreeMap<_, _> =
+            records.iter().map(|(pack, it)| (*pack, it.usable())).collect();
+        let opening: Vec<_> =
+            records.into_iter().map(|(pack, it)| self.open_recorded(pack, it)).collect();
         let opened: Vec<_> = stream::iter(opening).buffered(LOADS_AT_ONCE).collect().await;
         let tables: HashMap<_, _> = opened.into_iter().flatten().map(|it| (it.hash, it)).collect();
         let mut listing = Listing::default();

@@ -1,6 +1,5 @@
 //! Takes a pack from a client: checks its name, and stores it in our own encoding.
 
-use std::collections::BTreeMap;
 use std::pin::pin;
 
 use bytes::Bytes;
@@ -11,7 +10,7 @@ use tessera_runtime::{Buffer, background};
 
 use super::Upload;
 use crate::write::{Chunk, Filling};
-use crate::{Error, Pinned, Result, Store};
+use crate::{Error, Result, Store};
 
 impl Store {
     /// Stores the pack whose decoded chunks arrive in `batches`, and lets the sender name it.
@@ -44,14 +43,10 @@ impl Store {
         if pack.hash != declared {
             return Err(Error::WrongPackHash { declared, actual: pack.hash });
         }
-        let store = async {
-            self.pin(&upload.pin_key(pack.hash.as_bytes()), Pinned::Packs(vec![pack.hash])).await?;
-            self.store_pinned(&pack).await
-        };
         // The sender has shown the bytes, which is all that a grant says.
-        let sent = BTreeMap::from([(pack.hash, pack.table.present())]);
-        let (stored, granted) = futures::join!(store, self.grant(upload.grantee, &sent));
-        stored.and(granted)?;
+        let (key, grant) =
+            (upload.pin_key(pack.hash.as_bytes()), self.granting(upload.grantee, &pack));
+        self.0.checked_uploads.add(upload, self.pin_and_store(key, &pack, Some(grant)).await?);
         self.0.metrics.new_bytes.inc_by(plain_bytes);
         Ok(())
     }

@@ -92,6 +92,21 @@ impl Store {
         }
     }
 
+    /// Like [`Self::open_pack`], for a caller who has just read the pack's record.
+    pub(crate) async fn open_recorded(
+        &self,
+        pack: Hash,
+        record: PackRecord,
+    ) -> Result<Arc<OpenPack>> {
+        let load = async {
+            match self.load_table(&pack, record, Route::Cached).await {
+                Ok(open) => Ok(open),
+                Err(_) => self.find_table(&pack).await,
+            }
+        };
+        Box::pin(self.0.reading.packs.0.get_or_insert_async(&pack, load)).await
+    }
+
     /// A table from an old record is no worse than one that has been in the cache for as long.
     async fn find_table(&self, pack: &Hash) -> Result<Arc<OpenPack>> {
         let key = PackRecord::key(self.metadata(), pack);

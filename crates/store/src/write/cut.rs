@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 
 use super::body::{Block, Room, gather};
 use super::predecessor::Predecessor;
-use crate::{FileId, Origin, Result, Store};
+use crate::{Origin, Result, Root, Store};
 
 /// A window's worth, so that the body keeps coming while one is placed.
 const QUEUE_BLOCKS: usize = 8;
@@ -44,7 +44,7 @@ pub(super) async fn cut(
     store: &Store,
     body: impl Stream<Item = Result<Bytes>>,
     (size, origin): (u64, Origin),
-    predecessor: Option<FileId>,
+    predecessor: Option<Root>,
     chunks: mpsc::Sender<Cut>,
 ) -> Result<Sha256> {
     let counted = store.0.bodies.clone();
@@ -90,12 +90,11 @@ impl Cutter {
     async fn run(
         mut self,
         store: &Store,
-        predecessor: Option<FileId>,
+        predecessor: Option<Root>,
         mut queue: mpsc::Receiver<Block>,
         out: mpsc::Sender<Cut>,
     ) -> Option<Sha256Hasher> {
-        let (mut predecessor, mut blocks) =
-            (Predecessor::open(store, predecessor).await, Vec::new());
+        let (mut predecessor, mut blocks) = (Predecessor::new(store, predecessor), Vec::new());
         while queue.recv_many(&mut blocks, BLOCKS_PER_CUTTING_TURN).await > 0 {
             let likely = predecessor.chunks_near(self.offset).await;
             let blocks = std::mem::take(&mut blocks);

@@ -2,7 +2,7 @@
 //!
 //! Duplicates come in long stretches of a few earlier files. So the finder picks such *sources*,
 //! and as the new file goes by it learns the packs around the matching offset of each. Sources come
-//! from the caller, from hints, and from the repository's recent files.
+//! from the caller or else the repository's recent files, and then from hints.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -15,12 +15,13 @@ use tessera_formats::ChunkSet;
 use super::known::Known;
 use super::rivals::{Ended, Rivals};
 use super::{Chunk, WINDOW_BYTES};
-use crate::hint::is_sampled;
+use crate::hint::{SeenHint, is_sampled};
 use crate::manifest::chunks_of;
 use crate::pin::Pins;
-use crate::{Error, FileId, Pinned, Result, Root, Store};
+use crate::recent::SMALLEST_FILE_BYTES;
+use crate::{Error, FileId, Pin, Pinned, Recent, RepositoryId, Result, Root, Store};
 
-const MAX_SOURCES: usize = 6;
+pub(super) const MAX_SOURCES: usize = 6;
 const RECENT_SOURCES: usize = 2;
 /// How far a source is learned on either side of where the new file is thought to be in it.
 const REACH_BYTES: Range<u64> = 4 * WINDOW_BYTES as u64..512 << 20;
@@ -36,12 +37,12 @@ pub(super) struct Finder<'a> {
     store: &'a Store,
     pins: &'a Pins,
     size: u64,
-    like: &'a [Sha256],
     /// Present for an import.
     rivals: Option<&'a Rivals<'a>>,
     ended: Ended,
     sources: Vec<Source>,
-    pinned: BTreeSet<Hash>,
+    /// The repositories whose recent files have been tried.
+    visited: BTreeSet<RepositoryId>,
     damaged: Vec<(Sha256, Root)>,
 }
 
@@ -53,44 +54,74 @@ struct Source {
     learned: Range<u64>,
 }
 
+/// The chunks that a part of a source uses, by pack.
+pub(super) struct Stretch {
+    pub(super) in_use: BTreeMap<Hash, ChunkSet>,
+    /// Whether the source is in the repository that is being written to.
+    pub(super) is_inherited: bool,
+}
+
 impl<'a> Finder<'a> {
     pub(super) fn new(
         store: &'a Store,
         pins: &'a Pins,
         size: u64,
-        like: &'a [Sha256],
         rivals: Option<&'a Rivals<'a>>,
     ) -> Self {
         Self {
             store,
             pins,
             size,
-            like,
             rivals,
             ended: Ended::new(),
             sources: Vec::new(),
-            pinned: BTreeSet::new(),
+            visited: BTreeSet::new(),
             damaged: Vec::new(),
         }
     }
 
-    /// Adds to `known` whatever may hold the chunks of a window that starts at `offset`.
-    pub(super) async fn look_for(
+    /// Starts with these files of the same repository, and learns the start of each.
+    pub(super) async fn begin_with(
         &mut self,
-        window: &[Chunk],
-        offset: u64,
+        like: impl IntoIterator<Item = (FileId, Root)>,
         known: &mut Known,
     ) -> Result<()> {
+        like.into_iter().for_each(|(file, root)| self.add_source(file, root, 0));
+        within_limit(self.follow(0, known)).await
+    }
+
+    /// Starts with the `recent` files of the repository, or those of its account if it has none.
+    pub(super) async fn begin_with_recent(
+        &mut self,
+        recent: Recent,
+        known: &mut Known,
+    ) -> Result<()> {
+        let repository = self.pins.repository;
+        if self.size < SMALLEST_FILE_BYTES || !self.sources.is_empty() {
+            return Ok(());
+        }
+        within_limit(async {
+            self.visited.insert(repository);
+            let recent = self.store.or_of_account(repository, recent).await;
+            self.open(recent.resembling(self.size).take(RECENT_SOURCES).collect(), 0).await?;
+            self.follow(0, known).await
+        })
+        .await
+    }
+
+    /// Adds to `known` whatever may hold the chunks of a window that starts at `offset`, and to
+    /// `seen` the hints that this took.
+    pub(super) async fn look_for(
+        &mut self,
+        (window, offset): (&[Chunk], u64),
+        known: &mut Known,
+        seen: &mut BTreeMap<Hash, SeenHint>,
+    ) -> Result<()> {
         for _ in 0..MAX_SEARCHES {
-            match tokio::time::timeout(TIME_LIMIT, self.search(window, offset, known)).await {
-                Ok(Err(Error::Retired)) => return Err(Error::Retired),
-                Ok(Err(error)) => tracing::warn!(%error, "a window may be stored twice"),
-                Err(_) => tracing::warn!("the search for duplicates timed out"),
-                Ok(Ok(())) => {}
-            }
+            within_limit(self.search(window, offset, known, seen)).await?;
             let Some(rivals) = self.rivals else { break };
             let unknown = unknown_samples(window, offset, known);
-            if rivals.claim(&unknown, &mut self.ended).await.unwrap_or(true) {
+            if rivals.claim(&unknown, seen, &mut self.ended).await.unwrap_or(true) {
                 break;
             }
         }
@@ -102,34 +133,21 @@ impl<'a> Finder<'a> {
         self.damaged.iter().filter(move |(other, _)| other == sha256).map(|(_, root)| root)
     }
 
-    async fn search(&mut self, window: &[Chunk], offset: u64, known: &mut Known) -> Result<()> {
-        let repository = self.pins.repository;
-        for &sha256 in std::mem::take(&mut self.like).iter().take(MAX_SOURCES) {
-            self.open(FileId { repository, sha256 }, 0).await?;
-        }
+    async fn search(
+        &mut self,
+        window: &[Chunk],
+        offset: u64,
+        known: &mut Known,
+        seen: &mut BTreeMap<Hash, SeenHint>,
+    ) -> Result<()> {
         self.follow(offset, known).await?;
-        self.ask_hints(window, offset, known).await?;
-
-        let has_relative = self.sources.iter().any(|source| source.file.repository == repository);
-        if offset == 0
-            && !has_relative
-            && window.iter().any(|chunk| known.place_of(&chunk.hash).is_none())
-        {
-            for file in self.store.resembling(repository, self.size, RECENT_SOURCES).await {
-                self.open(file, 0).await?;
-            }
-            self.follow(offset, known).await?;
-        }
-        Ok(())
-    }
-
-    async fn ask_hints(&mut self, window: &[Chunk], offset: u64, known: &mut Known) -> Result<()> {
         let (chunks, offsets): (Vec<_>, Vec<_>) =
             unknown_samples(window, offset, known).into_iter().unzip();
-        for ((chunk, at), hint) in chunks.iter().zip(offsets).zip(self.store.hints(&chunks).await) {
-            for (file, there) in hint.places {
+        seen.extend(chunks.iter().copied().zip(self.store.hints(&chunks).await));
+        for (chunk, at) in chunks.iter().zip(offsets) {
+            for &(file, there) in seen[chunk].iter().flat_map(|hint| &hint.value.places) {
                 if known.place_of(chunk).is_none() {
-                    self.open(file, there as i64 - at as i64).await?;
+                    self.open(vec![file], there as i64 - at as i64).await?;
                     self.follow(offset, known).await?;
                 }
             }
@@ -137,24 +155,39 @@ impl<'a> Finder<'a> {
         Ok(())
     }
 
-    /// Makes a file a source, if it still exists.
-    async fn open(&mut self, file: FileId, shift: i64) -> Result<()> {
-        if let Some(source) = self.sources.iter_mut().find(|source| source.file == file) {
-            source.shift = shift;
-        } else if let Some(root) = self.store.root(file.repository, &file.sha256).await? {
-            if self.sources.len() == MAX_SOURCES {
-                self.sources.remove(0);
+    /// Makes sources of those files that still exist. Only the first file to have a chunk gets its
+    /// hint, so the newest like file of each repository that is met is taken too.
+    async fn open(&mut self, mut files: Vec<FileId>, shift: i64) -> Result<()> {
+        for FileId { repository, .. } in files.clone() {
+            if self.size >= SMALLEST_FILE_BYTES && self.visited.insert(repository) {
+                let newest = self.store.recent(repository).await.of_like_size(self.size).next();
+                files.extend(newest.filter(|newest| !files.contains(newest)));
             }
-            self.sources.push(Source { file, root, shift, learned: 0..0 });
+        }
+        for source in self.sources.iter_mut().filter(|source| files.contains(&source.file)) {
+            source.shift = shift;
+        }
+        files.retain(|file| self.sources.iter().all(|source| source.file != *file));
+        let keys: Vec<_> =
+            files.iter().map(|file| Root::key(file.repository, &file.sha256)).collect();
+        for (file, root) in files.into_iter().zip(self.store.metadata().get_many(&keys).await?) {
+            root.into_iter().for_each(|root| self.add_source(file, root.value, shift));
         }
         Ok(())
+    }
+
+    fn add_source(&mut self, file: FileId, root: Root, shift: i64) {
+        if self.sources.len() == MAX_SOURCES {
+            self.sources.remove(0);
+        }
+        self.sources.push(Source { file, root, shift, learned: 0..0 });
     }
 
     /// Learns more of every source that the new file, now at `offset`, is about to run out of.
     async fn follow(&mut self, offset: u64, known: &mut Known) -> Result<()> {
         let reach = self.size.clamp(REACH_BYTES.start, REACH_BYTES.end);
-        for at in 0..self.sources.len() {
-            let source = &mut self.sources[at];
+        let (mut followed, mut stretches, mut damaged) = (Vec::new(), Vec::new(), Vec::new());
+        for (at, source) in self.sources.iter_mut().enumerate() {
             let there = offset.saturating_add_signed(source.shift);
             let needed = there..source.root.size.min(there + reach / 2);
             if needed.is_empty()
@@ -163,58 +196,84 @@ impl<'a> Finder<'a> {
                 continue;
             }
             source.learned = there.saturating_sub(reach)..there + reach;
-            let (file, root, range) = (source.file, source.root.clone(), source.learned.clone());
-            let whole = match self.store.runs(&root.manifest, range).await {
+            match self.store.runs(&source.root.manifest, source.learned.clone()).await {
                 Ok(runs) => {
-                    let mut in_use = BTreeMap::new();
-                    chunks_of(&runs, &mut in_use);
-                    self.learn(&in_use, known).await?
+                    let is_inherited = source.file.repository == self.pins.repository;
+                    let stretch =
+                        stretches.push_mut(Stretch { in_use: BTreeMap::new(), is_inherited });
+                    chunks_of(&runs, &mut stretch.in_use);
+                    followed.push(at);
                 }
                 Err(error) if error.is_engine() => return Err(error),
-                Err(_) => false,
-            };
-            if !whole
-                && self.damaged.len() < MAX_SOURCES
-                && self.damaged_twins(&file.sha256).count() == 0
-            {
-                self.damaged.push((file.sha256, root));
+                Err(_) => damaged.push(at),
+            }
+        }
+        let unsound = self.learn(&stretches, known).await?;
+        for (at, stretch) in followed.into_iter().zip(&stretches) {
+            damaged
+                .extend(unsound.iter().any(|pack| stretch.in_use.contains_key(pack)).then_some(at));
+        }
+        for at in damaged {
+            let Source { file, root, .. } = &self.sources[at];
+            if self.damaged.len() < MAX_SOURCES && self.damaged_twins(&file.sha256).count() == 0 {
+                self.damaged.push((file.sha256, root.clone()));
             }
         }
         Ok(())
     }
 
-    /// Pins packs, then checks them, and then lets the write use them. False if any is damaged.
+    /// Pins the packs of all these stretches at once, then checks them, and then lets the write use
+    /// them. Returns those that are damaged or gone.
     pub(super) async fn learn(
-        &mut self,
-        in_use: &BTreeMap<Hash, ChunkSet>,
+        &self,
+        stretches: &[Stretch],
         known: &mut Known,
-    ) -> Result<bool> {
-        let store = self.store;
-        let packs = in_use.keys().copied().filter(|pack| !known.has_pack(pack));
-        let packs: Vec<_> = packs.take(MAX_PACKS_PER_STEP).collect();
-        let unpinned: Vec<_> =
-            packs.iter().filter(|pack| !self.pinned.contains(pack)).copied().collect();
-        if !unpinned.is_empty() {
-            store.pin(&self.pins.next(), Pinned::Packs(unpinned.clone())).await?;
-            self.pinned.extend(unpinned);
+    ) -> Result<Vec<Hash>> {
+        // A pack that several stretches use is learned from the first.
+        let (mut chosen, mut distinct) = (Vec::new(), BTreeSet::new());
+        for stretch in stretches {
+            let new = stretch
+                .in_use
+                .keys()
+                .filter(|pack| !known.has_pack(pack) && distinct.insert(**pack));
+            chosen.extend(new.take(MAX_PACKS_PER_STEP).map(|pack| (*pack, stretch)));
         }
-        let usable = store.usable(&packs).await?;
-        let whole = usable.len() == packs.len();
-        let tables = usable
-            .into_iter()
-            .map(|(pack, chunks)| async move { (store.open_pack(&pack).await, chunks) });
-        let mut tables = stream::iter(tables.collect::<Vec<_>>()).buffered(TABLES_AT_ONCE);
-        while let Some((pack, chunks)) = tables.next().await {
+        if chosen.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (store, pin) = (self.store, Pin::of(Pinned::Packs(Vec::from_iter(distinct))));
+        let (checked, mut records) = store.pin_and_check(&[(&self.pins.next(), &pin)]).await?;
+        self.pins.checked.lock().add(checked);
+
+        let (mut tables, mut unsound) = (Vec::new(), Vec::new());
+        for (pack, stretch) in chosen {
+            match records.remove(&pack) {
+                Some(record) => tables.push(async move {
+                    (record.usable(), stretch, store.open_recorded(pack, record).await)
+                }),
+                None => unsound.push(pack),
+            }
+        }
+        let mut tables = stream::iter(tables).buffered(TABLES_AT_ONCE);
+        while let Some((usable, stretch, pack)) = tables.next().await {
             let Ok(pack) = pack else { continue };
             let entries = pack.table.entries();
-            known.learn(
-                pack.hash,
-                chunks.iter().map(|number| (entries[number as usize].hash, number)),
-                &in_use[&pack.hash],
-            );
+            let chunks = usable.iter().map(|number| (entries[number as usize].hash, number));
+            known.learn(pack.hash, chunks, &stretch.in_use[&pack.hash], stretch.is_inherited);
         }
-        Ok(whole)
+        Ok(unsound)
     }
+}
+
+/// Runs a part of the search. If it fails or takes too long, the write goes on without it.
+async fn within_limit(search: impl Future<Output = Result<()>>) -> Result<()> {
+    match tokio::time::timeout(TIME_LIMIT, search).await {
+        Ok(Err(Error::Retired)) => return Err(Error::Retired),
+        Ok(Err(error)) => tracing::warn!(%error, "a window may be stored twice"),
+        Err(_) => tracing::warn!("the search for duplicates timed out"),
+        Ok(Ok(())) => {}
+    }
+    Ok(())
 }
 
 /// The chunks of a window that are worth asking about, each with its offset in the file.

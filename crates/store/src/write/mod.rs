@@ -29,6 +29,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use tessera_chunking::{Hash, Sha256, TreeHasher};
 use tessera_formats::ChunkSet;
+use tessera_metadata::Transaction;
 use tessera_runtime::Timestamp;
 use tokio::sync::mpsc;
 
@@ -37,17 +38,20 @@ use self::convoy::{Convoy, Stored};
 pub(crate) use self::cut::Chunk;
 use self::cut::Cut;
 pub(crate) use self::filling::Filling;
-use self::finder::Finder;
+use self::finder::{Finder, Stretch};
 use self::inspector::Inspector;
 use self::known::Known;
 pub(crate) use self::memory::Memory;
 use self::packer::Packer;
 pub use self::rivals::Importing;
 use self::rivals::Rivals;
+use crate::checked::Checked;
 use crate::hint::Samples;
 use crate::manifest::Draft;
 use crate::pin::Pins;
-use crate::{Error, FileId, Manifest, Origin, RepositoryId, Result, Root, Store};
+use crate::recent::SMALLEST_FILE_BYTES;
+use crate::rely::{Ending, Outset, PINS_DROPPED_WITH_A_ROOT, Secured};
+use crate::{Error, FileId, Manifest, Origin, Recent, RepositoryId, Result, Root, Store};
 
 /// Files up to this size lie in their roots: a pack would cost more than they do.
 const EMBEDDED_BYTES: u64 = 2 << 10;
@@ -114,7 +118,7 @@ impl Store {
         } else {
             Box::pin(self.write_chunked(&pins, claim, options, None, body)).await
         };
-        self.unpin(&pins.into_keys()).await;
+        self.unpin(&pins.take_keys()).await;
         self.0.metrics.written_bytes.inc_by(if written.is_ok() { claim.size } else { 0 });
         written
     }
@@ -135,18 +139,22 @@ impl Store {
             inspector: inspects.then(Inspector::default),
             convoy: (options.origin != Origin::Import).then(|| Convoy::new(&self.0.leads, &stored)),
             known: Known::default(),
-            finder: Finder::new(self, pins, claim.size, &options.like, rivals),
+            finder: Finder::new(self, pins, claim.size, rivals),
             packer: Packer::new(self, pins, &stored),
             tree: TreeHasher::new(),
             samples: Samples::default(),
             offset: 0,
         };
-        let predecessor =
-            options.like.first().map(|&sha256| FileId { repository: pins.repository, sha256 });
+        let (outset, like) = self.read_for_a_write(pins.repository, claim, &options.like).await?;
+        let recent = outset.recent.clone().map(|recent| recent.value).unwrap_or_default();
+        let should_advertise = recent.should_advertise(claim.size);
+        let predecessor = like.first().map(|(_, root)| root.clone());
+        // This loads the tables that the cutting is about to ask for.
+        writer.finder.begin_with(like, &mut writer.known).await?;
         let (chunks, cut) = mpsc::channel(cut::MAX_BLOCKS_AHEAD);
         let (sha256, ()) = futures::try_join!(
             cut::cut(self, body, (claim.size, options.origin), predecessor, chunks),
-            writer.place_all(cut)
+            writer.place_all(cut, recent)
         )?;
         claim.check_sha256(sha256)?;
 
@@ -160,17 +168,64 @@ impl Store {
         draft.root.is_cut_here = true;
         let file = FileId { repository: pins.repository, sha256 };
         let commit = async {
-            let secured = self.secure(pins.repository, pins.upload, draft).await?;
+            let checked = pins.checked.lock().clone();
+            let secured = self.secure((pins.repository, pins.upload), draft, &checked).await?;
             stored.send_modify(|all| all.extend(last_hash));
             self.inspect(&inspector.unwrap_or_default().suspects).await.ok();
-            self.make_root(secured, &sha256, options.origin).await
+            let outset = claim.sha256.and(Some(outset));
+            self.end_write(pins, rivals, secured, (&sha256, options.origin), outset).await
         };
-        let (root, ()) = futures::join!(commit, self.advertise(file, claim.size, samples));
+        let advertise = self.advertise((file, claim.size), samples, should_advertise);
+        let (root, ()) = futures::join!(commit, advertise);
         let root = root?;
         for twin in finder.damaged_twins(&sha256) {
             self.heal(twin, &root).await.ok();
         }
         Ok((sha256, root))
+    }
+
+    /// Reads, in one call, what the making of the root will need and the roots of the files `like`.
+    async fn read_for_a_write(
+        &self,
+        repository: RepositoryId,
+        claim: Claim,
+        like: &[Sha256],
+    ) -> Result<(Outset, Vec<(FileId, Root)>)> {
+        // If no SHA-256 is stated, only the repository's recent files are of use.
+        let file = FileId { repository, sha256: claim.sha256.unwrap_or(Sha256([0; 32])) };
+        let like = &like[..like.len().min(finder::MAX_SOURCES)];
+        let keys: Vec<_> = like.iter().map(|sha256| Root::key(repository, sha256)).collect();
+        let (outset, roots) = self.patiently(|| self.outset(file, &keys)).await?;
+        let found = like.iter().zip(roots);
+        let found =
+            found.filter_map(|(&sha256, root)| Some((FileId { repository, sha256 }, root?.value)));
+        Ok((outset, found.collect()))
+    }
+
+    /// Makes the root, and removes the write's other records in the same transaction.
+    async fn end_write(
+        &self,
+        pins: &Pins,
+        rivals: Option<&Rivals<'_>>,
+        secured: Secured,
+        file: (&Sha256, Origin),
+        outset: Option<Outset>,
+    ) -> Result<Root> {
+        let (mut spent, mut tidying) =
+            (pins.take_keys(), Transaction::new(pins.repository.partition()));
+        spent
+            .drain(..spent.len().min(PINS_DROPPED_WITH_A_ROOT))
+            .for_each(|pin| tidying.delete(&pin));
+        if let Some(rivals) = rivals {
+            rivals.end_in(&mut tidying).await;
+        }
+        let ending = Ending { outset, tidying: Some(tidying.clone()) };
+        let made = self.make_root(secured, file, ending).await;
+        if made.is_err() && !tidying.is_empty() {
+            self.commit(tidying).await.ok();
+        }
+        self.unpin(&spent).await;
+        made
     }
 
     async fn write_embedded(
@@ -192,13 +247,26 @@ impl Store {
             inline: options.inline,
             created: Timestamp::now(),
         };
-        let secured = self.secure(pins.repository, pins.upload, Draft::of(root)).await?;
-        Ok((sha256, self.make_root(secured, &sha256, options.origin).await?))
+        let upload = (pins.repository, pins.upload);
+        let secured = self.secure(upload, Draft::of(root), &Checked::default()).await?;
+        let file = (&sha256, options.origin);
+        Ok((sha256, self.make_root(secured, file, Ending::default()).await?))
     }
 
-    /// Lets later files find this one. It runs beside the commit, so that they can at once.
-    pub(crate) async fn advertise(&self, file: FileId, size: u64, samples: Samples) {
-        futures::join!(self.write_hints(file, samples), self.note_recent(file, size));
+    /// Lets later files find this one, and its repository too if that `is_due`. It runs beside the
+    /// commit, so that they can at once.
+    pub(crate) async fn advertise(
+        &self,
+        (file, size): (FileId, u64),
+        samples: Samples,
+        is_due: bool,
+    ) {
+        let repository = async {
+            if is_due && size >= SMALLEST_FILE_BYTES {
+                self.advertise_repository(file, size).await;
+            }
+        };
+        futures::join!(self.write_hints(file, samples), repository);
     }
 }
 
@@ -216,9 +284,14 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    async fn place_all(&mut self, mut cut: mpsc::Receiver<Cut>) -> Result<()> {
+    async fn place_all(&mut self, mut cut: mpsc::Receiver<Cut>, recent: Recent) -> Result<()> {
         let (mut window, mut rooms, mut window_bytes) = (Vec::new(), Vec::new(), 0);
+        let mut recent = Some(recent);
         while let Some((chunks, room)) = cut.recv().await {
+            // This runs while the rest of the first window arrives. A silent sender causes no work.
+            if let Some(recent) = recent.take() {
+                self.finder.begin_with_recent(recent, &mut self.known).await?;
+            }
             window_bytes += chunks.iter().map(|chunk| chunk.plain.len()).sum::<usize>();
             window.extend(chunks);
             if rooms.push_mut(room).is_wanted_back || window_bytes >= WINDOW_BYTES {
@@ -234,13 +307,15 @@ impl Writer<'_> {
         if window.is_empty() {
             return Ok(());
         }
-        self.finder.look_for(&window, self.offset, &mut self.known).await?;
+        self.finder
+            .look_for((&window, self.offset), &mut self.known, &mut self.samples.seen)
+            .await?;
         self.follow_others(&window).await?;
         if let Some(inspector) = &mut self.inspector {
             inspector.look_at(self.store, &window, &mut self.known).await;
         }
         for chunk in &window {
-            self.samples.consider(&chunk.hash, self.offset);
+            self.samples.consider(&chunk.hash, self.offset, self.known.source_of(&chunk.hash));
             self.tree.push(chunk.hash, chunk.plain.len() as u64);
             self.offset += chunk.plain.len() as u64;
         }
@@ -263,7 +338,8 @@ impl Writer<'_> {
                 if known.place_of(&chunk).is_none()
                     && let Some(pack) = convoy.next_pack(&mut lead, self.offset).await
                 {
-                    self.finder.learn(&[(pack, ChunkSet::new())].into(), known).await.ok();
+                    let in_use = [(pack, ChunkSet::new())].into();
+                    self.finder.learn(&[Stretch { in_use, is_inherited: false }], known).await.ok();
                 }
             }
             if known.place_of(&chunk).is_none() {

@@ -15,7 +15,7 @@ use super::convoy::Stored;
 use super::filling::{Filling, Held};
 use super::known::{Known, Place, Slot};
 use crate::pin::Pins;
-use crate::{Pinned, Result, Store};
+use crate::{Result, Store};
 
 const PACKS_IN_FLIGHT: usize = 2;
 const CHUNKS_PER_THREAD: usize = 48;
@@ -100,13 +100,14 @@ impl<'a> Packer<'a> {
     pub(super) async fn flush(&mut self, known: &mut Known) -> Result<()> {
         let Some((pack, memory)) = self.close(known).await? else { return Ok(()) };
         self.wait_until_storing(PACKS_IN_FLIGHT - 1).await?;
-        let (store, pin) = (self.store.clone(), self.pins.next());
+        let (store, pin, checked) =
+            (self.store.clone(), self.pins.next(), self.pins.checked.clone());
         let (stored, ordinal) = (self.stored.clone(), self.flushed);
         self.flushed += 1;
         self.storing.push_back(AbortOnDropHandle::new(tokio::spawn(inherit(async move {
             let _memory = memory;
-            store.pin(&pin, Pinned::Packs(vec![pack.hash])).await?;
-            store.store_pinned(&pack).await?;
+            let pin = store.pin_and_store(pin, &pack, None).await?;
+            checked.lock().add(pin);
             stored.send_modify(|all| _ = all.insert(ordinal, pack.hash));
             Ok(())
         }))));

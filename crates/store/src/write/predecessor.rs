@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tessera_chunking::Hash;
 
-use crate::{FileId, Root, Store};
+use crate::{Root, Store};
 
 /// How far the files may have shifted against each other, and how often more is learned.
 const REACH_BYTES: u64 = 128 << 20;
@@ -20,9 +20,8 @@ pub(super) struct Predecessor<'a> {
 }
 
 impl<'a> Predecessor<'a> {
-    pub(super) async fn open(store: &'a Store, file: Option<FileId>) -> Self {
-        let root = async { store.root(file?.repository, &file?.sha256).await.ok()? };
-        Self { store, root: root.await.filter(|root| root.is_cut_here), next_offset: 0 }
+    pub(super) fn new(store: &'a Store, root: Option<Root>) -> Self {
+        Self { store, root: root.filter(|root| root.is_cut_here), next_offset: 0 }
     }
 
     /// Its chunks around `offset`, if the last ones no longer reach far enough.

@@ -18,7 +18,7 @@ use tessera_runtime::Timestamp;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::hint::PLACES_PER_HINT;
+use crate::hint::{PLACES_PER_HINT, SeenHint};
 use crate::{FileId, Hint, Result, Store};
 
 const HEARTBEAT: Duration = Duration::from_secs(3);
@@ -80,39 +80,64 @@ impl<'a> Rivals<'a> {
         outcome
     }
 
-    /// Claims these chunks, each given with its offset. `false` means that another import may have
-    /// stored some of them by now, so the caller should look for them again.
-    pub(super) async fn claim(&self, chunks: &[(Hash, u64)], ended: &mut Ended) -> Result<bool> {
-        let metadata = self.store.metadata();
-        let keys: Vec<_> = chunks.iter().map(|(chunk, _)| Hint::key(metadata, chunk)).collect();
-        let hints = metadata.glance().get_many(&keys).await?;
-        for (other, _) in hints.iter().flatten().flat_map(|hint| &hint.value.places) {
-            if *other != self.file && !ended.contains(other) && self.wait_for(*other).await? {
-                ended.insert(*other);
+    /// Adds the removal of our record to the transaction that makes the root.
+    pub(super) async fn end_in(&self, transaction: &mut Transaction) {
+        if self.record.lock().await.take().is_some() {
+            transaction.delete(&Importing::key(self.file));
+        }
+    }
+
+    /// Claims these chunks, each given with its offset, whose hints have just been `seen`. `false`
+    /// means that another import may have stored some by now, so the caller should look again.
+    pub(super) async fn claim(
+        &self,
+        chunks: &[(Hash, u64)],
+        seen: &mut BTreeMap<Hash, SeenHint>,
+        ended: &mut Ended,
+    ) -> Result<bool> {
+        let hints = chunks.iter().filter_map(|(chunk, _)| seen.get(chunk)?.as_ref());
+        let others: Vec<_> = hints.flat_map(|hint| &hint.value.places).map(|it| it.0).collect();
+        for other in others {
+            if other != self.file && !ended.contains(&other) && self.wait_for(other).await? {
+                ended.insert(other);
                 return Ok(false);
             }
         }
 
-        let mut writes = BTreeMap::new();
-        for ((key, seen), (_, offset)) in keys.iter().zip(hints).zip(chunks) {
+        let mut writes = BTreeMap::<_, (Transaction, Vec<_>)>::new();
+        for (chunk, offset) in chunks {
+            let (key, seen) =
+                (Hint::key(self.store.metadata(), chunk), seen.get(chunk).cloned().flatten());
             let (version, mut hint) =
                 seen.map_or((None, Hint::default()), |it| (Some(it.version), it.value));
             if hint.places.iter().all(|(other, _)| *other != self.file) {
                 hint.places.insert(0, (self.file, *offset));
                 hint.places.truncate(PLACES_PER_HINT);
-                let write = writes
-                    .entry(key.partition())
-                    .or_insert_with(|| Transaction::new(key.partition()));
-                write.require(key, version);
-                write.put(key, &hint);
+                let new = || (Transaction::new(key.partition()), Vec::new());
+                let (write, claimed) = writes.entry(key.partition()).or_insert_with(new);
+                write.require(&key, version);
+                write.put(&key, &hint);
+                claimed.push((*chunk, hint));
             }
         }
         if !writes.is_empty() && self.record.lock().await.is_none() {
             self.publish(|_| Some(Importing { since: Timestamp::now(), is_waiting: false }))
                 .await?;
         }
-        let outcomes = join_all(writes.into_values().map(|write| self.store.commit(write))).await;
-        outcomes.into_iter().try_fold(true, |all, outcome| Ok(outcome?.is_some() && all))
+        let (writes, claims): (Vec<_>, Vec<_>) = writes.into_values().unzip();
+        let outcomes = join_all(writes.into_iter().map(|write| self.store.commit(write))).await;
+        let mut has_all = true;
+        for (outcome, claimed) in outcomes.into_iter().zip(claims) {
+            match outcome? {
+                Some(version) => seen.extend(
+                    claimed
+                        .into_iter()
+                        .map(|(chunk, value)| (chunk, Some(Versioned { value, version }))),
+                ),
+                None => has_all = false,
+            }
+        }
+        Ok(has_all)
     }
 
     /// Whether the other import is over. If not, it is waiting too, and we are to go first.

@@ -29,7 +29,6 @@ pub(super) async fn upload(node: &Node, repository: RepositoryId, file: &Content
     sleep(node.world().climate.rest()).await;
     let stated = state(file, &places);
     node.store.accept(&upload, slice::from_ref(&stated), |_| async { true }).await?;
-    node.store.end_upload(&upload, &[stated]).await.ok();
     Ok(())
 }
 

@@ -21,7 +21,7 @@ pub enum Service {
     Commit,
     /// A read of an object.
     Get,
-    /// A write of an object.
+    /// A write or a deletion of an object.
     Put,
     /// A request to the legacy hub.
     Legacy,
@@ -32,7 +32,7 @@ impl Service {
         match kind {
             Kind::Read(_, b"legacy") | Kind::Write(_, b"legacy") => Self::Legacy,
             Kind::Read(_, b"") | Kind::Read("list", _) => Self::Get,
-            Kind::Write("put", _) => Self::Put,
+            Kind::Write("put" | "delete", _) => Self::Put,
             Kind::Read(..) => Self::Read,
             Kind::Write(..) => Self::Commit,
         }

@@ -66,8 +66,7 @@ async fn migrate_and_push(chain: Recipe, goal: Goal) -> Result<(Cost, Vec<(Proto
     seed(&world, &name, (0..MIGRATED_FILES).map(checkpoint))?;
 
     let worker = Node::start(&world, "worker");
-    let only = Selection { repositories: [name.clone()].into(), ..Selection::default() };
-    worker.migration().start(&only, goal).await?;
+    worker.migration().start(&Selection::default(), goal).await?;
     let is_done = async {
         while log.has_recent_work() {
             sleep(Duration::from_millis(100)).await;
