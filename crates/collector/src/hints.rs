@@ -4,17 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use futures::stream::TryChunksError;
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Transaction, Versioned};
 use tessera_runtime::{ErrorKind, Throttle};
-use tessera_store::{FileId, Hint, Root};
+use tessera_store::{FileId, Hint, Recent, RepositoryId, Root};
 
 use crate::run::Run;
-use crate::steps::{REQUEST_BYTES, patiently};
+use crate::steps::{REQUEST_BYTES, each, patiently};
 use crate::{Collector, Result};
 
 /// A large file has thousands of hints, spread over every partition.
 const REMEMBERED_FILES: usize = 4 << 20;
+const REPOSITORIES_AT_ONCE: usize = 8;
 
 /// A pack's table is about this much smaller than its chunks.
 const BYTES_PER_TABLE_BYTE: u64 = 1024;
@@ -27,19 +29,42 @@ impl Run<'_> {
             return Ok(());
         }
         let standing = Cache::new(REMEMBERED_FILES.min(report.mark.references as usize + 1024));
-        self.each_partition(|partition| self.trim_hints(partition, &standing)).await
+        let affected = Mutex::default();
+        self.each_partition(|partition| self.trim_hints(partition, &standing, &affected)).await?;
+        each(Vec::from_iter(affected.into_inner()), REPOSITORIES_AT_ONCE, |it| {
+            self.pass_hints_on(it)
+        })
+        .await
+    }
+
+    /// A file writes no hints for the chunks that it inherits. So when the file that wrote them has
+    /// gone, the repository's recent files take them over, the newest first.
+    async fn pass_hints_on(&self, repository: RepositoryId) -> Result<()> {
+        let Some(recent) = self.metadata().get(&repository.key::<Recent>()).await? else {
+            return Ok(());
+        };
+        for &(file, size) in recent.value.files() {
+            if let Some(root) = self.store.root(repository, &file.sha256).await? {
+                self.throttle.admit(REQUEST_BYTES + size / BYTES_PER_TABLE_BYTE).await;
+                // A file that cannot be read is for the scrub to report.
+                self.store.take_over_hints(file, &root).await.ok();
+            }
+        }
+        Ok(())
     }
 
     async fn trim_hints(
         &self,
         partition: Partition,
         standing: &Cache<Key<Root>, ()>,
+        affected: &Mutex<BTreeSet<RepositoryId>>,
     ) -> Result<()> {
         let hints = self.metadata().scan_all(Key::<Hint>::new(partition));
         let mut pages = hints.try_chunks(MAX_OPERATIONS);
         while let Some(page) = pages.try_next().await.map_err(|TryChunksError(_, error)| error)? {
             let places = page.iter().flat_map(|(_, hint)| &hint.value.places);
             let missing = self.missing(places.map(|(file, _)| *file).collect(), standing).await?;
+            affected.lock().extend(missing.iter().map(|file| file.repository));
             let (mut transaction, mut dropped) = (Transaction::new(partition), 0);
             for (key, Versioned { value: mut hint, version }) in page {
                 let before = hint.places.len();

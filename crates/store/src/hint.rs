@@ -51,6 +51,10 @@ impl Hint {
         Key::new(metadata.partition_of(chunk.as_bytes())).with(&chunk.as_bytes()[..16])
     }
 
+    fn leads_to(&self, repository: RepositoryId) -> bool {
+        self.places.iter().any(|(file, _)| file.repository == repository)
+    }
+
     /// Notes that a file has the chunk at this offset. Returns whether that changed anything.
     pub(crate) fn add(&mut self, place @ (file, _): (FileId, u64)) -> bool {
         if self.places.contains(&place) {
@@ -159,6 +163,26 @@ impl Store {
 
     /// Writes a file's hints anew, from its manifest and its packs' tables.
     pub async fn rebuild_hints(&self, file: FileId, root: &Root) -> Result<()> {
+        self.write_hints(file, self.samples_of(root).await?).await;
+        Ok(())
+    }
+
+    /// Gives a file those hints that no longer lead to its repository, because the earlier file
+    /// from which it inherited their chunks has been purged.
+    pub async fn take_over_hints(&self, file: FileId, root: &Root) -> Result<()> {
+        let mut samples = self.samples_of(root).await?;
+        let chunks: Vec<_> = samples.chunks.keys().copied().collect();
+        for (chunk, hint) in chunks.iter().zip(self.hints(&chunks).await) {
+            if hint.as_ref().is_some_and(|hint| hint.value.leads_to(file.repository)) {
+                samples.chunks.remove(chunk);
+            }
+            samples.seen.insert(*chunk, hint);
+        }
+        self.write_hints(file, samples).await;
+        Ok(())
+    }
+
+    async fn samples_of(&self, root: &Root) -> Result<Samples> {
         const STRETCH_BYTES: u64 = 1 << 30;
         let mut samples = Samples::default();
         let mut offset = 0;
@@ -170,7 +194,6 @@ impl Store {
                 offset += u64::from(plain_bytes);
             }
         }
-        self.write_hints(file, samples).await;
-        Ok(())
+        Ok(samples)
     }
 }

@@ -70,7 +70,7 @@ impl Recent {
     }
 
     /// Each file with its size, newest first.
-    pub(crate) fn files(&self) -> &[(FileId, u64)] {
+    pub fn files(&self) -> &[(FileId, u64)] {
         &self.files
     }
 

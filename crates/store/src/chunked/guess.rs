@@ -15,7 +15,7 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::Key;
 
 use super::{Expected, Upload};
-use crate::{FileId, Pin, Recent, RepositoryId, Result, Store};
+use crate::{FileId, Pin, Recent, RepositoryId, Result, Root, Store};
 
 /// Of a file that a hint leads to, this much before the chunk is offered, and this much after.
 const AROUND_BYTES: (u64, u64) = (1 << 30, 15 << 30);
@@ -49,9 +49,18 @@ impl Store {
     ) -> Result<Option<Stretch>> {
         let hint = self.hints(std::slice::from_ref(chunk)).await.remove(0);
         for (file, offset) in hint.into_iter().flat_map(|hint| hint.value.places) {
-            if (file.repository == upload.repository || may_read(file.repository).await)
-                && self.root(file.repository, &file.sha256).await?.is_some()
-            {
+            if file.repository != upload.repository && !may_read(file.repository).await {
+                continue;
+            }
+            // If the file has been purged, a later version may have inherited the chunk.
+            let keys = (Root::key(file.repository, &file.sha256), file.repository.key::<Recent>());
+            let file = match self.metadata().get_together(keys).await? {
+                (Some(_), _) => Some(file),
+                (None, recent) => {
+                    recent.and_then(|it| Some(it.value.files().first()?.0)).filter(|it| *it != file)
+                }
+            };
+            if let Some(file) = file {
                 let range = offset.saturating_sub(AROUND_BYTES.0)..offset + AROUND_BYTES.1;
                 return Ok(Some(Stretch { file, range }));
             }

@@ -17,11 +17,11 @@ use crate::fixture::{
 };
 use crate::lost_replies::LosesAReply;
 
-fn upload(repository: RepositoryId, user: u8) -> Upload {
+pub(crate) fn upload(repository: RepositoryId, user: u8) -> Upload {
     Upload { repository, id: UploadId::random(), grantee: Grantee([user; 16]) }
 }
 
-fn chunks(file: &[u8]) -> Vec<Bytes> {
+pub(crate) fn chunks(file: &[u8]) -> Vec<Bytes> {
     let (mut chunker, mut chunks) = (Chunker::new(), Vec::new());
     chunker.push(Bytes::copy_from_slice(file), &mut chunks);
     chunks.extend(chunker.finish());
@@ -33,7 +33,7 @@ fn tree(chunks: &[Bytes]) -> TreeHasher {
 }
 
 /// A file made of chunks that lie in `pack`, from number `first` on.
-fn stated(pack: Hash, first: u32, chunks: &[Bytes]) -> StatedFile {
+pub(crate) fn stated(pack: Hash, first: u32, chunks: &[Bytes]) -> StatedFile {
     let hashes: Vec<_> = chunks.iter().map(|chunk| Hash::of_chunk(chunk)).collect();
     let term = Term {
         pack,
@@ -82,7 +82,6 @@ async fn a_sent_file_becomes_a_root_and_leaves_no_pin() {
     send(&store, &upload, pack, &chunks).await.unwrap();
     let files = [stated(pack, 0, &chunks)];
     let (sha256, root) = store.accept(&upload, &files, async |_| false).await.unwrap().remove(0);
-    store.end_upload(&upload, &files).await.unwrap();
     assert_reads(&store, &root, &file).await;
     assert_eq!(store.sha256_of(upload.repository, &root.file_hash).await.unwrap(), Some(sha256));
     assert!(records::<Pin>(&store).await.is_empty());
@@ -202,7 +201,6 @@ async fn an_offer_outlives_its_upload_only_while_its_file_may_be_read() {
 
     // The upload that was open at the purge keeps its promise, but only until it ends.
     store.accept(&first, &shard, async |_| true).await.unwrap();
-    store.end_upload(&first, &shard).await.unwrap();
     assert!(store.accept(&first, &shard, async |_| true).await.is_err());
 }
 

@@ -4,6 +4,7 @@ mod chunked;
 mod crowding;
 mod damage;
 mod deduplication;
+mod earlier_checks;
 mod fixture;
 mod glances;
 mod lost_replies;

@@ -168,3 +168,22 @@ async fn lost_hints_can_be_rebuilt() -> Result<()> {
     assert_eq!(would_send().await?, 0);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_later_version_takes_over_the_hints_of_a_purged_one() -> Result<()> {
+    let site = Site::start().await?;
+    let (start, rest) = (noise(1, 2 * MIB), noise(2, MIB));
+    let (model, first) = site.model_with("model", &[&start[..], &noise(3, MIB)].concat()).await?;
+    let second = Content::from([start, rest].concat());
+    model.push(Protocol::WholeFile, "main", PATH, &second).await?;
+    model.purge(&first.sha256).await?;
+    site.collect().await?;
+
+    // Only the hint of its first chunk, which it inherited, can lead another account to it.
+    let bob = site.client.token(&site.node.operator.create_token("bob").await?).model("bob/model");
+    bob.create(false).await?;
+    let mut upload = bob.xet_upload("main").await?;
+    upload.add(&second.pointer().await, &second).await?;
+    assert_eq!(upload.sent_bytes, 0);
+    Ok(())
+}

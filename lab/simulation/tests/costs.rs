@@ -1,0 +1,31 @@
+//! A push and a migrated file keep to a number of calls, with a little to spare.
+//! `tessera-lab measure metadata-calls --list` shows where a new one comes from.
+
+use lab_data::{Overlap, Recipe};
+use lab_simulation::costs::{Call, MIGRATED_FILES, Protocol, Service, count_calls};
+
+#[test]
+fn pushes_and_migrated_files_keep_to_their_calls() {
+    let chain =
+        Recipe { overlap: Overlap::Scattered, shared_percent: 75, ..Recipe::new(1, 5 << 20) };
+    let costs = count_calls(chain);
+    let is_commit = |call: &Call| call.service == Service::Commit;
+
+    for (pushes, is_switched) in
+        [(&costs.after_the_switch, true), (&costs.before_the_switch, false)]
+    {
+        for (protocol, cost) in pushes {
+            let (calls, waited_ms) = match (protocol, is_switched) {
+                (Protocol::WholeFile, true) => (25, 230),
+                (Protocol::Xet, true) => (32, 240),
+                (Protocol::WholeFile, false) => (36, 300),
+                (Protocol::Xet, false) => (42, 320),
+            };
+            assert!(cost.count(Call::is_of_metadata) <= calls, "too many calls:\n{cost}");
+            assert!(cost.count(is_commit) <= 9, "too many commits:\n{cost}");
+            assert!(cost.waited().as_millis() <= waited_ms, "too long a chain:\n{cost}");
+        }
+    }
+    let (files, cost) = (MIGRATED_FILES as usize, &costs.migration);
+    assert!(cost.count(Call::is_of_files) <= 20 * files, "{cost}");
+}
