@@ -1,5 +1,6 @@
 //! The stand-in for the legacy hub, as a process in a temporary folder.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -42,6 +43,25 @@ impl LegacyHub {
             .start()
             .await?;
         Ok(Self { url: format!("http://{address}"), address, process, folder })
+    }
+
+    /// How many requests each route of its API has had since it started.
+    pub async fn requests(&self) -> Result<BTreeMap<String, u64>> {
+        let http = reqwest::Client::builder().tls_certs_only([]).no_proxy().build()?;
+        Ok(http.get(format!("{}/laboratory/requests", self.url)).send().await?.json().await?)
+    }
+
+    /// The same, since [`Self::requests`] gave `earlier`. Routes that had none are left out.
+    pub async fn requests_since(
+        &self,
+        earlier: &BTreeMap<String, u64>,
+    ) -> Result<BTreeMap<String, u64>> {
+        let mut requests = self.requests().await?;
+        requests.retain(|route, count| {
+            *count -= earlier.get(route).unwrap_or(&0);
+            *count > 0
+        });
+        Ok(requests)
     }
 
     /// Its data directory.

@@ -22,6 +22,7 @@ mod objects;
 mod options;
 mod quirks;
 mod refusal;
+mod requests;
 mod routes;
 mod seeder;
 mod ticket;
@@ -91,6 +92,7 @@ struct Hub {
     /// Writers take turns by this lock, so readers never wait for the disk.
     journal: Mutex<Journal>,
     link: trouble::Link,
+    requests: requests::Requests,
 }
 
 impl Hub {
@@ -103,6 +105,7 @@ impl Hub {
             estate: RwLock::new(estate),
             journal: Mutex::new(journal),
             link: trouble::Link::default(),
+            requests: requests::Requests::default(),
             options,
         })
     }

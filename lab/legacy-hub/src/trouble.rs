@@ -13,7 +13,8 @@ use lab_data::parse_bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::refusal::Refusal;
+use crate::refusal::{Refusal, json_reply};
+use crate::requests::REQUEST_COUNTS_PATH;
 use crate::{Hub, routes};
 
 /// Injected slowness and failure. The default is none.
@@ -32,6 +33,9 @@ pub struct Trouble {
     /// The most bytes a second in all replies together.
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     pub total_rate: Option<u64>,
+    /// The most requests to the API that are served in a second. The others wait their turn.
+    #[arg(long, value_name = "N")]
+    pub request_rate: Option<u32>,
     /// The share of requests that get a 503 and have no effect.
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     pub error_rate: f64,
@@ -44,6 +48,9 @@ pub struct Trouble {
 }
 
 pub(crate) async fn answer(State(hub): State<Arc<Hub>>, request: Request) -> Response {
+    if request.uri().path() == REQUEST_COUNTS_PATH {
+        return json_reply(serde_json::json!(hub.requests.counts())).into_response();
+    }
     let trouble = hub.options.trouble;
     let happens = |share| rand::random::<f64>() < share;
     let slow = |body| match trouble.link_rate {
@@ -61,7 +68,9 @@ pub(crate) async fn answer(State(hub): State<Arc<Hub>>, request: Request) -> Res
     let request = request.map(slow);
     // On a task of its own, a request takes effect even after its sender has given up.
     let handling = tokio::spawn(async move {
-        let is_commit = request.uri().path().contains("/commit/");
+        let path = request.uri().path().to_owned();
+        hub.requests.admit(&path, trouble.request_rate).await;
+        let is_commit = path.contains("/commit/");
         if let Some(delay) = trouble.commit_delay.filter(|_| is_commit).or(trouble.delay) {
             tokio::time::sleep(delay).await;
         }

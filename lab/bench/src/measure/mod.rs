@@ -14,6 +14,7 @@ mod failover;
 mod fragmentation;
 mod large_file;
 mod large_push;
+mod legacy_load;
 mod long_manifest;
 mod many_repositories;
 mod metadata_calls;
@@ -75,6 +76,8 @@ enum Benchmark {
     LargeFile(large_file::Args),
     /// A push of 12 GB as chunks to the local cluster, and of the next checkpoint.
     LargePush(large_push::Args),
+    /// Requests to a legacy hub that is near its limit, after the cut-in and after `migrate start`.
+    LegacyLoad(legacy_load::Args),
     /// Range reads from a file of 1.5 million chunks, against those from a small file.
     LongManifest(long_manifest::Args),
     /// The cost and memory of migrating 400,000 small repositories.
@@ -118,6 +121,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
         Benchmark::LargeFile(args) => large_file::run(args).await?,
         Benchmark::LargePush(args) => large_push::run(args).await?,
+        Benchmark::LegacyLoad(args) => legacy_load::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
         Benchmark::MetadataCalls(args) => metadata_calls::run(args)?,
