@@ -296,6 +296,15 @@ paths:
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
+  /api/migration/request-rate:
+    post:
+      summary: Change the limit on requests to the legacy hub
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, properties: { requests_per_second: { type: [integer, "null"], minimum: 1 } } } } }
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
   /api/migration/waivers:
     post:
       summary: Waive a reason that blocks a switch or fails a verification, or take a waiver back
@@ -773,6 +782,7 @@ components:
         counted_at: { type: integer }
         complete: { type: boolean }
         limit_bytes_per_second: { type: [integer, "null"] }
+        limit_requests_per_second: { type: [integer, "null"] }
         bytes_per_second: { type: integer }
         seconds_left: { type: [integer, "null"] }
         repositories: { $ref: "#/components/schemas/Tally" }

@@ -28,7 +28,7 @@ pub use authenticate::REVOCATION_DELAY;
 pub use caller::{Access, Caller, Limit, Origin, Scope};
 pub use error::{Error, Result};
 pub use roles::Roles;
-pub use sealed::SealedToken;
+pub use sealed::{SealedText, SealedToken};
 pub use signer::Signer;
 pub use token::{Token, TokenId};
 

@@ -56,8 +56,8 @@ impl Signer {
             Some((signed, signature)) if self.signature(purpose, signed) == *signature => signed,
             _ => return Err(Error::BadSignature),
         };
-        // As in a stored record, a last field that an earlier release did not write reads as empty.
-        match postcard::from_bytes::<(u8, Timestamp, T)>(&[signed, &[0]].concat()) {
+        // As in a stored record, last fields that an earlier release did not write read as empty.
+        match postcard::from_bytes::<(u8, Timestamp, T)>(&[signed, &[0; 8]].concat()) {
             Ok((FORMAT, expires, value)) if Timestamp::now() < expires => Ok(value),
             Ok((FORMAT, ..)) => Err(Error::Expired),
             _ => Err(Error::BadSignature),

@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::de::DeserializeOwned;
-use tessera_hub::{Caller, DEFAULT_BRANCH, Kind, RepositoryName};
+use tessera_hub::{Caller, DEFAULT_BRANCH, Error as HubError, Hub, Kind, RepositoryName, hold};
 use tessera_runtime::{Holder, identify};
 
 use crate::Shared;
@@ -56,6 +56,56 @@ impl FromRequestParts<Shared> for Asking {
         let caller = gateway.hub.authenticate(shown_token(&parts.headers).as_deref()).await?;
         count_against(&caller);
         Ok(Self(caller))
+    }
+}
+
+/// Who is asking, for a read whose answer is the same for everyone who may have it.
+///
+/// Examining a token that is new to us costs the legacy hub several requests. So the read is first
+/// tried without the token, and only a refusal makes it wait for that.
+pub(crate) enum Reader {
+    Known(Caller),
+    New { token: Option<String> },
+}
+
+impl Reader {
+    pub(crate) async fn of(hub: &Hub, token: Option<String>) -> Result<Self> {
+        let known = hub.authenticate_if_known(token.as_deref()).await?;
+        Ok(known.inspect(count_against).map_or(Self::New { token }, Self::Known))
+    }
+
+    /// The caller with all their rights.
+    pub(crate) async fn identify(self, hub: &Hub) -> Result<Caller, HubError> {
+        match self {
+            Self::Known(caller) => Ok(caller),
+            Self::New { token } => hub.authenticate(token.as_deref()).await.inspect(count_against),
+        }
+    }
+
+    /// Runs `read`, which may be repeated, and returns its answer with the caller that it was for.
+    pub(crate) async fn read<T, F: Future<Output = Result<T, HubError>>>(
+        self,
+        hub: &Hub,
+        read: impl Fn(Caller) -> F,
+    ) -> Result<(T, Caller), HubError> {
+        if matches!(self, Self::New { .. }) {
+            match read(Caller::anonymous()).await {
+                Ok(answer) => return Ok((answer, Caller::anonymous())),
+                Err(missing @ HubError::EntryNotFound { .. }) => return Err(missing),
+                Err(_) => {}
+            }
+        }
+        let caller = self.identify(hub).await?;
+        Ok((hold(|| read(caller.clone())).await?, caller))
+    }
+}
+
+impl FromRequestParts<Shared> for Reader {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
+        refuse_forgery(parts)?;
+        Self::of(&gateway.hub, shown_token(&parts.headers)).await
     }
 }
 

@@ -32,6 +32,17 @@ impl Hub {
         Ok(caller.unwrap_or_else(Caller::anonymous))
     }
 
+    /// Who is asking, unless the legacy hub would first have to be asked about a token that is new
+    /// to us. A read may then be tried as an anonymous one, and repeated if that is refused.
+    pub async fn authenticate_if_known(&self, secret: Option<&str>) -> Result<Option<Caller>> {
+        match (self.migration(), secret) {
+            (Some(migration), Some(secret)) => {
+                hold(|| migration.authenticate_if_known(secret)).await
+            }
+            _ => self.authenticate(secret).await.map(Some),
+        }
+    }
+
     /// The repository of that name, if the caller has this access to it. Either side may have
     /// authority over it.
     pub async fn open(
@@ -305,7 +316,7 @@ impl Hub {
         F: Future<Output = Result<T>>,
         G: Future<Output = Result<T>>,
     {
-        let mut found = Some(self.open(caller, name, Access::Read).await?);
+        let mut found = hold(|| self.catalog.lookup(name)).await?;
         if let Some(forwarding) = self.forwarding_for(found.as_ref())? {
             if let Some(answer) =
                 self.ask(forwarding, caller, (name, found), Access::Read, (there, ready)).await?

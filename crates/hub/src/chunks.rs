@@ -23,6 +23,7 @@ use tessera_store::{
 };
 
 use crate::access::Holder;
+use crate::forwarded::Receipt;
 use crate::served::Standing;
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
@@ -39,6 +40,8 @@ pub struct Pass {
     /// Only a pass to write has one.
     upload: Option<UploadId>,
     legacy_token: SealedToken,
+    /// For the file that its holder was about to download from the legacy hub.
+    receipt: Option<Receipt>,
 }
 
 impl Pass {
@@ -79,8 +82,29 @@ impl Hub {
     pub async fn issue_pass(
         &self,
         caller: &Caller,
+        place: (&RepositoryName, &str),
+        access: Access,
+    ) -> Result<IssuedPass> {
+        self.issue(caller, place, access, None).await
+    }
+
+    /// Gives a pass to read, to a caller who may show the receipt that a resolve gave them.
+    pub async fn issue_pass_to_read(
+        &self,
+        caller: &Caller,
+        place: (&RepositoryName, &str),
+        receipt: Option<&str>,
+    ) -> Result<IssuedPass> {
+        let receipt = receipt.and_then(|signed| self.receipt(caller, signed));
+        self.issue(caller, place, Access::Read, receipt).await
+    }
+
+    async fn issue(
+        &self,
+        caller: &Caller,
         (name, revision): (&RepositoryName, &str),
         access: Access,
+        receipt: Option<Receipt>,
     ) -> Result<IssuedPass> {
         if access == Access::Write {
             return self.issue_pass_to_write(caller, name).await;
@@ -88,14 +112,19 @@ impl Hub {
         let (token, sighting) = (caller.token_id(), self.served.now());
         let repository = match self.served.admitted_at(token, revision) {
             Some(resolved) if resolved.name == *name => resolved.id,
-            _ => {
-                let opened = self.open(caller, name, access).await?;
-                self.served.admit(token, &opened, sighting);
-                opened.id
-            }
+            _ => match self.open_by_receipt(caller, name, receipt.as_ref()).await? {
+                // This is not remembered, since other anonymous callers have no such receipt.
+                Some(opened) => opened.id,
+                None => {
+                    let opened = self.open(caller, name, access).await?;
+                    self.served.admit(token, &opened, sighting);
+                    opened.id
+                }
+            },
         };
         let legacy_token = self.signer.seal(caller);
-        Ok(self.sign_pass(&Pass { repository, token, upload: None, legacy_token }, "read".into()))
+        let pass = Pass { repository, token, upload: None, legacy_token, receipt };
+        Ok(self.sign_pass(&pass, "read".into()))
     }
 
     async fn issue_pass_to_write(
@@ -114,7 +143,8 @@ impl Hub {
         let epoch = epoch.map_or(0, |epoch| epoch.value.0);
         let memory = format!("{}-{epoch:x}", hex::encode(&state.0[..16]));
         let (upload, legacy_token) = (Some(UploadId::random()), self.signer.seal(caller));
-        Ok(self.sign_pass(&Pass { repository: opened.id, token, upload, legacy_token }, memory))
+        let pass = Pass { repository: opened.id, token, upload, legacy_token, receipt: None };
+        Ok(self.sign_pass(&pass, memory))
     }
 
     fn sign_pass(&self, pass: &Pass, memory: String) -> IssuedPass {
@@ -130,6 +160,9 @@ impl Hub {
     /// A ticket for the file that has this file hash, or this SHA-256, in the pass's repository.
     pub async fn locate(&self, pass: &Pass, hash: &Hash) -> Result<ContentTicket> {
         let repository = pass.repository;
+        if let Some(receipt) = &pass.receipt {
+            self.honour(receipt);
+        }
         let (open, sha256) = futures::try_join!(
             self.reopen_to_download(pass.holder(), repository),
             self.served_sha256(repository, *hash)
@@ -138,8 +171,19 @@ impl Hub {
             Standing::Rooted(root) => Some(root.size),
             Standing::Deleted => None,
             Standing::Rootless { .. } => {
-                let files = [sha256];
-                hold(|| self.rootless_sizes(&open, &files)).await?[0]
+                let (file, files) = (FileId { repository, sha256 }, [sha256]);
+                if let Some((size, legacy_url)) =
+                    self.already_given(pass.token, pass.receipt.as_ref(), file)
+                {
+                    let ticket = ContentTicket::by_hash(repository, sha256, size);
+                    return Ok(ContentTicket { legacy_url, ..ticket });
+                }
+                let size = hold(|| self.rootless_sizes(&open, &files)).await?[0];
+                if size.is_some() && !open.seen_since_start {
+                    // That has confirmed the record, which may now say that it is private or gated.
+                    self.reopen(pass.holder(), repository, Access::Read).await?;
+                }
+                size
             }
         };
         if size.is_none() {

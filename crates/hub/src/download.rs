@@ -4,14 +4,14 @@
 //! committed afterwards can get into the download.
 
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Caller};
+use tessera_accounts::{Access, Caller, SealedText};
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
-use tessera_store::RepositoryId;
+use tessera_store::{FileId, RepositoryId};
 
 use crate::forwarded::{Side, There};
-use crate::{Error, FileInfo, Hub, Result};
+use crate::{Error, FileInfo, Hub, Object, Result, hold};
 
 const PURPOSE: &str = "content";
 
@@ -32,12 +32,14 @@ pub struct ContentTicket {
     pub blob: Option<BlobId>,
     /// The path of an inline file on the legacy hub, which does not give `sha256`. That is then zero.
     pub unhashed_path: Option<String>,
+    /// Where the legacy hub serves it, so that the gateway which relays it need not ask.
+    pub legacy_url: SealedText,
 }
 
 impl ContentTicket {
     pub(crate) fn by_hash(repository: RepositoryId, sha256: Sha256, size: u64) -> Self {
-        let (file_name, commit, blob, unhashed_path) = Default::default();
-        Self { repository, sha256, size, file_name, commit, blob, unhashed_path }
+        let (file_name, commit, blob, unhashed_path, legacy_url) = Default::default();
+        Self { repository, sha256, size, file_name, commit, blob, unhashed_path, legacy_url }
     }
 
     /// The same as [`FileInfo::etag`].
@@ -55,6 +57,8 @@ pub struct Resolved {
     pub file: FileInfo,
     /// A signed [`ContentTicket`].
     pub ticket: String,
+    /// If the legacy hub answered, what a Xet client should show when it asks for a pass.
+    pub receipt: Option<String>,
 }
 
 impl Hub {
@@ -75,14 +79,14 @@ impl Hub {
         let complete = |named| self.complete(named, path, sighting);
         let (repository, snapshot) =
             match self.open_at(caller, (name, revision), Access::Read, question, complete).await? {
-                Side::There((repository, answer)) => {
+                Side::There((repository, answer, legacy_url)) => {
                     expect_pass(&repository, answer.commit);
                     // A hub may show a gated repository's README to everyone, so only a large file counts.
-                    if let Some(migration) = self.migration().filter(|_| answer.file.lfs.is_some())
-                    {
-                        migration.note_download(caller.token_id(), repository.id);
-                    }
-                    return Ok(answer);
+                    let file =
+                        answer.file.lfs.map(|sha256| FileId { repository: repository.id, sha256 });
+                    let receipt =
+                        file.and_then(|file| self.issue_receipt(caller, file, legacy_url));
+                    return Ok(Resolved { receipt, ..answer });
                 }
                 Side::Here(opened) => opened,
             };
@@ -104,25 +108,32 @@ impl Hub {
             commit: Some(commit),
             blob: (!file.lfs).then_some(file.blob),
             unhashed_path: None,
+            legacy_url: SealedText::default(),
         });
-        Ok(Resolved { commit, file: info, ticket })
+        Ok(Resolved { commit, file: info, ticket, receipt: None })
     }
 
-    /// For each object that the repository has, its size and a signed [`ContentTicket`].
+    /// For each object that the repository has, its size and a signed [`ContentTicket`]. The sizes
+    /// that the caller states may be wrong, or zero.
     pub async fn offer_downloads(
         &self,
         caller: &Caller,
         name: &RepositoryName,
-        files: &[Sha256],
+        objects: &[Object],
     ) -> Result<Vec<Option<(u64, String)>>> {
-        let repository = self.open(caller, name, Access::Read).await?;
-        let roots = self.store.roots(repository.id, files).await?;
+        let (repository, known_sizes) = self.open_to_download(caller, name, objects).await?;
+        let files: Vec<_> = objects.iter().map(|object| object.sha256).collect();
+        let roots = self.store.roots(repository.id, &files).await?;
         let rootless = files.iter().zip(&roots).filter(|(_, root)| root.is_none());
         let rootless: Vec<_> = rootless.map(|(sha256, _)| *sha256).collect();
-        let (sizes, purged) = futures::join!(
-            self.rootless_sizes(&repository, &rootless),
-            self.store.purged(repository.id, &rootless)
-        );
+        let sizes = async {
+            let Some(sizes) = known_sizes else {
+                return self.rootless_sizes(&repository, &rootless).await;
+            };
+            let sizes = sizes.into_iter().zip(&roots).filter(|(_, root)| root.is_none());
+            Ok(sizes.map(|(size, _)| Some(size)).collect())
+        };
+        let (sizes, purged) = futures::join!(sizes, self.store.purged(repository.id, &rootless));
         let sizes = match rootless.is_empty() {
             true => sizes?,
             false => self.believe(&repository, sizes).await?,
@@ -130,10 +141,31 @@ impl Hub {
         let mut sizes =
             sizes.into_iter().zip(purged?).map(|(size, purged)| size.filter(|_| !purged));
         let offers = files.iter().zip(roots).map(|(&sha256, root)| {
-            let size = root.map(|root| root.size).or_else(|| sizes.next()?)?;
-            Some((size, self.sign_content(&ContentTicket::by_hash(repository.id, sha256, size))))
+            let size = root.as_ref().map(|root| root.size).or_else(|| sizes.next()?)?;
+            let mut ticket = ContentTicket::by_hash(repository.id, sha256, size);
+            if root.is_none() {
+                ticket.legacy_url = self.seal_legacy_url(name, Object { sha256, size });
+            }
+            Some((size, self.sign_content(&ticket)))
         });
         Ok(offers.collect())
+    }
+
+    /// The repository, and the size of each object if the legacy hub has just offered them all.
+    async fn open_to_download(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        objects: &[Object],
+    ) -> Result<(Repository, Option<Vec<u64>>)> {
+        let seen = hold(|| self.catalog.lookup(name)).await?;
+        let Some(forwarding) = self.forwarding_for(seen.as_ref())? else {
+            return Ok((self.admit(caller, name, seen, Access::Read).await?, None));
+        };
+        match Box::pin(self.ask_to_download(forwarding, caller, (name, seen), objects)).await? {
+            Some((repository, sizes)) => Ok((repository, Some(sizes))),
+            None => Ok((self.open(caller, name, Access::Read).await?, None)),
+        }
     }
 
     /// The text of a ticket, for a URL.

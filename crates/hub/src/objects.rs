@@ -22,6 +22,8 @@ impl Hub {
             .map(str::parse::<Sha256>)
             .transpose()
             .map_err(|_| CatalogError::InvalidCursor)?;
+        // The legacy hub is asked in the operator's name, so it does not check the caller's rights.
+        self.open(caller, name, Access::Read).await?;
         let there = |there| There::lfs_files(there, after, limit);
         let here = |repository| self.lfs_files_here(repository, after, limit);
         self.read_repository(caller, name, there, here).await

@@ -7,6 +7,8 @@ mod error;
 mod files;
 mod http;
 mod model;
+pub mod pacing;
+mod window;
 
 use std::ops::Range;
 
@@ -27,6 +29,8 @@ pub use model::{
     Change, Commit, Content, Credential, Cursor, Entry, File, Folder, Identity, Listed, NewCommit,
     Object, OtherRefs, Page, Probe, Repository, Resolved, Role, StoredObject, Write,
 };
+pub use pacing::Pacing;
+pub use window::{Turn, Window};
 
 /// The bytes of a file, on their way in or out.
 pub type Body = BoxStream<'static, Result<Bytes>>;
@@ -198,6 +202,23 @@ pub trait LegacyHub: Send + Sync + 'static {
         repository: &RepositoryName,
         files: &[Sha256],
     ) -> Result<Vec<Option<u64>>>;
+
+    /// Asks for these large files as a client would, in one round trip for each hundred. Of each that
+    /// this credential may download, the size that the hub states, which may only repeat ours.
+    async fn offer_downloads(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        objects: &[Object],
+    ) -> Result<Vec<Option<u64>>>;
+
+    /// A signed URL that the hub has lately given this node for a large file.
+    fn known_url(&self, _repository: &RepositoryName, _file: Sha256) -> Option<String> {
+        None
+    }
+
+    /// Lets [`Self::download`] try a URL that the hub gave to another node, if this one has none.
+    fn suggest_url(&self, _repository: &RepositoryName, _file: Sha256, _url: &str) {}
 
     /// A range of a large file. The stream ends early only with an error. If the file's size is
     /// not the one given, it fails with [`Error::WrongSize`] before the first byte.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tessera_legacy::Error as LegacyError;
+use tessera_legacy::pacing::unpaced;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Error, Migration, Remaining, Result, Selection};
@@ -60,7 +61,7 @@ impl Migration {
 
     /// Whether the legacy hub fails even the cheapest question.
     async fn is_silent(&self, patience: Duration) -> bool {
-        let greeting = timeout(patience, self.legacy.operator()).await;
+        let greeting = timeout(patience, unpaced(self.legacy.operator())).await;
         !matches!(greeting, Ok(Ok(_) | Err(LegacyError::OperatorRejected)))
     }
 

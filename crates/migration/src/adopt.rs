@@ -208,6 +208,28 @@ impl Migration {
         Err(Error::Contended)
     }
 
+    /// Like [`Self::confirm`] for a name that has no record, but the record may be out of date: it
+    /// is made from the hub's listing if that is at hand. It will do for a read that the hub answers.
+    pub(crate) async fn first_record(&self, name: &RepositoryName) -> Result<Option<Repository>> {
+        if let Some(theirs) = self.neighbours.first_pages.find(name)
+            && self.recent_control().await?.started.is_none()
+        {
+            let adoption = self.adopt(None, &theirs, false);
+            let adopted = tokio::join!(biased; adoption, self.note_neighbours(&theirs, false)).0?;
+            // `migrate start` may have come meanwhile, and the workers must then hear of its job.
+            self.announce([self.partition_of(name)].into()).await?;
+            let now = match adopted {
+                Some(adopted) => Some(adopted),
+                None => self.catalog.lookup(name).await?,
+            };
+            return match now.as_ref().is_some_and(is_legacy) {
+                true => Ok(now),
+                false => self.confirm(name, now).await,
+            };
+        }
+        self.confirm(name, None).await
+    }
+
     /// No request fails or waits long for this. Without it, `verify` can only be needlessly strict.
     async fn note_neighbours(&self, theirs: &legacy::Repository, started: bool) {
         if !started {

@@ -1,6 +1,7 @@
 //! What the operator has asked for: one record that every node reads.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,6 +47,8 @@ pub(crate) struct Control {
     pub(crate) is_token_unproved: bool,
     /// Whether every listing that ran to its end was empty, as that of a hub without its disk is.
     pub(crate) listed_nothing: bool,
+    /// To the legacy hub's API, for all workers together.
+    pub(crate) requests_per_second: Option<u64>,
 }
 
 impl Record for Control {
@@ -189,6 +192,14 @@ impl Migration {
     /// Limits what all workers together read from the legacy hub, at once. `None` is no limit.
     pub async fn set_rate(&self, bytes_per_second: Option<u64>) -> Result<()> {
         self.change_control(|control, _| control.bytes_per_second = bytes_per_second)
+            .await
+            .map(drop)
+    }
+
+    /// Limits the requests that all workers together make to the legacy hub's API. `None` leaves
+    /// that to the hub's speed alone.
+    pub async fn set_request_rate(&self, per_second: Option<NonZeroU64>) -> Result<()> {
+        self.change_control(|control, _| control.requests_per_second = per_second.map(u64::from))
             .await
             .map(drop)
     }

@@ -86,7 +86,9 @@ impl Migration {
             return Ok(Some(complete(ask(seen).await).await));
         }
         for _ in 0..MAX_ATTEMPTS {
-            if !is_switched(&seen) && !seen.as_ref().is_some_and(is_legacy) {
+            if seen.is_none() {
+                seen = self.first_record(name).await?;
+            } else if !is_switched(&seen) && !seen.as_ref().is_some_and(is_legacy) {
                 seen = self.confirm(name, seen).await?;
             }
             let Some(repository) = seen.filter(is_legacy) else {

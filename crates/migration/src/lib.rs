@@ -30,6 +30,7 @@ mod control;
 mod error;
 mod exceptions;
 mod failed_hash;
+mod first_pages;
 mod forward;
 mod health;
 mod import;
@@ -50,6 +51,7 @@ mod salvage;
 mod sample;
 mod set_aside;
 mod shadowed;
+mod strangers;
 mod switch;
 mod tokens;
 mod under_way;
@@ -69,7 +71,7 @@ use quick_cache::sync::Cache;
 use tessera_accounts::{Accounts, TokenId};
 use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_legacy::{LegacyHub, Probe};
+use tessera_legacy::{LegacyHub, Probe, Window};
 use tessera_metadata::{Key, Metadata, Partition, Record};
 use tessera_store::Store;
 use tokio::sync::Notify;
@@ -155,6 +157,7 @@ pub struct Shared {
     tokens_asked: Cache<TokenId, Instant>,
     /// What this node found when it tried a token on an owner's repositories, and when that was.
     tokens_probed: Cache<(TokenId, String), (Probe, Instant)>,
+    strangers: strangers::Strangers,
     permits: permits::Permits,
     exceptions: exceptions::Exceptions,
     /// When this node last said that a repository is in demand.
@@ -164,6 +167,11 @@ pub struct Shared {
     wants_work: AtomicBool,
     /// One for each [`work::Haste`], so that an urgent copy never queues behind another's wait.
     credit: [tokio::sync::Mutex<work::Credit>; 2],
+    /// The requests to the legacy hub that this node has booked and not yet made.
+    request_credit: tokio::sync::Mutex<work::Credit>,
+    /// For requests to the legacy hub that no user is waiting for.
+    window: Arc<Window>,
+    round_trips: work::RoundTrips,
     courtesy: work::Courtesy,
     census: Mutex<Option<report::Census>>,
     census_turn: Arc<tokio::sync::Mutex<()>>,
@@ -191,6 +199,7 @@ impl Migration {
         Self(Arc::new(Shared {
             metadata: store.metadata().clone(),
             exceptions: exceptions::Exceptions::new(store.metadata().clone(), accounts.clone()),
+            strangers: strangers::Strangers::default(),
             permits: permits::Permits::default(),
             aliases: aliases::Aliases::new(catalog.clone(), legacy.clone()),
             neighbours: neighbours::Neighbours::new(store.metadata().clone(), legacy.clone()),
@@ -211,6 +220,9 @@ impl Migration {
             workers: AtomicU32::new(1),
             wants_work: AtomicBool::new(false),
             credit: Default::default(),
+            request_credit: Default::default(),
+            window: Arc::default(),
+            round_trips: work::RoundTrips::default(),
             courtesy: work::Courtesy::new(settings.jobs.max(1)),
             census: Mutex::new(None),
             census_turn: Arc::default(),
@@ -224,14 +236,14 @@ impl Migration {
         &self.legacy
     }
 
+    /// How long the legacy hub's word on a token is relied on.
+    pub fn token_lifetime(&self) -> Duration {
+        self.settings.token_lifetime
+    }
+
     /// Tells this node's copies that a user is about, so that they may give way.
     pub fn note_user(&self) {
         self.courtesy.note_user();
-    }
-
-    /// Tells them how long a user waited for one round trip to the legacy hub.
-    pub fn note_round_trip(&self, took: Duration) {
-        self.courtesy.note_round_trip(took);
     }
 
     fn partition_of(&self, name: &RepositoryName) -> Partition {

@@ -1,8 +1,15 @@
 //! What this node has done for the migration.
 
+use std::fmt;
+use std::sync::Arc;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use tessera_legacy::Window;
 
 use crate::Migration;
 
@@ -40,6 +47,29 @@ impl Default for Metrics {
     }
 }
 
+struct WindowSize(Arc<Window>);
+
+impl fmt::Debug for WindowSize {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.size().fmt(out)
+    }
+}
+
+impl Collector for WindowSize {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let (gauge, help) = (
+            ConstGauge::new(self.0.size()),
+            "How many requests workers may have with the legacy hub",
+        );
+        gauge.encode(encoder.encode_descriptor(
+            "request_window",
+            help,
+            None,
+            gauge.metric_type(),
+        )?)
+    }
+}
+
 impl Migration {
     /// Adds this node's counts to `registry`.
     pub fn register_metrics(&self, registry: &mut Registry) {
@@ -59,6 +89,7 @@ impl Migration {
         ] {
             registry.register(name, help, counter.clone());
         }
+        registry.register_collector(Box::new(WindowSize(self.window.clone())));
         let help = "How long requests waited for a seal";
         registry.register("seal_wait_seconds", help, metrics.seal_wait_seconds.clone());
     }

@@ -9,23 +9,19 @@
 //! it in a note instead of failing.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{Absent, LegacyHub, Listed, Repository};
 use tessera_metadata::{Key, Metadata, Record};
-use tokio::time::Instant;
 
 use crate::Result;
+use crate::first_pages::FirstPages;
 use crate::set_aside::Former;
 
 /// Each may be deleted too, so one is not enough.
 const NEIGHBOURS: usize = 4;
-/// A node lists the hub no more often than this, once a listing has shown enough repositories.
-const LISTING_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The names and `_id`s of repositories that the hub had before it last showed a certain one.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -50,32 +46,31 @@ pub(crate) enum Neighbourhood {
 pub(crate) struct Neighbours {
     metadata: Metadata,
     legacy: Arc<dyn LegacyHub>,
-    last_listing: Mutex<Option<(SeenWith, Instant)>>,
+    pub(crate) first_pages: FirstPages,
 }
 
 impl Neighbours {
     pub(crate) fn new(metadata: Metadata, legacy: Arc<dyn LegacyHub>) -> Self {
-        Self { metadata, legacy, last_listing: Mutex::default() }
+        Self { metadata, first_pages: FirstPages::new(legacy.clone()), legacy }
     }
 
     /// Records the neighbours of a repository that the hub has just shown for the first time.
     pub(crate) async fn note(&self, theirs: &Repository) -> Result<()> {
-        let last = self.last_listing.lock().clone();
-        if let Some((earlier, _)) = last.filter(|(_, at)| at.elapsed() < LISTING_LIFETIME) {
-            return Ok(self.metadata.put(&self.key(&theirs.id), &earlier).await?);
+        let first_few = |listed: &[Repository]| {
+            let few = listed.iter().take(NEIGHBOURS).map(|it| (it.name.clone(), it.id.clone()));
+            SeenWith(few.collect())
+        };
+        if let Some(earlier) = self.first_pages.recent(NEIGHBOURS) {
+            let few = first_few(&earlier.repositories);
+            return Ok(self.metadata.put(&self.key(&theirs.id), &few).await?);
         }
-        let listed = self.oldest().await?;
-        let mut few = SeenWith(Vec::from_iter(
-            listed.iter().take(NEIGHBOURS).map(|it| (it.name.clone(), it.id.clone())),
-        ));
+        let listed = &self.first_pages.read().await?.repositories;
+        let mut few = first_few(listed);
         // The hub may have been emptied since it showed this one. Then these are not its neighbours.
         if !listed.iter().any(|it| it.id == theirs.id)
             && self.legacy.repository(&theirs.name).await?.id != theirs.id
         {
             return Ok(());
-        }
-        if listed.len() > NEIGHBOURS {
-            *self.last_listing.lock() = Some((few.clone(), Instant::now()));
         }
         // On a small hub, those that were seen earlier may have had no neighbour until now.
         let mut subjects: Vec<_> = few.0.iter().map(|(_, id)| id.clone()).collect();

@@ -6,6 +6,8 @@
 //! A yes is relied on for as long as the hub's word on the token itself. A no is never remembered,
 //! so someone who has just been granted access has it at once.
 
+use std::time::Duration;
+
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, TokenId};
 use tessera_catalog::{Repository, RepositoryRecord};
@@ -94,10 +96,16 @@ impl Migration {
         Ok(Permit::Granted)
     }
 
-    /// Notes that the legacy hub has just given a token one of a repository's large files, which
+    /// Notes that the legacy hub gave a token one of a repository's large files so long `ago`, which
     /// spares the question that its client's next request would cause.
-    pub fn note_download(&self, token: TokenId, repository: RepositoryId) {
-        self.permits.granted.insert((token, repository, Access::Read), Instant::now());
+    pub fn note_download(&self, token: TokenId, repository: RepositoryId, ago: Duration) {
+        let (question, granted) = ((token, repository, Access::Read), &self.permits.granted);
+        if let Some(at) = Instant::now().checked_sub(ago)
+            && ago < self.settings.token_lifetime
+            && granted.get(&question).is_none_or(|earlier| earlier < at)
+        {
+            granted.insert(question, at);
+        }
     }
 
     /// The record of a public repository, corrected if the legacy hub has restricted it since. After
@@ -122,7 +130,7 @@ impl Migration {
                 })
             }
             _ => {
-                self.note_download(TokenId::ANONYMOUS, ours.id);
+                self.note_download(TokenId::ANONYMOUS, ours.id, Duration::ZERO);
                 Ok(ours)
             }
         }

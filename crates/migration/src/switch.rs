@@ -5,7 +5,7 @@
 //! have also lost nothing that was imported or acknowledged before (`backwards.rs`).
 
 use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
-use tessera_legacy::Credential;
+use tessera_legacy::{Credential, pacing};
 use tessera_runtime::fault;
 
 use crate::authority::{Seal, is_legacy, is_sealed, is_switched};
@@ -19,6 +19,8 @@ use crate::{Cause, Error, Goal, Migration, Result};
 const FEW_COMMITS: usize = 4;
 /// Catching up stops after this many passes, however well it is going.
 const MAX_PASSES: usize = 16;
+/// What a switch asks of the legacy hub if it finds nothing new.
+const REQUESTS_UNDER_A_SEAL: usize = 4;
 
 /// Where a worker left a repository.
 #[derive(Debug)]
@@ -135,8 +137,11 @@ impl Migration {
                 false => None,
             };
             fault::gate("worker-sealing").await;
+            // Clients wait for a seal, so its requests wait for their turn before it is made.
+            let turn = pacing::reserve(REQUESTS_UNDER_A_SEAL).await;
             let seal = self.seal(&seen).await?;
-            let left = self.switch_under(&seal, early).await;
+            let left = pacing::unpaced(self.switch_under(&seal, early)).await;
+            drop(turn);
             if matches!(left, Ok(Left::Finished)) {
                 tracing::info!(repository = %seen.name, "switched");
                 self.metrics.switches.inc();

@@ -30,8 +30,26 @@ const RECORDS_TRIED: usize = 100;
 impl Migration {
     /// Who holds this token, whichever side issued it. `None` if nobody does.
     pub async fn authenticate(&self, secret: &str) -> Result<Option<Caller>> {
-        let known = self.accounts.authenticate(secret).await?;
-        let Some(caller) = known else { return self.authenticate_stranger(secret).await };
+        match self.accounts.authenticate(secret).await? {
+            Some(caller) => self.revalidate(caller, secret).await,
+            None => self.authenticate_stranger(secret).await,
+        }
+    }
+
+    /// The same for a request that may do without rights. A token that no gateway has seen counts
+    /// as nobody's, and is examined afterwards.
+    pub async fn authenticate_if_known(&self, secret: &str) -> Result<Option<Caller>> {
+        let Some(caller) = self.accounts.authenticate(secret).await? else {
+            if !secret.starts_with(OUR_PREFIX) {
+                self.examine_later(secret);
+            }
+            return Ok(None);
+        };
+        self.revalidate(caller, secret).await
+    }
+
+    /// Asks the legacy hub about one of its tokens again, if its last word is too old.
+    async fn revalidate(&self, caller: Caller, secret: &str) -> Result<Option<Caller>> {
         let lifetime = self.settings.token_lifetime;
         let adoption = caller.token().and_then(|token| token.adoption.as_ref());
         let id = caller.token_id();
@@ -54,7 +72,7 @@ impl Migration {
         if secret.starts_with(OUR_PREFIX) {
             return Ok(None);
         }
-        if let Some(Err(error)) = self.unless_off(self.ask_about(secret, None)).await?
+        if let Some(Err(error)) = self.unless_off(self.examine_now(secret)).await?
             && !self.is_verified().await?
         {
             return Err(error);

@@ -99,3 +99,8 @@ fn is_one_chunk(block: Bytes) -> bool {
     Chunker::new().push(block, &mut chunks);
     !chunks.is_empty()
 }
+
+/// A file as a client names it who does not know its size.
+pub(crate) fn by_hash(sha256: Sha256) -> tessera_hub::Object {
+    tessera_hub::Object { sha256, size: 0 }
+}

@@ -65,6 +65,14 @@ pub struct Rate {
     pub bytes_per_second: Option<u64>,
 }
 
+/// A limit on the requests that all workers together make to the legacy hub's API.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RequestRate {
+    /// `None` is no limit.
+    pub requests_per_second: Option<std::num::NonZeroU64>,
+}
+
 /// What to verify.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct VerifyRequest {
@@ -219,6 +227,7 @@ pub(super) fn routes() -> Router<Admin> {
         .route("/api/migration/pause", post(|admin| set_paused(admin, true)))
         .route("/api/migration/resume", post(|admin| set_paused(admin, false)))
         .route("/api/migration/rate", post(set_rate))
+        .route("/api/migration/request-rate", post(set_request_rate))
         .route("/api/migration/waivers", post(waive))
         .route("/api/migration/set-aside", get(set_aside))
         .route("/api/migration/drop", post(drop_set_aside))
@@ -273,6 +282,13 @@ async fn set_paused(State(admin): State<Admin>, paused: bool) -> Result<Json<()>
 
 async fn set_rate(State(admin): State<Admin>, Json(rate): Json<Rate>) -> Result<Json<()>> {
     Ok(Json(admin.migrating()?.set_rate(rate.bytes_per_second).await?))
+}
+
+async fn set_request_rate(
+    State(admin): State<Admin>,
+    Json(rate): Json<RequestRate>,
+) -> Result<Json<()>> {
+    Ok(Json(admin.migrating()?.set_request_rate(rate.requests_per_second).await?))
 }
 
 async fn attach(State(admin): State<Admin>, Json(attach): Json<Attach>) -> Result<Json<()>> {

@@ -14,7 +14,7 @@ use crate::Shared;
 use crate::body::{Small, parse_json};
 use crate::error::{Error, Result};
 use crate::limits::{json_reply, try_charge};
-use crate::request::{Asking, Query, Target};
+use crate::request::{Asking, Query, Reader, Target};
 
 const MAX_PATHS: usize = 10_000;
 /// A listing repeats the title for each entry. The list of commits has all of it.
@@ -22,13 +22,15 @@ const MAX_TITLE_CHARACTERS: usize = 256;
 
 pub(super) async fn info(
     State(gateway): State<Shared>,
-    Asking(caller): Asking,
+    reader: Reader,
     Target { name, revision, .. }: Target,
     query: Query,
 ) -> Result<Response> {
     let with_files =
         query.get("expand").is_none() || query.all("expand").any(|field| field == "siblings");
-    let info = hold(|| gateway.hub.info(&caller, &name, &revision, with_files)).await?;
+    let (hub, name, revision) = (&gateway.hub, &name, &revision);
+    let describe = |caller| async move { hub.info(&caller, name, revision, with_files).await };
+    let (info, _) = reader.read(hub, describe).await?;
     let blobs = query.is_set("blobs");
     let siblings =
         info.files.into_iter().map(|(path, file)| Sibling::new(path, blobs.then_some(file)));
@@ -39,15 +41,16 @@ pub(super) async fn info(
 
 pub(super) async fn tree(
     State(gateway): State<Shared>,
-    Asking(caller): Asking,
+    reader: Reader,
     target: Target,
     paging: Paging,
 ) -> Result<Response> {
     let place = (target.revision.as_str(), target.path.trim_end_matches('/'));
     let (recursive, limit) = (paging.query.is_set("recursive"), paging.limit(1000).await);
-    let page =
-        hold(|| gateway.hub.tree(&caller, &target.name, place, recursive, paging.cursor(), limit))
-            .await?;
+    let (hub, name, cursor) = (&gateway.hub, &target.name, paging.cursor());
+    let list =
+        |caller| async move { hub.tree(&caller, name, place, recursive, cursor, limit).await };
+    let (page, caller) = reader.read(hub, list).await?;
     let expand = paging.query.is_set("expand");
     let last_commit = last_commit(&gateway, &caller, &target, expand).await?;
     Ok(paging

@@ -6,42 +6,37 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use serde_json::json;
-use tessera_hub::{Access, Caller, IssuedPass, Pass};
+use tessera_hub::{Access, IssuedPass, Pass};
 
 use crate::Shared;
 use crate::error::{Error, Result};
-use crate::request::{Asking, BaseUrl, Target, count_against, shown_token};
+use crate::request::{Asking, BaseUrl, Query, Reader, Target, count_against, shown_token};
 
 /// No account can be called `-`.
 pub(super) const PREFIX: &str = "/-/cas";
 
 pub(super) async fn to_read(
     State(gateway): State<Shared>,
-    Asking(caller): Asking,
+    reader: Reader,
     base: BaseUrl,
-    target: Target,
+    Target { name, revision, .. }: Target,
+    query: Query,
 ) -> Result<Response> {
-    issue(&gateway, &caller, &target, &base, Access::Read).await
+    let (hub, place, receipt) = (&gateway.hub, (&name, &*revision), query.get("receipt"));
+    let issue = |caller| async move { hub.issue_pass_to_read(&caller, place, receipt).await };
+    Ok(reply(reader.read(hub, issue).await?.0, &base))
 }
 
 pub(super) async fn to_write(
     State(gateway): State<Shared>,
     Asking(caller): Asking,
     base: BaseUrl,
-    target: Target,
+    Target { name, revision, .. }: Target,
 ) -> Result<Response> {
-    issue(&gateway, &caller, &target, &base, Access::Write).await
+    Ok(reply(gateway.hub.issue_pass(&caller, (&name, &revision), Access::Write).await?, &base))
 }
 
-async fn issue(
-    gateway: &Shared,
-    caller: &Caller,
-    Target { name, revision, .. }: &Target,
-    base: &BaseUrl,
-    access: Access,
-) -> Result<Response> {
-    let IssuedPass { pass, expires, memory } =
-        gateway.hub.issue_pass(caller, (name, revision), access).await?;
+fn reply(IssuedPass { pass, expires, memory }: IssuedPass, base: &BaseUrl) -> Response {
     let url = format!("{}{PREFIX}/{memory}", base.0);
     // A client's Rust half reads the body, and its Python half the headers.
     let body = Json(json!({ "casUrl": url, "accessToken": pass, "exp": expires.seconds() }));
@@ -51,7 +46,7 @@ async fn issue(
         ("x-xet-token-expiration", expires.seconds().to_string()),
         ("cache-control", "no-store".to_owned()),
     ];
-    Ok((headers, body).into_response())
+    (headers, body).into_response()
 }
 
 /// The pass that came with a request.

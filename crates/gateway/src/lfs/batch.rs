@@ -10,13 +10,13 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
-use tessera_hub::{Caller, Error as HubError, Hub, Object, RepositoryName, hold};
+use tessera_hub::{Error as HubError, Hub, Object, RepositoryName, hold};
 
 use crate::Shared;
 use crate::body::JsonBody;
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
-use crate::request::{BaseUrl, Target, count_against, shown_token};
+use crate::request::{BaseUrl, Reader, Target, shown_token};
 
 const MAX_OBJECTS: usize = 4096;
 /// What the answer for one object takes, as values and then as text.
@@ -56,8 +56,7 @@ pub(super) async fn batch(
     let is_git_lfs = agent.is_some_and(|agent| agent.as_bytes().starts_with(b"git-lfs/"));
     let token = shown_token(request.headers());
     let answering = async {
-        let caller = gateway.hub.authenticate(token.as_deref()).await?;
-        count_against(&caller);
+        let reader = Reader::of(&gateway.hub, token).await?;
         let JsonBody(batch) = JsonBody::<Batch>::from_request(request, &gateway).await?;
         if batch.hash_algo.as_deref().is_some_and(|algorithm| !matches!(algorithm, "sha256" | "")) {
             return Err(Error::new(StatusCode::CONFLICT, "`hash_algo` must be sha256"));
@@ -66,7 +65,7 @@ pub(super) async fn batch(
             return Err(Error::too_large("send at most 4,096 objects in a batch"));
         }
         try_charge(batch.objects.len() * ANSWER_BYTES).await?;
-        Ok((answer(&gateway.hub, &caller, &target.name, &batch, &base).await?, batch))
+        Ok((answer(&gateway.hub, reader, &target.name, &batch, &base).await?, batch))
     };
     let (objects, batch) = if is_git_lfs {
         let busy = |_| Error::new(StatusCode::TOO_MANY_REQUESTS, "the hub is busy: try again");
@@ -87,7 +86,7 @@ pub(super) async fn batch(
 
 async fn answer(
     hub: &Hub,
-    caller: &Caller,
+    reader: Reader,
     name: &RepositoryName,
     batch: &Batch,
     base: &BaseUrl,
@@ -98,7 +97,8 @@ async fn answer(
         batch.objects.iter().map(|given| Object { sha256: given.oid, size: given.size }).collect();
     Ok(match batch.operation {
         Direction::Upload => {
-            let offers = hold(|| hub.offer_uploads(caller, name, &objects)).await?;
+            let caller = reader.identify(hub).await?;
+            let offers = hold(|| hub.offer_uploads(&caller, name, &objects)).await?;
             let actions = |ticket: String| {
                 let url = format!("{}/upload/{ticket}", base.0);
                 json!({ "verify": action(format!("{url}/verify")), "upload": action(url) })
@@ -109,8 +109,9 @@ async fn answer(
                 .collect()
         }
         Direction::Download => {
-            let hashes: Vec<_> = objects.iter().map(|object| object.sha256).collect();
-            let offers = hold(|| hub.offer_downloads(caller, name, &hashes)).await?;
+            let wanted = &objects;
+            let offer = |caller| async move { hub.offer_downloads(&caller, name, wanted).await };
+            let (offers, _) = reader.read(hub, offer).await?;
             let offered = |(object, offer): (Object, Option<(u64, String)>)| match offer {
                 Some((size, ticket)) => {
                     let actions = json!({ "download": action(base.content(&ticket)) });

@@ -23,12 +23,14 @@ use tessera_runtime::phase::{Phase, timed};
 use tessera_store::{FileId, RepositoryId};
 
 use super::Forwarding;
+use super::cached::get_or_read;
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
 /// Download clients split no file of this size, so only true readers of ranges pay for the check.
 const SMALL_FILE_BYTES: u64 = 10 << 20;
 
 const CHECKED_BYTES: u64 = 128 << 20;
+const INLINE_BYTES: u64 = 32 << 20;
 
 pub(super) type CheckedFiles = Cache<FileId, Bytes, ByLength>;
 
@@ -36,11 +38,17 @@ pub(super) fn checked_files() -> CheckedFiles {
     Cache::with_weighter((CHECKED_BYTES / SMALL_FILE_BYTES) as usize, CHECKED_BYTES, ByLength)
 }
 
+pub(super) type InlineFiles = Cache<(RepositoryId, BlobId), Bytes, ByLength>;
+
+pub(super) fn inline_files() -> InlineFiles {
+    Cache::with_weighter((INLINE_BYTES >> 12) as usize, INLINE_BYTES, ByLength)
+}
+
 #[derive(Clone)]
 pub(super) struct ByLength;
 
-impl Weighter<FileId, Bytes> for ByLength {
-    fn weight(&self, _: &FileId, content: &Bytes) -> u64 {
+impl<K> Weighter<K, Bytes> for ByLength {
+    fn weight(&self, _: &K, content: &Bytes) -> u64 {
         content.len() as u64 + 256
     }
 }
@@ -79,6 +87,9 @@ impl Hub {
             return Err(Error::DamagedOnLegacy(object.sha256.to_string()));
         }
         let file = FileId { repository, sha256: object.sha256 };
+        if let Some(url) = self.signer.unseal_text(&ticket.legacy_url) {
+            forwarding.migration.legacy().suggest_url(&name, object.sha256, &url);
+        }
         let relay = |range: Range<u64>| Relay {
             hub: self.clone(),
             file,
@@ -147,10 +158,14 @@ impl Hub {
             let root = root.ok_or(Error::ObjectNotFound(file.sha256))?;
             return Ok(self.store.read(&root, range).err_into().boxed());
         }
-        let content = forwarding.migration.legacy().read_inline(name, commit, path).await?;
-        if BlobId::of(&content) != blob {
-            return Err(Error::DamagedOnLegacy(path.to_owned()));
-        }
+        let read = || async {
+            let content = forwarding.migration.legacy().read_inline(name, commit, path).await?;
+            match BlobId::of(&content) == blob {
+                true => Ok(content),
+                false => Err(Error::DamagedOnLegacy(path.to_owned())),
+            }
+        };
+        let content = get_or_read(&forwarding.inline_files, &(repository, blob), read).await?;
         let sha256 = Sha256::of(&content);
         if self.is_purged(repository, sha256).await? {
             return Err(Error::ObjectNotFound(sha256));

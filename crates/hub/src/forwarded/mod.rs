@@ -11,9 +11,12 @@
 
 mod bytes;
 mod cached;
+mod downloads;
+mod full_names;
 mod inline_purges;
 mod listing;
 mod reads;
+mod receipts;
 mod trees;
 mod uploads;
 mod writes;
@@ -30,6 +33,7 @@ use tessera_migration::Migration;
 use tessera_runtime::{Budget, ErrorKind};
 use tessera_store::FileId;
 
+pub(crate) use receipts::Receipt;
 pub(crate) use writes::credential_of;
 
 use crate::access::hidden;
@@ -47,6 +51,10 @@ pub(crate) struct Forwarding {
     sizes: Arc<Cache<FileId, u64>>,
     /// The bytes of small ones that this node has read whole from the legacy hub, and found sound.
     checked: Arc<bytes::CheckedFiles>,
+    /// The bytes of inline files that it has read there, by the repository that had them.
+    inline_files: Arc<bytes::InlineFiles>,
+    receipts: Arc<receipts::Receipts>,
+    full_names: Arc<full_names::FullNames>,
     trees: Arc<trees::Trees>,
     /// The SHA-256 of inline files that this node has read.
     inline_hashes: Arc<Cache<BlobId, Sha256>>,
@@ -94,6 +102,9 @@ impl Hub {
             migration,
             sizes: Cache::new(CACHED_FILES).into(),
             checked: bytes::checked_files().into(),
+            inline_files: bytes::inline_files().into(),
+            receipts: receipts::receipts().into(),
+            full_names: Arc::default(),
             trees: trees::Trees::new().into(),
         };
         Self { forwarding: Some(forwarding), ..self }
@@ -131,7 +142,10 @@ impl Hub {
         access: Access,
         (question, complete): (impl Fn(There<'a>) -> F, impl Fn(A) -> G),
     ) -> Result<Option<T>> {
-        if access == Access::Write {
+        // The question changes nothing, and the hub checks the right to read as it answers. So only
+        // a refusal needs a record that has been confirmed.
+        if access == Access::Write && self.admit(caller, name, seen.clone(), access).await.is_err()
+        {
             self.open(caller, name, access).await?;
         }
         let is_insider = caller.may(Access::Read, &name.to_string(), Origin::Legacy);

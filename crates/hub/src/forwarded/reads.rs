@@ -11,6 +11,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
+use tessera_accounts::SealedText;
 use tessera_catalog::{BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository};
 use tessera_chunking::{Hash, Sha256};
 use tessera_legacy::{self as legacy, Content, Folder, all_commits, all_pages};
@@ -40,7 +41,7 @@ impl Hub {
         named: Result<Named>,
         path: &str,
         sighting: Sighting,
-    ) -> Result<(Repository, Resolved)> {
+    ) -> Result<(Repository, Resolved, SealedText)> {
         let Named { repository, resolved: legacy::Resolved { commit, content } } = named?;
         let missing = || Error::EntryNotFound { path: path.chars().take(1024).collect(), commit };
         let file = match content.ok_or_else(missing)? {
@@ -59,6 +60,9 @@ impl Hub {
                 FileInfo::new(tessera_catalog::File::lfs(sha256, size), Some(xet_hash))
             }
         };
+        let object = file.lfs.map(|sha256| legacy::Object { sha256, size: file.size });
+        let legacy_url =
+            object.map(|object| self.seal_legacy_url(&repository.name, object)).unwrap_or_default();
         let ticket = self.sign_content(&ContentTicket {
             repository: repository.id,
             sha256: file.lfs.unwrap_or_default(),
@@ -67,8 +71,9 @@ impl Hub {
             commit: Some(commit),
             blob: file.lfs.is_none().then_some(file.blob),
             unhashed_path: file.lfs.is_none().then(|| path.to_owned()),
+            legacy_url: legacy_url.clone(),
         });
-        Ok((repository, Resolved { commit, file, ticket }))
+        Ok((repository, Resolved { commit, file, ticket, receipt: None }, legacy_url))
     }
 }
 
@@ -198,20 +203,22 @@ impl There<'_> {
 
     /// The incarnation, and the file at each path of a branch unless there is none or it was purged.
     ///
-    /// On some hubs the bare name means a tag, and others do not know the full name. Both are asked
-    /// at once, and the answer for the bare name counts only if the full name is refused.
+    /// On some hubs the bare name means a tag, and others do not know the full name. The answer
+    /// for the bare name counts only if the hub refuses full names.
     pub(crate) async fn files_on_branch(
         self,
         (bare_name, full_name): (&str, &str),
         paths: &[&str],
     ) -> Result<(RepositoryId, Vec<Option<FileInfo>>)> {
-        let (repository, twin) = (self.repository.id, self.clone());
-        let files = match futures::join!(
-            self.files_at(bare_name, paths),
-            twin.files_at(full_name, paths)
-        ) {
-            (files, Err(Error::Legacy(legacy::Error::Refused(_)))) => files?,
-            (_, files) => files?,
+        let (repository, full_names) = (self.repository.id, &self.forwarding.full_names);
+        if !full_names.are_worth_trying() {
+            return Ok((repository, self.files_at(bare_name, paths).await?));
+        }
+        let files = match self.clone().files_at(full_name, paths).await {
+            Err(Error::Legacy(legacy::Error::Refused(_))) => {
+                self.files_at(bare_name, paths).await.inspect(|_| full_names.note_refused())?
+            }
+            files => files.inspect(|_| full_names.note_accepted())?,
         };
         Ok((repository, files))
     }

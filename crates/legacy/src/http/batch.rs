@@ -132,23 +132,24 @@ impl HttpHub {
         url_of(self.batch_one(repository, "download", object).await?)
     }
 
-    /// Asks for download URLs, and keeps them: a download often follows.
-    pub(super) async fn has_objects(
+    /// Asks for download URLs, and keeps them: a download often follows. Returns the size that the
+    /// hub states for each object that it has given a URL for.
+    pub(super) async fn find_urls(
         &self,
+        credential: &Credential,
         repository: &RepositoryName,
         objects: &[Object],
-    ) -> Result<Vec<bool>> {
+    ) -> Result<Vec<Option<u64>>> {
         let mut held = Vec::with_capacity(objects.len());
         for objects in objects.chunks(OBJECTS_PER_CALL) {
-            let results =
-                self.batch(&Credential::Operator, repository, "download", objects).await?;
+            let results = self.batch(credential, repository, "download", objects).await?;
             for (object, result) in objects.iter().zip(results) {
-                held.push(match result.and_then(url_of) {
-                    Ok(url) => {
+                held.push(match result.and_then(|actions| Ok((actions.size, url_of(actions)?))) {
+                    Ok((size, url)) => {
                         self.urls.insert((repository.clone(), object.sha256), url);
-                        true
+                        Some(size)
                     }
-                    Err(Error::Refused(_)) => false,
+                    Err(Error::Refused(_)) => None,
                     Err(error) => return Err(error),
                 });
             }

@@ -13,6 +13,7 @@ use tessera_catalog::RepositoryName;
 
 use super::HttpHub;
 use super::transport::{self, Attempts};
+use crate::pacing::unpaced;
 use crate::{Absent, Body, Error, Object, Result};
 
 pub(super) fn stream(
@@ -79,8 +80,9 @@ impl Download {
         };
         let request = (self.hub.clients.content.get(url.clone()))
             .header(RANGE, format!("bytes={}-{}", self.wanted.start, self.wanted.end - 1));
-        let reply =
-            transport::send(request, self.hub.deadlines.silence).await.map_err(|error| {
+        // The bytes of files come from a bucket, and have a limit of their own.
+        let reply = unpaced(transport::send(request, self.hub.deadlines.silence)).await.map_err(
+            |error| {
                 match error.status() {
                     Some(404 | 416) if fresh => Error::not_found(
                         Absent::Object,
@@ -90,7 +92,8 @@ impl Download {
                     Some(_) => Error::unknown(error),
                     None => error,
                 }
-            })?;
+            },
+        )?;
         if fresh {
             self.hub.urls.insert(key, url);
         }

@@ -239,7 +239,25 @@ impl LegacyHub for HttpHub {
     }
 
     async fn has(&self, repository: &RepositoryName, objects: &[Object]) -> Result<Vec<bool>> {
-        self.has_objects(repository, objects).await
+        let sizes = self.find_urls(&Credential::Operator, repository, objects).await?;
+        Ok(sizes.iter().map(Option::is_some).collect())
+    }
+
+    async fn offer_downloads(
+        &self,
+        credential: &Credential,
+        repository: &RepositoryName,
+        objects: &[Object],
+    ) -> Result<Vec<Option<u64>>> {
+        self.find_urls(credential, repository, objects).await
+    }
+
+    fn known_url(&self, repository: &RepositoryName, file: Sha256) -> Option<String> {
+        self.urls.get(&(repository.clone(), file)).map(String::from)
+    }
+
+    fn suggest_url(&self, repository: &RepositoryName, file: Sha256, url: &str) {
+        self.urls.get_or_insert_with(&(repository.clone(), file), || url.parse()).ok();
     }
 
     async fn sizes(

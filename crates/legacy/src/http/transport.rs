@@ -7,13 +7,13 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use reqwest::header::LINK;
 use reqwest::redirect::Policy;
-use reqwest::{Client, ClientBuilder, RequestBuilder, Response};
+use reqwest::{Client, ClientBuilder, RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tessera_runtime::phase::{Phase, timed};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Absent, Error, Refusal, Result};
+use crate::{Absent, Error, Refusal, Result, pacing};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest reply held in memory: an unpaged listing of a few million files.
@@ -122,10 +122,12 @@ pub(super) async fn send(request: RequestBuilder, silence: Duration) -> Result<R
 
 /// Sends a request once, and returns whatever the reply is.
 pub(super) async fn exchange(request: RequestBuilder, silence: Duration) -> Result<Response> {
-    timed(Phase::Legacy, timeout(silence, request.send()))
-        .await
-        .map_err(|_| silent(silence))?
-        .map_err(network)
+    let exchange = async move { timeout(silence, request.send()).await };
+    let reply = pacing::send(exchange, |outcome| match outcome {
+        Ok(reply) => reply.as_ref().is_ok_and(|it| it.status() == StatusCode::TOO_MANY_REQUESTS),
+        Err(_silence) => true,
+    });
+    timed(Phase::Legacy, reply).await.map_err(|_| silent(silence))?.map_err(network)
 }
 
 /// Turns a reply that is not a success or a redirect into the error that it stands for.

@@ -31,6 +31,11 @@ impl Migration {
         let strand = Strand { files: rest };
         let mut course = Course::new(&strand, strand.files.clone());
         let rest: Vec<_> = std::iter::from_fn(|| course.next(None)).collect();
+        if small.len() > 1 {
+            // This fetches their URLs a hundred at a time. If it fails, each copy fetches its own.
+            let objects: Vec<_> = small.iter().map(|file| file.object).collect();
+            self.legacy.has(name, &objects).await.ok();
+        }
         let small = stream::iter(small).map(copy).buffered(REQUESTS_AT_ONCE);
         let (mut copies, mut bad) =
             (small.chain(stream::iter(rest).then(copy)).boxed(), Vec::new());

@@ -113,6 +113,9 @@ pub struct Status {
     pub complete: bool,
     /// The operator's limit.
     pub limit_bytes_per_second: Option<u64>,
+    /// The operator's limit on requests to the legacy hub.
+    #[serde(default)]
+    pub limit_requests_per_second: Option<u64>,
     /// What was achieved lately.
     pub bytes_per_second: u64,
     /// A guess, which takes repositories that have not been sized to be average.

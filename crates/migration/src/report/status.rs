@@ -97,6 +97,7 @@ impl Migration {
             counted_at: census.counted_at,
             complete: census.complete,
             limit_bytes_per_second: control.bytes_per_second,
+            limit_requests_per_second: control.requests_per_second,
             bytes_per_second,
             seconds_left: total
                 .left_bytes

@@ -65,6 +65,11 @@ impl Migration {
     /// the polling and leave others their share of the work.
     pub fn set_workers(&self, count: usize) {
         self.workers.store(count.max(1) as u32, Ordering::Relaxed);
+        self.window.share_with(count, self.poll_interval());
+    }
+
+    pub(super) fn worker_count(&self) -> u32 {
+        self.workers.load(Ordering::Relaxed)
     }
 
     /// How long it takes for every worker to have looked at the board.

@@ -4,8 +4,8 @@
 //! stored is done again by whoever takes it next.
 //!
 //! `queue` holds the jobs, `board` says where, and `search` picks one for which there is `room`.
-//! `demand` puts first what users are pulling. `pace` keeps to the operator's limit, and `courtesy`
-//! gives way to users below it.
+//! `demand` puts first what users are pulling. `pace` keeps to the operator's limits. Below them,
+//! `courtesy` makes copies give way to users, and `slowdown` does the same for requests.
 
 mod board;
 mod courtesy;
@@ -15,6 +15,7 @@ mod pace;
 mod queue;
 mod room;
 mod search;
+mod slowdown;
 mod strands;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ pub(crate) use courtesy::Courtesy;
 pub(crate) use enrol::Purpose;
 pub(crate) use pace::{Credit, Haste};
 pub(crate) use queue::{Job, Lease, Task};
+pub(crate) use slowdown::RoundTrips;
 
 use crate::switch::Left;
 use crate::{Error, Migration, Result};
@@ -59,6 +61,7 @@ impl Migration {
         tokio::select! {
             biased;
             _ = self.courtesy.govern() => {}
+            _ = self.follow_slowdowns() => {}
             _ = self.dispatch() => {}
             _ = self.patrol() => {}
         }
@@ -78,7 +81,7 @@ impl Migration {
                 let (migration, task) = (self.clone(), seen.value.task.clone());
                 let job = jobs.spawn(async move {
                     if let Ok(Some(lease)) = migration.take(key, seen).await {
-                        migration.run(lease).await;
+                        migration.pacing().run(migration.run(lease)).await;
                     }
                 });
                 if task.is_strand() {

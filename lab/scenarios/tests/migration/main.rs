@@ -12,6 +12,7 @@ mod operating;
 mod purges;
 mod real_hub;
 mod remade;
+mod requests;
 mod rights;
 mod salvage;
 mod shadowed;

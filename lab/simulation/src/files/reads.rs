@@ -7,6 +7,7 @@ use tokio::time::sleep;
 
 use super::history::{File, History, Place, is_failure};
 use crate::Promise;
+use crate::content::by_hash;
 use crate::dice::{below, chance};
 use crate::node::Node;
 use crate::promises::exact;
@@ -115,7 +116,7 @@ async fn ask(node: &Node, place: Place<'_>, route: Route, was_offered: &mut bool
         }
         Route::Path => hub.resolve(caller, name, "main", path).await?.ticket,
         Route::Hash => {
-            match hub.offer_downloads(caller, name, &[content.sha256]).await?.remove(0) {
+            match hub.offer_downloads(caller, name, &[by_hash(content.sha256)]).await?.remove(0) {
                 Some((_, ticket)) => ticket,
                 None => return Ok(false),
             }

@@ -275,6 +275,15 @@ impl LegacyHub for Link {
         Ok(self.sizes(name, &files).await?.iter().map(Option::is_some).collect())
     }
 
+    async fn offer_downloads(
+        &self,
+        _: &Credential,
+        name: &RepositoryName,
+        objects: &[Object],
+    ) -> Result<Vec<Option<u64>>> {
+        self.sizes(name, &objects.iter().map(|object| object.sha256).collect::<Vec<_>>()).await
+    }
+
     async fn sizes(&self, name: &RepositoryName, files: &[Sha256]) -> Result<Vec<Option<u64>>> {
         let files = files.to_vec();
         self.read("batch", name, move |_, found| {

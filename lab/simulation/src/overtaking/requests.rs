@@ -15,7 +15,7 @@ use tessera_store::Error as StoreError;
 
 use super::scene::Scene;
 use crate::collection::chunked::state;
-use crate::content::Content;
+use crate::content::{Content, by_hash};
 use crate::node::Node;
 use crate::promises::exact;
 
@@ -108,7 +108,7 @@ impl Request {
                 hub.resolve(caller, name, &scene.head.to_string(), "old").await?.file.etag()
             }
             Self::OfferDownloads => {
-                let files = [kept.sha256, old.sha256, purged.sha256];
+                let files = [kept.sha256, old.sha256, purged.sha256].map(by_hash);
                 show(hub.offer_downloads(caller, name, &files).await?, |offer| offer.is_some())
             }
             Self::Download => done(download(node, name, "kept", kept).await?),

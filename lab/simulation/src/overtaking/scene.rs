@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::requests::{commit, upload};
 use crate::collection::collect;
-use crate::content::Content;
+use crate::content::{Content, by_hash};
 use crate::node::Node;
 use crate::world::World;
 
@@ -123,13 +123,13 @@ impl Scene {
             let info = hub.info(caller, name, "main", true).await?;
             let paths: Vec<_> = info.files.into_iter().map(|(path, _)| path).collect();
             let refs: Vec<_> = hub.refs(caller, name).await?.into_iter().map(|it| it.0).collect();
-            let offers = hub.offer_downloads(caller, name, &files).await?;
+            let offers = hub.offer_downloads(caller, name, &files.map(by_hash)).await?;
             let offered: Vec<_> = offers.iter().map(Option::is_some).collect();
             Result::Ok(format!("{:?}", (info.summary.private, paths, refs, offered)))
         };
         let seen =
             seen.await.unwrap_or_else(|error: tessera_hub::Error| format!("{:?}", error.kind()));
-        let copy = hub.offer_downloads(caller, &self.other, &[self.kept.sha256]).await;
+        let copy = hub.offer_downloads(caller, &self.other, &[by_hash(self.kept.sha256)]).await;
         format!("{seen} {}", copy.is_ok_and(|offers| offers[0].is_some()))
     }
 }

@@ -12,7 +12,7 @@ use tessera_runtime::ErrorKind;
 
 use super::exact;
 use crate::Promise;
-use crate::content::Content;
+use crate::content::{Content, by_hash};
 use crate::node::Node;
 
 /// What clients are owed under one repository's name.
@@ -122,7 +122,8 @@ impl Ledger {
             return Ok(Some(format!("tag {} is not at {at:?}", tag.short())));
         }
         for (sha256, content) in &owed.objects {
-            match (hub.offer_downloads(caller, name, &[*sha256]).await?.remove(0), content) {
+            match (hub.offer_downloads(caller, name, &[by_hash(*sha256)]).await?.remove(0), content)
+            {
                 (Some((_, ticket)), Some(content)) => {
                     exact::download(node, &ticket, content).await?
                 }

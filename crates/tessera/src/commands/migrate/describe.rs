@@ -112,6 +112,8 @@ pub(super) fn status(status: &Status) -> String {
             limit(status.limit_bytes_per_second)
         ),
     ];
+    let requests = status.limit_requests_per_second;
+    lines.extend(requests.map(|limit| format!("Requests      at most {limit} a second")));
     lines.extend(status.seconds_left.map(|left| format!("Time left     about {}", seconds(left))));
     lines.extend(blocked(&status.blocked));
     let row = |AccountStatus { account, tally }: &AccountStatus| {

@@ -4,6 +4,7 @@ mod describe;
 mod follow;
 mod tokens;
 
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,8 +12,8 @@ use anyhow::{Context, Result};
 use reqwest::{Method, Url};
 use serde_json::json;
 use tessera_admin::routes::migration::{
-    Attach, Detach, Dropped, PlanRequest, Rate, Recover, Salvage, Selected, Start, StatusQuery,
-    VerifyRequest, Waiver,
+    Attach, Detach, Dropped, PlanRequest, Rate, Recover, RequestRate, Salvage, Selected, Start,
+    StatusQuery, VerifyRequest, Waiver,
 };
 use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, Salvaged, SetAside, Status};
 
@@ -83,6 +84,9 @@ enum Verb {
         /// A limit for all workers together, or `unlimited` [default: as it is]
         #[arg(long, value_parser = parse_limit)]
         rate: Option<Limit>,
+        /// Their requests a second to the legacy hub's API, or `unlimited` [default: as it is]
+        #[arg(long, value_name = "N", value_parser = parse_request_limit)]
+        request_rate: Option<RequestLimit>,
         /// Copy, but leave authority with the legacy hub until started again without this
         #[arg(long)]
         no_switch: bool,
@@ -101,6 +105,13 @@ enum Verb {
         /// A limit for all workers together, or `unlimited`
         #[arg(value_parser = parse_limit)]
         rate: Limit,
+    },
+    /// Change the limit on requests. With none, workers still back off when the legacy hub slows
+    #[command(after_help = "Examples:\n  tessera migrate request-rate 200")]
+    RequestRate {
+        /// Requests a second to its API, for all workers together, or `unlimited`
+        #[arg(value_name = "N", value_parser = parse_request_limit)]
+        rate: RequestLimit,
     },
     /// Show progress, or who has authority over one repository and what blocks its switch
     #[command(after_help = STATUS_EXAMPLES)]
@@ -245,6 +256,14 @@ fn parse_limit(text: &str) -> Result<Limit, String> {
     Ok(Limit(if text == "unlimited" { None } else { Some(parse_rate(text)?) }))
 }
 
+#[derive(Clone, Copy)]
+struct RequestLimit(Option<NonZeroU64>);
+
+fn parse_request_limit(text: &str) -> Result<RequestLimit, String> {
+    let number = (text != "unlimited").then(|| text.trim_end_matches("/s").parse()).transpose();
+    number.map(RequestLimit).map_err(|_| "give a whole number above 0, or `unlimited`".to_owned())
+}
+
 /// The names in a file, without its blank lines and those that start with `#`.
 fn read_inventory(file: &Path) -> Result<Vec<String>> {
     let text = std::fs::read_to_string(file);
@@ -261,10 +280,14 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             let plan: Plan = operator.post("/api/migration/plan", &request).await?;
             output.result(&plan, describe::plan(&plan));
         }
-        Verb::Start { which, rate, no_switch } => {
+        Verb::Start { which, rate, request_rate, no_switch } => {
             // The limit goes first, so that not one byte is copied without it.
             if let Some(Limit(bytes_per_second)) = rate {
                 operator.post::<()>("/api/migration/rate", &Rate { bytes_per_second }).await?;
+            }
+            if let Some(RequestLimit(requests_per_second)) = request_rate {
+                let rate = RequestRate { requests_per_second };
+                operator.post::<()>("/api/migration/request-rate", &rate).await?;
             }
             let start = Start {
                 selected: which.into(),
@@ -287,6 +310,13 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             operator.post::<()>("/api/migration/rate", &rate).await?;
             output
                 .result(&rate, format!("The limit is now: {}.", describe::limit(bytes_per_second)));
+        }
+        Verb::RequestRate { rate: RequestLimit(requests_per_second) } => {
+            let rate = RequestRate { requests_per_second };
+            operator.post::<()>("/api/migration/request-rate", &rate).await?;
+            let limit =
+                requests_per_second.map_or("none".to_owned(), |it| format!("{it} a second"));
+            output.result(&rate, format!("The limit on requests is now: {limit}."));
         }
         Verb::Status { repository: Some(name), .. } => {
             let status: RepositoryStatus =

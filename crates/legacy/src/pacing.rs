@@ -1,0 +1,109 @@
+//! Tells requests that can wait from those that a user is waiting for.
+//!
+//! Both kinds are made by the same functions. So work that can wait is run inside [`Pacing::run`],
+//! and the one function that sends a request looks for that. Tasks that the work spawns are not paced.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Turn, Window};
+
+tokio::task_local! {
+    static CURRENT: Option<Pacing>;
+}
+
+/// Returns once one more request fits within a limit that an operator has set.
+pub type Limit = Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
+
+/// What a request must wait for.
+#[derive(Clone)]
+pub struct Pacing {
+    /// Follows the hub's speed.
+    pub window: Arc<Window>,
+    /// Is waited for first.
+    pub limit: Option<Limit>,
+}
+
+impl Pacing {
+    /// Runs `work`, and makes each of its requests wait its turn.
+    pub fn run<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
+        CURRENT.scope(Some(self), work)
+    }
+
+    async fn turn(&self, requests: usize) -> Turn {
+        if let Some(limit) = &self.limit {
+            for _ in 0..requests {
+                limit().await;
+            }
+        }
+        self.window.turn().await
+    }
+}
+
+/// Runs `work` with no waiting for turns, even as a part of work that is paced.
+pub fn unpaced<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    CURRENT.scope(None, work)
+}
+
+/// Waits now, on behalf of about so many requests that must not wait once they have begun. The
+/// caller makes them [`unpaced`], and keeps the result until they are done. Where the hub is
+/// not reached over HTTP, no request has ever taken a turn, and this does not wait either.
+pub async fn reserve(requests: usize) -> Option<Turn> {
+    Some(current().filter(|pacing| pacing.window.turns_given() > 0)?.turn(requests).await)
+}
+
+/// Sends one request, after waiting for its turn if it is part of work that is paced. `is_too_much`
+/// says whether an outcome shows that the hub is being asked too much.
+///
+/// A paced request runs in a task of its own. A caller may start several and then stop polling some,
+/// and one that was left holding its place, or the head of the queue, would stop all the others.
+pub(crate) async fn send<T: Send + 'static>(
+    request: impl Future<Output = T> + Send + 'static,
+    is_too_much: fn(&T) -> bool,
+) -> T {
+    let Some(pacing) = current() else { return request.await };
+    let sending = AbortOnDropHandle::new(tokio::spawn(async move {
+        let _turn = pacing.turn(1).await;
+        let outcome = request.await;
+        if is_too_much(&outcome) {
+            pacing.window.shrink();
+        }
+        outcome
+    }));
+    match sending.await {
+        Ok(outcome) => outcome,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+fn current() -> Option<Pacing> {
+    CURRENT.try_with(Clone::clone).ok().flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::time::Duration;
+
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_that_nobody_polls_do_not_stop_the_others() {
+        let request = || send(async { sleep(Duration::from_millis(10)).await }, |()| false);
+        let work = async {
+            let mut ahead = pin!(futures::future::join_all([request(), request(), request()]));
+            assert!(futures::poll!(&mut ahead).is_pending());
+            let began = Instant::now();
+            request().await;
+            assert!(began.elapsed() <= Duration::from_millis(40));
+        };
+        let work = Pacing { window: Arc::default(), limit: None }.run(work);
+        tokio::time::timeout(Duration::from_secs(60), work).await.unwrap();
+    }
+}

@@ -1,0 +1,205 @@
+//! How many requests that nobody waits for may be with the legacy hub at once.
+//!
+//! The window starts small. It grows a little in each round in which it was full, and is halved
+//! when someone reports that the hub has become slow. A window of less than one request leaves a
+//! pause after each. No promise depends on any of this.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+const LARGEST_SIZE: f64 = 1024.0;
+const SMALLEST_SIZE: f64 = 1.0 / 64.0;
+/// Small, because the news that the hub has become slow may be two rounds late.
+const GROWTH: f64 = 1.2;
+const SHORTEST_ROUND: Duration = Duration::from_millis(200);
+/// A request that takes longer gives up its place, so that one which hangs does not stop the rest.
+const LONGEST_TURN: Duration = Duration::from_secs(2);
+
+/// One node's window.
+pub struct Window {
+    /// Requests wait here in their order of arrival.
+    queue: tokio::sync::Mutex<()>,
+    freed: Notify,
+    state: Mutex<State>,
+}
+
+struct State {
+    size: f64,
+    least_size: f64,
+    round: Duration,
+    /// It grows no sooner than this.
+    grows_at: Instant,
+    shrunk_at: Option<Instant>,
+    /// When each request that holds a place began, by the number of its turn.
+    in_flight: BTreeMap<u64, Instant>,
+    turns_given: u64,
+    paused_until: Instant,
+}
+
+/// A place in the window. Dropping it frees the place.
+pub struct Turn {
+    window: Arc<Window>,
+    number: u64,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        let state = State {
+            size: 1.0,
+            least_size: 0.5,
+            round: SHORTEST_ROUND,
+            grows_at: Instant::now(),
+            shrunk_at: None,
+            in_flight: BTreeMap::new(),
+            turns_given: 0,
+            paused_until: Instant::now(),
+        };
+        Self { queue: tokio::sync::Mutex::default(), freed: Notify::new(), state: state.into() }
+    }
+}
+
+impl Window {
+    /// Says how many nodes have a window, and how often this one hears of the hub's speed. However
+    /// slow the hub is, together they keep one request with it for half of the time, since only the
+    /// end of the migration relieves it for good.
+    pub fn share_with(&self, nodes: usize, round: Duration) {
+        let mut state = self.state.lock();
+        state.least_size = (0.5 / nodes.max(1) as f64).max(SMALLEST_SIZE);
+        state.round = round.max(SHORTEST_ROUND);
+        if state.turns_given == 0 {
+            state.size = 2.0 * state.least_size;
+        }
+    }
+
+    /// How many requests may be in flight now.
+    pub fn size(&self) -> f64 {
+        self.state.lock().size
+    }
+
+    /// How often its size may change.
+    pub fn round(&self) -> Duration {
+        self.state.lock().round
+    }
+
+    /// How many places it has given so far.
+    pub fn turns_given(&self) -> u64 {
+        self.state.lock().turns_given
+    }
+
+    /// Halves the window, unless that was done within the last round.
+    pub fn shrink(&self) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.grows_at = now + 2 * state.round;
+        if state.shrunk_at.is_none_or(|at| now >= at + state.round) {
+            state.size = (state.size / 2.0).max(state.least_size);
+            state.shrunk_at = Some(now);
+        }
+    }
+
+    /// Waits for a place.
+    pub(crate) async fn turn(self: &Arc<Self>) -> Turn {
+        let _first_in_the_queue = self.queue.lock().await;
+        loop {
+            let taken = self.state.lock().take_place(Instant::now());
+            match taken {
+                Ok(number) => return Turn { window: self.clone(), number },
+                Err(retry_at) => drop(timeout_at(retry_at, self.freed.notified()).await),
+            }
+        }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let mut state = self.window.state.lock();
+        if let Some(began) = state.in_flight.remove(&self.number)
+            && state.size < 1.0
+        {
+            let pause = began.elapsed().mul_f64(1.0 / state.size - 1.0);
+            state.paused_until = Instant::now() + pause.min(LONGEST_TURN);
+        }
+        self.window.freed.notify_one();
+    }
+}
+
+impl State {
+    /// The number of a new turn, or else when to try again if no place is freed before.
+    fn take_place(&mut self, now: Instant) -> Result<u64, Instant> {
+        self.in_flight.retain(|_, began| now < *began + LONGEST_TURN);
+        let is_full = self.in_flight.len() >= (self.size as usize).max(1);
+        if !is_full && self.paused_until <= now {
+            self.turns_given += 1;
+            self.in_flight.insert(self.turns_given, now);
+            return Ok(self.turns_given);
+        }
+        if self.grows_at <= now {
+            self.size = (self.size * GROWTH).min(LARGEST_SIZE);
+            self.grows_at = now + self.round;
+            return Err(now);
+        }
+        Err(if is_full { self.grows_at } else { self.paused_until.min(self.grows_at) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// How many requests of 50 ms are answered in ten seconds, if 128 jobs keep asking.
+    async fn answers(window: &Arc<Window>, is_slow: bool) -> u32 {
+        let (answers, end) = (Cell::new(0), Instant::now() + Duration::from_secs(10));
+        let job = async |_| {
+            while let Ok(_turn) = timeout_at(end, window.turn()).await
+                && Instant::now() < end
+            {
+                sleep(Duration::from_millis(50)).await;
+                answers.set(answers.get() + 1);
+                is_slow.then(|| window.shrink());
+            }
+        };
+        join_all((0..128).map(job)).await;
+        answers.get()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn it_opens_gradually_closes_while_the_hub_is_slow_and_never_shuts() {
+        let window = Arc::<Window>::default();
+        window.share_with(2, Duration::ZERO);
+        let opening = answers(&window, false).await;
+        assert!((8_000..16_000).contains(&opening), "{opening}");
+        answers(&window, true).await;
+        let closed = answers(&window, true).await;
+        assert!((45..=55).contains(&closed), "{closed}");
+        assert!(answers(&window, false).await > 4_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn it_does_not_grow_while_it_is_not_full() {
+        let window = Arc::<Window>::default();
+        for _ in 0..100 {
+            let _turn = window.turn().await;
+            sleep(SHORTEST_ROUND).await;
+        }
+        assert!(window.size() < 1.1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_hangs_does_not_stop_the_others() {
+        let window = Arc::<Window>::default();
+        window.share_with(1, Duration::from_secs(1));
+        window.shrink();
+        let (_hanging, began) = (window.turn().await, Instant::now());
+        window.turn().await;
+        assert_eq!(began.elapsed(), LONGEST_TURN);
+    }
+}

@@ -1,0 +1,92 @@
+//! Examines tokens that no gateway has seen before, without flooding the legacy hub.
+//!
+//! Examining a token takes about seven requests, and on the day of the cut-in every token is new.
+//! But most requests read a public repository, which needs no token. Those are served as anonymous
+//! requests, and the token is examined afterwards, as fast as the hub has time for it.
+//!
+//! Invariant: a token has no rights until it has been examined in full, and a request that needs
+//! rights never takes a no from an examination that began before it did.
+
+use std::sync::Arc;
+
+use quick_cache::sync::Cache;
+use tessera_accounts::TokenId;
+use tessera_chunking::Sha256;
+use tessera_legacy::Pacing;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::Instant;
+
+use crate::{CACHED_ITEMS, Migration, Result};
+
+/// A token that finds this many waiting is examined when it is next shown.
+const MAX_WAITING: usize = 4096;
+/// Few, because they share a window with the migration, and anyone can show a made-up token.
+const EXAMINED_AT_ONCE: usize = 4;
+/// No hub's tokens are longer, and those that wait are held in memory.
+const MAX_TOKEN_BYTES: usize = 4096;
+
+pub(crate) struct Strangers {
+    /// Locked while a request is waiting for that token to be examined.
+    in_progress: Cache<TokenId, Arc<Mutex<()>>>,
+    /// When each token was last put in the queue.
+    queued: Cache<TokenId, Instant>,
+    places: Arc<Semaphore>,
+    turns: Semaphore,
+}
+
+impl Default for Strangers {
+    fn default() -> Self {
+        Self {
+            in_progress: Cache::new(CACHED_ITEMS),
+            queued: Cache::new(CACHED_ITEMS),
+            places: Semaphore::new(MAX_WAITING).into(),
+            turns: Semaphore::new(EXAMINED_AT_ONCE),
+        }
+    }
+}
+
+impl Migration {
+    /// Examines a token for a request that is waiting. A client sends many at once, and they share
+    /// one examination if that adopts the token.
+    pub(crate) async fn examine_now(&self, secret: &str) -> Result<()> {
+        let new_lock = || Ok::<_, std::convert::Infallible>(Arc::default());
+        let Ok(lock) = self.strangers.in_progress.get_or_insert_with(&id_of(secret), new_lock);
+        if let Ok(_first) = lock.try_lock() {
+            return self.ask_about(secret, None).await;
+        }
+        drop(lock.lock().await);
+        self.examine_unless_known(secret).await
+    }
+
+    /// Has a token examined when the legacy hub has time.
+    pub(crate) fn examine_later(&self, secret: &str) {
+        let (strangers, id) = (&self.strangers, id_of(secret));
+        let is_queued =
+            strangers.queued.get(&id).is_some_and(|at| at.elapsed() < self.settings.token_lifetime);
+        if is_queued || secret.len() > MAX_TOKEN_BYTES {
+            return;
+        }
+        let Ok(place) = strangers.places.clone().try_acquire_owned() else { return };
+        strangers.queued.insert(id, Instant::now());
+        let (migration, secret) = (self.clone(), secret.to_owned());
+        let pacing = Pacing { window: self.window.clone(), limit: None };
+        tokio::spawn(pacing.run(async move {
+            let _held = (place, migration.strangers.turns.acquire().await);
+            if let Err(error) = migration.examine_unless_known(&secret).await {
+                tracing::debug!(%error, token = %id, "a token will be examined when it is next shown");
+                migration.strangers.queued.remove(&id);
+            }
+        }));
+    }
+
+    async fn examine_unless_known(&self, secret: &str) -> Result<()> {
+        match self.accounts.authenticate(secret).await? {
+            Some(_) => Ok(()),
+            None => self.ask_about(secret, None).await,
+        }
+    }
+}
+
+fn id_of(secret: &str) -> TokenId {
+    TokenId::of(Sha256::of(secret.as_bytes()))
+}
