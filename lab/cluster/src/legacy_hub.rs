@@ -47,8 +47,7 @@ impl LegacyHub {
 
     /// How many requests each route of its API has had since it started.
     pub async fn requests(&self) -> Result<BTreeMap<String, u64>> {
-        let http = reqwest::Client::builder().tls_certs_only([]).no_proxy().build()?;
-        Ok(http.get(format!("{}/laboratory/requests", self.url)).send().await?.json().await?)
+        self.counts("requests").await
     }
 
     /// The same, since [`Self::requests`] gave `earlier`. Routes that had none are left out.
@@ -62,6 +61,16 @@ impl LegacyHub {
             *count > 0
         });
         Ok(requests)
+    }
+
+    /// How many bytes of large files it has sent since it started.
+    pub async fn sent_bytes(&self) -> Result<u64> {
+        self.counts("sent-bytes").await
+    }
+
+    async fn counts<T: serde::de::DeserializeOwned>(&self, name: &str) -> Result<T> {
+        let http = reqwest::Client::builder().tls_certs_only([]).no_proxy().build()?;
+        Ok(http.get(format!("{}/laboratory/{name}", self.url)).send().await?.json().await?)
     }
 
     /// Its data directory.

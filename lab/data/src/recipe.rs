@@ -54,6 +54,9 @@ pub struct Recipe {
     pub least_edit_bytes: u64,
     /// How much of the first version is one run of zeros, in percent.
     pub zero_percent: u8,
+    /// If set, the first version repeats its first so many bytes of weights to its end.
+    #[serde(default)]
+    pub period_bytes: Option<u64>,
     /// The place in the chain, from 0.
     pub version: u32,
     /// Set if the chain began as a copy of another.
@@ -71,6 +74,7 @@ impl Recipe {
             shared_percent: 75,
             least_edit_bytes: LEAST_EDIT_BYTES,
             zero_percent: 0,
+            period_bytes: None,
             version: 0,
             fork: None,
         }
@@ -79,6 +83,11 @@ impl Recipe {
     /// Another version of the same chain.
     pub fn version(self, version: u32) -> Self {
         Self { version, ..self }
+    }
+
+    /// A file of the same size that a deduplicating store keeps in about `period_bytes`.
+    pub fn repeating(self, period_bytes: u64) -> Self {
+        Self { period_bytes: Some(period_bytes), ..self }
     }
 
     /// The same checkpoint, in a chain that goes its own way from here.
@@ -90,7 +99,11 @@ impl Recipe {
     pub fn build(&self) -> Checkpoint {
         let mut dice = self.dice(0);
         let mut body = Body::default();
-        body.replace(0, 0, Some(dice.roll()), align(self.weight_bytes));
+        let (stream, length) = (Some(dice.roll()), align(self.weight_bytes));
+        let period = self.period_bytes.map_or(length, align).max(ALIGNMENT);
+        for start in (0..length).step_by(period as usize) {
+            body.0.push(Extent { stream, offset: 0, length: period.min(length - start) });
+        }
         let zeros = align(body.length() * u64::from(self.zero_percent) / 100);
         body.replace(align(dice.below(body.length() - zeros)), zeros, None, zeros);
         for version in 1..=self.version {

@@ -2,11 +2,13 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use axum::body::Body;
 use axum::http::response::Builder;
 use axum::http::{StatusCode, header};
 use axum::response::Response;
+use futures::TryStreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use rand::seq::IndexedRandom;
 
@@ -91,7 +93,12 @@ pub(crate) fn object(call: &Call, object: &Object) -> Reply {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             Err(Refusal::new(StatusCode::NOT_FOUND, "The object is missing from storage"))
         }
-        blocks => Ok(Body::from_stream(blocks?)),
+        blocks => {
+            let hub = call.hub.clone();
+            Ok(Body::from_stream(blocks?.inspect_ok(move |block| {
+                hub.requests.sent_bytes.fetch_add(block.len() as u64, Ordering::Relaxed);
+            })))
+        }
     })
 }
 

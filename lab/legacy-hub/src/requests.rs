@@ -3,17 +3,18 @@
 //! Signed URLs are left out of both, since a real hub's lead to a bucket.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep_until};
-
-/// Where the counts can be read, as JSON. A real hub has no such route.
-pub(crate) const REQUEST_COUNTS_PATH: &str = "/laboratory/requests";
 
 #[derive(Default)]
 pub(crate) struct Requests {
     by_route: Mutex<BTreeMap<String, u64>>,
+    /// What has been sent of large files.
+    pub(crate) sent_bytes: AtomicU64,
     /// When the requests that have arrived so far will all have been served.
     busy_until: Mutex<Option<Instant>>,
 }
@@ -33,8 +34,13 @@ impl Requests {
         sleep_until(served_at).await;
     }
 
-    pub(crate) fn counts(&self) -> BTreeMap<String, u64> {
-        self.by_route.lock().clone()
+    /// The counts, if `path` asks for some. A real hub has no such routes.
+    pub(crate) fn report(&self, path: &str) -> Option<Value> {
+        match path {
+            "/laboratory/requests" => Some(json!(*self.by_route.lock())),
+            "/laboratory/sent-bytes" => Some(json!(self.sent_bytes.load(Ordering::Relaxed))),
+            _ => None,
+        }
     }
 }
 

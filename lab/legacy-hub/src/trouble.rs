@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::refusal::{Refusal, json_reply};
-use crate::requests::REQUEST_COUNTS_PATH;
 use crate::{Hub, routes};
 
 /// Injected slowness and failure. The default is none.
@@ -48,8 +47,8 @@ pub struct Trouble {
 }
 
 pub(crate) async fn answer(State(hub): State<Arc<Hub>>, request: Request) -> Response {
-    if request.uri().path() == REQUEST_COUNTS_PATH {
-        return json_reply(serde_json::json!(hub.requests.counts())).into_response();
+    if let Some(counts) = hub.requests.report(request.uri().path()) {
+        return json_reply(counts).into_response();
     }
     let trouble = hub.options.trouble;
     let happens = |share| rand::random::<f64>() < share;

@@ -12,6 +12,7 @@ mod engine_calls;
 mod etcd_group;
 mod failover;
 mod fragmentation;
+mod huge_file;
 mod large_file;
 mod large_push;
 mod legacy_load;
@@ -72,6 +73,8 @@ enum Benchmark {
     Failover(failover::Args),
     /// Cold reads of the last checkpoint of a long chain, against those of the first.
     Fragmentation(fragmentation::Args),
+    /// A file of 100 GB: pulled, copied by a worker that is killed on the way, and pulled again.
+    HugeFile(huge_file::Args),
     /// The speed and the node's peak memory for one large file, up and down.
     LargeFile(large_file::Args),
     /// A push of 12 GB as chunks to the local cluster, and of the next checkpoint.
@@ -119,6 +122,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
         Benchmark::Failover(args) => failover::run(args).await?,
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
+        Benchmark::HugeFile(args) => huge_file::run(args).await?,
         Benchmark::LargeFile(args) => large_file::run(args).await?,
         Benchmark::LargePush(args) => large_push::run(args).await?,
         Benchmark::LegacyLoad(args) => legacy_load::run(args).await?,
