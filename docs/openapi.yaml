@@ -840,6 +840,13 @@ components:
         commits: { type: integer }
         files: { type: integer }
         bytes: { type: integer }
+        read_earlier:
+          description: Those of the files for which this round relies on an earlier round's read.
+          type: object
+          properties:
+            files: { type: integer }
+            bytes: { type: integer }
+            oldest: { type: [integer, "null"] }
         problems: { type: array, items: { $ref: "#/components/schemas/Finding" } }
         notes: { type: array, items: { $ref: "#/components/schemas/Finding" } }
         waived: { type: array, items: { $ref: "#/components/schemas/Finding" } }
@@ -860,6 +867,7 @@ components:
         accounts: { type: array, items: { type: string } }
         repositories: { type: array, items: { type: string } }
         inventory: { type: [array, "null"], items: { type: string } }
+        reread_all: { type: boolean }
     Basis:
       description: Why a round believes that it has seen all that the legacy hub holds.
       type: object

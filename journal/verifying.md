@@ -73,9 +73,7 @@ wait to a switch. The price is that a blocked repository is sealed briefly at ea
 
 ## What is not done
 
-A round still reads every file again, and one worker reads all of one repository. The design leaves room for both
-improvements: reading back is a separate step that takes a list of files (`report/read_back.rs`), and a round ends when
-its jobs do. So that list can be divided into jobs, and a record of each file that was read can let the next round skip it.
+A round compares all history again, although it [no longer reads every file again](rereading.md).
 
 A hub that gives the same false answer every time, about something that Tessera has never seen, cannot be caught through
 its API. An inventory covers that for whole repositories. Nothing covers it for a late commit behind a stale list of refs.

@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
+use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
 use crate::{CommitId, Head, RefName};
@@ -127,5 +128,48 @@ impl EarlyPurge {
     /// Where its record is.
     pub fn key(repository: RepositoryId, sha256: &Sha256) -> Key<Self> {
         repository.key().with(sha256.as_bytes())
+    }
+}
+
+/// The latest attempt of `migrate verify` to read one file back from the object store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBack {
+    /// Where the file's bytes were stored, just before the read began.
+    pub fingerprint: Sha256,
+    /// The round in which the read began.
+    pub round: u64,
+    /// When it began. This is only reported.
+    pub began: Timestamp,
+    /// A random number, by which the worker that wrote this record knows it.
+    pub attempt: u64,
+    /// How far the read got.
+    pub progress: ReadProgress,
+}
+
+/// How much of a file has been read back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadProgress {
+    /// Its start.
+    Part {
+        /// The length of that.
+        bytes: u64,
+        /// The state of the SHA-256 after it.
+        hasher: Vec<u8>,
+    },
+    /// All of it, and it had its hash.
+    Whole,
+    /// It could not be read, or had another hash.
+    Failed,
+}
+
+impl Record for ReadBack {
+    const TABLE: &'static str = "read-back";
+    const REPEATABLE: bool = true;
+}
+
+impl ReadBack {
+    /// Where its record is.
+    pub fn key(repository: RepositoryId, file: Sha256) -> Key<Self> {
+        repository.key().with(file.0)
     }
 }

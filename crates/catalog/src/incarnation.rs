@@ -8,7 +8,8 @@ use tessera_store::{RepositoryId, Retired};
 use crate::tree::{Node, is_half_full};
 use crate::{
     Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, ForwardedCommit,
-    ImportedRef, PointerLength, Ref, RefChange, RepositoryName, Result, SentCommit, TagObject,
+    ImportedRef, PointerLength, ReadBack, Ref, RefChange, RepositoryName, Result, SentCommit,
+    TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -59,6 +60,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<Ref>()).await?;
         self.metadata.delete_all(id.key::<ImportedRef>()).await?;
         self.metadata.delete_all(id.key::<AppliedAnew>()).await?;
+        self.metadata.delete_all(id.key::<ReadBack>()).await?;
         self.metadata.delete_all(id.key::<Conventions>()).await?;
         self.metadata.delete_all(id.key::<TagObject>()).await?;
         self.metadata.delete_all(id.key::<PointerLength>()).await?;

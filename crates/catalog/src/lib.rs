@@ -42,7 +42,8 @@ pub use error::{Error, Result};
 pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, lfs_pointer};
 pub use imported::{
-    Acknowledged, AppliedAnew, EarlyPurge, ForwardedCommit, ImportedRef, RefChange, SentCommit,
+    Acknowledged, AppliedAnew, EarlyPurge, ForwardedCommit, ImportedRef, ReadBack, ReadProgress,
+    RefChange, SentCommit,
 };
 pub use last_download::LastDownload;
 pub use locate::{Located, Snapshot};

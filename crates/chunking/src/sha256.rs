@@ -3,6 +3,7 @@
 use std::convert::identity;
 
 use sha2::Digest;
+use sha2::digest::common::hazmat;
 
 use crate::digest::digest;
 
@@ -27,6 +28,16 @@ impl Sha256Hasher {
     /// A hasher that has seen nothing.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// A hasher that goes on from an earlier one's [`Self::state`], if that can be read.
+    pub fn from_state(state: &[u8]) -> Option<Self> {
+        hazmat::SerializableState::deserialize(state.try_into().ok()?).ok().map(Self)
+    }
+
+    /// All that it remembers of the bytes so far.
+    pub fn state(&self) -> Vec<u8> {
+        hazmat::SerializableState::serialize(&self.0).to_vec()
     }
 
     /// Appends bytes.

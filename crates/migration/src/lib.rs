@@ -87,8 +87,8 @@ pub use obstacle::{Obstacle, Reason};
 pub use old_copies::OldCopies;
 pub use permits::Permit;
 pub use report::{
-    AccountStatus, Basis, Blocked, Finding, Phase, Plan, Remaining, RepositoryStatus, Stage,
-    Status, Tally, Verification,
+    AccountStatus, Basis, Blocked, Finding, Phase, Plan, ReadEarlier, Remaining, RepositoryStatus,
+    Reread, Stage, Status, Tally, Verification,
 };
 pub use salvage::Salvaged;
 pub use set_aside::{Cause, SetAside};

@@ -15,6 +15,7 @@ use crate::Migration;
 
 pub(crate) struct Metrics {
     pub(crate) copied_bytes: Counter,
+    pub(crate) read_back_bytes: Counter,
     pub(crate) relayed_bytes: Counter,
     pub(crate) imported_commits: Counter,
     pub(crate) divided_strands: Counter,
@@ -32,6 +33,7 @@ impl Default for Metrics {
     fn default() -> Self {
         Self {
             copied_bytes: Counter::default(),
+            read_back_bytes: Counter::default(),
             relayed_bytes: Counter::default(),
             imported_commits: Counter::default(),
             divided_strands: Counter::default(),
@@ -77,6 +79,7 @@ impl Migration {
         for (name, help, counter) in [
             ("copied_bytes", "Bytes that workers read from the legacy hub", &metrics.copied_bytes),
             ("relayed_bytes", "Bytes passed on from it to users", &metrics.relayed_bytes),
+            ("read_back_bytes", "Bytes that `verify` read back", &metrics.read_back_bytes),
             ("imported_commits", "Commits imported", &metrics.imported_commits),
             ("divided_strands", "Strands divided among idle workers", &metrics.divided_strands),
             ("switches", "Repositories switched", &metrics.switches),

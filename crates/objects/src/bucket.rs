@@ -27,6 +27,10 @@ pub trait Bucket: Send + Sync + 'static {
     /// As much of a range, which is not empty, as lies within the object.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes>;
 
+    /// Some text that stays the same for as long as nothing writes to the object, and changes when
+    /// something gives it other bytes. It does not show decay of the medium.
+    async fn stamp(&self, name: &str) -> Result<String>;
+
     /// Removes an object, if there is one.
     async fn delete(&self, name: &str) -> Result<()>;
 

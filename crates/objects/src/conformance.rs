@@ -14,6 +14,7 @@ pub async fn run(one: Arc<dyn Bucket>, other: Arc<dyn Bucket>) {
     only_the_owner_may_list_or_change_the_bucket(&one).await;
     any_range_reads_back(&*one, &*other).await;
     a_deleted_object_is_gone_and_deleting_again_is_harmless(&*one, &*other).await;
+    a_stamp_changes_only_with_the_object(&*one, &*other).await;
     a_listing_is_complete_and_keeps_to_its_prefix(&*one, &*other).await;
     nobody_sees_part_of_an_object(&*one, &*other).await;
     a_name_cannot_leave_the_bucket(&*one).await;
@@ -87,6 +88,18 @@ async fn a_deleted_object_is_gone_and_deleting_again_is_harmless(
     other.delete("brief/life").await.unwrap();
     assert!(matches!(one.get("brief/life", 0..1).await, Err(Error::NotFound { .. })));
     assert_eq!(listed(one, "brief/").await, []);
+}
+
+async fn a_stamp_changes_only_with_the_object(one: &dyn Bucket, other: &dyn Bucket) {
+    assert!(matches!(one.stamp("stamped").await, Err(Error::NotFound { .. })));
+    let mut earlier = String::new();
+    for size in [5, 4, 0] {
+        one.put("stamped", content(size).into()).await.unwrap();
+        let stamp = one.stamp("stamped").await.unwrap();
+        other.get("stamped", 0..u64::MAX).await.unwrap();
+        assert_eq!(other.stamp("stamped").await.unwrap(), stamp);
+        assert_ne!(std::mem::replace(&mut earlier, stamp.clone()), stamp);
+    }
 }
 
 async fn a_listing_is_complete_and_keeps_to_its_prefix(writer: &dyn Bucket, reader: &dyn Bucket) {

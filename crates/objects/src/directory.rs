@@ -10,7 +10,7 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -77,6 +77,13 @@ impl Bucket for DirectoryBucket {
         let read =
             self.with_file(name, |it, path| unless_missing(read_range(&it.disk, path, range)));
         read.await?.ok_or_else(|| Error::NotFound { name: name.into() })
+    }
+
+    async fn stamp(&self, name: &str) -> Result<String> {
+        let found = self.with_file(name, |_, path| unless_missing(fs::metadata(path))).await?;
+        let found = found.ok_or_else(|| Error::NotFound { name: name.into() })?;
+        // Unlike the time of modification, the time of change cannot be set back.
+        Ok(format!("{} {}.{:09}", found.len(), found.ctime(), found.ctime_nsec()))
     }
 
     async fn delete(&self, name: &str) -> Result<()> {

@@ -272,6 +272,22 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         }
     }
 
+    /// An object's [stamp](Bucket::stamp), or `None` if the cell does not find it.
+    pub async fn stamp(&self, key: &ObjectKey) -> Result<Option<String>> {
+        let began = Instant::now();
+        let result = self.state(key.cell)?.bucket.stamp(&key.name).await;
+        self.metrics.record(
+            key.cell,
+            "get",
+            began,
+            result.as_ref().map(|_| 0).map_err(Error::kind),
+        );
+        match result {
+            Err(Error::NotFound { .. }) => Ok(None),
+            stamp => stamp.map(Some),
+        }
+    }
+
     /// The key and size of every object in a cell whose name starts with `prefix`, in no promised
     /// order. It confirms the cell's owner first, because what it lists may be taken for strays.
     pub fn list(&self, cell: Cell, prefix: &str) -> BoxStream<'static, Result<(ObjectKey, u64)>> {

@@ -1,6 +1,7 @@
 //! The bucket for tests and simulations, and the shortest statement of what a bucket does.
 
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hasher};
 use std::ops::Range;
 
 use async_trait::async_trait;
@@ -31,6 +32,12 @@ impl Bucket for MemoryBucket {
         let object = objects.get(name).ok_or_else(|| Error::NotFound { name: name.into() })?;
         let within = |offset: u64| offset.min(object.len() as u64) as usize;
         Ok(object.slice(within(range.start)..within(range.end)))
+    }
+
+    async fn stamp(&self, name: &str) -> Result<String> {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(&self.get(name, 0..u64::MAX).await?);
+        Ok(hasher.finish().to_string())
     }
 
     async fn delete(&self, name: &str) -> Result<()> {

@@ -194,6 +194,10 @@ impl Bucket for S3Bucket {
         self.call(&self.reads, name, |client, path| read(client, path, range.clone())).await
     }
 
+    async fn stamp(&self, name: &str) -> Result<String> {
+        self.call(&self.reads, name, stamp).await
+    }
+
     async fn delete(&self, name: &str) -> Result<()> {
         let deleted =
             self.call(&self.writes, name, |client, path| async move { client.delete(&path).await });
@@ -254,6 +258,21 @@ async fn read(client: &AmazonS3, path: Path, range: Range<u64>) -> object_store:
         Ok(response) => response.bytes().await,
         // S3 calls it an error to start at or beyond the end.
         Err(error) if describe(&error).contains("InvalidRange") => Ok(Bytes::new()),
+        Err(error) => Err(error),
+    }
+}
+
+/// Gets one byte. The answer to a HEAD has no error code, and so cannot tell a missing bucket from a
+/// missing object.
+async fn stamp(client: &AmazonS3, path: Path) -> object_store::Result<String> {
+    match client.get_opts(&path, GetOptions::new().with_range(Some(0..1))).await {
+        Ok(response) => {
+            let meta = response.meta.clone();
+            response.bytes().await?;
+            let (tag, modified) = (meta.e_tag.unwrap_or_default(), meta.last_modified.timestamp());
+            Ok(format!("{} {tag} {modified}", meta.size))
+        }
+        Err(error) if describe(&error).contains("InvalidRange") => Ok("empty".to_owned()),
         Err(error) => Err(error),
     }
 }

@@ -31,6 +31,10 @@ impl Bucket for Stalling {
         self.bucket.get(name, range).await
     }
 
+    async fn stamp(&self, name: &str) -> Result<String> {
+        self.bucket.stamp(name).await
+    }
+
     async fn delete(&self, name: &str) -> Result<()> {
         self.bucket.delete(name).await
     }

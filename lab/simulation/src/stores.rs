@@ -96,6 +96,13 @@ impl Bucket for Link {
         }
     }
 
+    async fn stamp(&self, name: &str) -> objects::Result<String> {
+        let (bucket, owned) = (self.site.bucket.clone(), name.to_owned());
+        let effect = async move { bucket.stamp(&owned).await };
+        let answer = self.call(Kind::Read("get", b""), || format!("STAMP {name}"), effect).await;
+        answer.map_err(no_objects)?
+    }
+
     async fn delete(&self, name: &str) -> objects::Result<()> {
         let (bucket, owned) = (self.site.bucket.clone(), name.to_owned());
         let effect = async move { bucket.delete(&owned).await };

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Vouched};
 use tessera_chunking::Sha256;
 use tessera_migration::{
-    Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Salvaged, Selection, SetAside,
-    Status, Verification,
+    Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Reread, Salvaged, Selection,
+    SetAside, Status, Verification,
 };
 use tessera_runtime::ErrorKind;
 
@@ -81,6 +81,9 @@ pub struct VerifyRequest {
     pub selected: Selected,
     /// The operator's own list of the legacy hub's repositories.
     pub inventory: Option<Vec<String>>,
+    /// Whether to read even the files that an earlier round has read.
+    #[serde(default)]
+    pub reread_all: bool,
 }
 
 /// Where the store's legacy hub is.
@@ -336,10 +339,11 @@ async fn recover(
 
 async fn begin_verification(
     State(admin): State<Admin>,
-    Json(VerifyRequest { selected, inventory }): Json<VerifyRequest>,
+    Json(VerifyRequest { selected, inventory, reread_all }): Json<VerifyRequest>,
 ) -> Result<Json<u64>> {
     let selection = selected.parse()?;
-    Ok(Json(admin.migrating()?.begin_verification(&selection, inventory.as_deref()).await?))
+    let reread = if reread_all { Reread::All } else { Reread::Changed };
+    Ok(Json(admin.migrating()?.begin_verification(&selection, inventory.as_deref(), reread).await?))
 }
 
 async fn verification(

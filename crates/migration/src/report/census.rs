@@ -59,7 +59,7 @@ pub(super) struct Facts {
 impl Facts {
     pub(super) fn add_job(&mut self, job: Job) {
         match job.task {
-            Task::Verify { .. } => return,
+            Task::Verify { .. } | Task::ReadBack { .. } => return,
             Task::Strand { bytes_left, .. } => self.left_bytes += bytes_left,
             Task::Enrol { .. } | Task::Repository(_) => {}
         }

@@ -3,7 +3,7 @@
 //!
 //! Invariant (kept): a repository passes only if every commit that a legacy ref reaches is here
 //! with the same tree, and every legacy file, unless it was purged, was read back with its hash,
-//! from the object store and not from a cache.
+//! from the object store and not from a cache. That read may be an earlier round's (`file_reader.rs`).
 //!
 //! Each ref's history is listed whole here, whereas the import pieces it together from short
 //! listings, so that the two check each other.

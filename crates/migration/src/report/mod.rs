@@ -3,6 +3,7 @@
 mod census;
 mod compare;
 mod figures;
+mod file_reader;
 mod impostor;
 mod inventory;
 mod late;
@@ -18,7 +19,8 @@ pub use figures::{
     AccountStatus, Blocked, Phase, Remaining, RepositoryStatus, Stage, Status, Tally,
 };
 pub use plan::Plan;
-pub use verdict::{Basis, Finding, Verification};
+pub use verdict::{Basis, Finding, ReadEarlier, Reread, Verification};
+pub(crate) use verify::MAX_FAILURES;
 
 impl crate::Migration {
     /// Few large partitions would fill memory, and thousands of small ones take long one by one.

@@ -1,19 +1,38 @@
-//! Reads a repository's files back from the object store, past every cache, against their hashes.
+//! Sees to it that each of a repository's files has been read back, and shares a large repository's
+//! reading among workers.
+//!
+//! The job that compares the repository queues the files that lack a valid record as jobs of their
+//! own, and waits for those. They leave nothing but records (`file_reader.rs`). The first job then
+//! looks at the records again, and itself reads every file that still has none. So no verdict rests
+//! on a queued job having run.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::{BlobId, File, Repository};
-use tessera_chunking::{Sha256, Sha256Hasher};
+use tessera_catalog::{File, ReadBack, Repository};
+use tessera_chunking::Sha256;
 use tessera_legacy::Object;
-use tessera_runtime::{ErrorKind, background};
-use tessera_store::{RepositoryId, Store};
+use tessera_metadata::Transaction;
+use tessera_store::RepositoryId;
+use tokio::time::{Instant, sleep};
 
-use super::verdict::Verdict;
+use super::file_reader::{FileReader, Reading};
+use super::verdict::{Round, Verdict};
 use crate::import::Wanted;
+use crate::work::{QUEUED_AT_ONCE, Task};
 use crate::{Error, Migration, Result};
 
 const FILES_AT_ONCE: usize = 4;
+/// The most files in one job, and for one [`FileReader`].
+const BATCH_FILES: usize = 64;
+/// A job gets files until it has this much, unless that would make more than [`USUAL_MOST_JOBS`].
+const BATCH_BYTES: u64 = 8 << 20;
+const USUAL_MOST_JOBS: u64 = 4096;
+/// Up to this much is read on the spot, since jobs would cost more than they could save.
+const ON_THE_SPOT_BYTES: u64 = 32 << 20;
+const SHORTEST_POLL: Duration = Duration::from_millis(20);
+const LONGEST_POLL: Duration = Duration::from_secs(5);
 
 /// The files to read back, each with a name to report it by.
 pub(super) type Contents = BTreeMap<Sha256, (String, File)>;
@@ -26,24 +45,116 @@ impl Migration {
         contents: Contents,
         verdict: &mut Verdict,
     ) -> Result<()> {
-        let (id, cold) = (ours.id, &self.store.cold());
-        let checks = stream::iter(contents.into_values()).map(|(path, file)| async move {
-            let fault = self.read_back(cold, id, file).await?;
-            // A purge may come at any time, so it is looked for last.
-            let purged = fault.is_some() && self.store.purged(id, &[file.sha256]).await?[0];
-            Ok::<_, Error>((path, file, fault, purged))
-        });
-        let mut checks = checks.buffered(FILES_AT_ONCE).boxed();
-        while let Some((path, file, fault, purged)) = checks.try_next().await? {
-            match fault {
-                None => {
-                    (verdict.files, verdict.bytes) = (verdict.files + 1, verdict.bytes + file.size)
+        let round = self.round_record(verdict.round).await?;
+        let is_large = |files: &[(String, File)]| bytes_of(files) > ON_THE_SPOT_BYTES;
+        let mut left: Vec<_> = contents.into_values().collect();
+        if is_large(&left) {
+            // An interrupted attempt may have left jobs, which are still reading.
+            self.await_read_backs(ours, &round).await?;
+            left = self.without_valid_records(ours.id, left, &round, verdict).await?;
+        }
+        // Jobs give up during a long outage, so what is left is shared again for as long as that helps.
+        let mut shared = usize::MAX;
+        while is_large(&left) && left.len() < shared {
+            shared = left.len();
+            self.queue_read_backs(ours, &left).await?;
+            self.await_read_backs(ours, &round).await?;
+            left = self.without_valid_records(ours.id, left, &round, verdict).await?;
+        }
+        for batch in left.chunks(BATCH_FILES) {
+            self.read_here(ours, batch.to_vec(), &round, verdict).await?;
+        }
+        Ok(())
+    }
+
+    /// The job of reading a few files for whichever round is the latest. It reports nothing.
+    pub(crate) async fn read_batch_back(
+        &self,
+        repository: RepositoryId,
+        files: &[File],
+    ) -> Result<()> {
+        let round = self.round_record(self.recent_control().await?.rounds_asked).await?;
+        let reader = &FileReader::new(self, repository, &round);
+        let are_small = files.iter().all(|file| file.size <= BATCH_BYTES / FILES_AT_ONCE as u64);
+        let reads = stream::iter(files.to_vec()).map(|file| reader.read(file));
+        let reads = reads.buffered(if are_small { FILES_AT_ONCE } else { 1 });
+        reads.map_ok(drop).boxed().try_collect().await
+    }
+
+    /// Counts in `verdict` the files whose records vouch for them, and returns the others.
+    async fn without_valid_records(
+        &self,
+        repository: RepositoryId,
+        files: Vec<(String, File)>,
+        round: &Round,
+        verdict: &mut Verdict,
+    ) -> Result<Vec<(String, File)>> {
+        let mut left = Vec::new();
+        for batch in files.chunks(BATCH_FILES) {
+            let reader = &FileReader::new(self, repository, round);
+            let keys: Vec<_> =
+                batch.iter().map(|it| ReadBack::key(repository, it.1.sha256)).collect();
+            let records = batch.iter().zip(self.metadata.get_many(&keys).await?);
+            let checks = records.map(|((_, file), record)| async move {
+                let Some(record) = record.map(|it| it.value) else { return Ok(None) };
+                Ok::<_, Error>(reader.is_vouched_for(*file, &record).await?.then_some(record))
+            });
+            let checks = stream::iter(Vec::from_iter(checks)).buffered(FILES_AT_ONCE);
+            let valid: Vec<_> = checks.boxed().try_collect().await?;
+            for ((path, file), record) in batch.iter().zip(valid) {
+                match record {
+                    Some(record) => verdict.add_file(file.size, record.round, record.began),
+                    None => left.push((path.clone(), *file)),
                 }
-                Some(_) if purged => {}
-                Some(mut fault) => {
+            }
+        }
+        Ok(left)
+    }
+
+    async fn queue_read_backs(&self, ours: &Repository, files: &[(String, File)]) -> Result<()> {
+        let partition = self.partition_of(&ours.name);
+        for batches in batches(files).chunks(QUEUED_AT_ONCE) {
+            let mut transaction = Transaction::new(partition);
+            for files in batches.iter().cloned() {
+                let task = Task::ReadBack { name: ours.name.clone(), repository: ours.id, files };
+                self.enqueue(&mut transaction, task);
+            }
+            let _unconditional = self.metadata.commit(transaction).await?;
+        }
+        self.announce([partition].into()).await
+    }
+
+    async fn await_read_backs(&self, ours: &Repository, round: &Round) -> Result<()> {
+        let (began, jobs) = (Instant::now(), self.read_backs_of(&ours.name));
+        while !self.metadata.scan(&jobs, None, 1).await?.is_empty() {
+            if self.recent_control().await?.rounds_asked > round.number {
+                return Err(Error::Superseded);
+            }
+            sleep((began.elapsed() / 32).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
+        }
+        Ok(())
+    }
+
+    async fn read_here(
+        &self,
+        ours: &Repository,
+        files: Vec<(String, File)>,
+        round: &Round,
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        let reader = &FileReader::new(self, ours.id, round);
+        let reads = stream::iter(files.clone()).map(|(_, file)| reader.read(file));
+        let readings: Vec<_> = reads.buffered(FILES_AT_ONCE).boxed().try_collect().await?;
+        for ((path, file), reading) in files.into_iter().zip(readings) {
+            match reading {
+                Reading::Sound(round, began) => verdict.add_file(file.size, round, began),
+                // A purge may come at any time, so it is looked for last.
+                Reading::Faulty(_) if self.store.purged(ours.id, &[file.sha256]).await?[0] => {}
+                Reading::Faulty(mut fault) => {
                     let object = Object { sha256: file.sha256, size: file.size };
                     let wanted = Wanted { object, path: path.clone(), like: Vec::new() };
-                    if file.lfs && self.copy_files(&ours.name, id, vec![wanted]).await.is_ok() {
+                    if file.lfs && self.copy_files(&ours.name, ours.id, vec![wanted]).await.is_ok()
+                    {
                         fault += "; it has now been copied again, so the next round may pass";
                     }
                     verdict.problems.push(format!("{path} (SHA-256 {}): {fault}", file.sha256))
@@ -52,38 +163,26 @@ impl Migration {
         }
         Ok(())
     }
+}
 
-    /// What is wrong with our copy of a file, if anything.
-    async fn read_back(
-        &self,
-        cold: &Store,
-        repository: RepositoryId,
-        file: File,
-    ) -> Result<Option<String>> {
-        let Some(root) = self.store.root(repository, &file.sha256).await? else {
-            return Ok(Some("it has not been copied".to_owned()));
-        };
-        let (mut blocks, mut hasher) = (cold.read(&root, 0..root.size), Sha256Hasher::new());
-        let mut inline = Vec::new();
-        loop {
-            let _turn = self.courtesy.turn().await;
-            let block = match blocks.try_next().await {
-                Ok(Some(block)) => block,
-                Ok(None) => break,
-                Err(error) if error.kind() == ErrorKind::Retry => return Err(error.into()),
-                Err(error) => return Ok(Some(error.to_string())),
-            };
-            if !file.lfs {
-                inline.extend_from_slice(&block);
+/// Sizes come from pointers, which may state any number.
+fn bytes_of(files: &[(String, File)]) -> u64 {
+    files.iter().fold(0, |sum, (_, file)| sum.saturating_add(file.size))
+}
+
+/// Divides files into jobs of about equal size. A file that is larger than that is a job by itself.
+fn batches(files: &[(String, File)]) -> Vec<Vec<File>> {
+    let most_bytes = BATCH_BYTES.max(bytes_of(files) / USUAL_MOST_JOBS);
+    let (mut batches, mut bytes) = (Vec::<Vec<File>>::new(), 0u64);
+    for (_, file) in files {
+        bytes = bytes.saturating_add(file.size);
+        match batches.last_mut() {
+            Some(last) if last.len() < BATCH_FILES && bytes <= most_bytes => last.push(*file),
+            _ => {
+                batches.push(vec![*file]);
+                bytes = file.size;
             }
-            hasher = background(move || {
-                hasher.update(&block);
-                hasher
-            })
-            .await;
         }
-        // The size is not compared: the hash covers it, and a pointer may state it wrongly.
-        let same = hasher.finish() == file.sha256 && (file.lfs || BlobId::of(&inline) == file.blob);
-        Ok((!same).then(|| "it reads back differently: run `tessera check --read-data`".to_owned()))
     }
+    batches
 }

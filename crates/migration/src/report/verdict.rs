@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
+use tessera_runtime::Timestamp;
 
 use crate::control::HOME;
 use crate::waiver::Judged;
@@ -28,6 +29,7 @@ pub(super) struct Verdict {
     pub(super) is_unswitched: bool,
     /// Whether it is shadowed, and is copied under another name.
     pub(super) is_recovered: bool,
+    pub(super) read_earlier: ReadEarlier,
 }
 
 impl Record for Verdict {
@@ -37,6 +39,14 @@ impl Record for Verdict {
 impl Verdict {
     pub(super) fn of_round(round: u64) -> Self {
         Self { round, ..Self::default() }
+    }
+
+    /// Counts a file that had its hash in a read that began in `round`, at the time `began`.
+    pub(super) fn add_file(&mut self, size: u64, round: u64, began: Timestamp) {
+        (self.files, self.bytes) = (self.files + 1, self.bytes + size);
+        if round < self.round {
+            self.read_earlier.add(&ReadEarlier { files: 1, bytes: size, oldest: Some(began) });
+        }
     }
 
     pub(super) fn add(&mut self, Judged { standing, waived }: Judged) {
@@ -54,6 +64,7 @@ pub(super) struct Round {
     pub(super) not_found: Vec<Finding>,
     pub(super) against_token: Option<Finding>,
     pub(super) basis: Basis,
+    pub(super) reread: Reread,
 }
 
 impl Record for Round {
@@ -63,6 +74,41 @@ impl Record for Round {
 impl Round {
     pub(super) fn key() -> Key<Self> {
         Key::new(HOME)
+    }
+
+    /// Whether a read that began in round `number` can count for this one.
+    pub(super) fn accepts(&self, number: u64) -> bool {
+        self.reread == Reread::Changed || number >= self.number
+    }
+}
+
+/// Which files a round reads although an earlier round has read them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reread {
+    /// Those that failed, and those whose root, packs or objects have changed since.
+    #[default]
+    Changed,
+    /// Every file.
+    All,
+}
+
+/// The files that a round did not read from their start, because an earlier round had, and nothing
+/// that they are stored in has changed since.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReadEarlier {
+    /// How many there are.
+    pub files: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// When the oldest of those reads began.
+    pub oldest: Option<Timestamp>,
+}
+
+impl ReadEarlier {
+    pub(super) fn add(&mut self, other: &Self) {
+        self.files += other.files;
+        self.bytes += other.bytes;
+        self.oldest = self.oldest.into_iter().chain(other.oldest).min();
     }
 }
 
@@ -126,10 +172,13 @@ pub struct Verification {
     pub unswitched: u64,
     /// How many commits were compared, each with its whole tree.
     pub commits: u64,
-    /// How many files were read back.
+    /// How many files have been read back, in this round or an earlier one.
     pub files: u64,
     /// Their size.
     pub bytes: u64,
+    /// Those of them for which this round relies on an earlier one.
+    #[serde(default)]
+    pub read_earlier: ReadEarlier,
     /// The first of the reasons why the legacy hub must stay on.
     pub problems: Vec<Finding>,
     /// The first of the things that should be known, such as what reached the legacy hub late.
@@ -171,6 +220,12 @@ impl Migration {
         }
         let outcome = self.metadata.put_if(&key, seen.map(|seen| seen.version), &verdict).await?;
         outcome.is_committed().then_some(()).ok_or(Error::Contended)
+    }
+
+    /// The record of a round. It is empty if a later round has replaced it.
+    pub(super) async fn round_record(&self, number: u64) -> Result<Round> {
+        let record = self.metadata.get(&Round::key()).await?.map(|found| found.value);
+        Ok(record.filter(|it| it.number == number).unwrap_or(Round { number, ..Round::default() }))
     }
 
     /// Changes the record of a round, unless a later round has replaced it.

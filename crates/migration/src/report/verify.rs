@@ -15,14 +15,14 @@ use tessera_catalog::RepositoryName;
 use tessera_metadata::Key;
 use tessera_runtime::{ErrorKind, Timestamp};
 
-use super::verdict::{Basis, FINDINGS_SHOWN, Finding, Round, Verdict, Verification};
+use super::verdict::{Basis, FINDINGS_SHOWN, Finding, Reread, Round, Verdict, Verification};
 use crate::neighbours::Neighbourhood;
 use crate::set_aside::denial;
 use crate::work::{Purpose, Task};
 use crate::{Cause, Error, Migration, Result, Selection, SetAside};
 
 /// After this many failed attempts, a repository is reported as one that could not be checked.
-const MAX_FAILURES: u32 = 3;
+pub(crate) const MAX_FAILURES: u32 = 3;
 /// What a finding about no one repository is filed under.
 const THE_LISTING: &str = "the listing of the legacy hub";
 
@@ -34,6 +34,7 @@ impl Migration {
         &self,
         selection: &Selection,
         inventory: Option<&[String]>,
+        reread: Reread,
     ) -> Result<u64> {
         let control = self.current_control().await?;
         control.started.ok_or(Error::NotStarted)?;
@@ -59,6 +60,7 @@ impl Migration {
                 not_found: not_found.clone(),
                 against_token: None,
                 basis: basis.clone(),
+                reread,
             };
             transaction.put(&Round::key(), &round);
             let purpose = Purpose::Verify { round: number, selection: selection.clone() };
@@ -105,8 +107,7 @@ impl Migration {
     }
 
     async fn add_up(&self, round: u64) -> Result<Verification> {
-        let record = self.metadata.get(&Round::key()).await?.map(|found| found.value);
-        let record = record.filter(|record| record.number == round).unwrap_or_default();
+        let record = self.round_record(round).await?;
         let problems = record.against_token.into_iter().chain(record.not_found).collect();
         let mut report = Verification { problems, basis: record.basis, ..Verification::default() };
         let mut owners = BTreeSet::new();
@@ -130,6 +131,7 @@ impl Migration {
             report.commits += verdict.commits;
             report.files += verdict.files;
             report.bytes += verdict.bytes;
+            report.read_earlier.add(&verdict.read_earlier);
             report.add_findings(&repository, verdict);
         }
         self.add_set_aside(&record.selection, &mut report).await?;
@@ -235,6 +237,7 @@ impl Migration {
         };
         let mut verdict = Verdict::of_round(round);
         match self.compare(name, &mut verdict).await {
+            Err(Error::Superseded) => return Ok(()),
             Err(error) if may_pass(&error) && failures < MAX_FAILURES => return Err(error),
             Err(error @ Error::Blocked(_)) => verdict.problems.push(error.to_string()),
             Err(error) => verdict.problems.push(format!("could not be checked: {error}")),

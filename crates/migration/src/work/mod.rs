@@ -32,6 +32,7 @@ pub(crate) use pace::{Credit, Haste};
 pub(crate) use queue::{Job, Lease, Task};
 pub(crate) use slowdown::RoundTrips;
 
+use crate::report::MAX_FAILURES;
 use crate::switch::Left;
 use crate::{Error, Migration, Result};
 use board::Notice;
@@ -77,14 +78,14 @@ impl Migration {
             let room = Room::beside(tasks.values(), self.settings.jobs, next_strand_at);
             let running =
                 |account: &str| tasks.values().filter(|it| it.account() == account).count();
-            if let Some((key, seen)) = search.next(room, running).await {
+            if let Some((key, seen)) = search.next(&room, running).await {
                 let (migration, task) = (self.clone(), seen.value.task.clone());
                 let job = jobs.spawn(async move {
                     if let Ok(Some(lease)) = migration.take(key, seen).await {
                         migration.pacing().run(migration.run(lease)).await;
                     }
                 });
-                if task.is_strand() {
+                if task.moves_bytes() {
                     next_strand_at = Instant::now() + self.round();
                 }
                 tasks.insert(job.id(), task);
@@ -100,7 +101,7 @@ impl Migration {
                 biased;
                 Some(ended) = jobs.join_next_with_id() => {
                     let task = tasks.remove(&ended.map_or_else(survive, |(id, ())| id));
-                    if task.is_some_and(|task| task.is_strand()) {
+                    if task.is_some_and(|task| task.moves_bytes()) {
                         next_strand_at = Instant::now();
                     }
                 }
@@ -152,6 +153,11 @@ impl Migration {
             }
             Task::Verify { name, round } => {
                 self.verify_repository(name, *round, lease.job.failures).await.map(|()| Next::Done)
+            }
+            // The job that queued this one reads what it leaves, and reports what is wrong.
+            Task::ReadBack { .. } if lease.job.failures >= MAX_FAILURES => Ok(Next::Done),
+            Task::ReadBack { repository, files, .. } => {
+                self.read_batch_back(*repository, files).await.map(|()| Next::Done)
             }
             Task::Repository(name) => {
                 if lease.job.turns == 1 {

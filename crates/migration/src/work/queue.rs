@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Kind, RepositoryName};
+use tessera_catalog::{File, Kind, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::Cursor;
 use tessera_metadata::{Key, Record, Transaction, Versioned};
@@ -43,6 +43,8 @@ pub(crate) enum Task {
     Strand { name: RepositoryName, repository: RepositoryId, strand: StrandId, bytes_left: u64 },
     /// Compare a repository with the legacy hub's.
     Verify { name: RepositoryName, round: u64 },
+    /// Read some of a repository's files back, for the job that is comparing it. There is at least one.
+    ReadBack { name: RepositoryName, repository: RepositoryId, files: Vec<File> },
 }
 
 impl Task {
@@ -53,14 +55,20 @@ impl Task {
     pub(crate) fn name(&self) -> Option<&RepositoryName> {
         match self {
             Self::Enrol { .. } => None,
-            Self::Repository(name) | Self::Strand { name, .. } | Self::Verify { name, .. } => {
-                Some(name)
-            }
+            Self::Repository(name)
+            | Self::Strand { name, .. }
+            | Self::Verify { name, .. }
+            | Self::ReadBack { name, .. } => Some(name),
         }
     }
 
-    pub(super) fn is_strand(&self) -> bool {
-        matches!(self, Self::Strand { .. })
+    pub(super) fn moves_bytes(&self) -> bool {
+        matches!(self, Self::Strand { .. } | Self::ReadBack { .. })
+    }
+
+    /// The repository whose files it reads back, if that is what it does.
+    pub(super) fn reads_back(&self) -> Option<RepositoryId> {
+        if let Self::ReadBack { repository, .. } = self { Some(*repository) } else { None }
     }
 
     pub(super) fn bytes_left(&self) -> u64 {
@@ -148,6 +156,11 @@ impl Migration {
         ))
     }
 
+    /// The prefix of the jobs that read a repository's files back.
+    pub(crate) fn read_backs_of(&self, name: &RepositoryName) -> Key<Job> {
+        self.jobs_of(name).with("read-back")
+    }
+
     /// Makes `transaction` queue a task afresh. Whoever holds it loses their lease, and so cannot
     /// strike it off on the strength of what they saw before this.
     ///
@@ -162,6 +175,7 @@ impl Migration {
             Task::Verify { name, round } => {
                 self.jobs_of(name).with("verify").with(round.to_be_bytes())
             }
+            Task::ReadBack { name, files, .. } => self.read_backs_of(name).with(files[0].sha256.0),
             Task::Repository(name) => self.jobs_of(name),
             Task::Strand { name, strand, .. } => self.jobs_of(name).with(strand),
         };

@@ -1,20 +1,26 @@
 //! What a worker could take on now.
 //!
-//! A strand moves bytes, and any other job mostly waits for round trips. Each kind has places of its
+//! A strand moves bytes, and so does a read-back, which counts as a strand here.
+//! Any other job mostly waits for round trips. Each kind has places of its
 //! own, so that nothing is left uncopied while history is read, and no switch waits for a long copy.
 
+use tessera_store::RepositoryId;
 use tokio::time::Instant;
 
 use super::{Job, Task};
 
 /// For so many places, there is one more for a job that is in demand.
 const PLACES_PER_SPARE: usize = 4;
+/// The most read-backs of one repository that a worker runs. So a worker that finds them first leaves
+/// the rest to others, and a crash interrupts few reads.
+const READ_BACKS_PER_REPOSITORY: usize = 4;
 
-#[derive(Clone, Copy)]
 pub(super) struct Room {
     places: usize,
     strands: usize,
     others: usize,
+    /// The repository of each read-back that is running.
+    reading_back: Vec<RepositoryId>,
     /// Whether the other workers have yet to have their turn at a strand.
     pub(super) is_too_soon: bool,
 }
@@ -22,33 +28,40 @@ pub(super) struct Room {
 impl Room {
     /// With these tasks running, and so many `places` for each kind.
     pub(super) fn beside<'a>(
-        running: impl ExactSizeIterator<Item = &'a Task>,
+        running: impl ExactSizeIterator<Item = &'a Task> + Clone,
         places: usize,
         next_strand_at: Instant,
     ) -> Self {
-        let (all, strands) = (running.len(), running.filter(|task| task.is_strand()).count());
+        let reading_back = running.clone().filter_map(Task::reads_back).collect();
+        let (all, strands) = (running.len(), running.filter(|task| task.moves_bytes()).count());
         Self {
             places,
             strands,
             others: all - strands,
+            reading_back,
             is_too_soon: Instant::now() < next_strand_at,
         }
     }
 
-    pub(super) fn fits(self, job: &Job) -> bool {
+    pub(super) fn fits(&self, job: &Job) -> bool {
+        let of_same_repository =
+            self.reading_back.iter().filter(|it| job.task.reads_back() == Some(**it));
+        if of_same_repository.count() >= READ_BACKS_PER_REPOSITORY {
+            return false;
+        }
         let spare = job.demand().map_or(0, |_| self.places.div_ceil(PLACES_PER_SPARE));
-        match job.task.is_strand() {
+        match job.task.moves_bytes() {
             true => self.strands < self.places + spare && !self.is_too_soon,
             false => self.others < self.places + spare,
         }
     }
 
     /// Whether there is a place for any job.
-    pub(super) fn is_ample(self) -> bool {
+    pub(super) fn is_ample(&self) -> bool {
         self.strands.max(self.others) < self.places
     }
 
-    pub(super) fn is_only_for_demand(self) -> bool {
+    pub(super) fn is_only_for_demand(&self) -> bool {
         self.strands.min(self.others) >= self.places
     }
 }

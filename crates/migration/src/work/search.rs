@@ -66,7 +66,7 @@ impl<'a> Search<'a> {
     /// A job that was due a moment ago. `None` means only that this survey met none.
     pub(super) async fn next(
         &mut self,
-        room: Room,
+        room: &Room,
         running: impl Fn(&str) -> usize,
     ) -> Option<Found> {
         let fits = |job: &Job| room.fits(job);
@@ -98,7 +98,7 @@ impl<'a> Search<'a> {
         self.is_board_short && self.candidates.is_empty()
     }
 
-    async fn survey(&mut self, room: Room) -> Result<()> {
+    async fn survey(&mut self, room: &Room) -> Result<()> {
         self.candidates.clear();
         let migration = self.migration;
         let notices = self.next_notices(room).await?;
@@ -147,7 +147,7 @@ impl<'a> Search<'a> {
     }
 
     /// This worker's share of the first notices of demand, and of the next others that are due.
-    async fn next_notices(&mut self, room: Room) -> Result<Vec<Versioned<Notice>>> {
+    async fn next_notices(&mut self, room: &Room) -> Result<Vec<Versioned<Notice>>> {
         let is_of_demand = |notice: &Versioned<Notice>| notice.value.in_demand.is_some();
         let mut notices = self.due_notices(None).await?;
         self.is_board_short = notices.len() < PAGE_NOTICES;

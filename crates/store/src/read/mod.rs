@@ -11,6 +11,7 @@
 
 mod ahead;
 mod ceiling;
+mod cold;
 mod due;
 mod fetch;
 mod form;
@@ -36,6 +37,7 @@ use tessera_runtime::phase::inherit;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::ahead::ReadAhead;
+pub use self::cold::ColdReader;
 use self::due::Timetable;
 use self::fetch::{Fetching, Interest};
 pub use self::form::Form;

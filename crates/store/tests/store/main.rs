@@ -5,6 +5,7 @@ mod crowding;
 mod damage;
 mod deduplication;
 mod earlier_checks;
+mod fingerprints;
 mod fixture;
 mod glances;
 mod lost_replies;

@@ -29,6 +29,7 @@ mod store;
 mod stream;
 mod switch;
 mod table;
+mod verification;
 mod warm_reads;
 
 use lab_cluster::Node;
@@ -101,6 +102,8 @@ enum Benchmark {
     Stream(stream::Args),
     /// How long a switch delays requests.
     Switch(switch::Args),
+    /// What `migrate verify` reads the second time, after a crash, and on each of four workers.
+    Verification(verification::Args),
     /// Bytes served from memory for each processor second, against nginx and others.
     WarmReads(warm_reads::Args),
 }
@@ -136,6 +139,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::SlowUploads(args) => slow_uploads::run(args).await?,
         Benchmark::Stream(args) => stream::run(args).await?,
         Benchmark::Switch(args) => switch::run(args).await?,
+        Benchmark::Verification(args) => verification::run(args).await?,
         Benchmark::WarmReads(args) => warm_reads::run(args).await?,
     };
     crate::print(&table, args.json)

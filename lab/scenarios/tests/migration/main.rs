@@ -13,6 +13,7 @@ mod purges;
 mod real_hub;
 mod remade;
 mod requests;
+mod rereading;
 mod rights;
 mod salvage;
 mod shadowed;

@@ -16,7 +16,7 @@ use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_legacy::{Change, NewCommit, Write};
-use tessera_migration::{Goal, Selection, Settings, Verification};
+use tessera_migration::{Goal, Reread, Selection, Settings, Verification};
 use tokio::time::{sleep, timeout};
 
 use crate::Promise;
@@ -93,7 +93,8 @@ async fn verify(
 ) -> tessera_migration::Result<Verification> {
     let migration = node.migration();
     let verdict = async {
-        let round = migration.begin_verification(&Selection::default(), inventory).await?;
+        let round =
+            migration.begin_verification(&Selection::default(), inventory, Reread::Changed).await?;
         loop {
             match migration.verification(round).await? {
                 Some(verdict) => return Ok(verdict),

@@ -164,6 +164,16 @@ pub(super) fn verification(report: &Verification) -> String {
         format!("Read back     {} files, {}", report.files, bytes(report.bytes)),
     ];
     lines.extend(basis(&report.basis).map(|ground| format!("Rests on      {ground}")));
+    let earlier = &report.read_earlier;
+    lines.extend(earlier.oldest.map(|oldest| {
+        format!(
+            "Rests on      earlier runs' reads of {} of these files ({}), begun up to {} ago. Their \
+             objects have not changed since; --reread-all reads them again",
+            earlier.files,
+            bytes(earlier.bytes),
+            seconds(oldest.age().as_secs())
+        )
+    }));
     for (label, findings) in
         [("NOTE", &report.notes), ("WAIVED", &report.waived), ("PROBLEM", &report.problems)]
     {

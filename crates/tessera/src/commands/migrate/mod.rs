@@ -43,6 +43,7 @@ const VERIFY_EXAMPLES: &str = "\
 Examples:
   tessera migrate verify
   tessera migrate verify --account lab
+  tessera migrate verify --reread-all
   tessera migrate verify --inventory repositories.txt";
 
 const WAIVE_EXAMPLES: &str = "\
@@ -135,6 +136,9 @@ enum Verb {
     ///
     /// Whatever reached the legacy hub late is imported and reported. All workers share the work.
     /// After `start --no-switch`, it says whether the copies are whole and ready to switch.
+    ///
+    /// A file that an earlier run read back is not read again, unless its objects have changed or
+    /// were found damaged. So a run that was interrupted goes on where it stopped.
     #[command(after_help = VERIFY_EXAMPLES)]
     Verify {
         #[command(flatten)]
@@ -143,6 +147,10 @@ enum Verb {
         /// accounted for
         #[arg(long, value_name = "FILE")]
         inventory: Option<PathBuf>,
+        /// Also read the files that an earlier run has read. Only this notices a disk that has decayed
+        /// since, if no scrub or user has
+        #[arg(long)]
+        reread_all: bool,
     },
     /// Give your word that the store's legacy hub is at another address
     ///
@@ -332,9 +340,9 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
         Verb::Wait { which, timeout } => {
             follow::wait(&operator, which.into(), timeout, output).await?
         }
-        Verb::Verify { which, inventory } => {
+        Verb::Verify { which, inventory, reread_all } => {
             let inventory = inventory.as_deref().map(read_inventory).transpose()?;
-            let request = VerifyRequest { selected: which.into(), inventory };
+            let request = VerifyRequest { selected: which.into(), inventory, reread_all };
             follow::verify(&operator, &request, output).await?
         }
         Verb::Attach { address } => {
@@ -378,7 +386,8 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             operator
                 .post::<()>("/api/migration/recover", &Recover { repository, new_name })
                 .await?;
-            follow::verify(&operator, &VerifyRequest { selected, inventory: None }, output).await?
+            let request = VerifyRequest { selected, inventory: None, reread_all: false };
+            follow::verify(&operator, &request, output).await?
         }
         Verb::ImportTokens { file, terms } => {
             tokens::import(&operator, &file, &terms, output).await?
