@@ -502,6 +502,7 @@ components:
         roles: { type: array, items: { type: string, enum: [gateway, worker] } }
         url: { type: [string, "null"] }
         direct_url: { type: [string, "null"] }
+        overloaded: { type: boolean }
         state: { type: string, enum: [live, draining, silent] }
         started_at: { type: integer }
         seen_at: { type: integer }

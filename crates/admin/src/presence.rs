@@ -68,6 +68,8 @@ pub struct Node {
     pub traffic: Sample,
     /// Where clients can reach it directly, if downloads may be steered to it.
     pub direct_url: Option<String>,
+    /// Whether it has for some seconds been unable to serve all downloads on time.
+    pub overloaded: bool,
 }
 
 impl Record for Node {
@@ -90,6 +92,7 @@ impl Node {
             seen_at: now,
             traffic,
             direct_url: None,
+            overloaded: false,
         }
     }
 
@@ -152,6 +155,11 @@ impl Admin {
                 Err(_) => tracing::warn!("a heartbeat timed out"),
             }
         }
+    }
+
+    /// Says in the next heartbeats whether this gateway is overloaded.
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        self.0.presence.node.lock().overloaded = is_overloaded;
     }
 
     /// Fails the readiness probe from now on.

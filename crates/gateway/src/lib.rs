@@ -26,6 +26,7 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
+use tessera_admission::Admission;
 use tessera_hub::Hub;
 use tessera_peers::Steering;
 
@@ -41,6 +42,8 @@ pub struct Settings {
     pub public_url: Option<String>,
     /// Present if this gateway may send downloads to others.
     pub steering: Option<Steering>,
+    /// Present if this gateway holds some downloads when it cannot serve all of them on time.
+    pub admission: Option<Admission>,
     /// Where users' purges, deletions and changes of visibility are recorded.
     pub audit_log: Option<tessera_accounts::AuditLog>,
     /// Memory for the bodies and replies of all requests together, apart from the bytes of files.
@@ -49,7 +52,13 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { public_url: None, steering: None, audit_log: None, request_memory_bytes: 2 << 30 }
+        Self {
+            public_url: None,
+            steering: None,
+            admission: None,
+            audit_log: None,
+            request_memory_bytes: 2 << 30,
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, SealedText};
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_runtime::Timestamp;
+use tessera_runtime::{Holder, Meter, Timestamp};
 use tessera_store::{FileId, RepositoryId};
 
 use crate::forwarded::{Side, There};
@@ -34,12 +34,24 @@ pub struct ContentTicket {
     pub unhashed_path: Option<String>,
     /// Where the legacy hub serves it, so that the gateway which relays it need not ask.
     pub legacy_url: SealedText,
+    /// Whose share of an overloaded gateway the download takes. Signing the ticket fills this in.
+    pub holder: Option<Holder>,
 }
 
 impl ContentTicket {
     pub(crate) fn by_hash(repository: RepositoryId, sha256: Sha256, size: u64) -> Self {
-        let (file_name, commit, blob, unhashed_path, legacy_url) = Default::default();
-        Self { repository, sha256, size, file_name, commit, blob, unhashed_path, legacy_url }
+        let (file_name, commit, blob, unhashed_path, legacy_url, holder) = Default::default();
+        Self {
+            repository,
+            sha256,
+            size,
+            file_name,
+            commit,
+            blob,
+            unhashed_path,
+            legacy_url,
+            holder,
+        }
     }
 
     /// The same as [`FileInfo::etag`].
@@ -109,6 +121,7 @@ impl Hub {
             blob: (!file.lfs).then_some(file.blob),
             unhashed_path: None,
             legacy_url: SealedText::default(),
+            holder: None,
         });
         Ok(Resolved { commit, file: info, ticket, receipt: None })
     }
@@ -170,7 +183,9 @@ impl Hub {
 
     /// The text of a ticket, for a URL.
     pub fn sign_content(&self, ticket: &ContentTicket) -> String {
-        self.signer.sign(PURPOSE, ticket, Timestamp::now() + self.settings.url_lifetime)
+        let holder = Meter::current().map(|meter| meter.holder().get());
+        let ticket = ContentTicket { holder, ..ticket.clone() };
+        self.signer.sign(PURPOSE, &ticket, Timestamp::now() + self.settings.url_lifetime)
     }
 
     /// The ticket in a URL, if it is ours and has not expired.

@@ -165,6 +165,7 @@ pub struct Shared {
     workers: AtomicU32,
     /// Whether this node's worker has room for a job, and can find none.
     wants_work: AtomicBool,
+    overload_limit: work::OverloadLimit,
     /// One for each [`work::Haste`], so that an urgent copy never queues behind another's wait.
     credit: [tokio::sync::Mutex<work::Credit>; 2],
     /// The requests to the legacy hub that this node has booked and not yet made.
@@ -219,6 +220,7 @@ impl Migration {
             demanded: Cache::new(CACHED_ITEMS),
             workers: AtomicU32::new(1),
             wants_work: AtomicBool::new(false),
+            overload_limit: Default::default(),
             credit: Default::default(),
             request_credit: Default::default(),
             window: Arc::default(),

@@ -3,6 +3,7 @@
 //! Invariant (exact): a response holds bytes of one file, since its URL names the content. If
 //! they cannot all be had the connection breaks, which no client takes for success.
 
+mod admit;
 mod body;
 mod frames;
 mod range;
@@ -23,9 +24,11 @@ use axum::routing::get;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use tessera_hub::{ContentTicket, Hub};
+use tessera_admission::Part;
+use tessera_hub::ContentTicket;
 use tessera_store::Form;
 
+pub(crate) use self::admit::{mark_for, part_marked_in};
 pub(crate) use self::body::{Source, respond};
 pub(crate) use self::range::{Wanted, content_range, unsatisfiable};
 pub(crate) use self::steer::{Served, Steerable};
@@ -96,7 +99,7 @@ async fn answer(
             response.headers_mut().insert(CONTENT_RANGE, content_range(&range, size));
             response
         }
-        Wanted::Several(ranges) => several(&gateway.hub, ticket, ranges),
+        Wanted::Several(ranges) => several(gateway, ticket, ranges).await?,
     };
     describe(ticket, etag, response.headers_mut());
     Ok(response)
@@ -120,22 +123,28 @@ fn describe(ticket: &ContentTicket, etag: String, headers: &mut HeaderMap) {
 }
 
 /// Several ranges as `multipart/byteranges`, read one after another.
-fn several(hub: &Hub, ticket: &ContentTicket, ranges: Vec<Range<u64>>) -> Response {
+async fn several(
+    gateway: &Gateway,
+    ticket: &ContentTicket,
+    ranges: Vec<Range<u64>>,
+) -> Result<Response> {
     let boundary = format!("{:032x}", tessera_runtime::random::<u128>());
     let content_type = format!("multipart/byteranges; boundary={boundary}");
     let end = Bytes::from(format!("\r\n--{boundary}--\r\n"));
-    let (hub, ticket) = (hub.clone(), ticket.clone());
+    let bytes = ranges.iter().map(|range| range.end - range.start).sum();
+    let owned = (gateway.hub.clone(), ticket.clone());
     let parts = stream::iter(ranges).then(move |range| {
-        let (hub, ticket) = (hub.clone(), ticket.clone());
+        let (hub, ticket) = owned.clone();
         let (first, last, size) = (range.start, range.end - 1, ticket.size);
         let head = format!("\r\n--{boundary}\r\nContent-Type: application/octet-stream\r\nContent-Range: bytes {first}-{last}/{size}\r\n\r\n");
         async move { hub.read(&ticket, range).await.map(|bytes| stream::iter([Ok(head.into())]).chain(bytes)) }
     });
-    let mut response =
-        Response::new(Body::from_stream(parts.try_flatten().chain(stream::iter([Ok(end)]))));
+    let body = parts.try_flatten().chain(stream::iter([Ok(end)])).boxed();
+    let body = admit::admit(gateway, ticket, (bytes, Part::Whole), async { Ok(body) }).await?;
+    let mut response = Response::new(Body::from_stream(body));
     *response.status_mut() = StatusCode::PARTIAL_CONTENT;
     response
         .headers_mut()
         .insert(CONTENT_TYPE, content_type.try_into().expect("it is printable ASCII"));
-    response
+    Ok(response)
 }

@@ -12,11 +12,13 @@ use axum::http::request::Parts;
 use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
+use tessera_admission::Part;
 use tessera_chunking::Hash;
 use tessera_hub::ContentTicket;
 use tessera_peers::{Choice, Content};
 use tessera_store::Form;
 
+use super::admit::admit;
 use super::{Source, frames};
 use crate::Gateway;
 use crate::error::Result;
@@ -34,6 +36,7 @@ pub(crate) struct Steerable {
     names_its_client: bool,
     /// Whether its client would not survive the loss of the node that it was redirected to.
     must_stay: bool,
+    part: Part,
 }
 
 impl<S: Sync> FromRequestParts<S> for Steerable {
@@ -43,7 +46,12 @@ impl<S: Sync> FromRequestParts<S> for Steerable {
         let agent = parts.headers.get(USER_AGENT);
         // wget retries at the URL that it was redirected to, even if that node has died.
         let must_stay = agent.is_some_and(|agent| agent.as_bytes().starts_with(b"Wget"));
-        Ok(Self { uri: parts.uri.clone(), names_its_client: agent.is_some(), must_stay })
+        Ok(Self {
+            uri: parts.uri.clone(),
+            names_its_client: agent.is_some(),
+            must_stay,
+            part: Part::Whole,
+        })
     }
 }
 
@@ -56,8 +64,8 @@ pub(crate) enum Served {
 impl Steerable {
     /// The same request, known to be a Xet fetch. hf_xet up to 1.2 does not name itself in one. It
     /// waits for ever on a silent connection, so it needs a load balancer to leave a frozen node.
-    pub(crate) fn for_xet(self) -> Self {
-        Self { must_stay: self.must_stay || !self.names_its_client, ..self }
+    pub(crate) fn for_xet(self, part: Part) -> Self {
+        Self { must_stay: self.must_stay || !self.names_its_client, part, ..self }
     }
 
     /// Starts to read `range` of a ticket's file, unless another gateway is to.
@@ -69,10 +77,16 @@ impl Steerable {
         form: Form,
     ) -> Result<Served> {
         let (hub, bytes) = (&gateway.hub, range.end - range.start);
+        let read_here = |shares| {
+            let (hub, owned, range) = (hub.clone(), ticket.clone(), range.clone());
+            let open = async move {
+                Ok(frames::on_wire(hub.read_frames(&owned, range, form, shares).await?, form))
+            };
+            admit(gateway, ticket, (bytes, self.part), open)
+        };
         // hf_transfer asks for one byte first, and sends all its ranges to wherever that came from.
         let Some(steering) = gateway.settings.steering.as_ref().filter(|_| bytes > 1) else {
-            let source = hub.read_frames(ticket, range, form, None).await?;
-            return Ok(Served::Here(frames::on_wire(source, form)));
+            return Ok(Served::Here(read_here(None).await?));
         };
         let content = content_at(ticket, range.start);
         let choice = match self.uri.query() {
@@ -93,8 +107,7 @@ impl Steerable {
         // Such a client is served wherever it arrives, so only keepers can spare its fetches.
         let shares =
             if self.must_stay { Arc::new(true.into()) } else { download.is_crowded.clone() };
-        let source =
-            frames::on_wire(hub.read_frames(ticket, range, form, Some(shares)).await?, form);
+        let source = read_here(Some(shares)).await?;
         Ok(Served::Here(source.inspect(move |_| _ = &download).boxed()))
     }
 }

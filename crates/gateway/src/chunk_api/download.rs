@@ -14,7 +14,9 @@ use super::Named;
 use super::framing::Segment;
 use super::pass::Shown;
 use crate::Shared;
-use crate::bridge::{Served, Steerable, Wanted, content_range, respond, unsatisfiable};
+use crate::bridge::{
+    Served, Steerable, Wanted, content_range, mark_for, part_marked_in, respond, unsatisfiable,
+};
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
 use crate::request::{BaseUrl, Path, Query};
@@ -62,11 +64,13 @@ async fn reconstruction<Answer: From<V1> + Serialize>(
     let content = base.content(&gateway.hub.sign_content(&ticket));
     let (segments, offset_into_first_range) = Segment::covering(ticket.size, range);
     let mut answer = V1 { offset_into_first_range, ..V1::default() };
+    let segments = Vec::from_iter(segments);
+    let mark = mark_for(&gateway, segments.len());
     for (segment, chunks) in segments {
         let (pack, plain, wire) =
             (segment.name(&ticket.sha256), segment.in_file(&chunks), segment.on_wire(&chunks));
-        // The last part says nothing new, but old clients merge fetches that have the same URL.
-        let url = format!("{content}/{}/{}-{}", segment.number, chunks.start, chunks.end);
+        // The chunks are named only because old clients merge fetches that have the same URL.
+        let url = format!("{content}/{}/{}-{}{mark}", segment.number, chunks.start, chunks.end);
         answer.terms.push(Term {
             pack,
             plain_bytes: (plain.end - plain.start) as u32,
@@ -81,7 +85,7 @@ async fn reconstruction<Answer: From<V1> + Serialize>(
 
 pub(super) async fn fetch(
     State(gateway): State<Shared>,
-    Path((ticket, number, _)): Path<(String, u64, String)>,
+    Path((ticket, number, last_part)): Path<(String, u64, String)>,
     steerable: Steerable,
     request: HeaderMap,
 ) -> Result<Response> {
@@ -94,7 +98,8 @@ pub(super) async fn fetch(
         Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(segment.wire_bytes())),
     };
     let range = segment.in_file(&Segment::chunks_in(&wire));
-    let plain = match steerable.for_xet().read(&gateway, &ticket, range, Form::Plain).await? {
+    let steerable = steerable.for_xet(part_marked_in(&last_part));
+    let plain = match steerable.read(&gateway, &ticket, range, Form::Plain).await? {
         Served::Here(plain) => plain,
         Served::Elsewhere(redirect) => return Ok(redirect),
     };

@@ -72,6 +72,7 @@ impl Hub {
             blob: file.lfs.is_none().then_some(file.blob),
             unhashed_path: file.lfs.is_none().then(|| path.to_owned()),
             legacy_url: legacy_url.clone(),
+            holder: None,
         });
         Ok((repository, Resolved { commit, file, ticket, receipt: None }, legacy_url))
     }

@@ -11,6 +11,7 @@ mod board;
 mod courtesy;
 mod demand;
 mod enrol;
+mod overload;
 mod pace;
 mod queue;
 mod room;
@@ -26,6 +27,7 @@ use tessera_runtime::{ErrorKind, Timestamp, random, simulation};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub(crate) use self::overload::OverloadLimit;
 pub(crate) use courtesy::Courtesy;
 pub(crate) use enrol::Purpose;
 pub(crate) use pace::{Credit, Haste};

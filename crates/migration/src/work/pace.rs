@@ -81,6 +81,9 @@ pub(crate) struct Credit {
 impl Migration {
     /// Waits until the migration is not paused, and `bytes` more fit within its rate.
     pub(crate) async fn pace(&self, bytes: u64, haste: Haste) {
+        if haste == Haste::Ordinary {
+            self.overload_limit.admit(bytes).await;
+        }
         self.wait_for_credit(Unit::Bytes, bytes, haste).await;
     }
 

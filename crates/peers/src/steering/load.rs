@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tessera_admission::Admission;
 
 use super::{CROWD, Content};
 
@@ -15,6 +16,7 @@ pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The downloads that this gateway is serving, and its machine's recent use of its processors.
 pub(super) struct Load {
     cores: f32,
+    admission: Option<Admission>,
     state: Mutex<State>,
 }
 
@@ -44,19 +46,25 @@ pub struct Download {
 }
 
 impl Load {
-    pub(super) fn new() -> Arc<Self> {
+    pub(super) fn new(admission: Option<Admission>) -> Arc<Self> {
         let cores = std::thread::available_parallelism().map_or(1, std::num::NonZero::get);
-        Arc::new(Self { cores: cores as f32, state: Mutex::default() })
+        Arc::new(Self { cores: cores as f32, admission, state: Mutex::default() })
     }
 
     /// The downloads for each core plus the busy share of the processors, and how many of the
     /// downloads are of `content`. The first reacts at once, and the second sees all other work.
+    /// Late downloads that are held do not count, since a new one would go before them.
     pub(super) fn now(&self, content: Content) -> (f32, u32) {
         let state = self.state.lock();
-        let load = state.all_downloads as f32 / self.cores + state.busy_share;
+        let late = self.admission.as_ref().map_or(0, Admission::late_downloads) as u32;
+        let load = state.all_downloads.saturating_sub(late) as f32 / self.cores + state.busy_share;
         let downloads =
             state.files.get(&content.file).and_then(|it| it.downloads.get(&content.stretch));
         (load, downloads.copied().unwrap_or(0))
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.admission.as_ref().is_some_and(|admission| !admission.has_room())
     }
 
     pub(super) fn begin(self: &Arc<Self>, content: Content, is_crowded: bool) -> Download {
@@ -118,7 +126,7 @@ mod tests {
 
     #[test]
     fn only_many_downloads_of_the_same_bytes_are_a_crowd_and_earlier_ones_join_it() {
-        let load = Load::new();
+        let load = Load::new(None);
         let begin = |file, stretch| load.begin(Content { similar: 0, file, stretch }, false);
         let is_crowded = |download: &Download| download.is_crowded.load(Ordering::Relaxed);
         let other_files: Vec<_> = (1..20).map(|file| begin(file, 0)).collect();

@@ -16,8 +16,10 @@ mod probe;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tessera_admission::Admission;
 use tessera_runtime::fault;
 use tessera_runtime::phase::{Phase, timed};
 use tokio::time::timeout;
@@ -42,6 +44,8 @@ const FRONT_LOAD: f32 = 2.0;
 /// How much longer a front gateway waits if nobody has answered. Serving the download itself would
 /// fill its link, so that it missed the answers for the next download too.
 const FRONT_PATIENCE: Duration = Duration::from_millis(250);
+/// For how long the answers to a round of probes say whether other gateways have room.
+const ROOM_KNOWN_FOR: Duration = Duration::from_millis(500);
 /// With this many downloads of one piece of content under way, the next is part of a crowd.
 const CROWD: u32 = 3;
 
@@ -71,19 +75,26 @@ pub struct Steering {
     load: Arc<Load>,
     /// `None` for a front gateway.
     direct_url: Option<Arc<str>>,
+    /// When the latest round of probes ended, and whether at least half of those who answered had room.
+    room: Arc<Mutex<Option<(Instant, bool)>>>,
 }
 
 impl Steering {
     /// For the gateway that clients reach at `direct_url`. It steers to those of `peers` that have
     /// such a URL too. Nothing is steered here until [`Self::answer_probes`].
-    pub fn new(peers: Peers, direct_url: String) -> Self {
-        Self { peers, load: Load::new(), direct_url: Some(direct_url.into()) }
+    pub fn new(peers: Peers, direct_url: String, admission: Option<Admission>) -> Self {
+        Self {
+            peers,
+            room: Arc::default(),
+            load: Load::new(admission),
+            direct_url: Some(direct_url.into()),
+        }
     }
 
     /// For a front gateway.
     pub fn for_front(peers: Peers) -> Self {
         peers.members.set_front();
-        Self { peers, load: Load::new(), direct_url: None }
+        Self { peers, room: Arc::default(), load: Load::new(None), direct_url: None }
     }
 
     /// Starts the thread that answers other gateways' probes, whenever `is_available` says that a
@@ -103,6 +114,11 @@ impl Steering {
     /// Counts a download of `content` towards this gateway's load. `is_crowded` is from its [`Choice`].
     pub fn begin(&self, content: Content, is_crowded: bool) -> Download {
         self.load.begin(content, is_crowded)
+    }
+
+    /// Whether other gateways would admit another pull by chunks, if any have lately said.
+    pub fn have_others_room(&self) -> Option<bool> {
+        self.room.lock().filter(|(at, _)| at.elapsed() < ROOM_KNOWN_FOR).map(|(_, room)| room)
     }
 
     /// Chooses a gateway for a download of `bytes`. If it is another, it is sent what `knowledge`
@@ -159,6 +175,10 @@ impl Steering {
                 loads.all[answer.candidate] = Some(answer.load);
                 answers.push(answer);
             }
+        }
+        if !answers.is_empty() {
+            let full = answers.iter().filter(|answer| answer.is_full).count();
+            *self.room.lock() = Some((Instant::now(), 2 * full <= answers.len()));
         }
         choice.is_crowded |= answers.iter().map(|answer| answer.downloads).sum::<u32>() >= CROWD;
 

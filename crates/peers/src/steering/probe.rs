@@ -53,6 +53,8 @@ pub(super) struct Answer {
     /// How many downloads of the content that was asked about it is serving.
     pub(super) downloads: u32,
     pub(super) sent_at: Moment,
+    /// Whether it is overloaded, and would hold another pull by chunks.
+    pub(super) is_full: bool,
 }
 
 /// One round of probes, on a socket of its own.
@@ -132,9 +134,9 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
             Some(Request::Probe { round, candidate, content, direct_url })
                 if steering.direct_url.as_deref() == Some(&direct_url) && is_available() =>
             {
-                let (load, downloads) = load.now(content);
+                let ((load, downloads), is_full) = (load.now(content), load.is_full());
                 let sent_at = Moment { process, since_start: started.elapsed() };
-                let answer = Answer { round, candidate, load, downloads, sent_at };
+                let answer = Answer { round, candidate, load, downloads, sent_at, is_full };
                 let text = signer.sign(ANSWER, &answer, Timestamp::now() + SIGNED_FOR);
                 socket.send_to(text.as_bytes(), sender).ok();
             }

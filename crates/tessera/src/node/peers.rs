@@ -1,10 +1,12 @@
-//! Keeps a node's list of peers up to date, from their heartbeats.
+//! Keeps a node's list of peers up to date from their heartbeats, and slows its migration while
+//! they say that most gateways are overloaded.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use reqwest::Url;
 use tessera_admin::{Admin, Node};
+use tessera_admission::Admission;
 use tessera_migration::Migration;
 use tessera_peers::{Direct, Gateway, Peers};
 use tokio::net::lookup_host;
@@ -14,12 +16,22 @@ const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// that has failed is passed over at once, without this list.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(100);
 
-pub(super) async fn follow(admin: Admin, peers: Peers, migration: Option<Migration>) {
+pub(super) async fn follow(
+    admin: Admin,
+    peers: Peers,
+    migration: Option<Migration>,
+    admission: Option<Admission>,
+) {
     loop {
+        admin.set_overloaded(admission.as_ref().is_some_and(Admission::is_overload_lasting));
         let mut pause = LEAST_PAUSE;
         if let Ok((gateways, workers)) = admin.live_nodes().await {
             pause += PAUSE_PER_NODE * gateways.len().max(workers) as u32;
-            migration.iter().for_each(|migration| migration.set_workers(workers));
+            if let Some(migration) = &migration {
+                let overloaded = gateways.iter().filter(|gateway| gateway.overloaded).count();
+                migration.set_workers(workers);
+                migration.set_gateways_overloaded(2 * overloaded > gateways.len());
+            }
             peers.update(join_all(gateways.into_iter().map(as_peer)).await.into_iter().flatten());
         }
         tokio::time::sleep(pause).await;

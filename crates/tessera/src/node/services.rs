@@ -8,6 +8,7 @@ use axum::Router;
 use prometheus_client::registry::Registry;
 use tessera_accounts::{Accounts, Signer};
 use tessera_admin::{Admin, Error as AdminError, Node, Role, Services};
+use tessera_admission::Admission;
 use tessera_cache::DiskCache;
 use tessera_collector::Collector;
 use tessera_hub::Hub;
@@ -96,8 +97,12 @@ impl Assembly {
                 workers.spawn(async move { attachment.while_admitted(|| migration.work()).await });
             }
         }
+        let pace = settings.limits.download_pace;
+        let admission =
+            (pace > 0 && settings.roles.contains(&Role::Gateway)).then(|| Admission::start(pace));
+        admission.iter().for_each(|admission| admission.register_metrics(&mut registry));
         let steering = match &node.direct_url {
-            Some(url) => Some(Steering::new(peers.clone(), url.clone())),
+            Some(url) => Some(Steering::new(peers.clone(), url.clone(), admission.clone())),
             None => settings.network.front.then(|| Steering::for_front(peers.clone())),
         };
         let gateway = if settings.roles.contains(&Role::Gateway) {
@@ -109,6 +114,7 @@ impl Assembly {
                 tessera_gateway::Settings {
                     public_url,
                     steering: steering.clone(),
+                    admission: admission.clone(),
                     audit_log: Some(audit_log.clone()),
                     request_memory_bytes,
                 },
@@ -132,7 +138,7 @@ impl Assembly {
             attachment,
         };
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
-        workers.spawn(super::peers::follow(admin.clone(), peers, migration));
+        workers.spawn(super::peers::follow(admin.clone(), peers, migration, admission));
         let watch = Watch::new(metadata, objects);
         if let Some((steering, socket)) = steering.zip(probes) {
             let availability = Availability::new(admin.clone(), watch.clone());

@@ -15,7 +15,7 @@ use tessera_admin::Role;
 use tessera_runtime::ErrorKind;
 
 use crate::exit::failure;
-use crate::units::{parse_bytes, parse_duration};
+use crate::units::{parse_bytes, parse_duration, parse_rate};
 
 pub(crate) const DEFAULT_DATA: &str = "tessera-data";
 
@@ -137,6 +137,11 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_READ_AHEAD", value_name = "SIZE", default_value = "6MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) read_ahead: u64,
+    /// The speed at which a download counts as on time. A gateway that cannot give it to all
+    /// downloads gives it to some, and holds the others. With 0 it never holds any
+    #[arg(long, env = "TESSERA_DOWNLOAD_PACE", value_name = "RATE", default_value = "62500kB/s")]
+    #[arg(value_parser = parse_rate)]
+    pub(crate) download_pace: u64,
     /// Memory for chunks that are being fetched and decoded
     #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE", default_value = "256MiB")]
     #[arg(value_parser = parse_bytes)]

@@ -5,6 +5,7 @@ mod commands;
 mod dashboard;
 mod documents;
 mod monitoring;
+mod overload;
 mod runbooks;
 mod serving;
 

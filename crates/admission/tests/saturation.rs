@@ -1,0 +1,249 @@
+//! Downloads that share one link, in virtual time. So no figure depends on the machine.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tessera_admission::{Admission, Demand, Part};
+use tessera_runtime::Holder;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, sleep_until};
+
+const MB: u64 = 1_000_000;
+const PACE: u64 = 62_500_000;
+const FETCH_BYTES: u64 = 16 << 20;
+static PIECE: [u8; 512 << 10] = [0; 512 << 10];
+
+#[derive(Clone)]
+struct Gateway {
+    admission: Option<Admission>,
+    capacity: u64,
+    /// The link sends pieces in order of arrival, and is busy until then.
+    busy_until: Arc<Mutex<Instant>>,
+}
+
+#[derive(Clone, Copy)]
+struct Pull {
+    account: &'static str,
+    bytes: u64,
+    by_chunks: bool,
+    /// The most bytes a second that its client takes on one connection.
+    speed: u64,
+}
+
+const ORDINARY: Pull = Pull { account: "ada", bytes: 100 * MB, by_chunks: false, speed: 200 * MB };
+
+struct Outcome {
+    pull: Pull,
+    seconds: f64,
+    longest_silence: Duration,
+}
+
+impl Outcome {
+    fn is_on_time(&self) -> bool {
+        self.seconds <= 0.1 + self.pull.bytes as f64 / PACE as f64
+    }
+}
+
+impl Gateway {
+    fn new(capacity: u64) -> Self {
+        Self { admission: Some(Admission::start(PACE)), ..Self::unprotected(capacity) }
+    }
+
+    fn unprotected(capacity: u64) -> Self {
+        Self { admission: None, capacity, busy_until: Arc::new(Mutex::new(Instant::now())) }
+    }
+
+    /// Returns the longest time between two pieces.
+    async fn download(&self, pull: Pull, bytes: u64, part: Part) -> Duration {
+        let piece = |start| Bytes::from_static(&PIECE[..PIECE.len().min((bytes - start) as usize)]);
+        let pieces = stream::iter((0..bytes).step_by(PIECE.len())).map(piece);
+        let cold_start = stream::once(Box::pin(async {
+            sleep(Duration::from_millis(20)).await;
+            Bytes::new()
+        }));
+        let source = cold_start.chain(pieces).map(Ok::<_, Infallible>);
+        let demand = Demand { holder: Holder::account(pull.account), bytes, part };
+        let mut body = pin!(match &self.admission {
+            Some(admission) => admission.begin(demand).regulate(source).left_stream(),
+            None => source.right_stream(),
+        });
+        let (mut received, mut longest, mut taken_until) = (0, Duration::ZERO, Instant::now());
+        while received < bytes {
+            let asked = Instant::now();
+            let length = body.try_next().await.unwrap().expect("it is too short").len() as u64;
+            longest = longest.max(asked.elapsed());
+            received += length;
+            // Buffers hide the timers' steps of a millisecond.
+            let earliest = Instant::now() - Duration::from_millis(2);
+            let time_at = |speed| Duration::from_secs_f64(length as f64 / speed as f64);
+            taken_until = taken_until.max(earliest) + time_at(pull.speed);
+            let sent = {
+                let mut busy_until = self.busy_until.lock();
+                *busy_until = earliest.max(*busy_until) + time_at(self.capacity);
+                *busy_until
+            };
+            sleep_until(sent.max(taken_until)).await;
+        }
+        longest
+    }
+
+    fn start(&self, pull: Pull) -> JoinHandle<Outcome> {
+        let (gateway, began) = (self.clone(), Instant::now());
+        tokio::spawn(async move {
+            let fetches = if pull.by_chunks { pull.bytes.div_ceil(FETCH_BYTES) } else { 1 };
+            let part = match gateway.admission.as_ref().is_none_or(Admission::has_room) {
+                _ if fetches == 1 => Part::Whole,
+                true => Part::OfAdmitted { parallel: fetches.min(4) as u8 },
+                false => Part::OfHeld,
+            };
+            let fetch = |_| gateway.download(pull, pull.bytes / fetches, part);
+            let silences = stream::iter(0..fetches).map(fetch).buffer_unordered(4);
+            let longest_silence = silences.collect::<Vec<_>>().await.into_iter().max().unwrap();
+            Outcome { pull, seconds: began.elapsed().as_secs_f64(), longest_silence }
+        })
+    }
+
+    /// Starts pulls like the main job's at random, with this many times the capacity in all.
+    async fn offer(&self, load: f64, seconds: u64, like: Pull) -> Vec<JoinHandle<Outcome>> {
+        let (mut random, mut pulls) = (StdRng::seed_from_u64(like.account.len() as u64), vec![]);
+        let mut left = load * (self.capacity * seconds) as f64;
+        while left > 0.0 {
+            let (least, most) = if random.random() { (20e6, 200e6) } else { (64e3, 10e6_f64) };
+            let bytes = random.random_range(f64::ln(least)..most.ln()).exp();
+            let pull = Pull { bytes: bytes as u64, by_chunks: random.random(), ..like };
+            pulls.push((Duration::from_secs(seconds).mul_f64(random.random()), pull));
+            left -= bytes;
+        }
+        pulls.sort_by_key(|(start, _)| *start);
+        let (began, mut running) = (Instant::now(), Vec::new());
+        for (start, pull) in pulls {
+            sleep_until(began + start).await;
+            running.push(self.start(pull));
+        }
+        running
+    }
+}
+
+async fn outcomes(running: Vec<JoinHandle<Outcome>>) -> Vec<Outcome> {
+    join_all(running).await.into_iter().map(Result::unwrap).collect()
+}
+
+/// The share of the bytes of these pulls that was on time.
+fn on_time<'a>(outcomes: impl IntoIterator<Item = &'a Outcome>) -> f64 {
+    let add = |(on_time, all), it: &Outcome| {
+        (on_time + u64::from(it.is_on_time()) * it.pull.bytes, all + it.pull.bytes)
+    };
+    let (on_time, all) = outcomes.into_iter().fold((0, 0), add);
+    on_time as f64 / all as f64
+}
+
+#[tokio::test(start_paused = true)]
+async fn far_past_saturation_most_of_the_capacity_is_on_time_for_both_protocols() {
+    let unprotected = Gateway::unprotected(200 * MB).offer(2.0, 20, ORDINARY).await;
+    assert!(2.0 * on_time(&outcomes(unprotected).await) < 0.1);
+    for (capacity, least) in [(130 * MB, 0.5), (200 * MB, 0.6), (1000 * MB, 0.75)] {
+        let all = outcomes(Gateway::new(capacity).offer(2.0, 30, ORDINARY).await).await;
+        assert!(2.0 * on_time(&all) > least, "{} of {capacity}", 2.0 * on_time(&all));
+        for by_chunks in [false, true] {
+            assert!(on_time(all.iter().filter(|it| it.pull.by_chunks == by_chunks)) > 0.15);
+        }
+        let short = all.iter().filter(|it| it.pull.bytes < 4 * MB);
+        assert!(on_time(short.clone()) > 0.9, "{} of {capacity}", on_time(short));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn below_saturation_no_download_is_held() {
+    let (gateway, mut registry, mut page) =
+        (Gateway::new(1000 * MB), Default::default(), String::new());
+    gateway.admission.as_ref().unwrap().register_metrics(&mut registry);
+    assert_eq!(on_time(&outcomes(gateway.offer(0.6, 60, ORDINARY).await).await), 1.0);
+    prometheus_client::encoding::text::encode(&mut page, &registry).unwrap();
+    assert!(page.contains("admission_holds_total 0\n"), "{page}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_pulls_are_on_time_as_soon_as_the_load_ends_and_held_ones_finish() {
+    let gateway = Gateway::new(400 * MB);
+    let admission = gateway.admission.clone().unwrap();
+    let backlog = gateway.offer(3.0, 20, ORDINARY).await;
+    assert!(admission.is_overload_lasting());
+    sleep(Duration::from_secs(2)).await;
+    let afterwards = outcomes(gateway.offer(0.2, 10, ORDINARY).await).await;
+    assert!(admission.late_downloads() > 0, "the backlog should still be there");
+    assert!(on_time(&afterwards) > 0.99, "{}", on_time(&afterwards));
+
+    // The headers go after five seconds, and the least patient client waits for ten.
+    let backlog = outcomes(backlog).await;
+    let longest_silence = backlog.iter().map(|it| it.longest_silence).max().unwrap();
+    assert!((9..11).contains(&longest_silence.as_secs()), "{longest_silence:?}");
+    sleep(Duration::from_secs(2)).await;
+    assert!(!admission.is_overload_lasting());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_account_that_floods_a_gateway_makes_only_itself_late() {
+    let gateway = Gateway::new(400 * MB);
+    let flood = gateway.offer(8.0, 30, Pull { account: "mallory", ..ORDINARY });
+    let modest = async {
+        sleep(Duration::from_secs(3)).await;
+        outcomes(gateway.offer(0.2, 25, ORDINARY).await).await
+    };
+    let (_flood, modest) = tokio::join!(flood, modest);
+    assert!(on_time(&modest) > 0.9, "{}", on_time(&modest));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_very_long_download_is_not_starved_whenever_it_begins() {
+    let gateway = Gateway::new(400 * MB);
+    let long = Pull { account: "bob", bytes: 2000 * MB, ..ORDINARY };
+    let (first, slow) = (gateway.start(long), Pull { account: "eve", speed: 20 * MB, ..long });
+    let later = async {
+        sleep(Duration::from_secs(5)).await;
+        vec![first, gateway.start(long), gateway.start(slow)]
+    };
+    let (_flood, long) = tokio::join!(gateway.offer(2.0, 240, ORDINARY), later);
+    assert_eq!(Vec::from_iter(long.iter().map(JoinHandle::is_finished)), [true; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_clients_hold_up_neither_fast_ones_nor_each_other() {
+    let slow = Pull { account: "eve", bytes: 20 * MB, speed: 400_000, ..ORDINARY };
+    let gateway = Gateway::new(2000 * MB);
+    let keep_arriving = async {
+        let mut running = Vec::new();
+        for _ in 0..2000 {
+            running.push(gateway.start(slow));
+            sleep(Duration::from_millis(25)).await;
+        }
+        outcomes(running).await
+    };
+    let fast = async {
+        sleep(Duration::from_secs(20)).await;
+        outcomes(gateway.offer(0.1, 30, ORDINARY).await).await
+    };
+    let (slow, fast) = tokio::join!(keep_arriving, fast);
+    assert!(on_time(&fast) > 0.99, "{}", on_time(&fast));
+    let mean_seconds = slow.iter().map(|it| it.seconds).sum::<f64>() / slow.len() as f64;
+    assert!(mean_seconds < 1.05 * 50.0, "{mean_seconds}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_are_all_slower_than_the_pace_lose_almost_nothing() {
+    let mean_seconds = async |gateway: Gateway| {
+        let slow = Pull { speed: 10 * MB, ..ORDINARY };
+        let all = outcomes(gateway.offer(0.5, 60, slow).await).await;
+        all.iter().map(|it| it.seconds).sum::<f64>() / all.len() as f64
+    };
+    let with = mean_seconds(Gateway::new(1000 * MB)).await;
+    let without = mean_seconds(Gateway::unprotected(1000 * MB)).await;
+    assert!(with < 1.05 * without, "{with} and {without}");
+}
