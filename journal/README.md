@@ -19,6 +19,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [A cold node's first second](cold-start.md) | That cheaper changes add up to a faster node, and that a full disk should be shared fairly. |
 | | [Being on time on separate machines](steering.md) | That a resolve waited for etcd, and that three good runs meant that we had arrived. |
 | | [When steering goes wrong](steering-failures.md) | That a client which survives a dead node also survives a frozen one. |
+| | [Past saturation](overload.md) | That late downloads show that a gateway is full. |
 | | [Writing](writing.md) | That an upload may keep its memory while its sender dawdles. |
 | | [What a written byte costs](written-bytes.md) | That hashing two files at once would gain most. |
 | | [What one request may cost](request-budget.md) | That a limit on a request's size limits its cost. |

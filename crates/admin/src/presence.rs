@@ -68,7 +68,7 @@ pub struct Node {
     pub traffic: Sample,
     /// Where clients can reach it directly, if downloads may be steered to it.
     pub direct_url: Option<String>,
-    /// Whether it has for some seconds been unable to serve all downloads on time.
+    /// Whether it cannot serve all downloads on time, and holds some.
     pub overloaded: bool,
 }
 

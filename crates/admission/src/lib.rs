@@ -9,13 +9,15 @@
 //!
 //! | File | Decides |
 //! |---|---|
-//! | `overload.rs` | whether the gateway is overloaded, and what its capacity is |
+//! | `onset.rs` | when an overload begins |
+//! | `overload.rs` | what the gateway's capacity is, and when the overload is over |
 //! | `progress.rs` | whether one download can still be on time |
 //! | `scheduler.rs` | which downloads are admitted |
 //! | `held.rs` | how the held ones share the rest |
 //! | `valve.rs` | when a download's stream may take its next piece |
 
 mod held;
+mod onset;
 mod overload;
 mod progress;
 mod scheduler;
@@ -125,9 +127,9 @@ impl Admission {
         self.0.late_downloads.load(Ordering::Relaxed)
     }
 
-    /// Whether this gateway has been overloaded for so long that background work should give way.
-    pub fn is_overload_lasting(&self) -> bool {
-        self.0.scheduler.lock().is_overload_lasting(Instant::now())
+    /// Whether this gateway is holding downloads, so that background work should give way.
+    pub fn is_overloaded(&self) -> bool {
+        self.0.scheduler.lock().is_overloaded()
     }
 }
 
@@ -149,11 +151,6 @@ pub struct Download {
 }
 
 impl Download {
-    /// Whether it must wait before it reads anything.
-    pub fn is_held(&self) -> bool {
-        !self.valve.is_open()
-    }
-
     /// The same bytes as `source`, which is polled only while this download may run.
     pub fn regulate<E>(
         self,

@@ -1,9 +1,9 @@
-//! Decides whether the gateway is overloaded, and estimates its capacity.
+//! Estimates a gateway's capacity, and decides when its overload is over.
 //!
-//! It looks only at how fast downloads go, so it does not matter which resource is scarce. Slow
-//! clients look just like a full link. So limiting downloads is always a trial: if the admitted ones
-//! are still not on time, the limit is raised steadily for a while. If the clients were to blame, all
-//! downloads then run freely again. Lifting it at once would swamp a gateway that is really full.
+//! It looks only at how fast downloads go, so it does not matter which resource is scarce. But a full
+//! link that many clients share looks just like the gateway's own. So limiting downloads is always a
+//! trial: if the admitted ones are still not on time, the limit is raised steadily for a while, until
+//! all run freely again. Lifting it at once would swamp a gateway that is really full.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -12,8 +12,8 @@ use std::time::Duration;
 use tessera_runtime::fault;
 use tokio::time::Instant;
 
-/// As in CoDel, congestion that is over sooner than this is a burst, and is left alone.
-const STANDING: Duration = Duration::from_millis(400);
+use crate::onset::{Onset, Traffic};
+
 /// As in BBR, the capacity is the highest rate in the last few windows.
 const WINDOW: Duration = Duration::from_millis(500);
 const WINDOWS_KEPT: usize = 6;
@@ -40,8 +40,6 @@ const TOLERATED_FAILURES: u32 = 2;
 const LEAST_ON_TIME_SHARE: f64 = 0.15;
 const FIRST_BACK_OFF: Duration = Duration::from_secs(1);
 const LONGEST_BACK_OFF: Duration = Duration::from_secs(64);
-/// Background work gives way to an overload of this length.
-const LASTING: Duration = Duration::from_secs(3);
 
 /// What the scheduler saw in one tick.
 #[derive(Default)]
@@ -52,10 +50,8 @@ pub(crate) struct Observation {
     pub(crate) on_time_bytes: u64,
     /// How many downloads are not waiting for credit.
     pub(crate) running: usize,
-    /// Whether most bytes went to downloads that were too slow, and more than one was running.
-    pub(crate) is_congested: bool,
-    /// Whether a download that can still be on time is falling behind.
-    pub(crate) is_one_at_risk: bool,
+    /// What they did in the window, if that has just ended.
+    pub(crate) traffic: Option<Traffic>,
     /// Whether most bytes of admitted downloads went at little more than the pace, or less.
     pub(crate) are_admitted_slow: bool,
     /// Whether a download had to wait.
@@ -65,8 +61,6 @@ pub(crate) struct Observation {
 pub(crate) struct Overload {
     pace: f64,
     state: State,
-    /// Whether the latest window beat the capacity clearly.
-    is_rising: bool,
     /// The work of each recent window, in bytes a second.
     rates: VecDeque<f64>,
     window: Window,
@@ -86,8 +80,8 @@ struct Window {
 }
 
 enum State {
-    Absent { congested_since: Instant },
-    Present { since: Instant, last_wait: Instant, trial: Trial },
+    Absent(Onset),
+    Present { last_wait: Instant, trial: Trial },
 }
 
 /// What limiting has achieved since `began`.
@@ -110,11 +104,9 @@ impl Trial {
 
 impl Overload {
     pub(crate) fn new(pace: f64, now: Instant) -> Self {
-        let state = State::Absent { congested_since: now };
         Self {
             pace,
-            state,
-            is_rising: false,
+            state: State::Absent(Onset::default()),
             rates: VecDeque::new(),
             window: Window { began: now, running_at_first: 0, work_bytes: 0 },
             place_paces: PLACE_PACES.start,
@@ -128,8 +120,9 @@ impl Overload {
         matches!(self.state, State::Present { .. })
     }
 
-    pub(crate) fn is_lasting(&self, now: Instant) -> bool {
-        matches!(self.state, State::Present { since, .. } if now >= since + LASTING)
+    /// The length of the present window in seconds, if it is time to end it.
+    pub(crate) fn ending_window(&self, now: Instant) -> Option<f64> {
+        (now >= self.window.began + WINDOW).then(|| (now - self.window.began).as_secs_f64())
     }
 
     /// In bytes a second. It is never less than one download needs.
@@ -169,31 +162,26 @@ impl Overload {
 
     pub(crate) fn observe(&mut self, seen: &Observation, now: Instant) {
         self.measure_capacity(seen, now);
+        let present = || State::Present { last_wait: now, trial: Trial::new(now) };
         if fault::is_closed("admitting-downloads") {
-            let since = if let State::Present { since, .. } = self.state { since } else { now };
-            self.state = State::Present { since, last_wait: now, trial: Trial::new(now) };
+            self.state = present();
         }
+        let (capacity, pace) = (self.capacity(), self.pace);
         match &mut self.state {
-            State::Absent { congested_since } if !seen.is_congested => *congested_since = now,
-            State::Absent { congested_since } => {
-                // If all downloads together get less than one needs, holding some cannot help.
-                // Nor is a gateway full while each new download adds to its rate.
-                let could_help =
-                    !self.is_rising && self.rates.front().is_some_and(|rate| *rate > self.pace);
-                let is_due = now >= (*congested_since + STANDING).max(self.no_trial_before);
-                if is_due && could_help && seen.is_one_at_risk {
-                    self.state =
-                        State::Present { since: now, last_wait: now, trial: Trial::new(now) };
+            State::Absent(onset) => {
+                let begins = seen.traffic.is_some_and(|it| onset.observe(it, capacity, pace));
+                if begins && now >= self.no_trial_before {
+                    self.state = present();
                 }
             }
-            State::Present { last_wait, trial, .. } => {
+            State::Present { last_wait, trial } => {
                 trial.work_bytes += seen.work_bytes;
                 trial.on_time_bytes += seen.on_time_bytes;
                 if seen.is_one_waiting {
                     *last_wait = now;
                 }
                 if now >= *last_wait + CALM {
-                    self.state = State::Absent { congested_since: now };
+                    self.state = State::Absent(Onset::default());
                 } else if now < self.no_trial_before {
                     *trial = Trial::new(now);
                 } else if now >= trial.began + TRIAL {
@@ -211,18 +199,15 @@ impl Overload {
 
     fn measure_capacity(&mut self, seen: &Observation, now: Instant) {
         self.window.work_bytes += seen.work_bytes;
-        if now < self.window.began + WINDOW {
-            return;
-        }
+        let Some(seconds) = self.ending_window(now) else { return };
         let next = Window { began: now, running_at_first: seen.running, work_bytes: 0 };
         let ended = std::mem::replace(&mut self.window, next);
         let buffered = seen.running.saturating_sub(ended.running_at_first) as u64 * BUFFERED_BYTES;
-        let rate =
-            ended.work_bytes.saturating_sub(buffered) as f64 / (now - ended.began).as_secs_f64();
+        let rate = ended.work_bytes.saturating_sub(buffered) as f64 / seconds;
         self.place_paces = PLACE_PACES.start.max(self.place_paces * SHRINKAGE);
-        self.is_rising = rate > CLEARLY_MORE * self.capacity();
+        let is_rising = rate > CLEARLY_MORE * self.capacity();
         self.windows_to_probe = match self.windows_to_probe.checked_sub(1) {
-            _ if self.is_rising => 0,
+            _ if is_rising => 0,
             Some(fewer) => fewer,
             None => WINDOWS_KEPT - 1,
         };

@@ -55,6 +55,10 @@ impl Progress {
         self.lag
     }
 
+    pub(crate) fn is_behind(&self) -> bool {
+        self.lag > 0.0
+    }
+
     /// Whether it has lately been as fast as it needs to be.
     pub(crate) fn keeps_pace(&self) -> bool {
         self.speed >= self.own_pace

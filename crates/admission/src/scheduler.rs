@@ -12,6 +12,7 @@ use tessera_runtime::{Holder, fault};
 use tokio::time::Instant;
 
 use crate::held::{Held, Turn, Waiting};
+use crate::onset::{Sent, Traffic};
 use crate::overload::{Observation, Overload};
 use crate::progress::{Progress, START_BYTES};
 use crate::valve::Valve;
@@ -50,6 +51,7 @@ struct Entry {
     turn: Turn,
     valve: Arc<Valve>,
     seen_at: Instant,
+    sent: Sent,
 }
 
 /// The weights of the admitted downloads.
@@ -83,6 +85,8 @@ pub(crate) struct Scheduler {
     ticked_at: Instant,
     /// Work since the last tick that no open download accounts for.
     other_work_bytes: u64,
+    /// What the downloads that have ended in this window did in it.
+    ended: Traffic,
     metrics: Metrics,
 }
 
@@ -131,6 +135,7 @@ impl Scheduler {
             late: 0,
             ticked_at: now,
             other_work_bytes: 0,
+            ended: Traffic::default(),
             metrics,
         }
     }
@@ -148,8 +153,8 @@ impl Scheduler {
         self.late
     }
 
-    pub(crate) fn is_overload_lasting(&self, now: Instant) -> bool {
-        self.overload.is_lasting(now)
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.overload.is_present()
     }
 
     pub(crate) fn begin(&mut self, demand: Demand, now: Instant) -> (u64, Arc<Valve>) {
@@ -162,6 +167,7 @@ impl Scheduler {
             turn: Turn::default(),
             valve: valve.clone(),
             seen_at: now,
+            sent: Sent::default(),
         };
         // A long download does not pass the queued fetches of pulls that are admitted already.
         let is_admitted = !self.overload.is_present()
@@ -181,8 +187,10 @@ impl Scheduler {
 
     pub(crate) fn end(&mut self, number: u64) {
         let entry = self.downloads.remove(&number).expect("a download ends once");
+        let bytes = entry.valve.collect_taken();
+        self.ended.add(entry.sent.bytes + bytes, entry.progress.is_behind());
         if entry.is_admitted() {
-            self.other_work_bytes += entry.valve.collect_taken();
+            self.other_work_bytes += bytes;
             self.used.add(&entry, -1.0);
         }
     }
@@ -221,11 +229,12 @@ impl Scheduler {
     fn measure(&mut self, now: Instant) -> (Observation, u64) {
         let mut seen = Observation::default();
         let (mut admitted_bytes, mut held_bytes) = (std::mem::take(&mut self.other_work_bytes), 0);
-        let (mut slow_bytes, mut unsafe_bytes, mut is_any_admitted) = (0, 0, false);
+        let (mut unsafe_bytes, mut is_any_admitted) = (0, false);
         for entry in self.downloads.values_mut() {
             let (bytes, is_waiting) = (entry.valve.collect_taken(), entry.valve.wants_credit());
             let elapsed = now - std::mem::replace(&mut entry.seen_at, now);
             entry.progress.advance(bytes, elapsed, is_waiting);
+            entry.sent.bytes += bytes;
             seen.running += usize::from(!is_waiting);
             if !entry.is_admitted() {
                 held_bytes += bytes;
@@ -236,18 +245,17 @@ impl Scheduler {
             admitted_bytes += bytes;
             is_any_admitted = true;
             unsafe_bytes += if progress.speed >= SAFE_PACES * self.pace { 0 } else { bytes };
-            if progress.keeps_pace() {
-                seen.on_time_bytes += bytes;
-            } else {
-                slow_bytes += bytes;
-                seen.is_one_at_risk |=
-                    (0.0..SLOW_CLIENT_LAG_SECONDS).contains(&progress.lag_seconds());
-            }
+            seen.on_time_bytes += if progress.keeps_pace() { bytes } else { 0 };
         }
         seen.work_bytes = admitted_bytes + held_bytes;
-        seen.is_congested = self.downloads.len() > 1 && 2 * slow_bytes >= admitted_bytes;
+        seen.traffic = self.overload.ending_window(now).map(|seconds| self.end_window(seconds));
         seen.are_admitted_slow = is_any_admitted && 2 * unsafe_bytes >= admitted_bytes;
         (seen, admitted_bytes)
+    }
+
+    fn end_window(&mut self, seconds: f64) -> Traffic {
+        let open = self.downloads.values_mut().map(|it| (&mut it.sent, it.progress.is_behind()));
+        std::mem::take(&mut self.ended).end(seconds, open)
     }
 
     fn give_up_on_late_downloads(&mut self) {

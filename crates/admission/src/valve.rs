@@ -15,9 +15,8 @@ use crate::Download;
 
 /// `huggingface_hub` gives up after ten seconds of silence, which is the least of any client.
 const LONGEST_SILENCE: Duration = Duration::from_secs(4);
-/// The first piece costs a read from the object store, so it comes as late as it can. A response's
-/// headers are sent after five seconds without it, and the client's timeout then starts again.
-const FIRST_SILENCE: Duration = Duration::from_secs(10);
+/// The first piece costs a read from the object store, so it comes as late as it safely can.
+const FIRST_SILENCE: Duration = Duration::from_secs(8);
 /// With so little each time, one piece keeps a client waiting for a quarter of an hour.
 const KEEP_ALIVE_BYTES: usize = 256;
 const UNLIMITED: i64 = i64::MAX;

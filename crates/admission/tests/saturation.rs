@@ -36,9 +36,12 @@ struct Pull {
     by_chunks: bool,
     /// The most bytes a second that its client takes on one connection.
     speed: u64,
+    /// Until when the store gives it nothing.
+    frozen_until: Option<Instant>,
 }
 
-const ORDINARY: Pull = Pull { account: "ada", bytes: 100 * MB, by_chunks: false, speed: 200 * MB };
+const ORDINARY: Pull =
+    Pull { account: "ada", bytes: 100 * MB, by_chunks: false, speed: 200 * MB, frozen_until: None };
 
 struct Outcome {
     pull: Pull,
@@ -61,11 +64,20 @@ impl Gateway {
         Self { admission: None, capacity, busy_until: Arc::new(Mutex::new(Instant::now())) }
     }
 
+    fn holds(&self) -> u64 {
+        let (mut registry, mut page) = (Default::default(), String::new());
+        self.admission.as_ref().unwrap().register_metrics(&mut registry);
+        prometheus_client::encoding::text::encode(&mut page, &registry).unwrap();
+        let count = page.lines().find_map(|line| line.strip_prefix("admission_holds_total "));
+        count.unwrap().parse().unwrap()
+    }
+
     /// Returns the longest time between two pieces.
     async fn download(&self, pull: Pull, bytes: u64, part: Part) -> Duration {
         let piece = |start| Bytes::from_static(&PIECE[..PIECE.len().min((bytes - start) as usize)]);
         let pieces = stream::iter((0..bytes).step_by(PIECE.len())).map(piece);
         let cold_start = stream::once(Box::pin(async {
+            sleep_until(pull.frozen_until.unwrap_or_else(Instant::now)).await;
             sleep(Duration::from_millis(20)).await;
             Bytes::new()
         }));
@@ -150,7 +162,9 @@ async fn far_past_saturation_most_of_the_capacity_is_on_time_for_both_protocols(
     let unprotected = Gateway::unprotected(200 * MB).offer(2.0, 20, ORDINARY).await;
     assert!(2.0 * on_time(&outcomes(unprotected).await) < 0.1);
     for (capacity, least) in [(130 * MB, 0.5), (200 * MB, 0.6), (1000 * MB, 0.75)] {
-        let all = outcomes(Gateway::new(capacity).offer(2.0, 30, ORDINARY).await).await;
+        let gateway = Gateway::new(capacity);
+        let _before_it_is_noticed = gateway.offer(2.0, 5, ORDINARY).await;
+        let all = outcomes(gateway.offer(2.0, 30, ORDINARY).await).await;
         assert!(2.0 * on_time(&all) > least, "{} of {capacity}", 2.0 * on_time(&all));
         for by_chunks in [false, true] {
             assert!(on_time(all.iter().filter(|it| it.pull.by_chunks == by_chunks)) > 0.15);
@@ -162,12 +176,34 @@ async fn far_past_saturation_most_of_the_capacity_is_on_time_for_both_protocols(
 
 #[tokio::test(start_paused = true)]
 async fn below_saturation_no_download_is_held() {
-    let (gateway, mut registry, mut page) =
-        (Gateway::new(1000 * MB), Default::default(), String::new());
-    gateway.admission.as_ref().unwrap().register_metrics(&mut registry);
-    assert_eq!(on_time(&outcomes(gateway.offer(0.6, 60, ORDINARY).await).await), 1.0);
-    prometheus_client::encoding::text::encode(&mut page, &registry).unwrap();
-    assert!(page.contains("admission_holds_total 0\n"), "{page}");
+    for (capacity, load) in [(130 * MB, 0.3), (200 * MB, 0.4), (1000 * MB, 0.8)] {
+        let gateway = Gateway::new(capacity);
+        outcomes(gateway.offer(load, 120, ORDINARY).await).await;
+        assert_eq!(gateway.holds(), 0, "{capacity}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fixed_number_of_clients_that_fill_the_link_are_not_held() {
+    let gateway = Gateway::new(400 * MB);
+    let client = async |number: u64| {
+        for _ in 0..8 {
+            gateway.start(Pull { bytes: (20 + 3 * number) * MB, ..ORDINARY }).await.unwrap();
+        }
+    };
+    join_all((0..32).map(client)).await;
+    assert_eq!(gateway.holds(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_freezes_for_some_downloads_has_none_held() {
+    let gateway = Gateway::new(2000 * MB);
+    let thaw = Instant::now() + Duration::from_secs(10);
+    let frozen = Pull { account: "bob", frozen_until: Some(thaw), ..ORDINARY };
+    let (frozen, others) =
+        tokio::join!(gateway.offer(0.2, 20, frozen), gateway.offer(0.3, 20, ORDINARY));
+    outcomes(frozen.into_iter().chain(others).collect()).await;
+    assert_eq!(gateway.holds(), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -175,18 +211,18 @@ async fn new_pulls_are_on_time_as_soon_as_the_load_ends_and_held_ones_finish() {
     let gateway = Gateway::new(400 * MB);
     let admission = gateway.admission.clone().unwrap();
     let backlog = gateway.offer(3.0, 20, ORDINARY).await;
-    assert!(admission.is_overload_lasting());
+    assert!(admission.is_overloaded());
     sleep(Duration::from_secs(2)).await;
     let afterwards = outcomes(gateway.offer(0.2, 10, ORDINARY).await).await;
     assert!(admission.late_downloads() > 0, "the backlog should still be there");
     assert!(on_time(&afterwards) > 0.99, "{}", on_time(&afterwards));
 
-    // The headers go after five seconds, and the least patient client waits for ten.
+    // The least patient client waits for ten seconds.
     let backlog = outcomes(backlog).await;
     let longest_silence = backlog.iter().map(|it| it.longest_silence).max().unwrap();
-    assert!((9..11).contains(&longest_silence.as_secs()), "{longest_silence:?}");
+    assert!((7..9).contains(&longest_silence.as_secs()), "{longest_silence:?}");
     sleep(Duration::from_secs(2)).await;
-    assert!(!admission.is_overload_lasting());
+    assert!(!admission.is_overloaded());
 }
 
 #[tokio::test(start_paused = true)]
@@ -232,18 +268,14 @@ async fn slow_clients_hold_up_neither_fast_ones_nor_each_other() {
     };
     let (slow, fast) = tokio::join!(keep_arriving, fast);
     assert!(on_time(&fast) > 0.99, "{}", on_time(&fast));
-    let mean_seconds = slow.iter().map(|it| it.seconds).sum::<f64>() / slow.len() as f64;
-    assert!(mean_seconds < 1.05 * 50.0, "{mean_seconds}");
+    assert_eq!((slow.len(), gateway.holds()), (2000, 0));
 }
 
 #[tokio::test(start_paused = true)]
-async fn clients_that_are_all_slower_than_the_pace_lose_almost_nothing() {
-    let mean_seconds = async |gateway: Gateway| {
-        let slow = Pull { speed: 10 * MB, ..ORDINARY };
-        let all = outcomes(gateway.offer(0.5, 60, slow).await).await;
-        all.iter().map(|it| it.seconds).sum::<f64>() / all.len() as f64
-    };
-    let with = mean_seconds(Gateway::new(1000 * MB)).await;
-    let without = mean_seconds(Gateway::unprotected(1000 * MB)).await;
-    assert!(with < 1.05 * without, "{with} and {without}");
+async fn clients_that_are_all_slower_than_the_pace_are_not_held() {
+    let gateway = Gateway::new(1000 * MB);
+    let slow = |account, speed| gateway.offer(0.2, 60, Pull { account, speed, ..ORDINARY });
+    let all = join_all([slow("bo", 2 * MB), slow("eve", 10 * MB), slow("mary", 40 * MB)]).await;
+    outcomes(all.into_iter().flatten().collect()).await;
+    assert_eq!(gateway.holds(), 0);
 }

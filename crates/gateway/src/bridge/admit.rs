@@ -1,35 +1,30 @@
 //! Puts downloads under [admission control](tessera_admission), and carries its decision about a
 //! whole pull by chunks to each of that pull's fetches.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::StreamExt;
 use tessera_admission::{Demand, Part};
-use tessera_hub::{ContentTicket, Error as HubError};
+use tessera_hub::ContentTicket;
 
 use super::Source;
 use crate::Gateway;
-use crate::error::Result;
 
 /// hf_xet starts with this many fetches at once.
 const PARALLEL_FETCHES: usize = 4;
 const ADMITTED: &str = "-admitted-";
 const HELD: &str = "-held";
 
-/// The `bytes` of a ticket's file that `open` gives, at the speed that admission control allows.
-pub(super) async fn admit(
+/// Gives `source`, which is `bytes` of a ticket's file, at the speed that admission control allows.
+pub(super) fn admit(
     gateway: &Gateway,
     ticket: &ContentTicket,
     (bytes, part): (u64, Part),
-    open: impl Future<Output = Result<Source, HubError>> + Send + 'static,
-) -> Result<Source> {
+    source: Source,
+) -> Source {
     let Some(admission) = gateway.settings.admission.as_ref().filter(|_| bytes > 0) else {
-        return Ok(open.await?);
+        return source;
     };
-    let download =
-        admission.begin(Demand { holder: ticket.holder.unwrap_or_default(), bytes, part });
-    // A held download asks nothing of the metadata store or the legacy hub until it may run.
-    let source =
-        if download.is_held() { stream::once(open).try_flatten().boxed() } else { open.await? };
-    Ok(download.regulate(source).boxed())
+    let holder = ticket.holder.unwrap_or_default();
+    admission.begin(Demand { holder, bytes, part }).regulate(source).boxed()
 }
 
 /// Admits or holds a pull of so many fetches, and returns what is to be added to their URLs. It is

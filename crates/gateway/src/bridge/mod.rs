@@ -99,7 +99,7 @@ async fn answer(
             response.headers_mut().insert(CONTENT_RANGE, content_range(&range, size));
             response
         }
-        Wanted::Several(ranges) => several(gateway, ticket, ranges).await?,
+        Wanted::Several(ranges) => several(gateway, ticket, ranges),
     };
     describe(ticket, etag, response.headers_mut());
     Ok(response)
@@ -123,11 +123,7 @@ fn describe(ticket: &ContentTicket, etag: String, headers: &mut HeaderMap) {
 }
 
 /// Several ranges as `multipart/byteranges`, read one after another.
-async fn several(
-    gateway: &Gateway,
-    ticket: &ContentTicket,
-    ranges: Vec<Range<u64>>,
-) -> Result<Response> {
+fn several(gateway: &Gateway, ticket: &ContentTicket, ranges: Vec<Range<u64>>) -> Response {
     let boundary = format!("{:032x}", tessera_runtime::random::<u128>());
     let content_type = format!("multipart/byteranges; boundary={boundary}");
     let end = Bytes::from(format!("\r\n--{boundary}--\r\n"));
@@ -140,11 +136,11 @@ async fn several(
         async move { hub.read(&ticket, range).await.map(|bytes| stream::iter([Ok(head.into())]).chain(bytes)) }
     });
     let body = parts.try_flatten().chain(stream::iter([Ok(end)])).boxed();
-    let body = admit::admit(gateway, ticket, (bytes, Part::Whole), async { Ok(body) }).await?;
+    let body = admit::admit(gateway, ticket, (bytes, Part::Whole), body);
     let mut response = Response::new(Body::from_stream(body));
     *response.status_mut() = StatusCode::PARTIAL_CONTENT;
     response
         .headers_mut()
         .insert(CONTENT_TYPE, content_type.try_into().expect("it is printable ASCII"));
-    Ok(response)
+    response
 }

@@ -77,16 +77,11 @@ impl Steerable {
         form: Form,
     ) -> Result<Served> {
         let (hub, bytes) = (&gateway.hub, range.end - range.start);
-        let read_here = |shares| {
-            let (hub, owned, range) = (hub.clone(), ticket.clone(), range.clone());
-            let open = async move {
-                Ok(frames::on_wire(hub.read_frames(&owned, range, form, shares).await?, form))
-            };
-            admit(gateway, ticket, (bytes, self.part), open)
-        };
+        let send =
+            |frames| admit(gateway, ticket, (bytes, self.part), frames::on_wire(frames, form));
         // hf_transfer asks for one byte first, and sends all its ranges to wherever that came from.
         let Some(steering) = gateway.settings.steering.as_ref().filter(|_| bytes > 1) else {
-            return Ok(Served::Here(read_here(None).await?));
+            return Ok(Served::Here(send(hub.read_frames(ticket, range, form, None).await?)));
         };
         let content = content_at(ticket, range.start);
         let choice = match self.uri.query() {
@@ -107,7 +102,7 @@ impl Steerable {
         // Such a client is served wherever it arrives, so only keepers can spare its fetches.
         let shares =
             if self.must_stay { Arc::new(true.into()) } else { download.is_crowded.clone() };
-        let source = read_here(Some(shares)).await?;
+        let source = send(hub.read_frames(ticket, range, form, Some(shares)).await?);
         Ok(Served::Here(source.inspect(move |_| _ = &download).boxed()))
     }
 }

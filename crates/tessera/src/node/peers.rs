@@ -23,7 +23,7 @@ pub(super) async fn follow(
     admission: Option<Admission>,
 ) {
     loop {
-        admin.set_overloaded(admission.as_ref().is_some_and(Admission::is_overload_lasting));
+        admin.set_overloaded(admission.as_ref().is_some_and(Admission::is_overloaded));
         let mut pause = LEAST_PAUSE;
         if let Ok((gateways, workers)) = admin.live_nodes().await {
             pause += PAUSE_PER_NODE * gateways.len().max(workers) as u32;
