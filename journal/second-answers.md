@@ -29,6 +29,16 @@ If every route is wrong, `verify` stores the commit again. We first meant it to 
 would remove a file that had been imported rightly, so it only adds files unless the operator agrees to more. Nodes cached a commit's
 tree for ever. That cache is now keyed by a record that every read already fetches, so a correction costs reads nothing.
 
+## A commit's history
+
+We then asked which other single answer the import believed, and found the list of commits. One list that ended early made the newest commit
+a first commit, and all before it was lost. One that lacked a commit made its neighbour look like a merge. No second route gives history, so
+the top of each chain is asked for twice, and so is the parent of each merge. The other listings already confirm each other. That is one more
+request for each pass that finds new commits. A route that stays wrong still gets past the switch. `verify` then imports the missing commits,
+and fails until the operator accepts that the log is not rewritten, since users' later commits record their places in it.
+
+`verify` also compares the refs with the head that the hub gives by another route, so stale refs no longer hide a late commit to `main`.
+
 ## A purged file that is pushed again
 
 The hub keeps a purged file in its tree. So a direct commit that pushes it again to its old path is identical to one that leaves it alone.

@@ -76,4 +76,4 @@ wait to a switch. The price is that a blocked repository is sealed briefly at ea
 A round compares all history again, although it [no longer reads every file again](rereading.md).
 
 A hub that gives the same false answer every time, about something that Tessera has never seen, cannot be caught through
-its API. An inventory covers that for whole repositories. Nothing covers it for a late commit behind a stale list of refs.
+its API. An inventory covers that for whole repositories. Nothing covers it for a late commit to a side branch, behind a stale list of refs.

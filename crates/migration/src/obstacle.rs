@@ -42,6 +42,8 @@ pub enum Reason {
     UnknownRights,
     /// An imported commit has a file that the legacy hub does not list for it, or lists otherwise.
     FilesDiffer,
+    /// An imported ref lists other commits than it does on the legacy hub.
+    HistoryDiffers,
     /// A repository that was made here has the name of one on the legacy hub.
     Shadowed,
 }
@@ -73,6 +75,7 @@ impl Reason {
         Self::PushedAfterPurge,
         Self::UnknownRights,
         Self::FilesDiffer,
+        Self::HistoryDiffers,
         Self::Shadowed,
     ];
 
@@ -123,6 +126,11 @@ impl Reason {
                 "files-differ",
                 OneRepository,
                 "`verify` gives such commits the legacy hub's files",
+            ),
+            Self::HistoryDiffers => (
+                "history-differs",
+                OneRepository,
+                "commits that our list lacks are read only by their ids",
             ),
             Self::Shadowed => ("shadowed", OneRepository, "the legacy repository is left behind"),
         }

@@ -146,6 +146,14 @@ fn false_lists_of_files_do_not_get_past_a_switch() {
     assert_keeps_every_promise(Story::FalseTrees, &deeds);
 }
 
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
+fn an_import_that_believes_one_list_of_files_is_caught() {
+    let found = search(Story::FalseTrees, Some("BUG_TREES_BELIEVED"), 0..MOST_TO_CATCH, THREADS);
+    let (schedule, violation) = found.failure.expect("the bug went unnoticed");
+    assert_ne!(violation.promise, Promise::Progress, "{schedule}");
+}
+
 /// The first run is on a thread that has run other seeds, as in a search. The replay is not.
 #[test]
 fn a_seed_decides_every_call_and_its_time() {

@@ -9,6 +9,10 @@
 //! - A chain holds no merge if the history of its top is just the chain and then the history of the
 //!   known commit below it. If the history is anything else, the chain is halved until each merge
 //!   stands alone. Only merges, and short histories, are listed whole.
+//!
+//! A listing may lack commits, so none is believed alone. Those within a chain confirm each other.
+//! The top of a chain is asked for twice. Where two listings disagree, they seem to show a merge, so
+//! a merge must list the parent of all that it lists, and its own parent is asked for twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
@@ -160,6 +164,7 @@ impl<'a> Ancestry<'a> {
                     let history = self.listings[&id].ids[1..].to_vec();
                     let unknown = self.unknown(&history).await?;
                     if unknown.is_empty() {
+                        self.confirm_merge(id, &history).await?;
                         let merge = self.as_runs(&history);
                         if merge.runs.len() > MAX_RUNS {
                             return Err(Error::MergeTooLarge(id));
@@ -216,7 +221,9 @@ impl<'a> Ancestry<'a> {
         let commit = first.filter(|first| first.id == id).ok_or(Error::BrokenHistory(id))?;
         self.listings.insert(id, Listing { commit, ids, is_whole });
         new.retain(|id| !self.listings.contains_key(id));
-        let opened = self.open(new.clone()).await?;
+        let opening = self.listings[&id].ids.iter().copied().take(OPENING_COMMITS).collect();
+        let confirmed = confirm_opening(self.legacy, self.repository, opening);
+        let (opened, ()) = tokio::try_join!(biased; self.open(new.clone()), confirmed)?;
         // The hub has just listed them, so it can deny one only if the repository was made again.
         if opened.contains(&None) {
             return Err(Error::Overtaken);
@@ -269,6 +276,20 @@ impl<'a> Ancestry<'a> {
         // A merged commit that is old is listed far down, and shows only in the length.
         let end: Vec<_> = self.commits(top, length - 1, 2).take(2).try_collect().await?;
         Ok(end.len() == 1)
+    }
+
+    /// Fails if a commit looks like a merge only because some listing lacked a commit. `history` is
+    /// what follows the commit in its own listing, and all of it must be known.
+    async fn confirm_merge(&self, id: CommitId, history: &[CommitId]) -> Result<()> {
+        let listed = BTreeSet::from_iter(history);
+        let mut parents = history.iter().filter_map(|id| self.known[id].parent);
+        if !parents.all(|parent| listed.contains(&parent)) {
+            return Err(disagreement(id));
+        }
+        let is_new = |parent: &&CommitId| self.looked_up.get(parent) == Some(&None);
+        let Some(&parent) = history.first().filter(is_new) else { return Ok(()) };
+        let opening = self.history(Some(parent)).take(OPENING_COMMITS).collect();
+        confirm_opening(self.legacy, self.repository, opening).await
     }
 
     /// Says what follows a merge in its history, as briefly as possible. All of it must be known.
@@ -331,4 +352,22 @@ impl<'a> Ancestry<'a> {
         let name = &self.repository.name;
         all_commits(self.legacy, &Credential::Operator, name, id, skip, page_items)
     }
+}
+
+/// Fails unless the hub, asked again, begins the history of the first of these commits in this way.
+async fn confirm_opening(
+    legacy: &dyn LegacyHub,
+    repository: &Repository,
+    opening: Vec<CommitId>,
+) -> Result<()> {
+    let (operator, id) = (&Credential::Operator, opening[0]);
+    let again = all_commits(legacy, operator, &repository.name, id, 0, OPENING_COMMITS);
+    let again: Vec<_> = again.map_ok(|it| it.id).take(OPENING_COMMITS).try_collect().await?;
+    if again == opening { Ok(()) } else { Err(disagreement(id)) }
+}
+
+/// The import is tried again after this error, since the next answers may be right.
+fn disagreement(id: CommitId) -> Error {
+    let reason = format!("its answers about the history of commit {id} disagree");
+    legacy::Error::Unknown { reason }.into()
 }

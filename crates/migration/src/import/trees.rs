@@ -14,6 +14,7 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use tessera_catalog::{CommitId, Head, Repository};
 use tessera_legacy::{Files, LARGE_TREE_FILES, Listing, confirm_files, list_files};
+use tessera_runtime::fault;
 
 use super::REQUESTS_AT_ONCE;
 use crate::{Migration, Result};
@@ -113,5 +114,8 @@ async fn list(
 ) -> Result<Listing> {
     let (legacy, name) = (&*migration.legacy, &repository.name);
     let Listing { files, spared } = list_files(legacy, name, commit, similar).await?;
+    if fault::planted("BUG_TREES_BELIEVED") {
+        return Ok(Listing { files, spared });
+    }
     Ok(Listing { files: confirm_files(legacy, name, commit, files, is_newest).await?, spared })
 }

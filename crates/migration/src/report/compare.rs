@@ -63,6 +63,14 @@ impl Migration {
             self.take_in_late(&ours, &refs, &objects, verdict).await?
         };
         verdict.add(self.apply_waivers(&name.to_string(), broken_refs(&broken)).await?);
+        // The head came by another route, and before the refs. So it shows whether they were stale.
+        if let Some(head) = theirs.commit
+            && self.catalog.commit_by_id(ours.id, head).await?.is_none()
+        {
+            let detail =
+                format!("the legacy hub calls {head} its head, but lists no ref that has it");
+            self.report_denial(name, &detail, verdict).await?;
+        }
         refs.retain(|(name, _)| !broken.contains(name));
         let mut contents = self.compare_history(&ours, &refs, verdict).await?;
         for legacy::StoredObject { object: Object { sha256, size }, .. } in objects {
@@ -186,8 +194,14 @@ impl Migration {
                     Some(merges) => verdict.notes.extend(merges.iter().map(|merge| {
                         format!("put the history of merge {merge} in the legacy hub's order")
                     })),
-                    None => (verdict.problems)
-                        .push(format!("the history of {name} differs from the legacy hub's")),
+                    None => {
+                        for id in &theirs {
+                            self.import_by_id(ours, Occasion::Late, *id).await?;
+                        }
+                        let detail = format!("the history of {name} differs from the legacy hub's");
+                        let obstacles = vec![Obstacle::new(Reason::HistoryDiffers, detail)];
+                        verdict.add(self.apply_waivers(&ours.name.to_string(), obstacles).await?);
+                    }
                 }
             }
             commits.extend(theirs);

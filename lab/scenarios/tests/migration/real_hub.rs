@@ -182,7 +182,8 @@ async fn an_old_commit_merged_into_a_long_history_is_found_without_listing_it_al
     let listings = liar.tell(Lie::edit(|_, path| path.contains("/commits/"), |_| {}));
     site.migrate(&["start", "--no-switch"]).await?;
     site.migrate(&["wait", "--timeout=3m"]).await?;
-    ensure!(listings.times() <= COMMITS + COMMITS / 20, "{} listings", listings.times());
+    // One for each commit and for each page, and one that confirms the newest commit's history.
+    ensure!(listings.times() <= COMMITS + COMMITS / 20 + 1, "{} listings", listings.times());
 
     // The hub lists this commit last but one, far below the first commit that is known.
     let old = git.commit("work").parent(&base).text("mine", "old").make()?;

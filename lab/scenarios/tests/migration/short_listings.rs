@@ -1,4 +1,4 @@
-//! A legacy hub whose list of a commit's files comes back short, as if that were all, or stale.
+//! A legacy hub whose list of a commit's files, or of its history, comes back short, as if that were all.
 
 use anyhow::{Result, ensure};
 use lab_cluster::Lie;
@@ -56,8 +56,8 @@ async fn with_an_older_commit(world: &World) -> Result<(Repository, String)> {
     Ok((model, older))
 }
 
-/// Changes the list of a commit's files on each of these routes, for as long as it is told.
-fn edit_files(
+/// Changes a commit's list on each of these routes, for as long as it is told.
+fn edit_list(
     routes: &'static [&str],
     commit: &str,
     edit: impl Fn(&mut Vec<Value>) + Send + Sync + 'static,
@@ -80,7 +80,7 @@ const EVERY_ROUTE: &[&str] = &["tree", "revision", "paths-info"];
 async fn an_older_commit_does_not_switch_while_its_listing_is_short() -> Result<()> {
     let (mut world, liar) = World::with_liar(Setup::default()).await?;
     let (model, older) = with_an_older_commit(&world).await?;
-    let lying = liar.tell(edit_files(&["tree"], &older, without("b")));
+    let lying = liar.tell(edit_list(&["tree"], &older, without("b")));
     world.migrate(&["start"]).await?;
     eventually("the import is held up", async || {
         ensure!(world.stage(ID).await? != "switched", "it switched without the file");
@@ -99,7 +99,7 @@ async fn verify_gives_a_commit_the_file_that_every_route_had_left_out() -> Resul
     let (model, older) = with_an_older_commit(&world).await?;
     world.direct(ID).create_branch("old", &older).await?;
     world.direct(ID).create_branch("used", &older).await?;
-    let lying = liar.tell(edit_files(EVERY_ROUTE, &older, without("b")));
+    let lying = liar.tell(edit_list(EVERY_ROUTE, &older, without("b")));
     world.switch_all().await?;
     lying.end();
     // This also puts the wrong tree into the gateway's caches.
@@ -124,7 +124,7 @@ async fn verify_takes_a_file_out_of_a_commit_only_on_the_operators_word() -> Res
     let model = world.old_model(ID).await?;
     let commit = write_note(&world.direct(ID), "second").await?;
     world.switch_all().await?;
-    let _lying = liar.tell(edit_files(EVERY_ROUTE, &commit, without(NOTE)));
+    let _lying = liar.tell(edit_list(EVERY_ROUTE, &commit, without(NOTE)));
     ensure_refused(world.migrate(&["verify"]).await, &["files-differ", NOTE])?;
     ensure_file(&model, "main", NOTE, b"second").await?;
 
@@ -139,11 +139,50 @@ async fn a_gateway_does_not_keep_a_listing_that_was_short_twice() -> Result<()> 
     let (world, liar) = World::with_liar(Setup::default()).await?;
     let model = world.old_model(ID).await?;
     let commit = model.resolve("main", NOTE).await?.commit;
-    let lying = liar.tell(edit_files(&["tree"], &commit, without(WEIGHTS)));
+    let lying = liar.tell(edit_list(&["tree"], &commit, without(WEIGHTS)));
     for _ in 0..3 {
         let _may_be_short = model.info("main").await;
     }
     lying.end();
     ensure!(model.info("main").await?["siblings"].to_string().contains(WEIGHTS), "it is hidden");
     Ok(())
+}
+
+#[tokio::test]
+async fn one_short_history_takes_no_commit_out_of_a_log() -> Result<()> {
+    // The age of the commit whose history is listed wrongly, and the part of it that is left out.
+    for (age, left_out) in [(0, 1..5), (0, 1..2), (0, 3..5), (1, 1..4), (1, 1..2)] {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        let (model, _) = with_an_older_commit(&world).await?;
+        let log = texts(&world.direct(ID).commits("main").await?.into(), "id");
+        // `start` lists a history too, to try the route.
+        world.migrate(&["pause"]).await?;
+        world.migrate(&["start"]).await?;
+        let shorten = move |all: &mut Vec<Value>| drop(all.drain(left_out.clone()));
+        let lying = liar.tell(edit_list(&["commits"], &log[age], shorten).once());
+        world.migrate(&["resume"]).await?;
+        world.wait().await?;
+        ensure!(lying.times() == 1);
+        for (age, commit) in log.iter().enumerate() {
+            ensure!(
+                texts(&model.commits(commit).await?.into(), "id") == log[age..],
+                "{age} is wrong"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_imports_the_commits_that_every_history_had_left_out() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, older) = with_an_older_commit(&world).await?;
+    let newest = model.resolve("main", NOTE).await?.commit;
+    let lying = liar.tell(edit_list(&["commits"], &newest, |all| all.truncate(1)));
+    world.switch_all().await?;
+    lying.end();
+    ensure_refused(world.migrate(&["verify"]).await, &["history-differs"])?;
+    world.migrate(&["waive", ID, "history-differs"]).await?;
+    world.turn_off().await?;
+    ensure_file(&model, &older, "b", b"2").await
 }

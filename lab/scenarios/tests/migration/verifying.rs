@@ -63,6 +63,16 @@ async fn verify_does_not_pass_on_an_empty_list_of_refs_or_of_large_files() -> Re
 }
 
 #[tokio::test]
+async fn verify_does_not_pass_on_stale_refs_that_hide_a_late_commit() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    let _stale = liar.tell(Lie::refs(ID, world.direct(ID).refs().await?));
+    let late = write_note(&world.direct(ID), "late").await?;
+    ensure_refused(world.migrate(&["verify"]).await, &[ID, &late])
+}
+
+#[tokio::test]
 async fn verify_fails_once_the_token_has_become_an_ordinary_users() -> Result<()> {
     let (world, liar) = World::with_liar(Setup::default()).await?;
     world.direct(ID).create(true).await?;
