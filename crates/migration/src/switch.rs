@@ -139,6 +139,9 @@ impl Migration {
             fault::gate("worker-sealing").await;
             // Clients wait for a seal, so its requests wait for their turn before it is made.
             let turn = pacing::reserve(REQUESTS_UNDER_A_SEAL).await;
+            if turn.is_some() {
+                self.require_order_to_switch(&seen.name).await?;
+            }
             let seal = self.seal(&seen).await?;
             let left = pacing::unpaced(self.switch_under(&seal, early)).await;
             drop(turn);
@@ -161,6 +164,15 @@ impl Migration {
             }
         }
         Err(Error::Overtaken)
+    }
+
+    /// A turn may take minutes to come, and the operator may have called the switch off meanwhile.
+    async fn require_order_to_switch(&self, name: &RepositoryName) -> Result<()> {
+        let control = self.current_control().await?;
+        if control.paused {
+            return Err(Error::Paused);
+        }
+        (control.goals.of(name) == Some(Goal::Switch)).then_some(()).ok_or(Error::Overtaken)
     }
 
     async fn switch_under(&self, seal: &Seal, early: Option<Listing>) -> Result<Left> {

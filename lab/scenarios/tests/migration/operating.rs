@@ -82,3 +82,17 @@ async fn a_plan_foresees_the_saving_and_changes_nothing() -> Result<()> {
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn a_switch_that_is_called_off_while_it_waits_for_its_turn_is_not_made() -> Result<()> {
+    let world = World::start().await?;
+    world.old_model("ada/model").await?;
+    let waiting = world.worker.gates.close("worker-sealing")?;
+    world.migrate(&["start"]).await?;
+    waiting.reached().await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    waiting.open();
+    world.wait().await?;
+    ensure!(world.stage("ada/model").await? == "converted", "it switched");
+    Ok(())
+}
