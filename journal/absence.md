@@ -36,7 +36,7 @@ and its job blocked. Our first plan was to adopt whatever the hub showed in its 
 switch, and the real repository could then never return.
 
 Before the start a newcomer must be adopted, and it may be the same repository under a false id. It therefore inherits
-the purges, unless it is both younger and lacks a commit that the first one had. A purge is also made in the copies that
+the purges, unless it has another date of creation and lacks a commit that the first one had. A purge is also made in the copies that
 are set aside. We first copied only the tombstones to those, and a test showed that the record of *when* the purge
 happened must go with them.
 

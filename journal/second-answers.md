@@ -54,6 +54,25 @@ The wider rule made two innocent kinds of commit look direct. One whose gateway 
 is sent, only in a repository that has had a purge. One that was marked in another copy of the repository, under a false id, was found by an existing
 scenario. A client that sees nothing to change sends no commit, and no rule can find that. So `verify` names every purge from before the start.
 
+## Two repositories that swap their names
+
+A third review asked what a read gets wrong when its record is out of date, which it may be until `migrate start`. If two repositories had swapped
+names on the hub, each was read with the other's purges: a purged file was served, and a sound one got a 404. A resolve had always been open to
+this. A request by hash became so when we stopped confirming its record, to spare the hub. Earlier scenarios renamed only to a name that was free.
+
+| Option | Why not, or why |
+|---|---|
+| Confirm the record for every read | It doubles the requests to a hub that is at its limit. |
+| Do so once anything has been purged | On a large hub that is true within hours. |
+| Confirm only a repository that has purges | It misses the purged file that is served, since the record that is used has none. |
+| **Mark each purged hash, and confirm a read that meets one** | It costs one more read of metadata, made beside the others. A listing already states the hub's id, and needs no mark. |
+
+A file that someone has purged anywhere now costs the hub two requests for each read, until the start. The hub names an inline file only by git's id, so
+one that is purged can still pass a resolve, and is refused when its bytes are read.
+
+The scenario found a worse fault. A newcomer inherited the purges of the name's last holder unless it was *younger*. An older repository that was renamed to
+that name would have lost those files for good. Any other date of creation now counts.
+
 ## A shadowed repository
 
 We weighed giving the name back to the legacy repository. But writes to the new one have been acknowledged, and nodes rely on a switch

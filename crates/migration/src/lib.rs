@@ -43,6 +43,7 @@ mod permits;
 mod preflight;
 mod progress;
 mod purge_index;
+mod purged_hashes;
 mod purges;
 mod refusals;
 mod rename;

@@ -60,6 +60,7 @@ impl Migration {
         if self.current_control().await?.started.is_none() {
             early = EarlyPurge(Some(self.heads_so_far(repository).await?));
         }
+        self.note_purged_hashes(files).await?;
         // After the start, a purge comes after every direct push, and so settles the matter.
         self.write_early_purges(repository.id, files.iter().map(|it| (*it, Some(early.clone()))))
             .await
@@ -140,8 +141,8 @@ impl Migration {
         Ok(())
     }
 
-    /// Copies the purges of a copy that is set aside to `heir`, unless `theirs` is plainly a
-    /// repository that was made again. `adoption` is made to conflict with any purge that is missed.
+    /// Copies the purges of a copy that is set aside to `heir`, unless `theirs` is plainly
+    /// another repository. `adoption` is made to conflict with any purge that is missed.
     pub(crate) async fn inherit_purges(
         &self,
         aside: &Former,
@@ -152,7 +153,7 @@ impl Migration {
         let purges = self.purges_in(aside.record.id).await?;
         let head =
             purges.iter().find_map(|(_, _, early)| early.as_ref()?.0.as_ref()?.first().copied());
-        if purges.is_empty() || self.was_made_again(aside, theirs, head).await? {
+        if purges.is_empty() || self.is_another_repository(aside, theirs, head).await? {
             return Ok(());
         }
         let files: Vec<_> = purges.iter().map(|(sha256, ..)| *sha256).collect();
@@ -161,15 +162,16 @@ impl Migration {
         Ok(self.store.purge(heir, &files).await?)
     }
 
-    /// A repository that was made again is younger, and lacks a commit that the first one had.
-    async fn was_made_again(
+    /// Another repository was created at another time, and lacks a commit that the first one had.
+    /// It may be the older of the two, if it got this name by a rename.
+    async fn is_another_repository(
         &self,
         aside: &Former,
         theirs: &legacy::Repository,
         old_commit: Option<CommitId>,
     ) -> Result<bool> {
-        let is_younger = theirs.created > aside.record.created_at;
-        let Some(commit) = old_commit.filter(|_| is_younger) else { return Ok(is_younger) };
+        let dates_differ = theirs.created != aside.record.created_at;
+        let Some(commit) = old_commit.filter(|_| dates_differ) else { return Ok(dates_differ) };
         let revision = commit.to_string();
         match self.legacy.commits(&Credential::Operator, &theirs.name, &revision, None).await {
             Ok(_) => Ok(false),

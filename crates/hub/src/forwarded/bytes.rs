@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
@@ -167,7 +167,11 @@ impl Hub {
         };
         let content = get_or_read(&forwarding.inline_files, &(repository, blob), read).await?;
         let sha256 = Sha256::of(&content);
-        if self.is_purged(repository, sha256).await? {
+        // Only now is its hash known, and the ticket may be for a repository that has lost the name.
+        let holder = forwarding.migration.holder_if_purged(name, sha256).err_into();
+        let (is_purged, holder) = futures::try_join!(self.is_purged(repository, sha256), holder)?;
+        let other = holder.filter(|holder| *holder != repository);
+        if is_purged || matches!(other, Some(other) if self.is_purged(other, sha256).await?) {
             return Err(Error::ObjectNotFound(sha256));
         }
         cut(ticket, &content, range)

@@ -59,6 +59,8 @@ impl There<'_> {
         if objects.len() <= CHEAP_OBJECTS {
             self.forwarding.migration.note_round_trip(began.elapsed());
         }
+        let files: Vec<_> = objects.iter().map(|object| object.sha256).collect();
+        self.hub.confirm_if_purged(&self.repository, &files).await?;
         // The hub may only have repeated the caller's size. So a size that we know goes first, and
         // the hub's is not remembered. If it is wrong, that is corrected when the file is read.
         let sizes = objects.iter().zip(stated).map(|(object, stated)| {

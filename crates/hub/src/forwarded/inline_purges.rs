@@ -47,8 +47,9 @@ impl Hub {
             get_or_read(&forwarding.inline_hashes, &blob, read).await
         };
         let hashes = stream::iter(files).map(hash).buffered(READS_AT_ONCE).boxed();
-        let purged =
-            self.store.purged(repository.id, &hashes.try_collect::<Vec<_>>().await?).await?;
+        let hashes: Vec<_> = hashes.try_collect().await?;
+        self.confirm_if_purged(repository, &hashes).await?;
+        let purged = self.store.purged(repository.id, &hashes).await?;
         Ok(blobs
             .into_iter()
             .zip(purged)

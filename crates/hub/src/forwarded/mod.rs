@@ -133,6 +133,12 @@ impl Hub {
         }
     }
 
+    /// See [`Migration::confirm_if_purged`].
+    async fn confirm_if_purged(&self, seen: &Repository, files: &[Sha256]) -> Result<()> {
+        let Some(migration) = self.migration() else { return Ok(()) };
+        Ok(migration.confirm_if_purged(seen, files).await?)
+    }
+
     /// Puts a question to the legacy hub. `None` means that the catalog has the answer after all.
     pub(crate) async fn ask<'a, A, T, F: Future<Output = A>, G: Future<Output = Result<T>>>(
         &'a self,

@@ -54,7 +54,9 @@ impl Hub {
             }
             Content::Large(legacy::Object { sha256, size }) => {
                 let file = FileId { repository: repository.id, sha256 };
-                let xet_hash = self.expect_legacy_download(file, sighting).await?;
+                let (files, xet_hash) = ([sha256], self.expect_legacy_download(file, sighting));
+                let (xet_hash, ()) =
+                    futures::try_join!(xet_hash, self.confirm_if_purged(&repository, &files))?;
                 let xet_hash = xet_hash.ok_or_else(missing);
                 let xet_hash = self.believe_refusal(&repository, xet_hash).await?;
                 FileInfo::new(tessera_catalog::File::lfs(sha256, size), Some(xet_hash))
@@ -168,6 +170,8 @@ impl There<'_> {
             self.paths(revision, paths),
             self.hub.has_purges(self.repository.id)
         )?;
+        let large: Vec<_> = entries.iter().filter_map(|entry| entry.file?.sha256).collect();
+        self.hub.confirm_if_purged(&self.repository, &large).await?;
         let is_enough = |file: legacy::File| file.sha256.is_some() || !has_purges;
         if entries.iter().all(|entry| entry.file.is_some_and(is_enough)) {
             return self.entries(None, entries).await;
@@ -191,7 +195,13 @@ impl There<'_> {
     }
 
     async fn revision(&self, revision: &str) -> Result<legacy::Repository> {
-        Ok(self.legacy().revision(&self.credential, &self.repository.name, revision).await?)
+        let ours = &self.repository;
+        let theirs = self.legacy().revision(&self.credential, &ours.name, revision).await?;
+        if ours.authority.legacy_id() != Some(&theirs.id) {
+            // If that changes the record, the read is made again with the right purges.
+            self.forwarding.migration.confirm(&ours.name, Some(ours.clone())).await?;
+        }
+        Ok(theirs)
     }
 
     async fn listing(

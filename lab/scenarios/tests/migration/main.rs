@@ -19,6 +19,7 @@ mod salvage;
 mod shadowed;
 mod short_listings;
 mod survival;
+mod swapped;
 mod switch;
 mod tokens;
 mod unsupported;

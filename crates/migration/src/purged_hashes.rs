@@ -1,0 +1,72 @@
+//! Keeps a read from applying one repository's purges to another's files.
+//!
+//! Before `migrate start` the legacy hub may give a name to another repository, by a rename or by a
+//! deletion. Its answer to a read does not say which repository gave it, and to ask would double the
+//! requests. So the read may be made under the record of the one that had the name before.
+//!
+//! That changes the answer only for a file that one of the two has purged. So every hash that is
+//! purged in a repository that has not switched is marked, and a read that meets a marked hash
+//! confirms its record. A mark is never removed: a needless one costs one request.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Repository, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Record};
+use tessera_store::RepositoryId;
+
+use crate::{Error, Migration, Result};
+
+const WRITES_AT_ONCE: usize = 32;
+
+/// Says that some repository has purged the file with this hash, or was about to.
+#[derive(Serialize, Deserialize)]
+struct PurgedHash;
+
+impl Record for PurgedHash {
+    const TABLE: &'static str = "migration-purged-hash";
+    const REPEATABLE: bool = true;
+}
+
+impl Migration {
+    pub(crate) async fn note_purged_hashes(&self, files: &[Sha256]) -> Result<()> {
+        let keys: Vec<_> =
+            BTreeSet::from_iter(files).into_iter().map(|it| self.purged_hash_key(it)).collect();
+        let writes =
+            stream::iter(keys).map(|key| async move { self.metadata.put(&key, &PurgedHash).await });
+        Ok(writes.buffered(WRITES_AT_ONCE).boxed().try_collect().await?)
+    }
+
+    /// Fails if a purge may concern one of these files, which the legacy hub has just shown, and the
+    /// name now stands for another repository. The record has then been corrected for the next try.
+    pub async fn confirm_if_purged(&self, seen: &Repository, files: &[Sha256]) -> Result<()> {
+        if seen.seen_since_start || !self.is_any_marked(files).await? {
+            return Ok(());
+        }
+        self.has_its_name(seen).await?.then_some(()).ok_or(Error::Overtaken)
+    }
+
+    /// The incarnation that has this name now, if some repository has purged this file.
+    pub async fn holder_if_purged(
+        &self,
+        name: &RepositoryName,
+        file: Sha256,
+    ) -> Result<Option<RepositoryId>> {
+        if !self.is_any_marked(&[file]).await? {
+            return Ok(None);
+        }
+        let now = self.confirm(name, self.catalog.lookup(name).await?).await?;
+        Ok(now.filter(|now| !now.deleted).map(|now| now.id))
+    }
+
+    async fn is_any_marked(&self, files: &[Sha256]) -> Result<bool> {
+        let keys: Vec<_> = files.iter().map(|file| self.purged_hash_key(file)).collect();
+        Ok(self.metadata.get_many(&keys).await?.iter().any(Option::is_some))
+    }
+
+    fn purged_hash_key(&self, file: &Sha256) -> Key<PurgedHash> {
+        Key::new(self.metadata.partition_of(file.as_bytes())).with(file.as_bytes())
+    }
+}
