@@ -2,14 +2,14 @@
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_store::{RepositoryId, Retired};
 
 use crate::tree::{Node, is_half_full};
 use crate::{
     Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, ForwardedCommit,
-    ImportedRef, PointerLength, ReadBack, Ref, RefChange, RepositoryName, Result, SentCommit,
-    TagObject,
+    ImportedRef, PointerLength, ReadBack, Ref, RefChange, RepositoryName, RepositoryRecord, Result,
+    SentCommit, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -93,4 +93,16 @@ impl Catalog {
         }
         self.commit_while_alive(to, batch).await
     }
+}
+
+/// Whether anyone may read an incarnation's files. The answer may be stale, so it decides no access.
+pub(crate) async fn is_public(
+    metadata: &Metadata,
+    id: RepositoryId,
+) -> tessera_store::Result<bool> {
+    let glance = metadata.glance();
+    let Some(name) = glance.get(&id.key::<Incarnation>()).await? else { return Ok(false) };
+    let record = glance.get(&RepositoryRecord::key(metadata, &name.value.0)).await?;
+    let record = record.map(|record| record.value);
+    Ok(record.is_some_and(|it| it.id == id && !it.deleted && !it.private && !it.gated))
 }

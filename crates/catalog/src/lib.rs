@@ -87,6 +87,7 @@ struct Memory {
 impl Catalog {
     /// The catalog of the files in this store.
     pub fn new(store: Store) -> Self {
+        store.learn_visibility(|metadata, id| Box::pin(incarnation::is_public(metadata, id)));
         let memory = Memory {
             nodes: Cache::with_weighter(CACHED_ITEMS / 4, NODE_CACHE_BYTES, tree::ByWeight),
             heads: Cache::new(CACHED_ITEMS),

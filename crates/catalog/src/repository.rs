@@ -7,7 +7,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{
-    Error as MetadataError, Key, Keys, Outcome, Record, Transaction, Version, Versioned,
+    Error as MetadataError, Key, Keys, Metadata, Outcome, Record, Transaction, Version, Versioned,
 };
 use tessera_runtime::Timestamp;
 use tessera_store::{RepositoryId, Retired};
@@ -81,6 +81,13 @@ impl Record for RepositoryRecord {
     const TABLE: &'static str = "repository";
 }
 
+impl RepositoryRecord {
+    pub(crate) fn key(metadata: &Metadata, name: &RepositoryName) -> Key<Self> {
+        let name = name.to_string();
+        Key::new(metadata.partition_of(name.as_bytes())).with(name)
+    }
+}
+
 /// A name's record as it was read. The record's fields can be used directly.
 #[derive(Clone, Debug)]
 pub struct Repository {
@@ -114,8 +121,7 @@ impl Repository {
 impl Catalog {
     /// Where a name's record is.
     pub fn name_key(&self, name: &RepositoryName) -> Key<RepositoryRecord> {
-        let name = name.to_string();
-        Key::new(self.metadata.partition_of(name.as_bytes())).with(name)
+        RepositoryRecord::key(&self.metadata, name)
     }
 
     /// An id for a new incarnation of `name`.

@@ -38,6 +38,18 @@ impl Hash {
         u64::from_le_bytes(self.0.as_chunks().0[3])
     }
 
+    /// Whether a store keeps a hint for this chunk, if it starts at this offset of a file.
+    ///
+    /// Sampling is dense at the start of a file and thins out to the rate at which Xet clients ask, so a
+    /// small file is found too, and a large one is found before much of it has been stored again. Each
+    /// rate samples all that the thinner ones do.
+    pub fn is_sampled_at(&self, offset: u64) -> bool {
+        const DENSEST: u64 = 16;
+        const XET: u64 = 1024;
+        let one_in = (1 << (offset >> 17).max(1).ilog2()).clamp(DENSEST, XET);
+        offset == 0 || self.last_word().is_multiple_of(one_in)
+    }
+
     pub(crate) fn text(&self) -> [u8; 64] {
         to_hex(swap_words(self.0))
     }

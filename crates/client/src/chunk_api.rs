@@ -77,8 +77,17 @@ impl ChunkApi {
 
     /// Packs that may hold `chunk` and the chunks after it.
     pub(crate) async fn query(&self, chunk: Hash) -> Result<Option<DedupAnswer>> {
+        self.ask(&format!("/v1/chunks/default/{chunk}")).await
+    }
+
+    /// Asks only for the files that hold this very chunk, which costs the hub little if none does.
+    pub(crate) async fn query_exactly(&self, chunk: Hash) -> Result<Option<DedupAnswer>> {
+        self.ask(&format!("/v1/chunks/default/{chunk}?exact=true")).await
+    }
+
+    async fn ask(&self, path: &str) -> Result<Option<DedupAnswer>> {
         let attempt = || async {
-            let body = self.get(&format!("/v1/chunks/default/{chunk}")).await?;
+            let body = self.get(path).await?;
             body.map(|body| DedupAnswer::parse(&body).map_err(Error::garbled)).transpose()
         };
         self.client.transport.retry("asking what the hub has", attempt).await

@@ -62,18 +62,18 @@ impl Run<'_> {
         let hints = self.metadata().scan_all(Key::<Hint>::new(partition));
         let mut pages = hints.try_chunks(MAX_OPERATIONS);
         while let Some(page) = pages.try_next().await.map_err(|TryChunksError(_, error)| error)? {
-            let places = page.iter().flat_map(|(_, hint)| &hint.value.places);
-            let missing = self.missing(places.map(|(file, _)| *file).collect(), standing).await?;
+            let places = page.iter().flat_map(|(_, hint)| hint.value.oldest_first());
+            let missing = self.missing(places.map(|(file, _)| file).collect(), standing).await?;
             affected.lock().extend(missing.iter().map(|file| file.repository));
             let (mut transaction, mut dropped) = (Transaction::new(partition), 0);
             for (key, Versioned { value: mut hint, version }) in page {
-                let before = hint.places.len();
-                hint.places.retain(|(file, _)| !missing.contains(file));
-                if hint.places.len() == before {
+                let before = hint.clone();
+                hint.retain(|(file, _)| !missing.contains(file));
+                if hint == before {
                     continue;
                 }
                 transaction.require(&key, Some(version));
-                if hint.places.is_empty() {
+                if hint == Hint::default() {
                     transaction.delete(&key);
                     dropped += 1;
                 } else {

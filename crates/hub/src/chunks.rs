@@ -18,8 +18,8 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, Record};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::{
-    Error as StoreError, FileId, Grantee, OfferedPack, Purges, RepositoryId, StatedFile, Upload,
-    UploadId,
+    Error as StoreError, FileId, Grantee, OfferedPack, Purges, Reach, RepositoryId, StatedFile,
+    Upload, UploadId,
 };
 
 use crate::access::Holder;
@@ -212,11 +212,16 @@ impl Hub {
     }
 
     /// Packs whose chunks this upload need not send.
-    pub async fn offer_chunks(&self, pass: &Pass, chunk: &Hash) -> Result<Vec<OfferedPack>> {
+    pub async fn offer_chunks(
+        &self,
+        pass: &Pass,
+        chunk: &Hash,
+        reach: Reach,
+    ) -> Result<Vec<OfferedPack>> {
         let upload = self.admit_upload(pass).await?;
         let may_read =
             |other| async move { self.may_read(pass.holder(), other).await.unwrap_or(false) };
-        Ok(self.store.offer(&upload, chunk, may_read).await?)
+        Ok(self.store.offer_within(reach, &upload, chunk, may_read).await?)
     }
 
     /// Stores a pack whose decoded chunks arrive in batches.

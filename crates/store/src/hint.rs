@@ -14,13 +14,9 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, MAX_OPERATIONS, Metadata, Record, Transaction, Versioned};
 
-use crate::{RepositoryId, Result, Root, Store};
+use crate::holders::Holders;
+use crate::{Holder, RepositoryId, Result, Root, Store};
 
-/// Xet clients ask about one chunk in this many, and about each file's first.
-pub(crate) const XET_SAMPLING: u64 = 1024;
-const DENSEST_SAMPLING: u64 = 16;
-/// More than one, because the newest may be purged, or private to someone else.
-pub(crate) const PLACES_PER_HINT: usize = 4;
 const WRITES_AT_ONCE: usize = 16;
 const ATTEMPTS: usize = 4;
 
@@ -33,11 +29,15 @@ pub struct FileId {
     pub sha256: Sha256,
 }
 
-/// Where a sampled chunk was seen.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// Where a sampled chunk was seen. `holders.rs` decides which files it keeps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hint {
-    /// Files and the chunk's offset in each: newest first, and one to a repository.
-    pub places: Vec<(FileId, u64)>,
+    /// The latest files to hold it: newest first, and one to a repository.
+    pub places: Vec<Holder>,
+    /// The oldest file that has had to make room among those.
+    pub oldest: Option<Holder>,
+    /// The oldest public file that has had to.
+    pub oldest_public: Option<Holder>,
 }
 
 impl Record for Hint {
@@ -52,29 +52,8 @@ impl Hint {
     }
 
     fn leads_to(&self, repository: RepositoryId) -> bool {
-        self.places.iter().any(|(file, _)| file.repository == repository)
+        self.offerable().any(|(file, _)| file.repository == repository)
     }
-
-    /// Notes that a file has the chunk at this offset. Returns whether that changed anything.
-    pub(crate) fn add(&mut self, place @ (file, _): (FileId, u64)) -> bool {
-        if self.places.contains(&place) {
-            return false;
-        }
-        self.places.retain(|(other, _)| other.repository != file.repository);
-        self.places.insert(0, place);
-        self.places.truncate(PLACES_PER_HINT);
-        true
-    }
-}
-
-/// Whether a chunk at this offset of a file gets a hint.
-///
-/// Sampling is dense at the start of a file and thins out to Xet's rate, so a small file is found
-/// too, and a large one is found before much of it has been stored again. Each rate samples all
-/// that the thinner ones do.
-pub(crate) fn is_sampled(chunk: &Hash, offset: u64) -> bool {
-    let one_in = (1 << (offset >> 17).max(1).ilog2()).clamp(DENSEST_SAMPLING, XET_SAMPLING);
-    offset == 0 || chunk.last_word().is_multiple_of(one_in)
 }
 
 /// Where a file got one of its chunks.
@@ -98,11 +77,29 @@ pub(crate) struct Samples {
     chunks: BTreeMap<Hash, (u64, Source)>,
     /// The hints that the file's upload has read or written on its way.
     pub(crate) seen: BTreeMap<Hash, SeenHint>,
+    /// Whether any of its chunks, sampled or not, came from an earlier file of its repository.
+    pub(crate) has_inherited: bool,
+}
+
+/// One hint that a file is added to.
+pub(crate) struct Addition {
+    key: Key<Hint>,
+    offset: u64,
+    /// The hint as it was just before.
+    before: SeenHint,
+}
+
+impl Addition {
+    /// The hint as it was just before, if there was one.
+    pub(crate) fn earlier(&self) -> Option<&Hint> {
+        self.before.as_ref().map(|before| &before.value)
+    }
 }
 
 impl Samples {
     pub(crate) fn consider(&mut self, chunk: &Hash, offset: u64, source: Source) {
-        if source != Source::Inherited && is_sampled(chunk, offset) {
+        self.has_inherited |= source == Source::Inherited;
+        if source != Source::Inherited && chunk.is_sampled_at(offset) {
             self.chunks.entry(*chunk).or_insert((offset, source));
         }
     }
@@ -116,7 +113,9 @@ impl Store {
         hints.unwrap_or_else(|_| vec![None; chunks.len()])
     }
 
-    pub(crate) async fn write_hints(&self, file: FileId, Samples { chunks, mut seen }: Samples) {
+    /// Adds a file to the hints of its samples, and returns what each held before.
+    pub(crate) async fn write_hints(&self, file: FileId, samples: Samples) -> Vec<Addition> {
+        let (Samples { chunks, mut seen, .. }, holders) = (samples, &Holders::new(self));
         // A new chunk probably has no hint, so its hint is written on that condition without a read.
         let is_unread = |(chunk, (_, source)): (&Hash, &(u64, Source))| {
             (*source != Source::New && !seen.contains_key(chunk)).then_some(*chunk)
@@ -126,12 +125,14 @@ impl Store {
 
         let mut by_partition: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (chunk, (offset, _)) in chunks {
-            let (key, hint) = (Hint::key(self.metadata(), &chunk), seen.remove(&chunk).flatten());
-            by_partition.entry(key.partition()).or_default().push((key, offset, hint));
+            let (key, before) = (Hint::key(self.metadata(), &chunk), seen.remove(&chunk).flatten());
+            let additions = by_partition.entry(key.partition()).or_default();
+            additions.push(Addition { key, offset, before });
         }
         let batches = by_partition.values_mut().flat_map(|hints| hints.chunks_mut(MAX_OPERATIONS));
-        let writes: Vec<_> = batches.map(|batch| self.add_to_hints(file, batch)).collect();
+        let writes: Vec<_> = batches.map(|batch| self.add_to_hints(file, batch, holders)).collect();
         stream::iter(writes).buffer_unordered(WRITES_AT_ONCE).count().await;
+        by_partition.into_values().flatten().collect()
     }
 
     /// Adds a file to hints of one partition, on condition that they are as they were seen. So of
@@ -139,13 +140,14 @@ impl Store {
     async fn add_to_hints(
         &self,
         file: FileId,
-        hints: &mut [(Key<Hint>, u64, SeenHint)],
+        hints: &mut [Addition],
+        holders: &Holders<'_>,
     ) -> Result<()> {
         for _ in 0..ATTEMPTS {
-            let mut transaction = Transaction::new(hints[0].0.partition());
-            for (key, offset, seen) in &*hints {
+            let mut transaction = Transaction::new(hints[0].key.partition());
+            for Addition { key, offset, before: seen } in &*hints {
                 let mut hint = seen.as_ref().map(|seen| seen.value.clone()).unwrap_or_default();
-                if hint.add((file, *offset)) {
+                if holders.add(&mut hint, (file, *offset)).await {
                     transaction.require(key, seen.as_ref().map(|seen| seen.version));
                     transaction.put(key, &hint);
                 }
@@ -153,9 +155,9 @@ impl Store {
             if transaction.is_empty() || self.commit(transaction).await?.is_some() {
                 break;
             }
-            let keys: Vec<_> = hints.iter().map(|(key, ..)| key.clone()).collect();
+            let keys: Vec<_> = hints.iter().map(|hint| hint.key.clone()).collect();
             for (hint, now) in hints.iter_mut().zip(self.metadata().get_many(&keys).await?) {
-                hint.2 = now;
+                hint.before = now;
             }
         }
         Ok(())

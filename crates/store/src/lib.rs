@@ -14,12 +14,14 @@
 //! | the only way in which an object is deleted | `trash.rs` |
 //! | how damage is repaired | `heal.rs` and `repair.rs` |
 
+mod advertise;
 mod checked;
 mod chunked;
 mod error;
 mod file_log;
 mod heal;
 mod hint;
+mod holders;
 mod lineage;
 mod manifest;
 mod metrics;
@@ -39,18 +41,19 @@ mod settings;
 mod trash;
 mod write;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tessera_cache::BlockCache;
 use tessera_metadata::Metadata;
 use tessera_objects::{NoDeleting, Objects};
 
 pub use chunked::{
-    Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, StatedFile, Term, Upload,
+    Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, StatedFile, Term, Upload,
 };
 pub use error::{Error, Result};
 pub use file_log::FileEvent;
 pub use hint::{FileId, Hint};
+pub use holders::{Holder, IsPublic};
 pub use manifest::Manifest;
 pub use pack::PackRecord;
 pub use pin::{Pin, Pinned, UploadId};
@@ -87,6 +90,7 @@ struct Shared {
     checked_uploads: chunked::CheckedUploads,
     leads: write::Leads,
     ledgers: quota::Ledgers,
+    is_public: OnceLock<IsPublic>,
     /// Each whole file that is being cut holds a clone.
     bodies: Arc<()>,
     metrics: metrics::Metrics,
@@ -117,6 +121,7 @@ impl Store {
             checked_uploads: chunked::CheckedUploads::default(),
             leads: write::Leads::default(),
             ledgers: quota::Ledgers::default(),
+            is_public: OnceLock::new(),
             bodies: Arc::default(),
             metrics: metrics::Metrics::default(),
             metadata,

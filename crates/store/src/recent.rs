@@ -10,8 +10,9 @@ use tessera_chunking::Hash;
 use tessera_metadata::{Key, Record, Transaction, Versioned};
 use tessera_runtime::Timestamp;
 
-use crate::hint::{Samples, Source};
-use crate::{FileId, Origin, RepositoryId, Store};
+use crate::hint::{Addition, Samples, Source};
+use crate::holders::Holders;
+use crate::{FileId, Hint, Origin, RepositoryId, Store};
 
 /// Enough for the shards of a large checkpoint.
 const FILES_PER_REPOSITORY: usize = 128;
@@ -21,8 +22,10 @@ pub(crate) const SMALLEST_FILE_BYTES: u64 = 256 << 10;
 /// Every push is offered a repository's own relatives, but only its first is offered others'.
 const OWN_RELATIVES: usize = 8;
 const FOREIGN_RELATIVES: usize = 32;
-/// How many repositories are tried from the account, and how many more from everywhere.
-const RELATED_REPOSITORIES: usize = 3;
+/// How many repositories are tried for each of the four reasons to guess one.
+const RELATED_REPOSITORIES: usize = 4;
+/// A fine-tune and its base differ in length by their headers, which is less than half of this.
+const LENGTH_STEP_BYTES: u64 = 8 << 10;
 const ATTEMPTS: usize = 4;
 /// A repository that keeps getting files of one size says so outside itself only this often.
 const ADVERTISED_FOR: Duration = Duration::from_secs(600);
@@ -112,9 +115,36 @@ impl Store {
             // A busy account's record is contended, and what won the race is recent too.
             self.commit(transaction).await.ok()
         };
-        let mut by_size = Samples::default();
-        by_size.consider(&size_mark(size_class(size)), 0, Source::Foreign);
-        futures::join!(in_account, self.write_hints(file, by_size));
+        futures::join!(in_account, self.mark_latest(size_mark(size_class(size)), file));
+    }
+
+    /// Lets the first file of another repository find this one by its length. Far fewer files share
+    /// that than its size class, and the oldest public one is kept however many there are.
+    pub(crate) async fn advertise_length(&self, file: FileId, size: u64) {
+        let mut by_length = Samples::default();
+        by_length.consider(&length_mark(size / LENGTH_STEP_BYTES), 0, Source::New);
+        self.write_hints(file, by_length).await;
+    }
+
+    /// If the hints of a public file's chunks show that it was derived from another, makes that the
+    /// first guess for the next new file of about its size.
+    pub(crate) async fn advertise_base(&self, file: FileId, size: u64, hints: &[Addition]) {
+        if let Ok(Some(base)) = Holders::new(self).base(file, hints).await {
+            self.mark_latest(base_mark(size_class(size)), base).await;
+        }
+    }
+
+    /// Makes a file the newest under a mark. Whichever has to make room is forgotten.
+    async fn mark_latest(&self, mark: Hash, file: FileId) {
+        let seen = self.hints(&[mark]).await.remove(0);
+        let mut hint = seen.map(|seen| seen.value).unwrap_or_default();
+        if hint.places.first() != Some(&(file, 0)) {
+            hint.push((file, 0));
+            let key = Hint::key(self.metadata(), &mark);
+            let mut transaction = Transaction::new(key.partition());
+            transaction.put(&key, &hint);
+            self.commit(transaction).await.ok();
+        }
     }
 
     /// A repository's record, which is empty if it has none or it cannot be read.
@@ -138,7 +168,8 @@ impl Store {
     /// Files of about this size, from any of which a new one may have branched; the likeliest first.
     ///
     /// They are the repository's own if it has any. Otherwise it is probably a fork, and they come
-    /// from the repositories that last got such a file and that its uploader `may_read`.
+    /// from repositories that its uploader `may_read`: those of the latest bases of about this size,
+    /// the account's own, those with a file of almost this length, and the last to get one of about it.
     pub(crate) async fn relatives<F: Future<Output = bool>>(
         &self,
         (repository, recent): (RepositoryId, &Recent),
@@ -150,22 +181,28 @@ impl Store {
             own.truncate(OWN_RELATIVES);
             return own;
         }
-        let class = size_class(size);
-        let marks = [class, class - 1, class + 1].map(size_mark);
-        let (in_account, hints) = futures::join!(
+        let (class, half) = (size_class(size), LENGTH_STEP_BYTES / 2);
+        let classes = [class, class - 1, class + 1];
+        let lengths = [size - half, size + half].map(|near| length_mark(near / LENGTH_STEP_BYTES));
+        let (bases, sizes) = (classes.map(base_mark), classes.map(size_mark));
+        let (bases, in_account, of_length, of_size) = futures::join!(
+            self.marked(&bases),
             self.of_like_size(self.account_key(repository), size),
-            self.hints(&marks)
+            self.marked(&lengths),
+            self.marked(&sizes)
         );
-        let anywhere =
-            hints.into_iter().flatten().flat_map(|hint| hint.value.places).map(|(file, _)| file);
         let (mut tried, mut lists) = (vec![repository], Vec::new());
-        for files in [in_account, anywhere.collect()] {
+        for files in [bases, in_account, of_length, of_size] {
             let enough = lists.len() + RELATED_REPOSITORIES;
-            for FileId { repository: other, .. } in files {
+            for file @ FileId { repository: other, .. } in files {
                 if lists.len() < enough && !tried.contains(&other) {
                     tried.push(other);
                     if may_read(other).await {
-                        lists.push(self.of_like_size(other.key(), size));
+                        lists.push(async move {
+                            let beside = self.of_like_size(other.key(), size).await;
+                            let beside = beside.into_iter().filter(|it| *it != file);
+                            Vec::from_iter([file].into_iter().chain(beside))
+                        });
                     }
                 }
             }
@@ -174,6 +211,15 @@ impl Store {
         let in_turn = (0..FOREIGN_RELATIVES)
             .flat_map(|age| lists.iter().filter_map(move |files| files.get(age)));
         in_turn.take(FOREIGN_RELATIVES).copied().collect()
+    }
+
+    /// The files under some marks: first the oldest public one of each, and then the newest.
+    async fn marked(&self, marks: &[Hash]) -> Vec<FileId> {
+        let hints = self.hints(marks).await;
+        let hints = hints.iter().flatten().map(|hint| &hint.value);
+        let oldest = hints.clone().filter_map(|hint| hint.oldest_public);
+        let newest = hints.flat_map(|hint| hint.places.iter().copied());
+        oldest.chain(newest).map(|(file, _)| file).collect()
     }
 
     async fn of_like_size(&self, key: Key<Recent>, size: u64) -> Vec<FileId> {
@@ -190,6 +236,16 @@ fn size_class(size: u64) -> u64 {
 /// Stands for a chunk that all files of a size class share, so that a hint leads to the latest.
 fn size_mark(class: u64) -> Hash {
     Hash::of_chunk(format!("files of size class {class}").as_bytes())
+}
+
+/// The same for the public files from which files of a size class have lately been derived.
+fn base_mark(class: u64) -> Hash {
+    Hash::of_chunk(format!("bases of size class {class}").as_bytes())
+}
+
+/// The same for files of almost exactly one length, in steps of [`LENGTH_STEP_BYTES`].
+fn length_mark(step: u64) -> Hash {
+    Hash::of_chunk(format!("files of length step {step}").as_bytes())
 }
 
 /// How unlike two sizes are, in steps so coarse that a changed header makes no difference.

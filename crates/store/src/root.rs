@@ -4,10 +4,10 @@ use futures::Stream;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256};
-use tessera_metadata::{Key, Record};
+use tessera_metadata::{Key, Record, Versioned};
 use tessera_runtime::Timestamp;
 
-use crate::{Manifest, RepositoryId, Result, Store};
+use crate::{FileId, Manifest, RepositoryId, Result, Retired, Store};
 
 /// A file of one repository, whose bytes were seen to have the SHA-256 in its key.
 ///
@@ -56,6 +56,13 @@ impl Store {
     /// A file's root, by a linearizable read.
     pub async fn root(&self, repository: RepositoryId, sha256: &Sha256) -> Result<Option<Root>> {
         Ok(self.metadata().get(&Root::key(repository, sha256)).await?.map(|found| found.value))
+    }
+
+    /// A file's root, unless its repository has been deleted. Such roots stay until they are collected.
+    pub(crate) async fn live_root(&self, file: FileId) -> Result<Option<Versioned<Root>>> {
+        let keys = (&Root::key(file.repository, &file.sha256), &file.repository.key::<Retired>());
+        let (root, retired) = self.metadata().get_together(keys).await?;
+        Ok(root.filter(|_| retired.is_none()))
     }
 
     /// Several files' roots, in the order asked.

@@ -22,6 +22,8 @@ use crate::{Client, Repository, Result};
 
 /// The hub can be asked about a file's first chunk, and about one in this many of the others.
 const QUERY_ONE_IN: u64 = 1024;
+/// Unrelated files share a few chunks, such as one of zeros. A relative shares more of some block.
+const RELATIVE_SHARES_ONE_IN: usize = 8;
 /// A file is fragmented while its latest terms average fewer chunks than `SHORT_RUN`. Shorter runs
 /// of old chunks are then sent again, because each costs every reader a seek.
 const SHORT_RUN: usize = 4;
@@ -185,8 +187,11 @@ impl Packer {
 
     pub(super) async fn pack(&mut self, file: &LocalFile) -> Result<Draft> {
         let (mut reader, mut draft) = (Reader::start(file), Draft::default());
+        let (mut offset, mut has_relative) = (0, self.upload.trust == Trust::Nothing);
         while let Some(chunks) = reader.next().await {
             self.ask_about(&chunks, draft.terms.is_empty()).await?;
+            has_relative = has_relative || self.look_for_relative(&chunks, offset).await?;
+            offset += chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum::<u64>();
             for at in 0..chunks.len() {
                 let place = match self.find(&chunks[at..], &draft) {
                     Some(place) => place,
@@ -225,6 +230,33 @@ impl Packer {
             }
         }
         Ok(())
+    }
+
+    /// Asks about the chunks near a file's start for which the hub keeps extra hints, until it has
+    /// offered some of this block. Returns whether it has.
+    ///
+    /// The usual questions come only every 64 MiB, so if the hub cannot guess what a file resembles,
+    /// that much would be sent for nothing.
+    async fn look_for_relative(&self, chunks: &[Chunk], mut offset: u64) -> Result<bool> {
+        let upload = &self.upload;
+        let has_relative = || {
+            let index = upload.index.lock();
+            let offered = chunks.iter().filter(|chunk| index.offered(&chunk.hash).is_some());
+            offered.count() > chunks.len() / RELATIVE_SHARES_ONE_IN
+        };
+        for Chunk { hash, bytes } in chunks {
+            let was_asked = offset == 0 || hash.last_word().is_multiple_of(QUERY_ONE_IN);
+            if hash.is_sampled_at(offset) && !was_asked && self.is_worth_asking(hash, false) {
+                if has_relative() {
+                    break;
+                }
+                if let Some(answer) = upload.api.query_exactly(*hash).await? {
+                    upload.index.lock().add_offer(answer);
+                }
+            }
+            offset += bytes.len() as u64;
+        }
+        Ok(has_relative())
     }
 
     /// A resumed push has sent its first chunk, but still needs the offer that came with it.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{Stream, stream};
 use serde_json::{Value, json};
 use tessera_runtime::{ErrorKind, Timestamp, background};
-use tessera_store::OfferedPack;
+use tessera_store::{OfferedPack, Reach};
 use tessera_xet::xorb::{Parser, WireChunk};
 use tessera_xet::{DedupAnswer, ListedChunk, ListedPack};
 
@@ -20,7 +20,7 @@ use crate::Shared;
 use crate::body::Incoming;
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
-use crate::request::Path;
+use crate::request::{Path, Query};
 
 /// A client's upload waits for each answer, and can do without one.
 const QUERY_PATIENCE: Duration = Duration::from_secs(30);
@@ -33,9 +33,13 @@ pub(super) async fn query(
     State(gateway): State<Shared>,
     Shown(pass): Shown,
     Path(Named { hash }): Path<Named>,
+    query: Query,
 ) -> Result<Vec<u8>> {
+    let reach = if query.is_set("exact") { Reach::Holders } else { Reach::Guesses };
     let offered =
-        match tokio::time::timeout(QUERY_PATIENCE, gateway.hub.offer_chunks(&pass, &hash)).await {
+        match tokio::time::timeout(QUERY_PATIENCE, gateway.hub.offer_chunks(&pass, &hash, reach))
+            .await
+        {
             Ok(Ok(offered)) => offered,
             Ok(Err(error)) if error.kind() == ErrorKind::Denied => return Err(error.into()),
             // Any other status would be retried, and a miss costs only space.

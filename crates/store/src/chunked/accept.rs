@@ -16,11 +16,12 @@ use tessera_runtime::background;
 
 use super::excerpt::{Excerpt, Sources};
 use super::{FileHashAlias, Upload};
+use crate::advertise::Novelty;
 use crate::checked::Checked;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
 use crate::rely::{Ending, Outset, PINS_DROPPED_WITH_A_ROOT, Secured};
-use crate::{Claim, Error, FileId, Origin, Pin, RepositoryId, Result, Root, Store};
+use crate::{Claim, Error, FileId, Origin, Pin, Recent, RepositoryId, Result, Root, Store};
 
 const TABLES_AT_ONCE: usize = 32;
 const CHUNKS_BETWEEN_YIELDS: usize = 512;
@@ -169,10 +170,10 @@ impl Store {
     ) -> Result<Option<(Sha256, Root)>> {
         let (file, size) = (FileId { repository, sha256 }, secured.root.size);
         let recent = outset.as_ref().and_then(|outset| outset.recent.as_ref());
-        let should_advertise = recent.is_none_or(|recent| recent.value.should_advertise(size));
+        let novelty = Novelty::of(recent.map_or(&Recent::default(), |recent| &recent.value), size);
         let (root, ()) = futures::join!(
             self.make_root(secured, (&sha256, Origin::User), Ending { outset, tidying }),
-            self.advertise((file, size), samples, should_advertise)
+            self.advertise((file, size), samples, novelty)
         );
         match root {
             Ok(root) => {

@@ -7,7 +7,7 @@
 //! the start of each predecessor and all of some relatives, and then, with each further question,
 //! one more *instalment* of the predecessors.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -32,6 +32,7 @@ pub(super) struct Stretch {
     pub(super) range: Range<u64>,
 }
 
+#[derive(Default)]
 pub(super) struct Guess {
     /// The likeliest first.
     pub(super) stretches: Vec<Stretch>,
@@ -40,32 +41,48 @@ pub(super) struct Guess {
 }
 
 impl Store {
-    /// Where the chunk that was asked about has been seen, if anywhere.
+    /// Where the chunk that was asked about has been seen: in the uploader's own repository, or else
+    /// in the oldest and the newest file that they may read. The oldest is probably the base of a
+    /// fine-tune, and the newest may be a nearer ancestor.
     pub(super) async fn around<F: Future<Output = bool>>(
         &self,
         upload: &Upload,
         chunk: &Hash,
         may_read: impl Fn(RepositoryId) -> F,
-    ) -> Result<Option<Stretch>> {
+    ) -> Result<Vec<Stretch>> {
         let hint = self.hints(std::slice::from_ref(chunk)).await.remove(0);
-        for (file, offset) in hint.into_iter().flat_map(|hint| hint.value.places) {
-            if file.repository != upload.repository && !may_read(file.repository).await {
-                continue;
-            }
-            // If the file has been purged, a later version may have inherited the chunk.
-            let keys = (Root::key(file.repository, &file.sha256), file.repository.key::<Recent>());
-            let file = match self.metadata().get_together(keys).await? {
-                (Some(_), _) => Some(file),
-                (None, recent) => {
-                    recent.and_then(|it| Some(it.value.files().first()?.0)).filter(|it| *it != file)
+        let hint = hint.map(|hint| hint.value).unwrap_or_default();
+        let (mut own, mut others): (VecDeque<_>, VecDeque<_>) =
+            hint.offerable().partition(|(file, _)| file.repository == upload.repository);
+        let mut stretches = Vec::new();
+        for holders in [&mut own, &mut others] {
+            for next in [VecDeque::pop_front, VecDeque::pop_back] {
+                while let Some((file, offset)) = next(holders) {
+                    if (file.repository == upload.repository || may_read(file.repository).await)
+                        && let Some(file) = self.file_or_successor(file).await?
+                    {
+                        let range = offset.saturating_sub(AROUND_BYTES.0)..offset + AROUND_BYTES.1;
+                        stretches.push(Stretch { file, range });
+                        break;
+                    }
                 }
-            };
-            if let Some(file) = file {
-                let range = offset.saturating_sub(AROUND_BYTES.0)..offset + AROUND_BYTES.1;
-                return Ok(Some(Stretch { file, range }));
+            }
+            if !stretches.is_empty() {
+                break;
             }
         }
-        Ok(None)
+        Ok(stretches)
+    }
+
+    /// If a file has been purged, a later version may have inherited its chunks.
+    async fn file_or_successor(&self, file: FileId) -> Result<Option<FileId>> {
+        let keys = (Root::key(file.repository, &file.sha256), file.repository.key::<Recent>());
+        Ok(match self.metadata().get_together(keys).await? {
+            (Some(_), _) => Some(file),
+            (None, recent) => {
+                recent.and_then(|it| Some(it.value.files().first()?.0)).filter(|it| *it != file)
+            }
+        })
     }
 
     /// What this upload has not been offered yet, and will probably need next.

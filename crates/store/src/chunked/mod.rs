@@ -29,7 +29,7 @@ pub use self::accept::{StatedFile, Term};
 pub use self::excerpt::Offer;
 pub use self::expected::Expected;
 pub use self::grant::{Grant, Grantee};
-pub use self::offer::OfferedPack;
+pub use self::offer::{OfferedPack, Reach};
 pub(crate) use self::turns::Turns;
 use crate::checked::{Checked, CheckedPin};
 use crate::{Pin, Pinned, RepositoryId, Result, Store, UploadId};

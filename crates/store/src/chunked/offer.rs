@@ -16,7 +16,7 @@ use tessera_metadata::Key;
 
 use super::Upload;
 use super::excerpt::{Excerpt, Offer, Source};
-use super::guess::Stretch;
+use super::guess::{Guess, Stretch};
 use crate::manifest::PlacedRun;
 use crate::read::OpenPack;
 use crate::{FileId, Manifest, PackRecord, Pin, Pinned, RepositoryId, Result, Root, Store};
@@ -38,6 +38,15 @@ pub struct OfferedPack {
     pub chunks: Vec<(Hash, u32)>,
 }
 
+/// Which files an answer may list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// Only those that are known to hold the chunk that was asked about.
+    Holders,
+    /// Also those that the upload probably resembles.
+    Guesses,
+}
+
 /// A stretch of a file, and the runs that overlap it.
 struct Candidate {
     source: Source,
@@ -56,10 +65,24 @@ impl Store {
         chunk: &Hash,
         may_read: impl Fn(RepositoryId) -> F,
     ) -> Result<Vec<OfferedPack>> {
-        let (asked, guess) = futures::try_join!(
-            self.around(upload, chunk, &may_read),
-            self.guess(upload, &may_read)
-        )?;
+        self.offer_within(Reach::Guesses, upload, chunk, may_read).await
+    }
+
+    /// The same, with or without the guesses.
+    pub async fn offer_within<F: Future<Output = bool>>(
+        &self,
+        reach: Reach,
+        upload: &Upload,
+        chunk: &Hash,
+        may_read: impl Fn(RepositoryId) -> F,
+    ) -> Result<Vec<OfferedPack>> {
+        let guess = async {
+            match reach {
+                Reach::Holders => Ok(Guess::default()),
+                Reach::Guesses => self.guess(upload, &may_read).await,
+            }
+        };
+        let (asked, guess) = futures::try_join!(self.around(upload, chunk, &may_read), guess)?;
         let stretches = asked.into_iter().chain(guess.stretches).collect();
         let chosen = self.choose(upload.repository, stretches).await?;
         if chosen.is_empty() {

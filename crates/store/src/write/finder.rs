@@ -15,7 +15,7 @@ use tessera_formats::ChunkSet;
 use super::known::Known;
 use super::rivals::{Ended, Rivals};
 use super::{Chunk, WINDOW_BYTES};
-use crate::hint::{SeenHint, is_sampled};
+use crate::hint::SeenHint;
 use crate::manifest::chunks_of;
 use crate::pin::Pins;
 use crate::recent::SMALLEST_FILE_BYTES;
@@ -145,9 +145,12 @@ impl<'a> Finder<'a> {
             unknown_samples(window, offset, known).into_iter().unzip();
         seen.extend(chunks.iter().copied().zip(self.store.hints(&chunks).await));
         for (chunk, at) in chunks.iter().zip(offsets) {
-            for &(file, there) in seen[chunk].iter().flat_map(|hint| &hint.value.places) {
+            let repository = self.pins.repository;
+            for holders in seen[chunk].iter().flat_map(|hint| hint.value.in_turn(repository)) {
                 if known.place_of(chunk).is_none() {
-                    self.open(vec![file], there as i64 - at as i64).await?;
+                    for (file, there) in holders {
+                        self.open(vec![file], there as i64 - at as i64).await?;
+                    }
                     self.follow(offset, known).await?;
                 }
             }
@@ -281,7 +284,7 @@ fn unknown_samples(window: &[Chunk], mut offset: u64, known: &Known) -> Vec<(Has
     let mut samples = Vec::new();
     for chunk in window {
         // It may have been sampled nearer the start of another file.
-        if is_sampled(&chunk.hash, offset / 2) && known.place_of(&chunk.hash).is_none() {
+        if chunk.hash.is_sampled_at(offset / 2) && known.place_of(&chunk.hash).is_none() {
             samples.push((chunk.hash, offset));
         }
         offset += chunk.plain.len() as u64;

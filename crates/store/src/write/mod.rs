@@ -45,11 +45,11 @@ pub(crate) use self::memory::Memory;
 use self::packer::Packer;
 pub use self::rivals::Importing;
 use self::rivals::Rivals;
+use crate::advertise::Novelty;
 use crate::checked::Checked;
 use crate::hint::Samples;
 use crate::manifest::Draft;
 use crate::pin::Pins;
-use crate::recent::SMALLEST_FILE_BYTES;
 use crate::rely::{Ending, Outset, PINS_DROPPED_WITH_A_ROOT, Secured};
 use crate::{Error, FileId, Manifest, Origin, Recent, RepositoryId, Result, Root, Store};
 
@@ -147,7 +147,7 @@ impl Store {
         };
         let (outset, like) = self.read_for_a_write(pins.repository, claim, &options.like).await?;
         let recent = outset.recent.clone().map(|recent| recent.value).unwrap_or_default();
-        let should_advertise = recent.should_advertise(claim.size);
+        let novelty = Novelty::of(&recent, claim.size);
         let predecessor = like.first().map(|(_, root)| root.clone());
         // This loads the tables that the cutting is about to ask for.
         writer.finder.begin_with(like, &mut writer.known).await?;
@@ -175,7 +175,7 @@ impl Store {
             let outset = claim.sha256.and(Some(outset));
             self.end_write(pins, rivals, secured, (&sha256, options.origin), outset).await
         };
-        let advertise = self.advertise((file, claim.size), samples, should_advertise);
+        let advertise = self.advertise((file, claim.size), samples, novelty);
         let (root, ()) = futures::join!(commit, advertise);
         let root = root?;
         for twin in finder.damaged_twins(&sha256) {
@@ -251,22 +251,6 @@ impl Store {
         let secured = self.secure(upload, Draft::of(root), &Checked::default()).await?;
         let file = (&sha256, options.origin);
         Ok((sha256, self.make_root(secured, file, Ending::default()).await?))
-    }
-
-    /// Lets later files find this one, and its repository too if that `is_due`. It runs beside the
-    /// commit, so that they can at once.
-    pub(crate) async fn advertise(
-        &self,
-        (file, size): (FileId, u64),
-        samples: Samples,
-        is_due: bool,
-    ) {
-        let repository = async {
-            if is_due && size >= SMALLEST_FILE_BYTES {
-                self.advertise_repository(file, size).await;
-            }
-        };
-        futures::join!(self.write_hints(file, samples), repository);
     }
 }
 

@@ -18,7 +18,8 @@ use tessera_runtime::Timestamp;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::hint::{PLACES_PER_HINT, SeenHint};
+use crate::hint::SeenHint;
+use crate::holders::Holders;
 use crate::{FileId, Hint, Result, Store};
 
 const HEARTBEAT: Duration = Duration::from_secs(3);
@@ -104,6 +105,7 @@ impl<'a> Rivals<'a> {
             }
         }
 
+        let holders = Holders::new(self.store);
         let mut writes = BTreeMap::<_, (Transaction, Vec<_>)>::new();
         for (chunk, offset) in chunks {
             let (key, seen) =
@@ -111,8 +113,7 @@ impl<'a> Rivals<'a> {
             let (version, mut hint) =
                 seen.map_or((None, Hint::default()), |it| (Some(it.version), it.value));
             if hint.places.iter().all(|(other, _)| *other != self.file) {
-                hint.places.insert(0, (self.file, *offset));
-                hint.places.truncate(PLACES_PER_HINT);
+                holders.add(&mut hint, (self.file, *offset)).await;
                 let new = || (Transaction::new(key.partition()), Vec::new());
                 let (write, claimed) = writes.entry(key.partition()).or_insert_with(new);
                 write.require(&key, version);

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures::stream;
 use tessera_chunking::{Chunker, Hash, Sha256, TreeHasher, verification_hash};
 use tessera_store::{
-    Error, Grantee, Pin, RepositoryId, Root, Settings, StatedFile, Store, Term, Upload, UploadId,
-    WriteOptions,
+    Error, Grantee, Pin, Reach, RepositoryId, Root, Settings, StatedFile, Store, Term, Upload,
+    UploadId, WriteOptions,
 };
 
 use crate::fixture::{
@@ -181,6 +181,46 @@ async fn an_answer_is_the_same_whether_or_not_a_stranger_holds_the_same_bytes() 
         answers.push(format!("{:?}", offered.unwrap()));
     }
     assert!(answers[0].len() > 1000 && answers[0] == answers[1]);
+}
+
+#[tokio::test]
+async fn a_full_hint_offers_the_same_whether_or_not_a_stranger_held_its_chunk_first() {
+    let (guess, dens) = (noise(1, MIB), ["a", "b", "c", "d", "e", "f"].map(repository));
+    let (first_chunk, mut answers) = (Hash::of_chunk(&chunks(&guess)[0]), Vec::new());
+    for held in [guess.clone(), noise(2, MIB)] {
+        let (store, mut offered) = (store(), Vec::new());
+        write(&store, repository("victim"), &held).await;
+        for den in dens {
+            write(&store, den, &guess).await;
+            for readable in dens {
+                let (asker, may_read) = (upload(repository("asker"), 1), async |it| it == readable);
+                let answer = store.offer_within(Reach::Holders, &asker, &first_chunk, may_read);
+                offered.push(answer.await.unwrap().len());
+            }
+        }
+        answers.push(offered);
+    }
+    assert!(answers[0].contains(&1) && answers[0] == answers[1], "{answers:?}");
+}
+
+#[tokio::test]
+async fn guesses_do_not_show_that_a_stranger_has_uploaded_published_bytes_in_private() {
+    let (bait, mut answers) = (noise(1, 2 * MIB), Vec::new());
+    for start in [bait.clone(), noise(2, 2 * MIB)] {
+        let (store, public) = (store(), repository("public"));
+        store.learn_visibility(|_, id| {
+            Box::pin(async move { Ok(id.account() == repository("public").account()) })
+        });
+        write(&store, public, &bait).await;
+        let secret = [start, noise(3, MIB)].concat();
+        write(&store, repository("victim"), &secret).await;
+
+        let asker = upload(repository("asker"), 1);
+        store.expect(asker.repository, &[(secret.len() as u64, None)]).await;
+        let answer = store.offer(&asker, &Hash::default(), async |it| it == public).await;
+        answers.push(answer.unwrap().len());
+    }
+    assert_eq!(answers[0], answers[1]);
 }
 
 #[tokio::test]

@@ -42,7 +42,7 @@ pub(crate) struct Args {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
-enum Clients {
+pub(super) enum Clients {
     /// The laboratory's driver, with whole files.
     Old,
     /// The laboratory's driver, with chunks.
@@ -123,7 +123,7 @@ async fn measure(table: &mut Table, clients: Clients, chain: Recipe, versions: u
     Ok(())
 }
 
-async fn push(
+pub(super) async fn push(
     sender: Clients,
     model: &Repository,
     desk: &Desk<'_>,

@@ -259,7 +259,7 @@ fn hint() -> Hint {
         repository: RepositoryId::from_bytes(rand::random()),
         sha256: Sha256::from(random_hash()),
     };
-    Hint { places: vec![(file, rand::random_range(0..1 << 35))] }
+    Hint { places: vec![(file, rand::random_range(0..1 << 35))], ..Hint::default() }
 }
 
 fn pack_record() -> PackRecord {

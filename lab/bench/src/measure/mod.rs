@@ -23,6 +23,7 @@ mod migration_cost;
 mod migration_dedup;
 mod open_streams;
 mod outage;
+mod popular_base;
 mod programs;
 mod slow_uploads;
 mod store;
@@ -96,6 +97,8 @@ enum Benchmark {
     OpenStreams(open_streams::Args),
     /// The main job on a cluster, while one process is frozen or dead.
     Outage(outage::Args),
+    /// What one more fine-tune takes after many others, and among many unrelated files.
+    PopularBase(popular_base::Args),
     /// The node's memory, and one quick upload's speed, among many slow uploads.
     SlowUploads(slow_uploads::Args),
     /// The speed and cost of one pushed or migrated file, against one core's SHA-256.
@@ -136,6 +139,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::MigrationDedup(args) => migration_dedup::run(args).await?,
         Benchmark::OpenStreams(args) => open_streams::run(args).await?,
         Benchmark::Outage(args) => outage::run(args).await?,
+        Benchmark::PopularBase(args) => popular_base::run(args).await?,
         Benchmark::SlowUploads(args) => slow_uploads::run(args).await?,
         Benchmark::Stream(args) => stream::run(args).await?,
         Benchmark::Switch(args) => switch::run(args).await?,

@@ -4,6 +4,7 @@ mod cells;
 mod damage;
 mod load;
 mod metadata;
+mod popular_base;
 mod races;
 mod reclaiming;
 mod runbooks;

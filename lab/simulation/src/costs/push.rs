@@ -72,7 +72,7 @@ async fn send_chunks(node: &Node, log: &CallLog, pass: &Pass, bytes: Bytes) -> R
         let is_sampled = number == 0 || chunk.last_word().is_multiple_of(QUERY_ONE_CHUNK_IN);
         if is_sampled && !places.contains_key(chunk) {
             log.begin_request("query");
-            for pack in node.hub.offer_chunks(pass, chunk).await? {
+            for pack in node.hub.offer_chunks(pass, chunk, tessera_store::Reach::Guesses).await? {
                 for (number, (chunk, _)) in (0..).zip(pack.chunks) {
                     places.entry(chunk).or_insert((pack.hash, number));
                 }

@@ -198,7 +198,8 @@ fn judge_error(node: &Node, place: Place<'_>, what: &str, error: &Error) {
 async fn upload_chunks(node: &Node, Place { name, file }: Place<'_>) -> Result<()> {
     let (Node { hub, caller, .. }, content) = (node, &file.content);
     let pass = hub.pass(&hub.issue_pass(caller, (name, "main"), Access::Write).await?.pass)?;
-    let offered = hub.offer_chunks(&pass, &content.chunks[below(content.chunks.len())].0).await?;
+    let asked = content.chunks[below(content.chunks.len())].0;
+    let offered = hub.offer_chunks(&pass, &asked, tessera_store::Reach::Guesses).await?;
     let (places, new) = plan(content, offered);
     if let Some(PackToSend { hash, chunks }) = new {
         hub.receive_pack(&pass, hash, stream::iter([Ok::<_, Infallible>(chunks)])).await?;

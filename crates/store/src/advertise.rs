@@ -1,0 +1,58 @@
+//! What is done for each new file so that later ones can find it. A failure here costs only space.
+
+use crate::hint::Samples;
+use crate::recent::SMALLEST_FILE_BYTES;
+use crate::{FileId, Recent, Store};
+
+/// How much other repositories need to be told about a file, given what its own held before.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Novelty {
+    /// They have lately been told of a like file in its repository.
+    None,
+    /// They were told of one some time ago.
+    Reminder,
+    /// Its repository has no other file of about its size.
+    First,
+}
+
+impl Novelty {
+    pub(crate) fn of(recent: &Recent, size: u64) -> Self {
+        if size < SMALLEST_FILE_BYTES || !recent.should_advertise(size) {
+            Self::None
+        } else if recent.of_like_size(size).next().is_some() {
+            Self::Reminder
+        } else {
+            Self::First
+        }
+    }
+}
+
+impl Store {
+    /// Lets later files find this one. This runs beside the commit of its root, so that they can
+    /// find it at once.
+    pub(crate) async fn advertise(
+        &self,
+        (file, size): (FileId, u64),
+        samples: Samples,
+        novelty: Novelty,
+    ) {
+        let has_no_predecessor = novelty == Novelty::First && !samples.has_inherited;
+        let by_chunks = async {
+            let earlier = self.write_hints(file, samples).await;
+            if has_no_predecessor {
+                self.advertise_base(file, size, &earlier).await;
+            }
+        };
+        let by_size = async {
+            if novelty >= Novelty::Reminder {
+                self.advertise_repository(file, size).await;
+            }
+        };
+        let by_length = async {
+            if has_no_predecessor {
+                self.advertise_length(file, size).await;
+            }
+        };
+        futures::join!(by_chunks, by_size, by_length);
+    }
+}
