@@ -53,6 +53,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [200 million records](metadata-size.md), [backup](backup.md) | |
 | | [Asking etcd less, and waiting for it less](metadata-calls.md) | That a frozen leader costs only its election. |
 | | [Believing etcd only with proof](metadata-proof.md) | That a read through the log is an answer of the whole group. |
+| | [The last second before a checkpoint](last-second.md) | That a loss is acceptable once it is listed. |
 | | [A flipped bit in the embedded store](embedded-damage.md) | That a checksum on every record protects one that is not found. |
 | | [A frozen node at peak](frozen-storage.md) | That a cache hides it. |
 | | [Two releases on one store](upgrades.md) | That a rule in a comment keeps formats compatible. |

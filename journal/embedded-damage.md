@@ -49,3 +49,17 @@ build, on a machine that was very busy and whose syncs took about 4 ms. So trust
 | The file | 12.5 MB | 17.1 MB | 17.1 MB |
 
 A commit now waits for two syncs where it waited for one. If that shows in a push on the embedded store, the fourth option above is the way to win it back.
+
+## What made resolves late
+
+At 52 Gb/s a few more pulls were late than in version 0.1, most of them in a resolve's metadata. We suspected the second sync and the second table. So we
+logged every read of 10 ms or more with where it had waited, and every commit that a resolve made. There was no such commit, so the sync was innocent. The host was
+busy and the node far past its limit, which magnified the cause. These are the seconds that those slow reads of resolves spent in all, in three runs of ten seconds each:
+
+| | For one of 16 places | For a thread | In SQLite |
+|---|---|---|---|
+| As it was | 480, 312, 137 | 14, 14, 13 | 11, 3, 4 |
+| With threads of their own, and still 16 places | 92, 19, 13 | 6, 1, 3 | 8, 6, 5 |
+
+A read took a place, and then kept it while it queued for one of the 64 threads that also read and decode files. A place that came free went to a task that first
+had to be scheduled. So the 16 places were mostly held by reads that were not running. Reads now go straight to the queue of 16 threads that do nothing else.

@@ -38,7 +38,7 @@ Our first design waited half a second before each checkpoint. A node that was ki
 Now the first write after a quiet time is witnessed at once, and the delay applies only between checkpoints.
 
 What remains is a rollback that loses only the writes since the last checkpoint, about a second at most, when every node that saw
-them has stopped too. And a flipped bit in the count itself, on the one member that answers a commit, could stop a sound group.
+them has stopped too. [We narrowed that later.](last-second.md) And a flipped bit in the count itself, on the one member that answers a commit, could stop a sound group.
 That costs an outage and a takeover, and no data.
 
 ## A damaged member

@@ -87,11 +87,10 @@ Each process draws a run id, and each commit notes its number under that id in t
 database includes a checkpoint if it has that commit from that run. A process that finds one that it does not include refuses to start. If
 it is already running, it writes a mark in the cell, and both copies then refuse to delete. A takeover begins a new epoch, which has no mark.
 Only reads are needed to start or to delete, so a full cell locks nobody out. A damaged checkpoint in a directory is ignored, since it would never read
-better. `models/clones.pml` has the protocol.
+better.
 
-Three gaps remain. A copy is protected only once its commit has reached the cell, which usually takes under a second, and until then only the trash's grace keeps
-its objects. Both copies go on serving, and one's writes are forgotten at the takeover. And a clone of a machine's memory keeps the run id, so it is
-noticed only when one copy finds the other's count ahead of its own.
+That left a window. A copy was protected only once its checkpoint had reached the cell, and both copies went on serving. [Notices](last-second.md) have since
+replaced the mark and closed the window.
 
 ## How many cells must answer
 

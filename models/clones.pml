@@ -1,61 +1,75 @@
-/* Two clones of one embedded store that share a cell (`metadata/src/sqlite/checkpoints.rs`).
+/* Two clones of one embedded store that share a cell (`metadata/src/sqlite/clones.rs`).
  *
- * Each makes commits of its own, and gives them to the witness by a read and then a write, between
- * which the other may do anything. Each deletes whatever it does not know of.
+ * The disk may be cloned at any moment, also while the original runs. Each copy then makes commits
+ * of its own. Before it acknowledges an upload or deletes an object, it posts a notice of its latest
+ * commit, and then reads the notices. It may sleep for any time between any two steps.
  *
- * Checked: once a clone has finished giving a commit to the witness, the other begins no deletion
- * that succeeds; and a store that has no clone is never stopped. The one exception is a checkpoint
- * that is overwritten in a race: it protects again from its writer's next look. */
+ * Checked: if one copy deletes because of a commit of its own, the other has not acknowledged, and
+ * never will, an upload that the first lacks. And a store that has no clone is never stopped. */
+#define MOST 3
 
-byte run_of, progress;   /* the checkpoint: clone 1 or 2, or 0 for their common past */
-bool marked;
-bool protected[3];
+byte common = MOST;     /* the commits up to this number are in both copies */
+bool is_cloned;
+byte posted[2];         /* bit n: that copy's notice of commit n stands */
+byte acknowledged[2];   /* the latest commit that each has acknowledged */
+byte deleted[2];        /* the latest commit for which each has deleted */
+byte commits[2];
 
+#define HARMS(one) (deleted[one] > common && acknowledged[1 - (one)] > common)
 #ifdef BUG_COMPARE_COUNTS_ONLY
-#define INCLUDES(run, count) (count <= commits)
+#define IS_FOREIGN (posted[1 - me] >> (commits[me] + 1) != 0)
 #else
-#define INCLUDES(run, count) (run == 0 || run == me)
+#define IS_FOREIGN (posted[1 - me] >> (common + 1) != 0)
 #endif
 
-proctype clone(byte me; bool alone) {
-  byte commits, seen_run, seen;
-  bool must_refuse;
-  do
-  :: commits < 3 -> commits++
-  :: commits > 0 ->
-     atomic {
-       seen_run = run_of; seen = progress;
-       /* A write that the other has decided on may still replace this checkpoint. */
-       if :: seen_run == me -> protected[me] = true :: else fi
-     };
-     if
-     :: INCLUDES(seen_run, seen) ->
-        if
-        :: commits > seen ->
-           atomic {
-             if :: seen_run != 3 - me -> protected[3 - me] = protected[3 - me] && marked :: else fi;
-             run_of = me; progress = commits
-           }
-        :: else
-        fi
-     :: else ->
-        assert(!alone);
-        atomic {
-#ifndef BUG_LEAVE_NO_MARK
-          marked = true;
-#endif
-          protected[me] = true
-        }
-     fi
-  :: atomic {
-       must_refuse = protected[3 - me];
-#ifdef BUG_DELETE_WITHOUT_COMPARING
-       assert(!must_refuse || marked)
-#else
-       assert(!must_refuse || marked || !INCLUDES(run_of, progress))
-#endif
-     }
-  od
+inline look() {
+  atomic { if :: IS_FOREIGN -> assert(is_cloned); goto stopped :: else fi }
 }
 
-init { if :: run clone(1, true) :: atomic { run clone(1, false); run clone(2, false) } fi }
+inline post() { posted[me] = posted[me] | 1 << ours }
+
+inline exclude() {
+#ifdef BUG_LOOK_BEFORE_POSTING
+  look(); post()
+#else
+  post(); look()
+#endif
+}
+
+proctype copy(byte me) {
+  byte ours;
+  do
+  :: atomic { commits[me] < MOST -> commits[me]++; ours = commits[me] };
+     if
+     :: skip;
+#ifdef BUG_UPLOAD_POSTS_NOTHING
+        look();
+#else
+        exclude();
+#endif
+        acknowledged[me] = ours
+     :: skip;
+#ifdef BUG_DELETION_POSTS_NOTHING
+        look();
+#else
+        exclude();
+#endif
+        deleted[me] = ours
+     fi;
+     assert(!HARMS(0) && !HARMS(1));
+     /* It removes the notices that it includes and that are earlier than its own. */
+     atomic {
+#ifdef BUG_REMOVE_OWN_NOTICE
+       posted[me] = 0;
+#endif
+       posted[me] = posted[me] >> ours << ours;
+       if :: ours > common -> posted[1 - me] = posted[1 - me] >> (common + 1) << (common + 1) :: else fi
+     }
+  od;
+stopped: skip
+}
+
+init {
+  run copy(0);
+  atomic { common = commits[0]; commits[1] = common; is_cloned = true; run copy(1) }
+}

@@ -233,6 +233,7 @@ impl Hub {
                         .await
                         .unwrap_or(Ok(false))?
                 {
+                    self.store.exclude_clones().await?;
                     return Ok(Ok(None));
                 }
             }

@@ -18,7 +18,7 @@ use futures::stream::BoxStream;
 use prometheus_client::registry::Registry;
 
 use crate::engine::{Change, Engine, Entry, Page, Verdict};
-use crate::{Error, MAX_OPERATIONS, Partition, ProgressWitness, Result, Version};
+use crate::{Error, MAX_OPERATIONS, Partition, Position, ProgressWitness, Result, Version};
 
 /// Of a hash's second byte. With 4,096 partitions, 100 million records then lie twelve to a bucket.
 const SECOND_BYTE_MASK: u8 = 0b1110_0000;
@@ -200,6 +200,18 @@ impl Engine for BucketedEngine {
 
     async fn confirm_current(&self) -> Result<()> {
         self.inner.confirm_current().await
+    }
+
+    fn position(&self, partition: Partition) -> Option<Position> {
+        self.inner.position(partition)
+    }
+
+    async fn has_reached(&self, position: Position) -> Result<bool> {
+        self.inner.has_reached(position).await
+    }
+
+    async fn exclude_clones(&self) -> Result<()> {
+        self.inner.exclude_clones().await
     }
 
     async fn check_structure(&self) -> Result<()> {

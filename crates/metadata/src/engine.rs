@@ -16,7 +16,7 @@ use futures::stream::{self, BoxStream};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
-use crate::{ProgressWitness, Result};
+use crate::{Position, ProgressWitness, Result};
 
 /// The most keys in one read; and the most conditions, and the most writes, in one transaction.
 pub const MAX_OPERATIONS: usize = 500;
@@ -134,6 +134,22 @@ pub trait Engine: Send + Sync + 'static {
     /// replicas agree. When it succeeds, the reads that ended before it began can be relied on.
     async fn confirm_current(&self) -> Result<()> {
         Ok(())
+    }
+
+    /// Fails if a clone of the store is in use. When it succeeds, no clone that lacks the commits
+    /// made so far will ever pass [`Self::confirm_current`] after making a commit of its own.
+    async fn exclude_clones(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// How far this process has come in writing to a partition, if the engine counts that.
+    fn position(&self, _partition: Partition) -> Option<Position> {
+        None
+    }
+
+    /// Whether the engine has every commit that `position` covers.
+    async fn has_reached(&self, _position: Position) -> Result<bool> {
+        Ok(true)
     }
 
     /// Reads all of the engine's own structures, and fails if any is damaged. It takes long.

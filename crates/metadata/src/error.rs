@@ -40,10 +40,15 @@ pub enum Error {
     )]
     OldDisk { lost: i64 },
     #[error(
-        "another copy of this metadata store has used the same objects, so nothing may be deleted; \
-         stop both, and run `tessera backup take-over` on the one to keep"
+        "another copy of this metadata store has used the same objects, so this one has stopped; \
+         end both, and run `tessera backup take-over` on the one to keep"
     )]
     Diverged,
+    #[error(
+        "an object was written after commits that this metadata store lacks, so it was not deleted; \
+         see \"An object is newer than the metadata\" in the runbooks"
+    )]
+    BehindObjects,
     #[error(
         "etcd group {group} has lost acknowledged writes, and is stopped; put its right disks back, \
          or see `tessera etcd accept-loss --help`"
@@ -84,6 +89,7 @@ impl Error {
             | Self::LostCommits { .. }
             | Self::OldDisk { .. }
             | Self::Diverged
+            | Self::BehindObjects
             | Self::WentBack { .. }
             | Self::MembersDisagree { .. }
             | Self::UnusableBackup { .. } => ErrorKind::Corrupt,

@@ -27,6 +27,13 @@ impl Metadata {
         self.engine().confirm_current().await
     }
 
+    /// Fails if a clone of an embedded store is in use, and otherwise keeps any clone from deleting
+    /// what the commits made so far rely on. Call it before saying that a file is saved. It costs
+    /// nothing on etcd, or if the objects are on the same disk as the metadata.
+    pub async fn exclude_clones(&self) -> Result<()> {
+        self.engine().exclude_clones().await
+    }
+
     /// Reads all of the engine's own structures, and fails if any is damaged.
     pub async fn check_structure(&self) -> Result<()> {
         self.engine().check_structure().await

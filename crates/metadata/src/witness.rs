@@ -3,6 +3,8 @@
 //! A store that returns from old disks is consistent in itself, so nothing in it can show that it
 //! has lost writes. A count that was kept somewhere else can.
 
+use std::path::Path;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 
@@ -26,6 +28,22 @@ pub trait ProgressWitness: Send + Sync + 'static {
     fn is_local(&self) -> bool {
         false
     }
+
+    /// Whether a clone of this node's disk would reach the same witness, and so the same objects.
+    fn is_shared(&self) -> bool;
+
+    /// The names of all notices. A notice is an empty value whose name is never used for another.
+    async fn notices(&self) -> Result<Vec<String>>;
+
+    /// Adds a notice, and then returns the names of all that are in the same place. A place that is
+    /// full or refuses writes is only read, so that a store can still make room there.
+    async fn post_notice(&self, name: &str) -> Result<Vec<String>>;
+
+    /// Removes a notice, if it is there.
+    async fn remove_notice(&self, name: &str) -> Result<()>;
+
+    /// A folder on this node's own disk, for evidence that has not reached the witness yet.
+    fn own_folder(&self) -> &Path;
 }
 
 /// A point in the history of a store, or of one etcd group.
@@ -57,6 +75,16 @@ impl Checkpoint {
     /// The latest of the copies that are not damaged.
     pub(crate) fn latest(copies: &[Bytes]) -> Option<Self> {
         copies.iter().filter_map(|copy| Self::decode(copy)).max()
+    }
+
+    /// The name of the notice of this checkpoint. Names sort by their progress.
+    pub(crate) fn notice(self) -> String {
+        format!("{:020}-{:016x}", self.progress, self.token)
+    }
+
+    pub(crate) fn of_notice(name: &str) -> Option<Self> {
+        let (progress, token) = name.split_once('-')?;
+        Some(Self { progress: progress.parse().ok()?, token: u64::from_str_radix(token, 16).ok()? })
     }
 
     /// Encoded checkpoints sort by their progress.

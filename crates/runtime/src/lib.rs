@@ -28,7 +28,9 @@ pub use meter::{Meter, OverBudget, charge, identify, unless_short_of_memory};
 pub use patience::patiently;
 pub use pool::{Pool, Share};
 pub use reserve::Reserve;
-pub use threads::{background, background_threads, compute, in_place, set_background_niceness};
+pub use threads::{
+    background, background_threads, compute, in_place, look_up, set_background_niceness,
+};
 pub use throttle::Throttle;
 
 use rand::Rng;

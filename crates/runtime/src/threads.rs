@@ -2,6 +2,8 @@
 //!
 //! A reader is waiting for each piece of its work, and an upload only for the last. So the work of
 //! uploads, migration and collection has threads of its own, one for each core, at a lower priority.
+//! Lookups in the embedded metadata have threads of their own too, because every request begins with
+//! one, and it must not wait in a queue behind the reading and decoding of whole files.
 
 use std::num::NonZero;
 use std::sync::LazyLock;
@@ -26,6 +28,23 @@ static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
         .build()
         .expect("a runtime with no drivers needs nothing from the system")
 });
+
+/// Each has a connection to the embedded database, with a cache of its own.
+const LOOKUP_THREADS: usize = 16;
+
+/// Only its pool of blocking threads is used.
+static LOOKUPS: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread()
+        .max_blocking_threads(LOOKUP_THREADS)
+        .thread_name("lookup")
+        .build()
+        .expect("a runtime with no drivers needs nothing from the system")
+});
+
+/// Like [`compute`], for short work that a request is waiting for. It queues only behind its like.
+pub async fn look_up<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    if simulation::is_active() { work() } else { join(LOOKUPS.spawn_blocking(work)).await }
+}
 
 /// Runs `work`, which may block, on a thread that serves no requests. A simulation runs it in place.
 pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -28,6 +28,7 @@ mod metrics;
 mod pack;
 mod patience;
 mod pin;
+mod provenance;
 mod publish;
 mod purge;
 mod quota;

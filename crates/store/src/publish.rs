@@ -15,8 +15,9 @@ use tessera_formats::{ChunkSet, Pack};
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
 use tessera_objects::ObjectKey;
 use tessera_runtime::phase::{Phase, timed};
-use tessera_runtime::{Timestamp, fault, random};
+use tessera_runtime::{Timestamp, fault};
 
+use crate::provenance::Provenance;
 use crate::{PackRecord, Result, Store, Trashed};
 
 /// Says that an object is being written, and may yet be published.
@@ -84,18 +85,19 @@ pub enum Published {
 pub(crate) struct Announced {
     object: ObjectKey,
     intent: Version,
+    provenance: Provenance,
 }
 
 impl Store {
     /// Announces a new object for `pack`, and then writes it. If its cell stalls or fails, that
     /// object is left to become a stray, and another is tried in another cell.
     pub async fn stage(&self, pack: &Pack) -> Result<Staged> {
-        self.stage_announced(pack, self.announce_anyway(pack).await?).await
+        self.stage_announced(pack, self.announce_anyway(pack, Provenance::NONE).await?).await
     }
 
     /// The second half of [`Self::stage`].
     pub(crate) async fn stage_announced(&self, pack: &Pack, first: Announced) -> Result<Staged> {
-        let cell = first.object.cell;
+        let (cell, provenance) = (first.object.cell, first.provenance);
         tokio::select! {
             biased;
             staged = self.write_object(pack, first) => match staged {
@@ -104,7 +106,7 @@ impl Store {
             },
             () = self.objects().until_outrun(cell, pack.table.object_bytes()) => {}
         }
-        self.write_object(pack, self.announce_anyway(pack).await?).await
+        self.write_object(pack, self.announce_anyway(pack, provenance).await?).await
     }
 
     /// Announces an object for `pack`, unless the pack has a record. Nearly every pack is new, so
@@ -113,35 +115,40 @@ impl Store {
         &self,
         pack: &Pack,
         along: Option<&Transaction>,
+        provenance: Provenance,
     ) -> Option<Announced> {
         let record = PackRecord::key(self.metadata(), &pack.hash);
         let mut transaction = along.cloned().unwrap_or(Transaction::new(record.partition()));
         transaction.require(&record, None);
-        self.announce_in(transaction, pack).await.ok()?
+        self.announce_in(transaction, pack, provenance).await.ok()?
     }
 
-    async fn announce_anyway(&self, pack: &Pack) -> Result<Announced> {
+    pub(crate) async fn announce_anyway(
+        &self,
+        pack: &Pack,
+        provenance: Provenance,
+    ) -> Result<Announced> {
         let transaction = Transaction::new(self.metadata().partition_of(pack.hash.as_bytes()));
-        Ok(self.announce_in(transaction, pack).await?.expect("it has no conditions"))
+        Ok(self.announce_in(transaction, pack, provenance).await?.expect("it has no conditions"))
     }
 
     async fn announce_in(
         &self,
         mut transaction: Transaction,
         pack: &Pack,
+        provenance: Provenance,
     ) -> Result<Option<Announced>> {
-        let nonce: u128 = if fault::planted("BUG_KEY_IS_HASH") { 0 } else { random() };
-        let name = format!("{}{nonce:032x}", Intent::prefix_of(&pack.hash));
+        let name = Intent::prefix_of(&pack.hash) + &self.unique_suffix(provenance);
         let object = ObjectKey { cell: self.objects().choose_cell(), name };
         let intent = Intent { pack: pack.hash, object: object.clone(), since: Timestamp::now() };
         transaction.put(&Intent::key(self.metadata(), &pack.hash, &object), &intent);
-        Ok(self.commit(transaction).await?.map(|intent| Announced { object, intent }))
+        Ok(self.commit(transaction).await?.map(|intent| Announced { object, intent, provenance }))
     }
 
     async fn write_object(
         &self,
         pack: &Pack,
-        Announced { object, intent }: Announced,
+        Announced { object, intent, .. }: Announced,
     ) -> Result<Staged> {
         fault::gate("before-put").await;
         let put = self.objects().put(&object, pack.parts.iter().cloned().collect());

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use crate::checked::{Checked, CheckedPin, RECENT};
 use crate::manifest::Draft;
+use crate::provenance::Provenance;
 use crate::publish::Announced;
 use crate::{
     Error, FileHashAlias, FileId, Manifest, PackRecord, Pin, Pinned, Published, Purged, Purges,
@@ -111,21 +112,25 @@ impl Store {
         let is_covered =
             draft.last_pack.is_none() && unchecked.as_ref().is_some_and(BTreeMap::is_empty);
         let check_first = fault::planted("BUG_CHECK_BEFORE_PIN");
+        let provenance = self.provenance_before_pin(repository);
         if check_first {
-            self.check_draft(&draft, None, None).await?;
+            self.check_draft(&draft, None, None, provenance).await?;
         }
         let mut announced = None;
         if !is_covered {
             let key = Pin::key(repository, upload, &random());
             let pin = self.pin(&key, Pinned::Manifest(draft.root.manifest.clone()));
-            let announce = async { self.announce_if_new(draft.last_pack.as_ref()?, None).await };
+            let announce =
+                async { self.announce_if_new(draft.last_pack.as_ref()?, None, provenance).await };
             let version;
             (version, announced) = futures::join!(pin, announce);
             secured.pins.push((key.clone(), version?));
             secured.own_pin = Some(key);
         }
         fault::gate("after-pin").await;
-        if !check_first && let Err(error) = self.check_draft(&draft, announced, unchecked).await {
+        if !check_first
+            && let Err(error) = self.check_draft(&draft, announced, unchecked, provenance).await
+        {
             self.abandon(secured).await;
             return Err(error);
         }
@@ -138,14 +143,15 @@ impl Store {
         draft: &Draft,
         announced: Option<Announced>,
         unchecked: Option<BTreeMap<Hash, ChunkSet>>,
+        provenance: Provenance,
     ) -> Result<()> {
         // A mark skips a pin whose manifest has no record, so the manifest must come first.
         match &draft.pages {
-            Some(pages) => self.store_pinned(pages, None).await?,
+            Some(pages) => self.store_pinned(pages, None, provenance).await?,
             None => self.check(&self.own_chunks(&draft.root.manifest).await?).await?,
         }
         if let Some(pack) = &draft.last_pack {
-            self.store_pinned(pack, announced).await?;
+            self.store_pinned(pack, announced, provenance).await?;
         }
         match unchecked {
             Some(unchecked) => self.check(&unchecked).await,
@@ -169,17 +175,20 @@ impl Store {
         along: Option<Transaction>,
     ) -> Result<CheckedPin> {
         let check_first = fault::planted("BUG_CHECK_BEFORE_PIN");
+        let repository = RepositoryId::leading(key.suffix()).expect("made by Pin::key");
+        let provenance = self.provenance_before_pin(repository);
         if check_first {
-            self.store_pinned(pack, None).await?;
+            self.store_pinned(pack, None, provenance).await?;
         }
         let pin = self.pin(&key, Pinned::Packs(vec![pack.hash]));
-        let (version, announced) = futures::join!(pin, self.announce_if_new(pack, along.as_ref()));
+        let (version, announced) =
+            futures::join!(pin, self.announce_if_new(pack, along.as_ref(), provenance));
         let version = version?;
         if let (Some(along), None) = (along, &announced) {
             self.patiently(|| self.commit(along.clone())).await?;
         }
         if !check_first {
-            self.store_pinned(pack, announced).await?;
+            self.store_pinned(pack, announced, provenance).await?;
         }
         Ok(CheckedPin::new(key, version, [(pack.hash, pack.table.present())].into()))
     }
@@ -254,7 +263,12 @@ impl Store {
 
     /// Checks a pinned pack whose bytes are at hand, and stores it if any of it is missing. If it
     /// was `announced` as new, its record is not read unless it turns out to have one.
-    async fn store_pinned(&self, pack: &Pack, announced: Option<Announced>) -> Result<()> {
+    async fn store_pinned(
+        &self,
+        pack: &Pack,
+        announced: Option<Announced>,
+        provenance: Provenance,
+    ) -> Result<()> {
         let (all, announced) = (pack.table.present(), Mutex::new(announced));
         self.patiently(|| async {
             let mut staged = None;
@@ -269,7 +283,10 @@ impl Store {
                             return Ok(());
                         }
                         (Rescue::TooLate(replaced), Some(candidate)) => (candidate, replaced),
-                        (Rescue::TooLate(replaced), None) => (self.stage(pack).await?, replaced),
+                        (Rescue::TooLate(replaced), None) => {
+                            let announced = self.announce_anyway(pack, provenance).await?;
+                            (self.stage_announced(pack, announced).await?, replaced)
+                        }
                     },
                 };
                 match self.publish(&candidate, replaced.as_ref()).await? {
@@ -324,7 +341,16 @@ impl Store {
                     if let Some(tidying) = ending.into_inner().tidying.filter(|it| !it.is_empty()) {
                         self.commit(tidying).await.ok();
                     }
-                    return Ok(root);
+                    if root.manifest.is_embedded() {
+                        return Ok(root);
+                    }
+                    // The root stands, so a caller that started again could undo a later purge.
+                    return match self.exclude_clones().await {
+                        Err(error) if error.kind() == ErrorKind::Retry => {
+                            Err(tessera_metadata::Error::Unsettled.into())
+                        }
+                        excluded => excluded.map(|()| root),
+                    };
                 }
                 Err(error) => {
                     let draft = Draft::of(secured.root.clone());
@@ -338,6 +364,12 @@ impl Store {
             }
         }
         unreachable!("the last attempt returns")
+    }
+
+    /// Keeps a clone of an embedded store from deleting the chunks of the roots made so far. Call it
+    /// between finding or making a root, and telling a client that its file is saved.
+    pub async fn exclude_clones(&self) -> Result<()> {
+        self.patiently(|| self.metadata().exclude_clones()).await
     }
 
     async fn try_make_root(

@@ -137,8 +137,11 @@ impl Store {
         }
 
         // These conditions are on the whole store, so they come after the records were read.
-        if approved.iter().any(|approved| approved.entry.is_some()) {
+        let trashed = approved.iter().filter(|it| it.entry.is_some()).map(|it| &it.object);
+        let trashed: Vec<_> = trashed.collect();
+        if !trashed.is_empty() {
             self.metadata().confirm_current().await?;
+            self.confirm_metadata_knows_writers(&trashed).await?;
         }
         self.announce(&approved).await?;
 

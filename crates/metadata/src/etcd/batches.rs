@@ -21,7 +21,7 @@ use crate::{Error, MAX_BYTES, Partition, Result, Version};
 pub(crate) const MAX_TXN_OPERATIONS: usize = 1024;
 
 /// Leaves room for the conditions and reads that the group adds to every request.
-const MAX_BATCH_OPERATIONS: usize = MAX_TXN_OPERATIONS - 8;
+const MAX_BATCH_OPERATIONS: usize = MAX_TXN_OPERATIONS - 10;
 
 /// Scans hold up a member's log while they run, so few travel together.
 const MAX_SCANS: usize = 16;
@@ -145,9 +145,14 @@ impl Batch for Commits {
         // This put counts the group's progress. It also makes etcd enforce its quota, for which it
         // overlooks nested puts.
         operations.extend(self.has_puts.then(|| RequestOp::put(PROGRESS_KEY, Bytes::new())));
+        operations
+            .extend(self.has_puts.then(|| group.joined.run.count_batch()).into_iter().flatten());
         let Some(answer) = group.write(operations).await? else {
             return Ok(vec![Verdict::Unknown; count]);
         };
+        if self.has_puts {
+            group.joined.run.note_count(answer.results.last());
+        }
         group.note_written(&answer);
         let verdict = |response: ResponseOp| match response.txn {
             Some(txn) if txn.succeeded => Verdict::Committed,

@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::answer::{STOPPED_KEY, WITNESSED_KEY};
 use super::group::{Freshness, Group};
+use super::runs::RunFile;
 use super::wire::{Compare, Relation, RequestOp, TxnRequest};
 use crate::witness::Checkpoint;
 use crate::{Error, ProgressWitness, Result};
@@ -67,6 +68,15 @@ impl Checkpoints {
     /// Fails unless the group's history includes the witness's checkpoint.
     pub(super) async fn compare(&self) -> Result<()> {
         self.verify(self.witnessed().await?).await
+    }
+
+    /// Fails unless the group has the last writes that were made from this node's disk.
+    pub(super) async fn compare_with_own_disk(&self) -> Result<()> {
+        if self.run_file().is_in_group().await? { Ok(()) } else { self.stop_group().await }
+    }
+
+    pub(super) fn run_file(&self) -> RunFile {
+        RunFile::of(self.group.clone(), self.witness.own_folder())
     }
 
     pub(super) async fn keep_publishing(self) -> Infallible {
@@ -146,6 +156,11 @@ impl Checkpoints {
         if witnessed.token == 0 || ours == witnessed || ours.progress > witnessed.progress {
             return Ok(());
         }
+        self.stop_group().await
+    }
+
+    /// Makes a group that has lost writes refuse every node. It always returns an error.
+    async fn stop_group(&self) -> Result<()> {
         let stop = vec![RequestOp::put(STOPPED_KEY, Bytes::new())];
         let stop = TxnRequest { success: stop, ..TxnRequest::default() };
         self.group.write(vec![RequestOp::txn(stop)]).await?;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::answer::{Answer, LABEL_KEY, PROGRESS_KEY, STOPPED_KEY};
 use super::member::{Failure, Member};
+use super::runs::Run;
 use super::wire::{Compare, Relation, RequestOp, TxnRequest};
 use crate::{Error, Result};
 
@@ -32,6 +33,7 @@ pub(super) struct Joined {
     label: Bytes,
     /// The most progress that the group is known to have made.
     floor: AtomicU64,
+    pub(super) run: Run,
 }
 
 impl Joined {
@@ -41,6 +43,7 @@ impl Joined {
         members: &[Member],
         number: usize,
         place: &str,
+        run: Run,
         deadline: Duration,
     ) -> Result<Self> {
         let (began, mut patience) = (Instant::now(), FIRST_PATIENCE);
@@ -54,12 +57,19 @@ impl Joined {
         };
         match label.rsplit_once(',') {
             Some((labelled, _)) if labelled == place => {
-                Ok(Self { number, cluster_id, label: label.into(), floor: AtomicU64::new(0) })
+                Ok(Self { number, cluster_id, label: label.into(), floor: AtomicU64::new(0), run })
             }
             _ => Err(Error::Misconfigured {
                 cause: format!("{place} calls itself \"{label}\"; restore the first settings"),
             }),
         }
+    }
+
+    /// The random part of the group's label.
+    pub(super) fn label_id(&self) -> String {
+        let label = String::from_utf8_lossy(&self.label);
+        let id = label.rsplit_once(',').expect("it was checked on joining").1;
+        id.chars().filter(char::is_ascii_hexdigit).collect()
     }
 
     pub(super) fn floor(&self) -> u64 {
@@ -98,7 +108,12 @@ impl Joined {
             failure: Vec::new(),
         };
         TxnRequest {
-            compare: vec![self.has_label(), Compare::absent(STOPPED_KEY), has_reached],
+            compare: vec![
+                self.has_label(),
+                Compare::absent(STOPPED_KEY),
+                has_reached,
+                self.run.is_whole(),
+            ],
             success: Answer::with_state(operations),
             // A write in either branch is also what sends a request through the log.
             failure: Answer::with_state(vec![

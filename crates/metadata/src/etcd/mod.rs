@@ -6,7 +6,8 @@
 //!
 //! No [`answer`] is believed as it stands. It must be from the group that the node has [`joined`],
 //! and from a member on its [`roster`], and a second member must [`confirm`] what one has read.
-//! [`checkpoints`] keep each group's progress outside it, and [`inspection`] tells the operator.
+//! [`checkpoints`] keep each group's progress outside it, [`runs`] count each process's writes, and
+//! [`inspection`] tells the operator.
 
 mod answer;
 pub(crate) mod batches;
@@ -20,6 +21,7 @@ pub(crate) mod member;
 mod metrics;
 mod pages;
 mod roster;
+mod runs;
 mod unanimous;
 pub(crate) mod wire;
 
@@ -46,8 +48,9 @@ use self::lane::Lane;
 pub use self::member::EtcdTls;
 use self::member::Member;
 use self::metrics::Metrics;
+use self::runs::Run;
 use crate::engine::{Change, Engine, Entry, Page, Verdict};
-use crate::{BucketedEngine, Error, Partition, ProgressWitness, Result};
+use crate::{BucketedEngine, Error, Partition, Position, ProgressWitness, Result};
 
 /// How long a group may take: many elections, or a restart of all its members.
 const DEADLINE: Duration = Duration::from_secs(20);
@@ -80,7 +83,7 @@ impl EtcdSettings {
         let bucketing: String =
             self.bucketed_tables.iter().map(|table| format!(" bucketing {table}")).collect();
         let place = format!("etcd group {number} of {count}{bucketing}");
-        let joined = Joined::join(&members, number, &place, DEADLINE).await?;
+        let joined = Joined::join(&members, number, &place, Run::new(number), DEADLINE).await?;
         Ok((members, joined))
     }
 }
@@ -206,7 +209,9 @@ impl Engine for EtcdEngine {
     async fn use_witness(&self, witness: Arc<dyn ProgressWitness>) -> Result<()> {
         let checkpoints = self.checkpoints(&witness);
         future::try_join_all(checkpoints.iter().map(Checkpoints::compare)).await?;
+        future::try_join_all(checkpoints.iter().map(Checkpoints::compare_with_own_disk)).await?;
         assert!(self.witness.set(witness).is_ok(), "an engine has one witness");
+        self.background.lock().extend(checkpoints.iter().map(|it| it.run_file().keep_writing()));
         self.background.lock().extend(checkpoints.into_iter().map(Checkpoints::keep_publishing));
         Ok(())
     }
@@ -222,6 +227,18 @@ impl Engine for EtcdEngine {
             }
         }
         Ok(())
+    }
+
+    fn position(&self, partition: Partition) -> Option<Position> {
+        Some(self.lanes(partition).group.joined.run.position())
+    }
+
+    async fn has_reached(&self, Position { run, commits }: Position) -> Result<bool> {
+        let mut groups = self.groups.iter().map(|lanes| &lanes.group);
+        let Some(group) = groups.find(|group| group.number() == runs::group_of(run)) else {
+            return Ok(false);
+        };
+        Ok(runs::batches_of(group, run).await? >= commits)
     }
 
     async fn problems(&self) -> Vec<String> {

@@ -1,5 +1,4 @@
-//! Gives the latest commit to the [witness](ProgressWitness), and compares the database with it
-//! (`models/clones.pml`).
+//! Gives the latest commit to the [witness](ProgressWitness), and compares the database with it.
 //!
 //! The [tally](super::tally) lies beside the database, so an old image or a clone of the disk has
 //! both. A checkpoint is a commit's number and the [run](super::runs) that made it, so it shows a
@@ -8,32 +7,28 @@
 //! Invariant (reachable): the witness is read before the database is. So a checkpoint that the
 //! database lacks was made by another copy of it, or has been lost.
 //!
-//! A process replaces only a checkpoint that its database includes. If it finds another while it
-//! runs, two copies are in use, and each takes the other's objects for garbage. It then leaves a
-//! mark with the witness, and neither copy deletes anything until one of them takes the cells over.
+//! No commit waits for a checkpoint, so the latest commits may have none. Checkpoints make a wrong
+//! database refuse to start, and stop two running copies soon after both have made any commit.
+//! What keeps the objects safe until then is in [`clones`](super::clones).
 
 use std::convert::Infallible;
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::runs::Run;
-use super::{commits, connect, sqlite_error};
+use super::clones::Clones;
+use super::commits;
+use super::readers::Readers;
+use super::runs::{self, Run};
 use crate::witness::Checkpoint;
 use crate::{Error, ProgressWitness, Result};
 
 const NAME: &str = "sqlite";
 
-/// The mark that two copies have been in use. Only its presence matters.
-const DIVERGED: &str = "diverged";
-
-/// The least time between two checkpoints. No commit waits for one.
+/// The least time between two checkpoints.
 const INTERVAL: Duration = Duration::from_millis(500);
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -41,39 +36,32 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// One process's dealings with the witness.
 pub(super) struct Checkpoints {
     witness: Arc<dyn ProgressWitness>,
-    database: PathBuf,
+    readers: Readers,
     run: Run,
     /// The number of this process's latest commit.
     latest: watch::Receiver<i64>,
-    has_diverged: AtomicBool,
+    pub(super) clones: Clones,
 }
 
 impl Checkpoints {
-    /// Fails unless the database includes the witness's checkpoint. A process that is refused here
-    /// has served nobody, so it leaves no mark, and the right database goes on undisturbed.
+    /// Fails unless the database includes all that the witness has seen. A process that is refused
+    /// here has served nobody, so it posts no notice, and the right database goes on undisturbed.
     pub(super) async fn open(
         witness: Arc<dyn ProgressWitness>,
-        database: PathBuf,
+        readers: Readers,
         run: Run,
         latest: watch::Receiver<i64>,
     ) -> Result<Self> {
-        let this = Self { witness, database, run, latest, has_diverged: AtomicBool::new(false) };
-        let (witnessed, ()) = future::try_join(this.witnessed(), this.look_for_mark()).await?;
-        this.compare(witnessed).await.map(|()| this)
+        let clones = Clones::new(witness.clone(), readers.clone());
+        let this = Self { witness, readers, run, latest, clones };
+        this.look(this.witnessed().await?).await.map(|()| this)
     }
 
-    /// Fails if another copy of the database is known to have been used with the same objects.
+    /// Fails if another copy of the database has been used with the same objects. Otherwise no copy
+    /// that lacks the commits made so far can acknowledge an upload from now on.
     pub(super) async fn confirm(&self) -> Result<()> {
-        if !self.has_diverged() {
-            let (witnessed, ()) = future::try_join(self.witnessed(), self.look_for_mark()).await?;
-            self.includes_or_mark(witnessed).await?;
-        }
-        if self.has_diverged() { Err(Error::Diverged) } else { Ok(()) }
-    }
-
-    /// Whether this process has learned of another copy. It sends no request.
-    pub(super) fn has_diverged(&self) -> bool {
-        self.has_diverged.load(Relaxed)
+        let (witnessed, ()) = future::try_join(self.witnessed(), self.clones.exclude()).await?;
+        self.look_or_stop(witnessed).await
     }
 
     /// Follows the number of this process's latest commit.
@@ -84,58 +72,44 @@ impl Checkpoints {
             else {
                 return std::future::pending().await;
             };
-            let mut outcome = self.publish(commit).await;
-            sleep(INTERVAL).await;
-            if outcome.is_ok() && *latest.borrow() == commit {
-                // Another copy may have read the witness when we did, and overwritten our checkpoint.
-                outcome = self.publish(commit).await;
-            }
-            match outcome {
+            match self.publish(commit).await {
                 Ok(()) => published = commit,
                 Err(error) => {
                     tracing::warn!(%error, "the count of commits was not witnessed");
                     sleep(RETRY_INTERVAL).await;
                 }
             }
+            sleep(INTERVAL).await;
+            self.clones.remove_obsolete_notices().await;
         }
     }
 
     async fn publish(&self, commit: i64) -> Result<()> {
         // A damaged checkpoint is replaced, because it would stop collection for as long as it stayed.
         let witnessed = Checkpoint::latest(&self.witness.read(NAME).await?).unwrap_or_default();
+        self.look_or_stop(witnessed).await?;
         let ours = Checkpoint { progress: commit.unsigned_abs(), token: self.run.0 };
-        if self.includes_or_mark(witnessed).await? && ours.progress > witnessed.progress {
+        if ours.progress > witnessed.progress {
             self.witness.write(NAME, ours.encode()).await?;
         }
         Ok(())
     }
 
-    async fn includes_or_mark(&self, witnessed: Checkpoint) -> Result<bool> {
-        match self.compare(witnessed).await {
-            Err(Error::OldDisk { .. } | Error::Diverged) => {
-                self.note_divergence();
-                let text = Bytes::from_static(b"two copies of the metadata have used this cell\n");
-                self.witness.write(DIVERGED, text).await.map(|()| false)
-            }
-            compared => compared.map(|()| true),
+    async fn look_or_stop(&self, witnessed: Checkpoint) -> Result<()> {
+        match self.look(witnessed).await {
+            Err(Error::OldDisk { .. } | Error::Diverged) => Err(self.clones.stop_both().await),
+            looked => looked,
         }
     }
 
-    async fn compare(&self, witnessed: Checkpoint) -> Result<()> {
-        let (progress, run) = (witnessed.progress as i64, Run(witnessed.token));
-        if run == self.run && progress <= *self.latest.borrow() {
-            return Ok(());
-        }
-        // A connection that outlived the engine would keep the log from being emptied.
-        let database = self.database.clone();
-        let read = move || {
-            let connection = connect(&database)?;
-            Ok((commits(&connection)?, run.last_commit(&connection)?))
-        };
-        let (all, of_run) = tessera_runtime::compute(read).await.map_err(sqlite_error)?;
+    /// Fails unless the database includes this checkpoint, and every notice.
+    async fn look(&self, witnessed: Checkpoint) -> Result<()> {
+        let read = move |it: &_| Ok((commits(it)?, runs::includes(it, witnessed)?));
+        let ((all, is_included), progress) =
+            (self.readers.read(read).await?, witnessed.progress as i64);
         if all < progress {
             Err(Error::OldDisk { lost: progress - all })
-        } else if witnessed.token != 0 && of_run < progress {
+        } else if (witnessed.token != 0 && !is_included) || self.clones.is_any_posted().await? {
             Err(Error::Diverged)
         } else {
             Ok(())
@@ -144,18 +118,5 @@ impl Checkpoints {
 
     async fn witnessed(&self) -> Result<Checkpoint> {
         Checkpoint::witnessed(&*self.witness, NAME).await
-    }
-
-    async fn look_for_mark(&self) -> Result<()> {
-        if !self.witness.read(DIVERGED).await?.is_empty() {
-            self.note_divergence();
-        }
-        Ok(())
-    }
-
-    fn note_divergence(&self) {
-        if !self.has_diverged.swap(true, Relaxed) {
-            tracing::error!("{}", Error::Diverged);
-        }
     }
 }

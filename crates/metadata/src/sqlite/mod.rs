@@ -9,7 +9,9 @@
 //! beside the records: a second copy of their [`versions`], and a [`tally`] of the commits.
 
 mod checkpoints;
+mod clones;
 mod private;
+mod readers;
 mod runs;
 mod tally;
 mod turns;
@@ -30,17 +32,18 @@ use parking_lot::Mutex;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE as KEEP_LOG;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior, params};
 use tessera_runtime::Reserve;
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use self::checkpoints::Checkpoints;
+use self::readers::Readers;
 use self::runs::Run;
 use self::tally::Tally;
 use self::turns::Turns;
 use crate::engine::{Change, Engine, Entry, Page, Verdict};
-use crate::{Error, Partition, ProgressWitness, Result, Version};
+use crate::witness::Checkpoint;
+use crate::{Error, Partition, Position, ProgressWitness, Result, Version};
 
-const MAX_READERS: usize = 16;
 const PAGE_ENTRIES: usize = 512;
 const MAX_WAITING_CHANGES: usize = 1024;
 const MAX_CHANGES_PER_SYNC: usize = 256;
@@ -59,8 +62,7 @@ pub struct SqliteEngine {
     changes: mpsc::Sender<WaitingChange>,
     /// It comes after `changes`, whose end stops it.
     _writer: Writer,
-    readers: Arc<Readers>,
-    reader_slots: Arc<Semaphore>,
+    readers: Readers,
     reserve: Reserve,
     run: Run,
     /// The number of this process's latest commit.
@@ -86,9 +88,10 @@ struct WaitingChange {
     reply: oneshot::Sender<Result<Verdict>>,
 }
 
-struct Readers {
-    path: PathBuf,
-    idle: Mutex<Vec<Connection>>,
+impl Drop for SqliteEngine {
+    fn drop(&mut self) {
+        self.readers.close();
+    }
 }
 
 impl SqliteEngine {
@@ -125,13 +128,10 @@ impl SqliteEngine {
         let run = Run::random();
         let write = move || write_until_closed(writer, run, &tally, &committed, waiting);
         let thread = thread.spawn(write).map_err(io_error)?;
-        let readers = Arc::new(Readers { path, idle: Mutex::default() });
-        let reader_slots = Arc::new(Semaphore::new(MAX_READERS));
         Ok(Self {
             changes,
             _writer: Writer(Some(thread)),
-            readers,
-            reader_slots,
+            readers: Readers::new(path),
             reserve,
             run,
             latest,
@@ -140,23 +140,17 @@ impl SqliteEngine {
         })
     }
 
-    /// Runs `read` against one snapshot, off the async threads.
     async fn read<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let slot = self.reader_slots.clone().acquire_owned().await.expect("it is never closed");
-        let readers = self.readers.clone();
-        tessera_runtime::compute(move || {
-            let idle = readers.idle.lock().pop();
-            let mut connection = idle.map_or_else(|| connect(&readers.path), Ok)?;
-            let found = read(&*connection.transaction()?)?;
-            readers.idle.lock().push(connection);
-            drop(slot);
-            Ok(found)
-        })
-        .await
-        .map_err(sqlite_error)
+        self.check_not_diverged()?;
+        self.readers.read(read).await
+    }
+
+    /// Once another copy is known to be in use, any answer from this one may be out of date.
+    fn check_not_diverged(&self) -> Result<()> {
+        self.checkpoints.get().map_or(Ok(()), |checkpoints| checkpoints.clones.check())
     }
 }
 
@@ -192,15 +186,14 @@ impl Engine for SqliteEngine {
             tessera_runtime::compute(move || {
                 let Some((open, range)) = cursor else { return Ok(None) };
                 let begin = || {
-                    let idle = readers.idle.lock().pop();
-                    let connection = idle.map_or_else(|| connect(&readers.path), Ok)?;
+                    let connection = readers.take()?;
                     connection.execute_batch("BEGIN").map(|()| connection)
                 };
                 let connection = open.map_or_else(begin, Ok)?;
                 let page = scan(&connection, partition, &range, PAGE_ENTRIES)?;
                 let Some((last, _)) = page.get(PAGE_ENTRIES - 1) else {
                     connection.execute_batch("COMMIT")?;
-                    readers.idle.lock().push(connection);
+                    readers.give_back(connection);
                     return Ok(Some((page, None)));
                 };
                 let rest = Bytes::from([last, &[0][..]].concat())..range.end;
@@ -211,8 +204,8 @@ impl Engine for SqliteEngine {
     }
 
     async fn use_witness(&self, witness: Arc<dyn ProgressWitness>) -> Result<()> {
-        let (path, latest) = (self.readers.path.clone(), self.latest.clone());
-        let checkpoints = Arc::new(Checkpoints::open(witness, path, self.run, latest).await?);
+        let (readers, latest) = (self.readers.clone(), self.latest.clone());
+        let checkpoints = Arc::new(Checkpoints::open(witness, readers, self.run, latest).await?);
         assert!(self.checkpoints.set(checkpoints.clone()).is_ok(), "an engine has one witness");
         self.background.lock().spawn(checkpoints.keep_publishing());
         Ok(())
@@ -225,14 +218,29 @@ impl Engine for SqliteEngine {
         }
     }
 
+    async fn exclude_clones(&self) -> Result<()> {
+        match self.checkpoints.get() {
+            Some(checkpoints) => checkpoints.clones.exclude().await,
+            None => Ok(()),
+        }
+    }
+
+    fn position(&self, _partition: Partition) -> Option<Position> {
+        Some(Position { run: self.run.0, commits: self.latest.borrow().unsigned_abs() })
+    }
+
+    async fn has_reached(&self, Position { run, commits }: Position) -> Result<bool> {
+        let checkpoint = Checkpoint { progress: commits, token: run };
+        self.read(move |connection| runs::includes(connection, checkpoint)).await
+    }
+
     async fn problems(&self) -> Vec<String> {
-        let has_diverged = self.checkpoints.get().is_some_and(|it| it.has_diverged());
-        Vec::from_iter(has_diverged.then(|| Error::Diverged.to_string()))
+        Vec::from_iter(self.check_not_diverged().err().map(|error| error.to_string()))
     }
 
     async fn check_structure(&self) -> Result<()> {
         // A new connection has no pages in its cache, and so reads what is in the file now.
-        let path = self.readers.path.clone();
+        let path = self.readers.path().to_owned();
         let check =
             move || connect(&path)?.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0));
         let verdict: String = tessera_runtime::background(check).await.map_err(sqlite_error)?;
@@ -240,6 +248,7 @@ impl Engine for SqliteEngine {
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
+        self.check_not_diverged()?;
         // A change that only deletes is always let through, so that a refused upload can unpin.
         if change.writes.iter().any(|(_, value)| value.is_some()) {
             self.reserve.admit(0).map_err(io_error)?;

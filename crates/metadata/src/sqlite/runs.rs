@@ -6,6 +6,8 @@
 
 use rusqlite::{Connection, OptionalExtension, Result, params};
 
+use crate::witness::Checkpoint;
+
 pub(super) const SCHEMA: &str =
     "CREATE TABLE IF NOT EXISTS runs (id INTEGER PRIMARY KEY, last_commit INTEGER NOT NULL)";
 
@@ -23,11 +25,20 @@ impl Run {
         let mut note = transaction.prepare_cached("REPLACE INTO runs VALUES (?, ?)")?;
         note.execute(params![self.0 as i64, number]).map(drop)
     }
+}
 
-    /// The number of this run's last commit that the database has, or zero if it has none.
-    pub(super) fn last_commit(self, connection: &Connection) -> Result<i64> {
-        let query = "SELECT last_commit FROM runs WHERE id = ?";
-        let found = connection.query_row(query, [self.0 as i64], |row| row.get(0));
-        Ok(found.optional()?.unwrap_or(0))
-    }
+/// Whether the database has the commit with this number, and from this run.
+pub(super) fn includes(connection: &Connection, commit: Checkpoint) -> Result<bool> {
+    let mut query = connection.prepare_cached("SELECT last_commit FROM runs WHERE id = ?")?;
+    let last: Option<i64> = query.query_row([commit.token as i64], |row| row.get(0)).optional()?;
+    Ok(last.unwrap_or(0).unsigned_abs() >= commit.progress)
+}
+
+/// The latest commit of any run.
+pub(super) fn latest(connection: &Connection) -> Result<Checkpoint> {
+    let mut query = connection
+        .prepare_cached("SELECT last_commit, id FROM runs ORDER BY last_commit DESC LIMIT 1")?;
+    let found = query.query_row([], |row| Ok([row.get::<_, i64>(0)?, row.get(1)?])).optional()?;
+    let [progress, token] = found.unwrap_or_default().map(|number| number as u64);
+    Ok(Checkpoint { progress, token })
 }

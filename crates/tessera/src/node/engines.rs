@@ -1,6 +1,7 @@
 //! Opens the two engines: SQLite or etcd, and a directory or S3.
 
 use std::fmt;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner, S3Bucket, S
 use tessera_ownership::{Location, join};
 use tessera_runtime::ErrorKind;
 
-use super::witness::CellWitness;
+use super::witness::{CellWitness, Place};
 use crate::exit::failure;
 use crate::settings::{Settings, file};
 
@@ -94,6 +95,17 @@ impl Engines {
         location.map_err(|error| AdminError::new(ErrorKind::Internal, failed(error)))
     }
 
+    fn place_of_objects(&self) -> Place {
+        let device = |path| std::fs::metadata(path).map(|found| found.dev()).ok();
+        if self.has_cells() {
+            Place::S3
+        } else if device(self.data.clone()) == device(self.data.join(OBJECTS)) {
+            Place::SameDisk
+        } else {
+            Place::OtherDisk
+        }
+    }
+
     /// Opens the store, and proves that it owns its cells and has lost no writes. It waits for as
     /// long as either engine leaves that in doubt.
     pub(crate) async fn open(&self) -> Result<(Metadata, Objects), AdminError> {
@@ -109,7 +121,8 @@ impl Engines {
         let location = self.location()?;
         let join = || async { Ok(join(&metadata, objects.clone(), location).await?) };
         let objects = until_answered(join).await?;
-        let witness = Arc::new(CellWitness::new(&objects, !self.has_cells()));
+        let witness =
+            Arc::new(CellWitness::new(&objects, self.place_of_objects(), self.data.clone()));
         until_answered(|| async { Ok(metadata.use_witness(witness.clone()).await?) }).await?;
         Ok((metadata, objects))
     }

@@ -2,6 +2,7 @@
 //! reach it.
 
 use std::collections::HashSet;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -10,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 use parking_lot::Mutex;
 use tessera_metadata::{Error, ProgressWitness, Result};
-use tessera_objects::{Markers, Objects};
+use tessera_objects::{Error as ObjectsError, Markers, Objects};
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// Two, so that one cell that is down neither stops the witness nor keeps a node from starting.
@@ -31,20 +32,34 @@ pub(super) struct CellWitness {
     /// they are asked too, but only the first time that each name is read.
     others: Vec<Markers>,
     read_before: Mutex<HashSet<String>>,
-    /// Whether the one cell is a directory.
-    is_local: bool,
+    /// Where notices are kept, in the same cells as `own`.
+    notices: Vec<Markers>,
+    place: Place,
+    data: PathBuf,
+}
+
+/// Where the objects are, as seen from the node's data directory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    /// In a directory on the same file system, so a clone of the disk has objects of its own.
+    SameDisk,
+    /// In a directory on another file system, which a clone of the disk might mount too.
+    OtherDisk,
+    S3,
 }
 
 impl CellWitness {
-    pub(super) fn new(objects: &Objects, is_local: bool) -> Self {
+    pub(super) fn new(objects: &Objects, place: Place, data: PathBuf) -> Self {
         let own: Vec<_> =
             objects.cells().filter(|cell| objects.is_writable(*cell)).take(CELLS).collect();
         let markers = |cell| objects.markers(cell, "progress");
         Self {
             others: objects.cells().filter(|cell| !own.contains(cell)).map(markers).collect(),
+            notices: own.iter().map(|cell| objects.markers(*cell, "notices")).collect(),
             own: own.into_iter().map(markers).collect(),
             read_before: Mutex::default(),
-            is_local,
+            place,
+            data,
         }
     }
 }
@@ -67,8 +82,46 @@ impl ProgressWitness for CellWitness {
     }
 
     fn is_local(&self) -> bool {
-        self.is_local
+        self.place != Place::S3
     }
+
+    fn is_shared(&self) -> bool {
+        self.place != Place::SameDisk
+    }
+
+    async fn notices(&self) -> Result<Vec<String>> {
+        Ok(at_least_one(self.notices.iter().map(Markers::list).collect()).await?.concat())
+    }
+
+    async fn post_notice(&self, name: &str) -> Result<Vec<String>> {
+        let posts = self.notices.iter().map(|notices| post_and_list(notices, name));
+        Ok(at_least_one(posts.collect()).await?.concat())
+    }
+
+    async fn remove_notice(&self, name: &str) -> Result<()> {
+        let removals = self.notices.iter().map(|notices| notices.remove(name));
+        at_least_one(removals.collect()).await.map(drop)
+    }
+
+    fn own_folder(&self) -> &Path {
+        &self.data
+    }
+}
+
+async fn post_and_list(notices: &Markers, name: &str) -> tessera_objects::Result<Vec<String>> {
+    match notices.put(name, Bytes::new()).await {
+        Err(ObjectsError::Full | ObjectsError::Misconfigured { .. }) => {
+            return notices.list().await;
+        }
+        posted => posted?,
+    }
+    let names = notices.list().await?;
+    // Only a later notice takes the place of ours, so a listing that has neither is out of date.
+    if names.last().is_none_or(|last| last.as_str() < name) {
+        let cause = "it does not list a notice that was just posted".into();
+        return Err(ObjectsError::Unavailable { cause });
+    }
+    Ok(names)
 }
 
 async fn at_least_one<T>(

@@ -1,11 +1,15 @@
 //! A whole etcd group that comes back from old disks. The tests follow `TesseraMetadataUnsound` in
 //! `docs/runbooks.md`.
 
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
 use futures::future;
 use lab_cluster::{Cluster, Node, Options, Shape};
 use lab_driver::{Client, Protocol, Repository};
-use lab_s3::S3;
+use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::files::noise;
 use lab_scenarios::{ensure_file, eventually};
 use tempfile::TempDir;
@@ -168,6 +172,68 @@ async fn a_copy_of_a_group_is_refused_even_if_it_has_made_more_writes_of_its_own
     Ok(())
 }
 
+/// From now on the cell learns nothing of any group's progress, as in the last second of a node.
+fn stop_witnessing(cell: &S3) {
+    cell.misbehave(|it| {
+        (it.verb == Verb::Put && it.key.contains("etcd-group")).then_some(Fault::Ignore)
+    });
+}
+
+/// The files in which a node keeps the count of its own writes, and what they hold.
+fn run_files(node: &Node) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+    let paths = fs::read_dir(node.data())?.flatten().map(|entry| entry.path());
+    let paths = paths.filter(|path| path.to_string_lossy().contains("etcd-run-"));
+    paths.map(|path| Ok((path.clone(), fs::read(path)?))).collect()
+}
+
+/// Loses uploads in the last of `groups` groups, which the cell has not witnessed. Then other
+/// writes take the group's progress past what it was. The node is left stopped.
+async fn lose_unwitnessed_uploads(groups: usize) -> Result<(Cluster, S3, Node, lab_s3::Config)> {
+    let shape = Shape { etcd_groups: groups, ..ONE_ETCD_GROUP };
+    let (cluster, cell) =
+        (Cluster::temporary(shape, Options::default()).await?, S3::start().await?);
+    stop_witnessing(&cell);
+    let (mut node, config) = node_on(&cluster, &cell).await?;
+    let models = create(&node).await?;
+    let old = exchange_disks(&cluster, None).await?;
+    let before = run_files(&node)?;
+    push(&models, 1).await?;
+    eventually("the node notes its writes", async || Ok(run_files(&node)? != before)).await?;
+    node.process.kill();
+    exchange_disks(&cluster, Some(&old)).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    for number in 0..300 {
+        notebook.write(&format!("{number}")).await?;
+    }
+    Ok((cluster, cell, node, config))
+}
+
+#[tokio::test]
+async fn a_node_that_restarts_notices_the_loss_of_its_own_last_writes() -> Result<()> {
+    let (cluster, _cell, mut node, _config) = lose_unwitnessed_uploads(1).await?;
+    ensure_refuses_to_start(&mut node, 1).await?;
+    ensure!(Notebook::open(&cluster).await.is_err(), "the group is not stopped for everyone");
+    Ok(())
+}
+
+/// With two groups, some of the packs keep their records and lose only their pins and roots.
+#[tokio::test]
+async fn the_objects_of_lost_uploads_stay_until_the_operator_gives_them_up() -> Result<()> {
+    let (_cluster, cell, mut node, config) = lose_unwitnessed_uploads(2).await?;
+    run_files(&node)?.keys().try_for_each(fs::remove_file)?;
+    let (packs, operator) = (cell.packs(), node.operator.clone());
+    node.process.restart().await?;
+    let refusal = operator.run(COLLECT).await.unwrap_err().to_string();
+    ensure!(refusal.contains("newer than the metadata") && cell.packs() == packs, "{refusal}");
+
+    node.process.kill();
+    let run = async |words: &[&str]| operator.run(&[words, &config.arguments()].concat()).await;
+    run(&["backup", "take-over"]).await?;
+    run(&["backup", "release"]).await?;
+    node.process.restart().await?;
+    operator.run(COLLECT).await.map(drop)
+}
+
 #[tokio::test]
 async fn an_embedded_store_with_objects_in_s3_refuses_to_start_from_an_old_disk() -> Result<()> {
     let cell = S3::start().await?;
@@ -176,7 +242,7 @@ async fn an_embedded_store_with_objects_in_s3_refuses_to_start_from_an_old_disk(
     let (models, data, old) = (create(&node).await?, node.data(), TempDir::new()?);
     node.process.kill();
     copy_disk(&data, old.path())?;
-    let tally = std::fs::read(data.join("metadata.sqlite-tally"))?;
+    let tally = fs::read(data.join("metadata.sqlite-tally"))?;
     let slots = tally.as_chunks::<8>().0.iter().step_by(2);
     let old_commits = slots.map(|slot| u64::from_le_bytes(*slot)).max();
     node.process.restart().await?;

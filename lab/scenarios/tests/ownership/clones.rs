@@ -2,14 +2,15 @@
 
 use std::fs;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use lab_cluster::Node;
 use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
 use tessera_metadata::engine::{Change, Engine};
 use tessera_metadata::{Partition, SqliteEngine, Version};
 
-use crate::{COLLECT, Site, ensure_file, push, refused};
+use crate::{COLLECT, Site, ensure_file, model_at, push, refused};
 
 const DIVERGED: &str = "another copy of this metadata store";
 
@@ -23,44 +24,112 @@ async fn forget_location(site: &Site) -> Result<()> {
     Ok(engine.commit(Partition(0), change).await.map(drop)?)
 }
 
-#[tokio::test]
-async fn two_clones_that_both_run_delete_nothing_until_one_takes_over() -> Result<()> {
-    let cell = S3::start().await?;
-    let (original, ours, theirs) = (Site::new(&[&cell])?, noise(2, MIB), noise(3, MIB));
-    let mut node = original.start().await?;
-    push(&node, "old.bin", &noise(1, MIB)).await?;
-    node.process.kill();
-    forget_location(&original).await?;
-    let clone = original.copy(&[&cell])?;
+/// Two running copies of a store that holds `old.bin`. The cell takes no checkpoint, so for as long
+/// as the test likes, neither is noticed through one.
+struct Clones {
+    cell: S3,
+    sites: [Site; 2],
+    nodes: [Node; 2],
+    /// The SHA-256 of `old.bin`.
+    old: String,
+}
 
-    // Both start before either has recorded a commit in the cell.
-    cell.misbehave(|it| {
-        let is_checkpoint = it.verb == Verb::Put && it.key.ends_with("/sqlite");
-        is_checkpoint.then_some(Fault::Unavailable)
-    });
-    let (first, second) = tokio::try_join!(original.start(), clone.start())?;
-    push(&first, "ours.bin", &ours).await?;
-    push(&second, "theirs.bin", &theirs).await?;
-    cell.behave();
-    let is_marked = || cell.edit(|all| all.keys().any(|key| key.ends_with("/diverged")));
-    let noticed = eventually("one notices the other", async || Ok(is_marked())).await;
-
-    let collections = [first.operator.run(COLLECT).await, second.operator.run(COLLECT).await];
-    ensure_file(&second, "theirs.bin", &theirs).await.context("the clone's file is lost")?;
-    noticed?;
-    for (node, collection) in [&first, &second].into_iter().zip(collections) {
-        refused(collection, DIVERGED)?;
-        let health = reqwest::get(format!("{}/health/cluster", node.operator.admin_url)).await?;
-        ensure!(!health.status().is_success() && health.text().await?.contains(DIVERGED));
+impl Clones {
+    async fn start() -> Result<Self> {
+        let cell = S3::start().await?;
+        let original = Site::new(&[&cell])?;
+        let old = push(&original.start().await?, "old.bin", &noise(1, MIB)).await?;
+        forget_location(&original).await?;
+        let clone = original.copy(&[&cell])?;
+        cell.misbehave(|it| {
+            let is_checkpoint = it.verb == Verb::Put && it.key.ends_with("/sqlite");
+            is_checkpoint.then_some(Fault::Unavailable)
+        });
+        let nodes = tokio::try_join!(original.start(), clone.start())?.into();
+        Ok(Self { cell, sites: [original, clone], nodes, old })
     }
 
-    drop((first, second));
-    original.run(&["take-over"]).await?;
-    original.run(&["release"]).await?;
-    let node = original.start().await?;
-    node.operator.run(COLLECT).await?;
-    ensure_file(&node, "ours.bin", &ours).await?;
-    clone.refuses_to_start("taken over").await
+    /// Runs `work` on the original while the clone is frozen. A running clone might see the
+    /// original's notice at any moment, and stop it halfway.
+    async fn on_the_original<T>(
+        &mut self,
+        work: impl AsyncFnOnce(&Node) -> Result<T>,
+    ) -> Result<T> {
+        let [original, clone] = &mut self.nodes;
+        clone.process.pause()?;
+        let outcome = work(original).await;
+        clone.process.resume().and(outcome)
+    }
+
+    /// Follows the runbook, keeping the original. Returns its node.
+    async fn keep_the_original(self) -> Result<(S3, Site, Node)> {
+        let Self { cell, sites: [original, clone], nodes, .. } = self;
+        cell.behave();
+        for node in &nodes {
+            let health = format!("{}/health/cluster", node.operator.admin_url);
+            let is_stopped = async || {
+                let health = reqwest::get(&health).await?;
+                Ok(!health.status().is_success() && health.text().await?.contains(DIVERGED))
+            };
+            eventually("each notices the other", is_stopped).await?;
+            refused(node.operator.run(COLLECT).await, DIVERGED)?;
+            ensure!(model_at(node).tree("main").await.is_err(), "it still answers");
+        }
+        drop(nodes);
+        original.refuses_to_start("tessera backup take-over").await?;
+        original.run(&["take-over"]).await?;
+        original.run(&["release"]).await?;
+        let node = original.start().await?;
+        node.operator.run(COLLECT).await?;
+        clone.refuses_to_start("taken over").await?;
+        Ok((cell, original, node))
+    }
+}
+
+#[tokio::test]
+async fn a_clone_deletes_nothing_of_an_upload_that_the_other_has_just_acknowledged() -> Result<()> {
+    let (mut clones, bytes) = (Clones::start().await?, noise(2, MIB));
+    clones.on_the_original(async |node| push(node, "new.bin", &bytes).await).await?;
+    let ([_, clone], packs) = (&clones.nodes, clones.cell.packs());
+    refused(clone.operator.run(COLLECT).await, DIVERGED)?;
+    ensure!(clones.cell.packs() == packs);
+
+    let (_cell, _site, node) = clones.keep_the_original().await?;
+    ensure_file(&node, "new.bin", &bytes).await
+}
+
+/// The upload writes no object, so only its notice can show it.
+#[tokio::test]
+async fn a_clone_sweeps_no_chunk_that_the_other_has_just_reused() -> Result<()> {
+    let (mut clones, bytes) = (Clones::start().await?, noise(1, MIB));
+    for node in &clones.nodes {
+        model_at(node).purge(&clones.old).await?;
+    }
+    let packs = clones.cell.packs();
+    clones.on_the_original(async |node| push(node, "again.bin", &bytes).await).await?;
+    let [_, clone] = &clones.nodes;
+    ensure!(clones.cell.packs() == packs, "the upload was not deduplicated");
+    refused(clone.operator.run(COLLECT).await, DIVERGED)?;
+    ensure!(clones.cell.packs() == packs);
+
+    let (_cell, _site, node) = clones.keep_the_original().await?;
+    ensure_file(&node, "again.bin", &bytes).await
+}
+
+#[tokio::test]
+async fn a_clone_acknowledges_no_upload_once_the_other_has_collected() -> Result<()> {
+    let mut clones = Clones::start().await?;
+    model_at(&clones.nodes[0]).purge(&clones.old).await?;
+    clones.on_the_original(async |node| node.operator.run(COLLECT).await).await?;
+    let [_, clone] = &clones.nodes;
+    // The clone's records still say that it has all these chunks.
+    ensure!(push(clone, "again.bin", &noise(1, MIB)).await.is_err(), "it was acknowledged");
+    clones.keep_the_original().await.map(drop)
+}
+
+#[tokio::test]
+async fn two_clones_that_upload_nothing_stop_each_other_through_their_checkpoints() -> Result<()> {
+    Clones::start().await?.keep_the_original().await.map(drop)
 }
 
 /// The file in which a directory of objects keeps the store's latest checkpoint.
@@ -102,4 +171,22 @@ async fn a_damaged_checkpoint_in_a_directory_stops_neither_a_start_nor_a_collect
     node.process.kill();
     fs::write(checkpoint_file(&site), "damaged")?;
     site.start().await?.operator.run(COLLECT).await.map(drop)
+}
+
+#[tokio::test]
+async fn old_metadata_that_no_checkpoint_shows_deletes_no_newer_object() -> Result<()> {
+    let site = Site::new(&[])?;
+    push(&site.start().await?, "old.bin", &noise(1, MIB)).await?;
+    let old = site.copy(&[])?;
+    push(&site.start().await?, "new.bin", &noise(2, MIB)).await?;
+    for name in ["", "-wal", "-shm", "-tally"].map(|end| format!("metadata.sqlite{end}")) {
+        fs::write(site.path(&name), fs::read(old.path(&name)).unwrap_or_default())?;
+    }
+    fs::remove_file(checkpoint_file(&site)).ok();
+
+    let node = site.start().await?;
+    let objects = node.objects()?;
+    refused(node.operator.run(COLLECT).await, "newer than the metadata")?;
+    ensure!(node.objects()? == objects);
+    Ok(())
 }

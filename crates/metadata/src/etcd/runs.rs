@@ -1,0 +1,123 @@
+//! Counts the batches that each process has written to a group, so that their loss can be shown
+//! however far the group has come since (`models/positions.pml`).
+//!
+//! A group's progress counts the writes of all nodes. After a rollback, nodes that did not see the
+//! lost writes make that count rise again. So each batch also puts a key that is named after the
+//! process's [run](crate::position), and which nobody else puts.
+//!
+//! Invariant (reachable): etcd's count of that key's versions is less than a count that the process
+//! has seen only if the group has lost writes.
+//!
+//! The count is checked in three places. It is a condition of the process's own requests through the
+//! log. It is kept in a file on the node's disk, which the next process there compares with the group
+//! before it serves. And it is in the name of each object, which is not deleted without comparing.
+
+use std::convert::Infallible;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessera_runtime::{compute, random};
+use tokio::sync::watch;
+
+use super::group::{Freshness, Group};
+use super::wire::{Compare, Relation, RequestOp, ResponseOp};
+use crate::witness::Checkpoint;
+use crate::{Position, Result};
+
+/// This process's run in one group, and how many of its batches the group is known to have applied.
+pub(super) struct Run {
+    id: u64,
+    batches: watch::Sender<u64>,
+}
+
+impl Run {
+    /// The id ends with the group's number, so that a position says which group can confirm it.
+    pub(super) fn new(group: usize) -> Self {
+        let id = random::<u64>() << u16::BITS | group as u64;
+        Self { id, batches: watch::Sender::new(0) }
+    }
+
+    pub(super) fn position(&self) -> Position {
+        Position { run: self.id, commits: *self.batches.borrow() }
+    }
+
+    /// What a batch of commits ends with. The result of the last goes to [`Self::note_count`].
+    pub(super) fn count_batch(&self) -> [RequestOp; 2] {
+        [RequestOp::put(key(self.id), Bytes::new()), RequestOp::get(key(self.id))]
+    }
+
+    pub(super) fn note_count(&self, result: Option<&ResponseOp>) {
+        self.batches.send_modify(|batches| *batches = (*batches).max(count_in(result)));
+    }
+
+    /// The condition that the group has lost none of this run's batches.
+    pub(super) fn is_whole(&self) -> Compare {
+        Compare::versions(key(self.id), Relation::Greater, *self.batches.borrow() as i64 - 1)
+    }
+}
+
+/// The number of the group in which a run wrote.
+pub(super) fn group_of(run: u64) -> usize {
+    usize::from(run as u16)
+}
+
+/// How many batches of the run with this id the group has.
+pub(super) async fn batches_of(group: &Group, run: u64) -> Result<u64> {
+    let read = vec![RequestOp::get(key(run))];
+    let answer = group.read(read, Freshness::Linearizable, Duration::ZERO).await?;
+    Ok(count_in(answer.results.first()))
+}
+
+/// The file in which a node keeps its run and that run's count for one group.
+///
+/// It is written just after each batch, and never synced, so that no commit waits for the node's
+/// disk. It outlives the process, but perhaps not a loss of power. Losing it only loses evidence.
+pub(super) struct RunFile {
+    group: Arc<Group>,
+    path: PathBuf,
+}
+
+impl RunFile {
+    /// The name is the group's label, so the file no longer counts once a loss has been accepted.
+    pub(super) fn of(group: Arc<Group>, folder: &Path) -> Self {
+        Self { path: folder.join(format!("etcd-run-{}", group.joined.label_id())), group }
+    }
+
+    /// Whether the group has every batch that the last process on this disk noted.
+    pub(super) async fn is_in_group(&self) -> Result<bool> {
+        let path = self.path.clone();
+        let noted = compute(move || Checkpoint::decode(&fs::read(path).ok()?)).await;
+        let Some(Checkpoint { progress, token }) = noted else { return Ok(true) };
+        Ok(batches_of(&self.group, token).await? >= progress)
+    }
+
+    pub(super) async fn keep_writing(self) -> Infallible {
+        let run = &self.group.joined.run;
+        let (mut batches, mut file) = (run.batches.subscribe(), None);
+        while batches.changed().await.is_ok() {
+            let noted = Checkpoint { progress: *batches.borrow_and_update(), token: run.id };
+            let path = self.path.clone();
+            let write = move || {
+                let open = || File::options().write(true).create(true).truncate(false).open(path);
+                let file = file.map_or_else(open, Ok)?;
+                file.write_all_at(&noted.encode(), 0).map(|()| file)
+            };
+            let written = compute(write).await;
+            file = written.inspect_err(|error| tracing::debug!(%error, "a run was not noted")).ok();
+        }
+        std::future::pending().await
+    }
+}
+
+fn key(run: u64) -> Bytes {
+    format!("batches/{run:016x}").into()
+}
+
+fn count_in(result: Option<&ResponseOp>) -> u64 {
+    let found = result.and_then(|result| result.range.as_ref()?.kvs.first());
+    found.map_or(0, |found| found.version.unsigned_abs())
+}
