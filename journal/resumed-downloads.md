@@ -33,12 +33,18 @@ its partial file. That proves which version it holds, so the new run goes on fro
 Such a GET costs one more metadata read, and a write when the content has changed. HEADs, downloads by commit,
 Xet downloads and all other clients cost nothing more.
 
-## What remains
+## Taking the clock out, and adding curl and wget
 
-- The rule assumes that one response lasts under seven days. We found nothing else to tell one download from
-  another, since the resuming request carries only an offset.
-- If a path is overwritten between the library's HEAD and its first GET, the library stores the newer version,
-  whole, under the older one's name in its cache. We cannot tell that GET from one by `HfFileSystem`, which must
-  get the newer version.
-- `curl -C -` and `wget -c` on a branch's URL continue whatever file they are given. We cannot tell them from a
-  deliberate read of a range, and serve them.
+The seven days were a clock in a safety argument, and we had left `curl -C -` and `wget -c` to mix versions because they look like honest ranges.
+
+| Option | Verdict |
+|---|---|
+| Let the record expire, and refuse a resume that finds none | Wrong. A download of the new version makes a new record, and the old partial file then passes. |
+| Answer with a 200 and the whole file | wget skips what it already has, and so still joins the two. |
+| Refuse only after a download that we saw break | The last megabytes that we send may never reach the client's disk. |
+| Refuse every range without an end from these tools | It would break resuming on all the paths that never change. |
+| **Keep for good whether one content or several were handed out, and refuse a range without an end after several** | Chosen. |
+
+The record now changes at most twice, so a node can remember it, and only a resume reads it again. The library and the tools have separate records,
+since neither continues the other's files. The price is one small record for each path that these clients have fetched on a branch, which is never removed, and a 412 for an honest
+`curl -r N-` on a path that has changed. Its message names the ways round. [The promises](../docs/promises.md#what-no-server-can-do) list what no server can tell.

@@ -11,12 +11,12 @@
 mod alias;
 mod check;
 mod commit;
+mod downloaded;
 mod error;
 mod history;
 mod id;
 mod imported;
 mod incarnation;
-mod last_download;
 mod listing;
 mod locate;
 mod name;
@@ -38,6 +38,7 @@ use tessera_store::{RepositoryId, Store};
 pub use alias::{Alias, Case};
 pub use check::Flaw;
 pub use commit::{Change, Proposal};
+pub use downloaded::Download;
 pub use error::{Error, Result};
 pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, lfs_pointer};
@@ -45,7 +46,6 @@ pub use imported::{
     Acknowledged, AppliedAnew, EarlyPurge, ForwardedCommit, ImportedRef, ReadBack, ReadProgress,
     RefChange, SentCommit,
 };
-pub use last_download::LastDownload;
 pub use locate::{Located, Snapshot};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};
 pub use pending::Pending;
@@ -81,6 +81,8 @@ struct Memory {
     likely_ids: Cache<RepositoryName, RepositoryId>,
     /// Roots seen while their repository's record of purges had that version.
     file_hashes: Cache<(RepositoryId, Option<Version>, Sha256), Hash>,
+    /// What has been handed out for a path, as last read or written.
+    downloaded: Cache<Sha256, downloaded::Downloaded>,
     turns: turns::Turns,
 }
 
@@ -95,6 +97,7 @@ impl Catalog {
             conventions: Cache::new(CACHED_ITEMS),
             likely_ids: Cache::new(CACHED_ITEMS),
             file_hashes: Cache::new(CACHED_ITEMS),
+            downloaded: Cache::new(CACHED_ITEMS),
             turns: turns::Turns::default(),
         };
         Self { metadata: store.metadata().clone(), store, memory: Arc::new(memory) }

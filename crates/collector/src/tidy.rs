@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tessera_catalog::{LastDownload, Pending};
+use tessera_catalog::Pending;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
 use tessera_store::{
     Expected, FileHashAlias, Grant, Importing, Pin, Purged, Purges, Recent, RepositoryId, Retired,
@@ -94,9 +94,7 @@ impl Run<'_> {
     }
 
     pub(crate) async fn drop_expired_records(&self, partition: Partition) -> Result<()> {
-        self.drop_if(partition, |grant: &Grant| grant.renewed.age() >= Grant::LIFETIME).await?;
-        let is_old = |last: &LastDownload| last.renewed.age() >= LastDownload::LIFETIME;
-        self.drop_if(partition, is_old).await
+        self.drop_if(partition, |grant: &Grant| grant.renewed.age() >= Grant::LIFETIME).await
     }
 
     async fn drop_if<R: Record + Send + Sync + 'static>(

@@ -120,3 +120,51 @@ async fn a_resume_that_was_refused_goes_on_from_its_partial_file_when_run_again(
     assert!(it.relay.count(Direction::Received) - before < SIZE as u64);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn curl_and_wget_cannot_continue_a_file_of_an_earlier_version() -> Result<()> {
+    let on = Deployment::embedded().await?;
+    for kind in [Kind::Curl, Kind::Wget] {
+        let it = Stalling::start(&on, kind).await?;
+        let start = it.download().await?[..STALL_AT].to_vec();
+        let resume = || it.client.resume(it.model.id(), "weights", &start);
+        ensure_same(&resume().await?, &noise(1, SIZE)).context(kind)?;
+        it.overwrite().await?;
+        ensure!(resume().await.is_err(), "{kind} joined two versions");
+        // A download of the new version does not make the old partial file any safer.
+        ensure_same(&it.download().await?, &noise(2, SIZE)).context(kind)?;
+        ensure!(resume().await.is_err(), "{kind} joined two versions");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_range_that_cannot_be_a_careless_resume_is_served_after_an_overwrite() -> Result<()> {
+    let on = Deployment::embedded().await?;
+    let it = Stalling::start(&on, Kind::Curl).await?;
+    it.download().await?;
+    let old = it.model.resolve("main", "weights").await?;
+    it.overwrite().await?;
+    let (new, user) = (it.model.resolve("main", "weights").await?, &it.client.user);
+
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let get = async |agent: &str, revision: &str, range: &str, etag: Option<&str>| {
+        let url = format!("{}/{}/resolve/{revision}/weights", user.endpoint, it.model.id());
+        let mut request = http.get(url).bearer_auth(&user.token).header("user-agent", agent);
+        if let Some(etag) = etag {
+            request = request.header("if-range", format!("\"{etag}\""));
+        }
+        let response = request.header("range", format!("bytes={range}")).send().await?;
+        anyhow::Ok((response.status().as_u16(), response.bytes().await?.to_vec()))
+    };
+    let (curl, rest, bytes) = ("curl/8.5.0", &*format!("{}-", SIZE - 9), noise(2, SIZE));
+    let end = (206, bytes[SIZE - 9..].to_vec());
+    assert_eq!(get(curl, "main", rest, None).await?.0, 412);
+    assert_eq!(get(curl, "main", &format!("{rest}{SIZE}"), None).await?, end);
+    assert_eq!(get(curl, "main", "-9", None).await?, end);
+    assert_eq!(get(curl, "main", rest, Some(&new.etag)).await?, end);
+    assert_eq!(get(curl, &new.commit, rest, None).await?, end);
+    assert_eq!(get("duckdb/1.1", "main", rest, None).await?, end);
+    ensure!(get(curl, "main", rest, Some(&old.etag)).await? == (200, bytes));
+    Ok(())
+}
