@@ -905,7 +905,7 @@ components:
       properties:
         repository: { type: string }
         legacy_id: { type: string }
-        since: { type: string, format: date-time }
+        since: { type: integer }
         cause: { type: string, enum: [renamed, unconfirmed_deletion, before_the_start, unexplained] }
     Recover:
       type: object

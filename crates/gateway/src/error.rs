@@ -24,7 +24,7 @@ pub(crate) struct Error {
     pub(crate) status: StatusCode,
     pub(crate) message: String,
     /// Chooses the exception that `huggingface_hub` raises.
-    code: Option<&'static str>,
+    pub(crate) code: Option<&'static str>,
     /// The commit at which a file is absent.
     commit: Option<CommitId>,
     /// The repository that is in the way. Clients read it even from a refusal.

@@ -72,7 +72,8 @@ impl Record for Deletion {
 /// A repository that is set aside, as the operator is told of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetAside {
-    /// The name that it had.
+    /// The name that it had, written as `drop` and `salvage` take it.
+    #[serde(serialize_with = "write_name", deserialize_with = "read_name")]
     pub repository: RepositoryName,
     /// Its `_id` on the legacy hub.
     pub legacy_id: String,
@@ -80,6 +81,14 @@ pub struct SetAside {
     pub since: Timestamp,
     /// What may explain that.
     pub cause: Cause,
+}
+
+fn write_name<S: serde::Serializer>(name: &RepositoryName, to: S) -> Result<S::Ok, S::Error> {
+    to.collect_str(name)
+}
+
+fn read_name<'a, D: serde::Deserializer<'a>>(from: D) -> Result<RepositoryName, D::Error> {
+    String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
 }
 
 /// Why the legacy hub may have stopped showing a repository.

@@ -9,7 +9,7 @@ use lab_cluster::ADMIN_TOKEN;
 use tokio::time::Instant;
 
 use crate::faults::{Kind, Nemesis, disk};
-use crate::history::{History, Recorder};
+use crate::history::{Answer, History, Operation, Recorder};
 use crate::operator::Operators;
 use crate::report::Report;
 use crate::stage::{Role, Stage, sandbox};
@@ -136,10 +136,26 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
     report.failures.extend(wound_up.err().map(|error| format!("{error:#}")));
     report.require("collections", collections);
     report.require("sweeps", sweeps);
+    if !stage.fronts.is_empty() {
+        // A front steers only reads of 8 MB or more, which are so rare that a short run may have none.
+        let by_fronts = steered_downloads(stage, &history, true);
+        report.counts.insert("downloads steered by a front", by_fronts);
+        let by_others = steered_downloads(stage, &history, false);
+        report.require("downloads steered by another gateway", by_others);
+    }
     if has_faults {
         report.require("faults", history.faults.len() as u64);
     }
     Ok(report)
+}
+
+/// How many downloads were steered, by a front or else by another gateway, and ended with the right bytes.
+fn steered_downloads(stage: &Stage, history: &History, by_front: bool) -> u64 {
+    let counts = |it: &&Operation| {
+        let is_by_front = stage.fronts.iter().any(|url| url.ends_with(&it.server));
+        it.steered_to.is_some() && it.answer == Answer::Done && is_by_front == by_front
+    };
+    history.operations.iter().filter(|it| !it.audit).filter(counts).count() as u64
 }
 
 /// Finishes the migration, takes away all that could hide a loss, and reads everything back.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::stream;
@@ -64,11 +63,14 @@ pub(super) async fn answer_as_it_goes(
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(frames)).into_response())
 }
 
-/// `status` is our own addition. It is what the same error would have had on `/v1`.
-fn error_frame(Error { status, message, .. }: Error) -> Value {
-    let retryable =
-        matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::INSUFFICIENT_STORAGE);
-    json!({ "type": "error", "message": message, "retryable": retryable, "status": status.as_u16() })
+/// `status` and `code` are our own additions. They are the status and the `X-Error-Code` that the
+/// same error would have had on `/v1`.
+fn error_frame(Error { status, message, code, .. }: Error) -> Value {
+    let status = status.as_u16();
+    let retryable = matches!(status, 408 | 429 | 503 | 507);
+    json!({
+        "type": "error", "message": message, "retryable": retryable, "status": status, "code": code,
+    })
 }
 
 /// Reads a shard, and starts to accept it in a task that ends if the connection does.
@@ -129,7 +131,9 @@ fn stated(ListedFile { hash, terms, sha256 }: ListedFile) -> StatedFile {
 
 #[cfg(test)]
 mod tests {
-    use super::{Error, StatusCode, error_frame};
+    use axum::http::StatusCode;
+
+    use super::{Error, error_frame};
 
     #[test]
     fn a_frame_invites_another_try_only_if_the_shard_was_not_at_fault() {
@@ -137,6 +141,7 @@ mod tests {
             let error = Error::new(StatusCode::from_u16(status).unwrap(), "no");
             error_frame(error)["retryable"] == true
         };
-        assert_eq!([503, 507, 400, 403].map(retryable), [true, true, false, false]);
+        assert_eq!([408, 429, 503, 507].map(retryable), [true; 4]);
+        assert_eq!([400, 403, 404].map(retryable), [false; 3]);
     }
 }

@@ -57,7 +57,15 @@ impl Cluster {
             .arg(self.data(&daemon.name))
             .env("TESSERA_ADMIN_TOKEN", self.admin_token());
         // A variable and not a flag, since older builds are started in the same way.
-        if self.plan.options.environment.get("TESSERA_LAB_STEERING").is_none_or(|it| it != "off") {
+        if number < self.plan.options.fronts {
+            launch = launch.env("TESSERA_FRONT", "true");
+        } else if self
+            .plan
+            .options
+            .environment
+            .get("TESSERA_LAB_STEERING")
+            .is_none_or(|it| it != "off")
+        {
             launch = launch.env("TESSERA_DIRECT_URL", self.plan.url(daemon, daemon.address));
         }
         if let Some(legacy) = &self.plan.options.legacy {

@@ -82,6 +82,9 @@ pub struct Options {
     pub etcd_flags: Vec<String>,
     /// Variables for the nodes and guards, kept so that a restart has them too.
     pub environment: BTreeMap<String, String>,
+    /// So many of the nodes, from the first on, are front gateways.
+    #[serde(default)]
+    pub fronts: usize,
 }
 
 impl Default for Options {
@@ -89,6 +92,7 @@ impl Default for Options {
         let environment = BTreeMap::new();
         Self {
             legacy: None,
+            fronts: 0,
             partitions: 64,
             osd_gib: 16,
             osd_grace_seconds: 3,

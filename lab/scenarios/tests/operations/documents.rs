@@ -171,3 +171,46 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn the_routes_for_a_repository_that_is_set_aside_answer_as_specified() -> Result<()> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
+    let mut bodies = Vec::new();
+    let models =
+        ["ada/drop", "ada/salvage"].map(|id| Client::new(&legacy.url).token("hf_ada").model(id));
+    for model in &models {
+        model.create(false).await?;
+        model.push(Protocol::WholeFile, "main", "a.bin", files::noise(1, 300_000)).await?;
+        let id = model.info("main").await?["_id"].clone();
+        bodies.push(json!({"repository": model.id(), "legacy_id": id}));
+    }
+    let node = Node::options().legacy(&legacy.url).start().await?;
+    node.operator.run(&["migrate", "start", "--no-switch"]).await?;
+    node.operator.run(&["migrate", "wait"]).await?;
+    for model in &models {
+        model.delete().await?;
+        let denial = Client::new(&node.url).token("hf_ada").model(model.id()).refs().await;
+        ensure!(denial.is_err(), "the gateway still shows {}", model.id());
+    }
+
+    let (specification, http) = (specification()?, reqwest::Client::new());
+    let call = async |method: &str, path: &str, body: &Value| {
+        let url = format!("{}{path}", node.operator.admin_url);
+        let request = http.request(method.to_uppercase().parse()?, url).bearer_auth(ADMIN_TOKEN);
+        let answer: Value = request.json(body).send().await?.error_for_status()?.json().await?;
+        let responses = &specification["paths"][path][method]["responses"];
+        let schema = &responses["200"]["content"]["application/json"]["schema"];
+        ensure!(conforms(&answer, schema, &specification), "{method} {path}: {answer:#}");
+        Ok(answer)
+    };
+    for (left, (path, body)) in [2, 1]
+        .into_iter()
+        .zip(["/api/migration/drop", "/api/migration/salvage"].iter().zip(&bodies))
+    {
+        let set_aside = call("get", "/api/migration/set-aside", &Value::Null).await?;
+        assert_eq!(set_aside.as_array().map(Vec::len), Some(left));
+        call("post", path, body).await?;
+    }
+    assert_eq!(call("get", "/api/migration/set-aside", &Value::Null).await?, json!([]));
+    Ok(())
+}

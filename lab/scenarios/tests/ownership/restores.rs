@@ -181,6 +181,19 @@ async fn a_healed_file_is_not_taken_for_purged_while_the_file_log_cannot_be_read
 }
 
 #[tokio::test]
+async fn a_collection_removes_the_entries_of_the_file_log_that_are_ninety_days_old() -> Result<()> {
+    let cell = S3::start().await?;
+    let site = Site::new(&[&cell])?;
+    let node = site.start().await?;
+    let now = std::time::UNIX_EPOCH.elapsed()?.as_millis();
+    let names = [89, 91].map(|days| format!("markers/files/{:020}-0", now - days * 86_400_000));
+    cell.edit(|all| all.extend(names.clone().map(|name| (name, "an entry".into()))));
+    node.operator.run(COLLECT).await?;
+    assert_eq!(cell.edit(|all| names.map(|name| all.contains_key(&name))), [true, false]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn going_back_names_the_files_that_the_restored_store_has_collected() -> Result<()> {
     let cell = S3::start().await?;
     let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);

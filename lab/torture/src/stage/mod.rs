@@ -52,6 +52,8 @@ pub(crate) struct Stage {
     pub legacy_url: String,
     pub access: Access,
     pub admin_urls: Vec<String>,
+    /// The URLs of the gateways that send every long download away.
+    pub fronts: Vec<String>,
     /// What stands between the nodes and the legacy hub, in a run in which that lies.
     pub liar: Option<Liar>,
     seed: u64,
@@ -108,6 +110,7 @@ impl Stage {
                 outsider_token: OUTSIDER_TOKEN.into(),
             },
             admin_urls: Vec::new(),
+            fronts: Vec::new(),
             cluster: None,
             processes: Mutex::default(),
         };
@@ -176,11 +179,14 @@ impl Stage {
 
     fn add_cluster(&mut self, shape: Shape, seed: u64) -> Result<()> {
         let (legacy, environment) = (Some(self.legacy_url_for_nodes().to_owned()), settings(seed));
-        let options = Options { legacy, environment, ..Options::default() };
+        // A front needs a choice of two other nodes, or a fault of one would leave it none.
+        let fronts = usize::from(shape.nodes >= 3);
+        let options = Options { legacy, environment, fronts, ..Options::default() };
         let plan = Plan::on_this_machine(shape, options)?;
         let cluster = Cluster::lay_out(&self.folder, plan, Lifetime::Ours)?;
         let description = cluster.describe();
         (self.access.gateways, self.admin_urls) = (description.gateways, description.admin_urls);
+        self.fronts = self.access.gateways[..fronts].to_vec();
         for ProcessEntry { name, role, data, .. } in description.processes {
             self.members.push(Member { name, role: Role::in_cluster(&role)?, data, launch: None });
         }

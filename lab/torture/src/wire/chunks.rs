@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, StatusCode};
 use serde_json::Value;
 use tessera_chunking::{Chunker, Hash, TreeHasher, verification_hash};
 use tessera_xet::xorb::{self, Scheme};
 use tessera_xet::{DedupAnswer, ListedFile, Shard, Term, reconstruction};
 
-use super::{File, Step, Wire, json, malformed, receive, send, shortened, text};
+use super::{File, Step, Wire, error_answer, json, malformed, receive, send, text};
 use crate::history::{Answer, MAIN};
 
 /// No chunk is over 128 KiB, so this many stay under a pack's 64 MiB.
@@ -115,17 +115,7 @@ impl Wire {
             return Ok(Answer::Done);
         }
         let frames = serde_json::Deserializer::from_slice(&reply.body).into_iter::<Value>();
-        let last = frames.last().and_then(Result::ok).unwrap_or_default();
-        match (last["type"].as_str(), last["retryable"].as_bool()) {
-            (Some("result"), _) => Ok(Answer::Done),
-            (Some("error"), Some(false)) => {
-                // A refusal is judged as on the route that is not streamed, where it has a status.
-                let status = last["status"].as_u64().filter(|it| (400..500).contains(it));
-                let status = status.map_or(400, |it| it as u16);
-                Err(Answer::Refused { status, message: shortened(text(&last["message"])?) })
-            }
-            _ => Err(Answer::Lost(last.to_string())),
-        }
+        judge_last_frame(&frames.last().and_then(Result::ok).unwrap_or_default())
     }
 
     /// Reads the file that a HEAD named by `xet_hash`.
@@ -179,6 +169,28 @@ impl Wire {
     }
 }
 
+/// An error in a frame is judged as the same error is on the route that is not streamed, with one
+/// exception that is stricter. A client goes by `retryable` alone, so a failure that it would not
+/// retry counts as a refusal, which no fault excuses.
+fn judge_last_frame(frame: &Value) -> Step<Answer> {
+    match frame["type"].as_str() {
+        Some("result") => return Ok(Answer::Done),
+        Some("error") => {}
+        _ => return Err(Answer::Lost(frame.to_string())),
+    }
+    let status = frame["status"].as_u64().and_then(|status| u16::try_from(status).ok());
+    let status =
+        status.filter(|status| *status >= 400).and_then(|it| StatusCode::from_u16(it).ok());
+    let status = status.ok_or_else(|| malformed(format!("{frame} has no error status")))?;
+    let message = text(&frame["message"])?;
+    Err(match error_answer(status, frame["code"].as_str(), message) {
+        Answer::Lost(message) if frame["retryable"] != true => {
+            Answer::Refused { status: status.as_u16(), message }
+        }
+        answer => answer,
+    })
+}
+
 fn hash_of(file: &File) -> String {
     tree(cut(file).iter()).file_hash().to_string()
 }
@@ -192,4 +204,28 @@ fn cut(file: &File) -> Vec<Chunk> {
 
 fn tree<'a>(chunks: impl Iterator<Item = &'a Chunk>) -> TreeHasher {
     chunks.map(|chunk| (chunk.hash, chunk.bytes.len() as u64)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::{Answer, judge_last_frame};
+
+    #[test]
+    fn an_error_in_a_frame_is_judged_by_its_status_and_code() {
+        let judge = |status: u16, code: Option<&str>, retryable: bool| {
+            let frame = json!({
+                "type": "error", "message": "no", "retryable": retryable, "status": status, "code": code,
+            });
+            judge_last_frame(&frame).unwrap_err()
+        };
+        assert_eq!(judge(404, Some("RepoNotFound"), false), Answer::NoRepository);
+        assert!(matches!(judge(404, None, false), Answer::Refused { status: 404, .. }));
+        for status in [408, 429, 503] {
+            assert!(matches!(judge(status, None, true), Answer::Lost(_)));
+            assert!(matches!(judge(status, None, false), Answer::Refused { .. }));
+        }
+        assert!(matches!(judge(200, None, true), Answer::WrongBytes(_)));
+    }
 }

@@ -94,14 +94,20 @@ async fn receive(response: Response) -> Step<Reply> {
         return Ok(reply);
     }
     let body = String::from_utf8_lossy(&reply.body);
-    let message = shortened(reply.header("x-error-message").unwrap_or(&body));
-    Err(match (status.as_u16(), reply.header("x-error-code")) {
+    let message = reply.header("x-error-message").unwrap_or(&body);
+    Err(error_answer(status, reply.header("x-error-code"), message))
+}
+
+/// What an error means, whether it came as a status or in the last frame of a stream.
+fn error_answer(status: StatusCode, code: Option<&str>, message: &str) -> Answer {
+    let message = shortened(message);
+    match (status.as_u16(), code) {
         (408 | 429 | 500.., _) => Answer::Lost(format!("{status}: {message}")),
         (404, Some("RepoNotFound")) => Answer::NoRepository,
         (404, Some("RevisionNotFound")) => Answer::NoRevision,
         (404, Some("EntryNotFound")) => Answer::NoEntry,
         (status, _) => Answer::Refused { status, message },
-    })
+    }
 }
 
 fn shortened(message: &str) -> String {
