@@ -116,6 +116,8 @@ paths:
       - { name: name, in: path, required: true, schema: { type: string } }
     put:
       summary: Make an organisation
+      parameters:
+        - { name: same_accounts, in: query, description: The names mean the legacy hub's accounts., schema: { type: boolean, default: false } }
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
@@ -127,6 +129,7 @@ paths:
       summary: Add a member, or change their role
       parameters:
         - { name: role, in: query, schema: { type: string, enum: [read, write], default: write } }
+        - { name: same_accounts, in: query, description: The names mean the legacy hub's accounts., schema: { type: boolean, default: false } }
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
@@ -608,6 +611,8 @@ components:
         read_only: { type: boolean }
         limits: { type: array, items: { type: string } }
         lifetime_seconds: { type: [integer, "null"] }
+        new_user: { type: boolean }
+        same_accounts: { type: boolean }
     IssuedToken:
       description: A new token. Its text cannot be had again.
       type: object
@@ -615,6 +620,7 @@ components:
         id: { type: string }
         user: { type: string }
         token: { type: string }
+        shared_with_legacy: { type: boolean }
     ListedToken:
       description: What is known of a token. An adopted one was issued by the legacy hub.
       type: object

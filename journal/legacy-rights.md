@@ -40,6 +40,24 @@ A sample proves nothing about the other repositories. A token that is refused on
 and that the hub neither calls fine-grained nor leaves out of its listing, gains that repository at the switch. Only the operator
 can know of such a token, and `import-tokens --only` is how they say so.
 
+## A token with no repository to try it on
+
+A token that was seen while its owner had no repository got the right to write, and kept it if the hub was turned off before the token was
+used again. Our own tests relied on that, because their fixture shows Ada's token first and makes her repositories afterwards.
+
+| Option | Why not, or why |
+|---|---|
+| Give such a token no rights. | On an ordinary hub, whose `whoami` states nothing, it locks out every user who has yet to make a repository. |
+| Block the switch until the token is used again. | `migrate wait` would never end on a healthy hub, for one dormant token. |
+| Make and delete a repository with the token. | It is the only real test, but Tessera must never delete legacy data, and workers would see the repository vanish. |
+| Send a creation that cannot succeed. | The answer depends on which check the hub makes first, and a lax hub might carry it out. |
+| Keep the token in the gateway's memory. | The worker is another process, and a restart loses it. |
+| **Store it encrypted until a worker has tried it.** | Chosen. |
+
+The key comes from the hub's operator token, which is never stored. So the database alone is still no list of passwords, and whoever has
+that token has every right on the hub already. The cost is one more read of metadata for each repository that switches. An owner who never
+has a repository on the hub gives nothing to try, and nothing of theirs switches. There we believe `whoami`.
+
 ## Passes
 
 To ask the hub about a token we need its text. Shorter passes would have ended long uploads, and upload URLs are never renewed.
@@ -53,6 +71,16 @@ The first plan was to refuse any legacy token whose name has an account here. Th
 `token create ada` for the legacy user Ada. Comparing creation dates would have rested on two clocks. So the order of events decides:
 a name is shared if the hub was seen to have it before the account was made. Under any other name a legacy token keeps its
 rights in the repositories that came from the hub, and has none in the rest. Tessera can express that exactly, so it blocks nothing.
+
+A reviewer found two holes in that. Whoever registered `acme` first had every right in an organisation `acme` that the operator made later,
+unaware. And our accounts had rights by name in a stranger's repositories on the hub. We had thought only of the hub's tokens coming in.
+Now an account records whether it is local, and `org` refuses a name that the hub has. `token create` cannot refuse, since its plain meaning
+is a token for whoever has the name, so it says what it did and offers `--new-user`. The mark is in the user's own record, so that
+authentication needs no further read, and accounts of version 0.1 stay shared.
+
+Before the start, a local account's new repositories are made on the hub too. We weighed letting it claim the whole name with its first
+one, but it could then have read whatever the stranger made later. So each such repository is marked. If a gateway dies between making and
+marking one, its maker has no rights in it until the operator joins the two accounts or deletes it.
 
 ## URLs
 

@@ -68,9 +68,33 @@ asked only what it holds once it has been served.
   used up its own share and then asked for a tree, and the owner's listing had no answer when it gave up after 40 s. Not charging that reading
   would have left it unbounded, and not sharing it would multiply the hub's load. So a reader that has to wait gives up its place, and reads alone.
 
+## What a connection holds
+
+We first counted connections and not their memory, and guessed 400 KiB for each. These are the resident bytes that each of 600 more
+stalled clients added to a node that had 600 already, in one run of a development build.
+
+| The client | KiB |
+|---|---|
+| Is idle after a small request | 20 |
+| Never reads its download | 215 |
+| Reads 2 MiB quickly, and stops | 617 |
+| Does the same with a file that is relayed from the legacy hub | 920 |
+| Sends 1.5 MB of an upload, and stops | 351 |
+| Does the same in a repository that has not switched | 510 |
+
+So 50,000 connections could hold over 40 GiB. Making transfers wait for a budget would let slow readers keep everyone out for days. A lower
+`max_connections` would refuse idle connections, which cost little. Smaller buffers would slow every fast download, and those of the
+relay belong to the HTTP library. So the listener counts each connection for the worst of its state, and past `connection_memory` it closes the
+longest silent ones of whoever holds the most. It tells a transfer by the length of a body alone, so a new route cannot forget to be counted.
+The price is that most transfers are counted for several times what they hold.
+
+Healing a file, and listing its packs, loaded up to a gigabyte's runs at once, which for a file of one-byte chunks is all of them. Both now walk
+the manifest 4,096 runs at a time.
+
 ## What is left
 
 - The charges are estimates, made by reading the code. The benchmark and the fuzzer check them only for the cases that they try.
 - Each greedy holder can take half of what is left, so a dozen accounts or addresses that keep sending can delay large requests.
 - Nothing limits the rate of cheap requests, and reads of the object store are ordered by their length and not by their account.
-- The bytes that a shard can have hashed, or copied to the legacy hub, are limited in rate and by the 2 TiB of a file, but not by the shard's size.
+- The bytes that a shard can have hashed are limited in rate and by the 2 TiB of a file, but not by the shard's size. Copies to the legacy hub have
+  [an allowance](copy-allowance.md).

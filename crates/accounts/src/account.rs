@@ -1,8 +1,10 @@
 //! Users and organisations, which share one set of names.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Record};
+use tessera_metadata::{Key, Record, Transaction};
 
 use crate::{Access, Accounts, Error, MAX_ATTEMPTS, Result, Roles};
 
@@ -16,9 +18,30 @@ pub enum Account {
     User {
         /// The organisations that the user has joined here.
         roles: Roles,
+        /// Which of those, and of the user's own name, are local accounts.
+        local: BTreeSet<String>,
     },
     /// Holds no tokens: its members act for it.
-    Organisation,
+    Organisation {
+        /// Whether it is a local account.
+        is_local: bool,
+    },
+}
+
+impl Account {
+    /// A user who belongs to nothing, and is the same as the legacy hub's user of that name.
+    pub fn shared_user() -> Self {
+        Self::User { roles: Roles::default(), local: BTreeSet::new() }
+    }
+
+    /// Whether `name`, which is this account's or that of one of its organisations, is a local
+    /// account: one that is not the same as the legacy hub's account of that name.
+    pub fn is_local(&self, name: &str) -> bool {
+        match self {
+            Self::User { local, .. } => local.contains(name),
+            Self::Organisation { is_local } => *is_local,
+        }
+    }
 }
 
 impl Record for Account {
@@ -44,66 +67,95 @@ impl Accounts {
         Ok(accounts)
     }
 
-    /// Makes a user, unless there is one already.
-    pub(crate) async fn create_user(&self, user: &str) -> Result<()> {
-        self.change_organisations(user, |_| ()).await
+    /// Shares a name with the legacy hub, and makes its account unless there is one already.
+    pub async fn create_shared(&self, name: &str, new: Account) -> Result<()> {
+        assert!(!new.is_local(name));
+        check_name(name)?;
+        self.share_name(name).await?;
+        self.change_account(name, |account| Ok(account.unwrap_or(&new).clone())).await.map(drop)
     }
 
-    /// Makes an organisation, unless there is one already.
-    pub async fn create_organisation(&self, name: &str) -> Result<()> {
+    /// Makes a local user, unless there is a user already.
+    pub(crate) async fn create_user(&self, user: &str) -> Result<()> {
+        self.change_user(user, |_, _| ()).await
+    }
+
+    /// Makes a local organisation, unless there is an organisation already, and returns it.
+    pub async fn create_organisation(&self, name: &str) -> Result<Account> {
         self.change_account(name, |account| match account {
             Some(Account::User { .. }) => Err(Error::NotAnOrganisation(name.to_owned())),
-            _ => Ok(Account::Organisation),
+            Some(organisation) => Ok(organisation.clone()),
+            None => Ok(Account::Organisation { is_local: true }),
         })
         .await
     }
 
     /// Gives a user this role in an organisation, making either if need be.
     pub async fn add_member(&self, organisation: &str, user: &str, role: Access) -> Result<()> {
-        self.create_organisation(organisation).await?;
-        self.change_organisations(user, |roles| roles.set(organisation, Some(role))).await
+        let is_local = self.create_organisation(organisation).await?.is_local(organisation);
+        self.change_user(user, |roles, local| {
+            roles.set(organisation, Some(role));
+            local.remove(organisation);
+            local.extend(is_local.then(|| organisation.to_owned()));
+        })
+        .await
     }
 
     /// Takes a user out of an organisation, whether they joined it here or on the legacy hub.
     /// While that hub lives, remove them there too, or revalidation will bring them back.
     pub async fn remove_member(&self, organisation: &str, user: &str) -> Result<()> {
-        self.change_organisations(user, |roles| roles.set(organisation, None)).await?;
+        if self.account(user).await?.is_some() {
+            self.change_user(user, |roles, _| roles.set(organisation, None)).await?;
+        }
         self.leave_adopted(organisation, user).await
     }
 
-    async fn change_organisations(&self, user: &str, change: impl Fn(&mut Roles)) -> Result<()> {
+    async fn change_user(
+        &self,
+        user: &str,
+        change: impl Fn(&mut Roles, &mut BTreeSet<String>),
+    ) -> Result<()> {
         self.change_account(user, |account| {
-            let mut roles = match account {
-                None => Roles::default(),
-                Some(Account::User { roles }) => roles.clone(),
-                Some(Account::Organisation) => {
-                    return Err(Error::NotAUser(user.to_owned()));
-                }
+            let (mut roles, mut local) = match account {
+                None => (Roles::default(), BTreeSet::from([user.to_owned()])),
+                Some(Account::User { roles, local }) => (roles.clone(), local.clone()),
+                Some(Account::Organisation { .. }) => return Err(Error::NotAUser(user.to_owned())),
             };
-            change(&mut roles);
-            Ok(Account::User { roles })
+            change(&mut roles, &mut local);
+            Ok(Account::User { roles, local })
         })
         .await
+        .map(drop)
     }
 
-    async fn change_account(
+    /// Stores and returns what `change` makes of an account.
+    pub(crate) async fn change_account(
         &self,
         name: &str,
         change: impl Fn(Option<&Account>) -> Result<Account>,
-    ) -> Result<()> {
+    ) -> Result<Account> {
         check_name(name)?;
-        let key = self.account_key(name);
+        let (key, shared_key) = (self.account_key(name), self.shared_key(name));
         for _ in 0..MAX_ATTEMPTS {
-            let seen = self.metadata.get(&key).await?;
+            let (seen, shared) = self.metadata.get_together((&key, &shared_key)).await?;
             let old = seen.as_ref().map(|seen| &seen.value);
             let new = change(old)?;
             if old == Some(&new) {
-                return Ok(());
+                return Ok(new);
             }
-            let outcome = self.metadata.put_if(&key, seen.map(|seen| seen.version), &new).await;
+            let mut transaction = Transaction::new(key.partition());
+            if old.is_none() && new.is_local(name) {
+                if shared.is_some() {
+                    return Err(Error::NameOfLegacyHub(name.to_owned()));
+                }
+                transaction.require(&shared_key, None);
+            }
+            transaction.require(&key, seen.map(|seen| seen.version));
+            transaction.put(&key, &new);
+            let outcome = self.metadata.commit(transaction).await;
             self.recent.forget_all();
             if outcome?.is_committed() {
-                return Ok(());
+                return Ok(new);
             }
         }
         Err(Error::Contended)

@@ -1,15 +1,9 @@
 //! Tokens that the legacy hub issued, and what is known of their rights.
-//!
-//! The hub and Tessera give out names independently, so anyone can register a name there that an
-//! account already has here. A name is *shared* if both sides mean the same account by it: because
-//! the hub was seen to have it first, or because the operator said so. Under any other name, an
-//! adopted token has rights only in the repositories that came from the hub.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Record};
 use tessera_runtime::Timestamp;
 
 use crate::{Access, Accounts, Limit, Result, Roles, Scope, Token, TokenId};
@@ -65,15 +59,6 @@ pub struct Vouched {
     pub allowed_in: BTreeSet<String>,
     /// The accounts and repositories to which the operator says that it is limited, if any.
     pub limits: Vec<Limit>,
-}
-
-/// Says that the legacy hub and Tessera mean the same account by a name.
-#[derive(Serialize, Deserialize)]
-struct SharedName;
-
-impl Record for SharedName {
-    const TABLE: &'static str = "shared-name";
-    const REPEATABLE: bool = true;
 }
 
 impl Adoption {
@@ -171,35 +156,6 @@ impl Accounts {
         self.change_adoption(id, |adoption| adoption.disowned = true).await
     }
 
-    /// Records that the legacy hub's account of this name is ours too. Adopted tokens gain by it
-    /// when they are next adopted.
-    pub async fn share_name(&self, name: &str) -> Result<()> {
-        Ok(self.metadata.put(&self.shared_key(name), &SharedName).await?)
-    }
-
-    /// Shares each name that has no account here, and returns those that remain unshared.
-    async fn unshared_names(
-        &self,
-        vouched: &Vouched,
-        old: Option<Token>,
-    ) -> Result<BTreeSet<String>> {
-        // Version 0.1 shared every name, and recorded none of them.
-        let was_shared = |name: &str| {
-            let Some(Token { user, adoption: Some(adoption), .. }) = &old else { return false };
-            (user == name || adoption.role_in(name).is_some()) && !adoption.unshared.contains(name)
-        };
-        let mut unshared = BTreeSet::new();
-        for name in vouched.names() {
-            let keys = (&self.shared_key(name), &self.account_key(name));
-            match self.metadata.get_together(keys).await? {
-                (Some(_), _) => {}
-                (None, Some(_)) if !was_shared(name) => _ = unshared.insert(name.to_owned()),
-                (None, _) => self.share_name(name).await?,
-            }
-        }
-        Ok(unshared)
-    }
-
     pub(crate) async fn leave_adopted(&self, organisation: &str, user: &str) -> Result<()> {
         let leave = |adoption: &mut Adoption| {
             adoption.writes.remove(organisation);
@@ -221,9 +177,5 @@ impl Accounts {
         })
         .await
         .map(drop)
-    }
-
-    fn shared_key(&self, name: &str) -> Key<SharedName> {
-        Key::new(self.metadata.partition_of(name.as_bytes())).with(name)
     }
 }

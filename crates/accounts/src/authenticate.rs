@@ -9,7 +9,7 @@ use tessera_chunking::Sha256;
 use tokio::time::Instant;
 
 use crate::caller::{Member, Who};
-use crate::{Account, Accounts, Caller, Result, Roles, TokenId};
+use crate::{Account, Accounts, Caller, Result, TokenId};
 
 /// For how long a node may go on trusting a token that was revoked through another node.
 pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
@@ -85,11 +85,11 @@ impl Accounts {
         };
         let is_namesake =
             token.adoption.as_ref().is_some_and(|it| it.unshared.contains(&token.user));
-        let joined = match self.account(&token.user).await? {
-            Some(Account::User { roles }) if !is_namesake => roles,
-            _ => Roles::default(),
+        let (joined, local) = match self.account(&token.user).await? {
+            Some(Account::User { roles, local }) if !is_namesake => (roles, local),
+            _ => Default::default(),
         };
-        let member = Arc::new(Member { token, joined });
+        let member = Arc::new(Member { token, joined, local });
         self.recent.members.insert(id, (member.clone(), read_at));
         if self.recent.changes.load(Ordering::SeqCst) != changes {
             self.recent.members.remove(&id);

@@ -4,7 +4,7 @@
 //! whose user owns it or has that role in the organisation that does, and whose scope covers it.
 //! While the legacy hub has authority over a repository, it is asked about its own tokens as well.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -32,6 +32,9 @@ pub enum Origin {
     Here,
     /// On the legacy hub, whether or not it has switched since.
     Legacy,
+    /// On the legacy hub, but by a gateway at the request of a local account. Both accounts of the
+    /// name have rights in it, since the hub itself lets its own account in.
+    Both,
 }
 
 /// How much of its user's rights a token has. It never has more than the user.
@@ -103,6 +106,8 @@ pub(crate) struct Member {
     pub(crate) token: Token,
     /// The organisations that the user has joined here, and not on the legacy hub.
     pub(crate) joined: Roles,
+    /// Which of those, and of the user's own name, are local accounts.
+    pub(crate) local: BTreeSet<String>,
 }
 
 impl Member {
@@ -111,9 +116,18 @@ impl Member {
         let by_token = match &self.token.adoption {
             Some(adoption) if origin == Origin::Here && adoption.unshared.contains(owner) => None,
             Some(adoption) => own.or(adoption.role_in(owner)),
-            None => own,
+            None => own.filter(|_| self.counts_in(owner, origin)),
         };
-        by_token.max(self.joined.get(owner))
+        by_token.max(self.joined_role(owner, origin))
+    }
+
+    fn joined_role(&self, owner: &str, origin: Origin) -> Option<Access> {
+        self.joined.get(owner).filter(|_| self.counts_in(owner, origin))
+    }
+
+    /// Whether our account of the owner's name is the one that owns a repository of this origin.
+    fn counts_in(&self, owner: &str, origin: Origin) -> bool {
+        origin != Origin::Legacy || !self.local.contains(owner)
     }
 }
 
@@ -166,7 +180,7 @@ impl Caller {
         let Some(member) = self.member() else { return BTreeMap::new() };
         let adopted = member.token.adoption.as_ref().map(|it| it.roles()).unwrap_or_default();
         let names = adopted.iter().chain(member.joined.iter()).map(|(name, _)| name);
-        names.filter_map(|it| Some((it.to_owned(), member.role(it, Origin::Legacy)?))).collect()
+        names.filter_map(|it| Some((it.to_owned(), member.role(it, Origin::Both)?))).collect()
     }
 
     /// Whether they have this access to `repository`, written `models/OWNER/NAME`, even if it is
@@ -190,11 +204,18 @@ impl Caller {
     }
 
     /// Whether their token is the legacy hub's, and this access could only come from there.
-    pub fn relies_on_legacy_hub(&self, access: Access, owner: &str) -> bool {
-        self.member().is_some_and(|Member { token, joined }| {
-            token.adoption.is_some()
-                && (token.has_unknown_limits() || joined.get(owner) < Some(access))
+    pub fn relies_on_legacy_hub(&self, access: Access, owner: &str, origin: Origin) -> bool {
+        self.member().is_some_and(|member| {
+            member.token.adoption.is_some()
+                && (member.token.has_unknown_limits()
+                    || member.joined_role(owner, origin) < Some(access))
         })
+    }
+
+    /// Whether they act for a local account of this name, so that their rights under it depend on
+    /// who made each repository.
+    pub fn acts_for_local(&self, owner: &str) -> bool {
+        self.member().is_some_and(|member| member.local.contains(owner))
     }
 
     fn member(&self) -> Option<&Member> {

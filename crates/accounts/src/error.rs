@@ -23,6 +23,12 @@ pub enum Error {
     NotAUser(String),
     #[error("{0} is a user: choose another name for the organisation")]
     NotAnOrganisation(String),
+    #[error(
+        "the legacy hub has an account named {0}: choose another name, or add --same-accounts if you mean that one"
+    )]
+    NameOfLegacyHub(String),
+    #[error("{0} is the name of an account already: choose another for a new user")]
+    NameTaken(String),
     #[error("there is no token {0}: see `tessera token list`")]
     TokenNotFound(TokenId),
     #[error("this link or token was not issued here, or has been altered: ask for a new one")]
@@ -42,7 +48,10 @@ impl Error {
             Self::InvalidName(_) | Self::InvalidTokenId | Self::InvalidLimit(_) => {
                 ErrorKind::Invalid
             }
-            Self::NotAUser(_) | Self::NotAnOrganisation(_) => ErrorKind::Conflict,
+            Self::NotAUser(_)
+            | Self::NotAnOrganisation(_)
+            | Self::NameOfLegacyHub(_)
+            | Self::NameTaken(_) => ErrorKind::Conflict,
             Self::TokenNotFound(_) => ErrorKind::NotFound,
             Self::BadSignature | Self::Expired => ErrorKind::Denied,
             Self::Contended => ErrorKind::Retry,

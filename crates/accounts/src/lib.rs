@@ -11,6 +11,7 @@ mod audit;
 mod authenticate;
 mod caller;
 mod error;
+mod names;
 mod roles;
 mod sealed;
 mod signer;
@@ -28,7 +29,7 @@ pub use authenticate::REVOCATION_DELAY;
 pub use caller::{Access, Caller, Limit, Origin, Scope};
 pub use error::{Error, Result};
 pub use roles::Roles;
-pub use sealed::{SealedText, SealedToken};
+pub use sealed::{KeptToken, SealedText, SealedToken};
 pub use signer::Signer;
 pub use token::{Token, TokenId};
 
@@ -38,6 +39,8 @@ pub struct Accounts {
     metadata: Metadata,
     operators: Arc<[Sha256]>,
     legacy_operator: Option<Sha256>,
+    /// Derived from the legacy hub's operator token, and never stored.
+    keeping_key: Option<[u8; 32]>,
     recent: Arc<authenticate::Recent>,
 }
 
@@ -46,7 +49,13 @@ impl Accounts {
     pub fn new<'a>(metadata: Metadata, operator_tokens: impl IntoIterator<Item = &'a str>) -> Self {
         let operators = operator_tokens.into_iter().filter(|secret| !secret.is_empty());
         let operators = operators.map(|secret| Sha256::of(secret.as_bytes())).collect();
-        Self { metadata, operators, legacy_operator: None, recent: Arc::default() }
+        Self {
+            metadata,
+            operators,
+            legacy_operator: None,
+            keeping_key: None,
+            recent: Arc::default(),
+        }
     }
 
     /// Lets the legacy hub's operator token read and write every repository, as it could there.
@@ -54,7 +63,11 @@ impl Accounts {
     #[must_use]
     pub fn with_legacy_operator(self, token: Option<&str>) -> Self {
         let token = token.filter(|secret| !secret.is_empty());
-        Self { legacy_operator: token.map(|secret| Sha256::of(secret.as_bytes())), ..self }
+        Self {
+            legacy_operator: token.map(|secret| Sha256::of(secret.as_bytes())),
+            keeping_key: token.map(|it| blake3::derive_key("tessera kept tokens", it.as_bytes())),
+            ..self
+        }
     }
 }
 

@@ -2,10 +2,12 @@
 //!
 //! The legacy hub answers questions about a token only to someone who shows that token, and we store
 //! only hashes. So a request that carries a signature in place of the token must bring the text too.
+//! A token that a worker will have to show to the hub is kept for it in the same way, with another key.
 
 use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
 
-use crate::{Caller, Signer, TokenId};
+use crate::{Accounts, Caller, Signer, TokenId};
 
 const PURPOSE: &str = "sealed token";
 const TEXT_PURPOSE: &str = "sealed text";
@@ -46,17 +48,42 @@ impl Signer {
         (!bytes.is_empty()).then(|| String::from_utf8(self.cipher(id, bytes)).ok())?
     }
 
-    /// The id serves as the nonce: no two valid tokens share one, so no key stream is ever applied
-    /// to two different texts.
     fn cipher(&self, id: TokenId, text: &[u8]) -> Vec<u8> {
         self.apply_stream(PURPOSE, &id.0, text)
     }
 
-    /// Uses BLAKE3's keyed output as a stream cipher.
     fn apply_stream(&self, purpose: &str, nonce: &[u8], text: &[u8]) -> Vec<u8> {
-        let mut stream = vec![0; text.len()];
-        let mut hasher = blake3::Hasher::new_keyed(&self.derive_key(purpose));
-        hasher.update(nonce).finalize_xof().fill(&mut stream);
-        text.iter().zip(stream).map(|(byte, key)| byte ^ key).collect()
+        cipher(&self.derive_key(purpose), nonce, text)
     }
+}
+
+/// A legacy token's text, in a form that may be stored. It is encrypted with a key that comes from
+/// the legacy hub's operator token, so only someone who has every right on that hub can read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptToken {
+    /// The token's id.
+    pub id: TokenId,
+    text: Vec<u8>,
+}
+
+impl Accounts {
+    /// Encrypts a legacy token for storing. `None` if this node has no operator token of that hub.
+    pub fn keep(&self, secret: &str) -> Option<KeptToken> {
+        let id = TokenId::of(Sha256::of(secret.as_bytes()));
+        Some(KeptToken { id, text: cipher(&self.keeping_key?, &id.0, secret.as_bytes()) })
+    }
+
+    /// The token's text. `None` if the hub's operator token has been changed since it was kept.
+    pub fn recall(&self, KeptToken { id, text }: &KeptToken) -> Option<String> {
+        let secret = cipher(&self.keeping_key?, &id.0, text);
+        (TokenId::of(Sha256::of(&secret)) == *id).then(|| String::from_utf8(secret).ok())?
+    }
+}
+
+/// Uses BLAKE3's keyed output as a stream cipher. A token's nonce is its id: no two valid tokens
+/// share one, so no key stream is ever applied to two different texts.
+fn cipher(key: &[u8; 32], nonce: &[u8], text: &[u8]) -> Vec<u8> {
+    let mut stream = vec![0; text.len()];
+    blake3::Hasher::new_keyed(key).update(nonce).finalize_xof().fill(&mut stream);
+    text.iter().zip(stream).map(|(byte, key)| byte ^ key).collect()
 }

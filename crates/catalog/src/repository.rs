@@ -75,6 +75,8 @@ pub struct RepositoryRecord {
     /// Whether the legacy hub lets only approved users read its files. A switch turns this into
     /// `private`.
     pub gated: bool,
+    /// Whether a gateway made it on the legacy hub for an account that exists only in Tessera.
+    pub made_for_local: bool,
 }
 
 impl Record for RepositoryRecord {
@@ -257,6 +259,7 @@ impl Catalog {
                 deleted: false,
                 seen_since_start: false,
                 gated: false,
+                made_for_local: false,
             };
             let mut transaction = self.replacing(name, seen.as_ref(), &record);
             self.store.require_alive(&mut transaction, id);
@@ -282,6 +285,14 @@ impl Catalog {
     /// Hides or publishes this incarnation.
     pub async fn set_private(&self, repository: &Repository, private: bool) -> Result<()> {
         self.change(repository, |record| record.private = private).await
+    }
+
+    /// Records that this incarnation was made for a local account. Safe to repeat.
+    pub async fn note_made_for_local(&self, repository: &Repository) -> Result<()> {
+        match self.change(repository, |record| record.made_for_local = true).await {
+            Err(Error::Metadata(error)) => Err(error.repeatable().into()),
+            result => result,
+        }
     }
 
     async fn change(

@@ -29,6 +29,8 @@ const MAX_SMALL_BYTES: usize = 2 << 20;
 pub(crate) struct Incoming {
     pieces: BodyDataStream,
     declared_bytes: Option<u64>,
+    /// How much has arrived so far.
+    pub(crate) received_bytes: u64,
     pace: Pace,
     ended: bool,
 }
@@ -39,6 +41,7 @@ impl Incoming {
         Self {
             pieces: body.into_data_stream(),
             declared_bytes,
+            received_bytes: 0,
             pace: Pace::default(),
             ended: false,
         }
@@ -55,7 +58,10 @@ impl Incoming {
                 Err(io::Error::new(io::ErrorKind::TimedOut, "nothing arrived for five minutes"))
             }
         };
-        self.ended = !matches!(piece, Ok(Some(_)));
+        match &piece {
+            Ok(Some(piece)) => self.received_bytes += piece.len() as u64,
+            Ok(None) | Err(_) => self.ended = true,
+        }
         piece
     }
 

@@ -8,7 +8,9 @@ use std::future::ready;
 
 use futures::TryFutureExt;
 use tessera_accounts::{Access, Caller, Origin, SealedToken, TokenId};
-use tessera_catalog::{Error as CatalogError, Located, Repository, RepositoryName, Snapshot};
+use tessera_catalog::{
+    Error as CatalogError, Located, Repository, RepositoryName, RepositoryRecord, Snapshot,
+};
 use tessera_metadata::Keys;
 use tessera_migration::Permit;
 use tessera_store::RepositoryId;
@@ -105,7 +107,7 @@ impl Hub {
         let relies_on_being_public = |it: &mut Repository| {
             it.seen_since_start
                 && !(it.deleted || it.authority.is_switched() || it.private || it.gated)
-                && !caller.may(Access::Read, &name.to_string(), Origin::Legacy)
+                && !caller.may(Access::Read, &name.to_string(), origin_of(it))
         };
         if let Some(migration) = self.migration()
             && let Some(public) = found.take_if(relies_on_being_public)
@@ -116,7 +118,7 @@ impl Hub {
         let is_for_the_hub = |it: &&Repository| {
             !it.deleted
                 && !it.authority.is_switched()
-                && caller.relies_on_legacy_hub(access, name.owner())
+                && caller.relies_on_legacy_hub(access, name.owner(), origin_of(it))
         };
         let Some((repository, migration)) =
             found.as_ref().filter(is_for_the_hub).zip(self.migration())
@@ -128,7 +130,9 @@ impl Hub {
         for asked in [Access::Write, Access::Read] {
             let permit = match asked {
                 Access::Write if access == Access::Read => continue,
-                Access::Write if !caller.may_at_most(asked, &name.to_string(), Origin::Legacy) => {
+                Access::Write
+                    if !caller.may_at_most(asked, &name.to_string(), origin_of(repository)) =>
+                {
                     continue;
                 }
                 Access::Read if !is_restricted => Permit::Granted,
@@ -376,8 +380,12 @@ pub(crate) fn is_visible(caller: &Caller, repository: &Repository) -> bool {
     !repository.deleted && (!repository.private || may_read())
 }
 
-fn origin_of(repository: &Repository) -> Origin {
-    if repository.authority.legacy_id().is_some() { Origin::Legacy } else { Origin::Here }
+pub(crate) fn origin_of(record: &RepositoryRecord) -> Origin {
+    match record.authority.legacy_id() {
+        None => Origin::Here,
+        Some(_) if record.made_for_local => Origin::Both,
+        Some(_) => Origin::Legacy,
+    }
 }
 
 fn refusal_to_read(caller: &Caller, repository: &Repository) -> Error {

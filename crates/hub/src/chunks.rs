@@ -237,6 +237,11 @@ impl Hub {
         Ok(self.store.receive_pack(&self.admit_upload(pass).await?, pack, batches).await?)
     }
 
+    /// Notes how long a pack was as its client sent it, before it was decompressed.
+    pub fn note_pack_received(&self, pass: &Pass, bytes: u64) {
+        self.note_received(pass.repository, bytes);
+    }
+
     /// Makes roots of the files of a shard. Success is the acknowledgement.
     pub async fn accept_files(&self, pass: &Pass, files: &[StatedFile]) -> Result<()> {
         let upload = self.admit_upload(pass).await?;

@@ -48,6 +48,11 @@ pub enum Error {
         "this repository is still on the legacy hub, and this node was started without --legacy"
     )]
     NoLegacyHub,
+    #[error(
+        "until {} is migrated, each file must be copied whole to the legacy hub, and its owner has used today's allowance for files that it did not send whole. Upload this one whole (HF_HUB_DISABLE_XET=1), or try tomorrow, or ask an operator to migrate the repository next or to raise --legacy-copy-allowance",
+        .0.owner_and_name()
+    )]
+    CopyAllowanceSpent(RepositoryName),
     #[error("the legacy hub's copy of {0} is damaged: upload the file again")]
     DamagedOnLegacy(String),
     #[error(transparent)]
@@ -75,7 +80,7 @@ impl Error {
             Self::WrongObjectSize { .. } | Self::InvalidParent | Self::TooLarge { .. } => {
                 ErrorKind::Invalid
             }
-            Self::PassOnlyReads => ErrorKind::Denied,
+            Self::PassOnlyReads | Self::CopyAllowanceSpent(_) => ErrorKind::Denied,
             Self::StaleChunks(_) => ErrorKind::Invalid,
             Self::NotYetSwitched(_) => ErrorKind::Conflict,
             Self::NoLegacyHub => ErrorKind::Internal,

@@ -54,11 +54,13 @@ pub use upload::{Announced, Placement, UploadTicket};
 pub struct Settings {
     /// How long a signed URL works. Most clients never renew one, so it must outlast a download.
     pub url_lifetime: Duration,
+    /// How much one account may have copied to the legacy hub each day, besides what it earns by sending.
+    pub daily_copy_bytes: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { url_lifetime: Duration::from_secs(24 * 3600) }
+        Self { url_lifetime: Duration::from_secs(24 * 3600), daily_copy_bytes: 512 << 30 }
     }
 }
 

@@ -52,6 +52,9 @@ impl Hub {
             }
         }
         if let Some(repository) = self.create_there(caller, name, private).await? {
+            if caller.acts_for_local(name.owner()) {
+                hold(|| self.catalog.note_made_for_local(&repository)).await?;
+            }
             return Ok(repository);
         }
         admit_writer(caller, name)?;

@@ -251,7 +251,11 @@ impl Migration {
         {
             return Ok(Some(ours.clone()));
         }
-        let record = RepositoryRecord { id: ours.id, ..self.record_for(theirs, started) };
+        let record = RepositoryRecord {
+            id: ours.id,
+            made_for_local: ours.made_for_local,
+            ..self.record_for(theirs, started)
+        };
         if ours.private != theirs.private {
             return self.replace(&ours.name, Some(ours), record).await;
         }
@@ -300,6 +304,7 @@ impl Migration {
         }
         if let Some(same) = same {
             record.id = same.value.record.id;
+            record.made_for_local = same.value.record.made_for_local;
             record.seen_since_start |= same.value.record.seen_since_start;
         }
         follow_purges(record.id).await?;
@@ -337,6 +342,7 @@ impl Migration {
             deleted: true,
             seen_since_start: false,
             gated: false,
+            made_for_local: false,
         }
     }
 
@@ -349,6 +355,7 @@ impl Migration {
             deleted: false,
             seen_since_start: started,
             gated: theirs.gated,
+            made_for_local: false,
         }
     }
 

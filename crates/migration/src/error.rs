@@ -43,6 +43,10 @@ pub enum Error {
     NotShadowed(RepositoryName),
     #[error("our copy lacks {0}: add --accept-loss to keep the rest")]
     Incomplete(crate::Salvaged),
+    #[error(
+        "the legacy hub's answers do not show what token {0} may do: if this lasts, revoke it, or state its scope with `tessera migrate import-tokens --only`"
+    )]
+    TokenUntried(tessera_accounts::TokenId),
     #[error("the job has been given to another worker")]
     LeaseLost,
     #[error("the legacy hub's history of {0} contradicts itself")]
@@ -84,7 +88,9 @@ impl Error {
             Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
             Self::Blocked(_) | Self::StillNeeded(_) => ErrorKind::Conflict,
             Self::BadWaiver(_) | Self::UnfitHub(_) => ErrorKind::Invalid,
-            Self::OtherIncarnation(_) | Self::HubNotCredible(_) => ErrorKind::Retry,
+            Self::OtherIncarnation(_) | Self::HubNotCredible(_) | Self::TokenUntried(_) => {
+                ErrorKind::Retry
+            }
             Self::NameSetAside(_) | Self::Incomplete(_) => ErrorKind::Conflict,
             Self::NotSetAside { .. } | Self::NotShadowed(_) => ErrorKind::NotFound,
             Self::Legacy(error) => error.kind(),

@@ -57,6 +57,7 @@ mod switch;
 mod tokens;
 mod under_way;
 mod unsupported;
+mod untried;
 mod vacancy;
 mod waiver;
 mod work;
@@ -161,6 +162,7 @@ pub struct Shared {
     strangers: strangers::Strangers,
     permits: permits::Permits,
     exceptions: exceptions::Exceptions,
+    untried: untried::UntriedTokens,
     /// When this node last said that a repository is in demand.
     demanded: Cache<RepositoryName, Instant>,
     workers: AtomicU32,
@@ -202,6 +204,7 @@ impl Migration {
             metadata: store.metadata().clone(),
             exceptions: exceptions::Exceptions::new(store.metadata().clone(), accounts.clone()),
             strangers: strangers::Strangers::default(),
+            untried: untried::UntriedTokens::new(store.metadata().clone(), accounts.clone()),
             permits: permits::Permits::default(),
             aliases: aliases::Aliases::new(catalog.clone(), legacy.clone()),
             neighbours: neighbours::Neighbours::new(store.metadata().clone(), legacy.clone()),

@@ -52,7 +52,7 @@ impl Migration {
         let new_lock = || Ok::<_, std::convert::Infallible>(Arc::default());
         let Ok(lock) = self.strangers.in_progress.get_or_insert_with(&id_of(secret), new_lock);
         if let Ok(_first) = lock.try_lock() {
-            return self.ask_about(secret, None).await;
+            return self.ask_about(secret, None).await.map(drop);
         }
         drop(lock.lock().await);
         self.examine_unless_known(secret).await
@@ -82,7 +82,7 @@ impl Migration {
     async fn examine_unless_known(&self, secret: &str) -> Result<()> {
         match self.accounts.authenticate(secret).await? {
             Some(_) => Ok(()),
-            None => self.ask_about(secret, None).await,
+            None => self.ask_about(secret, None).await.map(drop),
         }
     }
 }

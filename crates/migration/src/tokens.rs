@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tessera_accounts::{Access, Caller, TokenId, Vouched};
+use tessera_accounts::{Access, Caller, Extent, Token, TokenId, Vouched};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{Credential, Identity, Listed, Probe, Role};
 use tokio::time::{Instant, timeout};
 
 use crate::absence::CLAIM_TIMEOUT;
-use crate::{Migration, Result};
+use crate::{Error, Migration, Obstacle, Reason, Result};
 
 /// Every token that Tessera makes starts with this, and is never shown to the legacy hub.
 const OUR_PREFIX: &str = "tsr_";
@@ -80,34 +80,47 @@ impl Migration {
         Ok(self.accounts.authenticate(secret).await?)
     }
 
-    /// Adopts or disowns a token. `refused_in` is a repository where it had less than we expected.
+    /// Adopts or disowns a token, which is tried on `also` as well as on a few other repositories.
+    /// Returns those of its owners under whom no answer showed what it may do.
     pub(crate) async fn ask_about(
         &self,
         secret: &str,
-        refused_in: Option<&RepositoryName>,
-    ) -> Result<()> {
+        also: Option<&RepositoryName>,
+    ) -> Result<BTreeSet<String>> {
+        self.examine(secret, self.legacy.whoami(secret).await?, also).await
+    }
+
+    /// The same, given what the hub says of the token.
+    async fn examine(
+        &self,
+        secret: &str,
+        identity: Option<Identity>,
+        also: Option<&RepositoryName>,
+    ) -> Result<BTreeSet<String>> {
         let hash = Sha256::of(secret.as_bytes());
         let id = TokenId::of(hash);
-        let Some(identity) = self.legacy.whoami(secret).await? else {
-            if !self.refusals.forgets_operator().await? {
-                self.accounts.disown(id).await?;
+        let Some(identity) = identity else {
+            if self.refusals.forgets_operator().await? {
+                return Ok(also.iter().map(|name| name.owner().to_owned()).collect());
             }
-            return Ok(());
+            self.accounts.disown(id).await?;
+            return Ok(BTreeSet::new());
         };
         let owners = [&identity.user].into_iter().chain(identity.organisations.keys());
         let probes = owners.map(|owner| async move {
-            let also = refused_in.filter(|name| name.owner() == owner);
-            Result::<_>::Ok((owner.as_str(), self.probe(secret, owner, also).await?))
+            let also = also.filter(|name| name.owner() == owner);
+            let (probe, is_fresh) = self.probe(secret, owner, also).await?;
+            Result::<_>::Ok((owner.as_str(), probe, is_fresh))
         });
         let mut probes = try_join_all(probes).await?;
         if self.refusals.contradicts_itself(id, &probes[0].1).await? {
             tracing::warn!(token = %id, "the legacy hub refuses a token in its user's own repositories");
-            probes.iter_mut().for_each(|(_, probe)| *probe = Probe::default());
+            probes.iter_mut().for_each(|(_, probe, _)| *probe = Probe::default());
         }
-        let roles = probes.iter().map(|(owner, probe)| (*owner, probe.role)).collect();
+        let roles = probes.iter().map(|(owner, probe, _)| (*owner, probe.role)).collect();
         let mut vouched = judge(&identity, &roles);
         if vouched.is_limited {
-            let tried = || probes.iter().flat_map(|(_, probe)| &probe.tried);
+            let tried = || probes.iter().flat_map(|(_, probe, _)| &probe.tried);
             let most = tried().filter_map(|(_, access)| *access).max().unwrap_or(Access::Read);
             let refused = tried().filter(|(_, access)| *access < Some(most));
             vouched.refused_in = refused.map(|(name, _)| name.to_string()).collect();
@@ -131,17 +144,27 @@ impl Migration {
                 self.exceptions.note_limited(owner, id).await?;
             }
         }
-        Ok(self.accounts.adopt(hash, &vouched).await?)
+        self.accounts.adopt(hash, &vouched).await?;
+        let mut untried = BTreeSet::new();
+        for (owner, probe, is_fresh) in probes {
+            match probe.role {
+                None => _ = untried.insert(owner.to_owned()),
+                Some(_) if is_fresh => self.untried.remove(owner, id).await?,
+                Some(_) => {}
+            }
+        }
+        Ok(untried)
     }
 
     /// What trying a token on one owner's repositories shows. Each node tries it now and then, and
-    /// takes the chance to see whether the operator's token sees as much.
+    /// takes the chance to see whether the operator's token sees as much. The flag says whether it
+    /// was tried just now.
     async fn probe(
         &self,
         secret: &str,
         owner: &str,
         also: Option<&RepositoryName>,
-    ) -> Result<Probe> {
+    ) -> Result<(Probe, bool)> {
         let key = (TokenId::of(Sha256::of(secret.as_bytes())), owner.to_owned());
         if let Some((probe, at)) = self.tokens_probed.get(&key).filter(|_| also.is_none()) {
             let lifetimes =
@@ -149,15 +172,65 @@ impl Migration {
             if at.elapsed() < self.settings.token_lifetime * lifetimes
                 && self.still_refuses(secret, &probe).await?
             {
-                return Ok(probe);
+                return Ok((probe, false));
             }
         }
-        let probe = self.legacy.probe(secret, owner, also).await?;
+        let mut probe = self.legacy.probe(secret, owner, also).await?;
+        // The token is listed before the catalog is read, and a worker reads the list after its
+        // repository is in the catalog. So one of the two tries the token on that repository.
+        if probe.role.is_none()
+            && self.untried.add(owner, secret).await?
+            && also.is_none()
+            && let Some(known) = self.any_from_the_hub(owner).await?
+        {
+            probe = self.legacy.probe(secret, owner, Some(&known)).await?;
+        }
         if let Some(hidden) = probe.hidden_from_operator.clone() {
             self.note_hidden(hidden).await?;
         }
         self.tokens_probed.insert(key, (probe.clone(), Instant::now()));
-        Ok(probe)
+        Ok((probe, true))
+    }
+
+    /// Tries on this repository, which is about to switch, each token that has never been tried
+    /// under its owner. Returns an obstacle if one of them can no longer be decrypted.
+    pub(crate) async fn try_untried_tokens(
+        &self,
+        name: &RepositoryName,
+    ) -> Result<Option<Obstacle>> {
+        let mut obstacle = None;
+        for kept in self.untried.of(name.owner()).await? {
+            let token = self.accounts.token(kept.id).await?;
+            let extent = token.as_ref().and_then(|it| Some(it.adoption.as_ref()?.extent));
+            let is_settled =
+                token.as_ref().is_some_and(|it| it.revoked) || extent == Some(Extent::Stated);
+            match self.accounts.recall(&kept) {
+                _ if is_settled => {}
+                Some(secret) => {
+                    // If the hub does not say whose it is now, its last word stands.
+                    let identity = match timeout(CLAIM_TIMEOUT, self.legacy.whoami(&secret)).await {
+                        Ok(Ok(identity)) => identity,
+                        _ => Some(
+                            token.and_then(last_identity).ok_or(Error::TokenUntried(kept.id))?,
+                        ),
+                    };
+                    if self.examine(&secret, identity, Some(name)).await?.contains(name.owner()) {
+                        return Err(Error::TokenUntried(kept.id));
+                    }
+                }
+                None => {
+                    let detail = format!(
+                        "token {} cannot be tried until it is used again, because the legacy hub's \
+                         operator token has changed",
+                        kept.id
+                    );
+                    obstacle = Some(Obstacle::new(Reason::UnknownRights, detail));
+                    continue;
+                }
+            }
+            self.untried.remove(name.owner(), kept.id).await?;
+        }
+        Ok(obstacle)
     }
 
     /// A refusal may have been false, so an earlier probe is reused only while the hub repeats the
@@ -189,27 +262,31 @@ impl Migration {
         Ok(true)
     }
 
-    /// To be called before an account is made here. If the legacy hub already has repositories under
-    /// that name, the operator means the same account, and its legacy tokens share in what is made here.
-    pub async fn prepare_account(&self, name: &str) -> Result<()> {
-        if self.accounts.account(name).await?.is_some() {
-            return Ok(());
+    /// Whether the legacy hub is known to have, or to have had, repositories under this name.
+    pub async fn has_repositories_of(&self, owner: &str) -> Result<bool> {
+        if self.any_from_the_hub(owner).await?.is_some() {
+            return Ok(true);
+        }
+        if self.is_verified().await? {
+            return Ok(false);
         }
         for kind in Kind::ALL {
-            let ours = self.catalog.list(kind, Some(name), None, RECORDS_TRIED).await?;
-            let mut is_known = ours.iter().any(|ours| ours.authority.legacy_id().is_some());
-            if !is_known && !self.is_verified().await? {
-                // Accounts must be made while the hub is down too. The name then stays unshared.
-                let page = timeout(CLAIM_TIMEOUT, self.legacy.repositories(kind, Some(name), None));
-                let is_owned =
-                    |it: &Listed| matches!(it, Listed::Repository(it) if it.name.owner() == name);
-                is_known = matches!(page.await, Ok(Ok(page)) if page.items.iter().any(is_owned));
-            }
-            if is_known {
-                return Ok(self.accounts.share_name(name).await?);
+            // Accounts must be made while the hub is down too. They are then local.
+            let page = timeout(CLAIM_TIMEOUT, self.legacy.repositories(kind, Some(owner), None));
+            let is_owned =
+                |it: &Listed| matches!(it, Listed::Repository(it) if it.name.owner() == owner);
+            if matches!(page.await, Ok(Ok(page)) if page.items.iter().any(is_owned)) {
+                return Ok(true);
             }
         }
-        Ok(())
+        Ok(false)
+    }
+
+    /// One of an owner's repositories that our catalog has from the legacy hub.
+    async fn any_from_the_hub(&self, owner: &str) -> Result<Option<RepositoryName>> {
+        let lists = Kind::ALL.map(|kind| self.catalog.list(kind, Some(owner), None, RECORDS_TRIED));
+        let mut ours = try_join_all(lists).await?.into_iter().flatten();
+        Ok(ours.find(|it| it.authority.legacy_id().is_some()).map(|it| it.name))
     }
 
     /// Those of these accounts for which nobody could write once the legacy hub is off.
@@ -225,6 +302,19 @@ impl Migration {
         }
         Ok(owners.into_iter().collect())
     }
+}
+
+/// What the record of an adopted token implies that the hub last said of it, if it still works.
+fn last_identity(token: Token) -> Option<Identity> {
+    let roles = token.adoption.as_ref().filter(|_| token.is_valid())?.roles();
+    let organisations =
+        roles.iter().map(|(name, it)| (name.to_owned(), Some(Role::Everywhere(it))));
+    Some(Identity {
+        organisations: organisations.collect(),
+        reads_only: token.scope.access == Access::Read,
+        is_limited: false,
+        user: token.user,
+    })
 }
 
 /// Combines what the hub says of a token with what trying it has shown, and believes the lesser.

@@ -8,11 +8,15 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use tessera_chunking::Hash;
+use tessera_formats::ChunkSet;
 use tessera_runtime::background;
 
 use crate::manifest::PlacedRun;
 use crate::repair::Found;
 use crate::{Result, Root, Store};
+
+/// The manifest is walked once for each so many damaged packs.
+const PACKS_AT_ONCE: usize = 32;
 
 impl Store {
     /// Whether no pack of a file is known, or now found, to be damaged. Only then may an upload be
@@ -28,20 +32,38 @@ impl Store {
         if unsound.is_empty() {
             return Ok(true);
         }
-        // Without its runs the file can supply nothing, and its root is replaced all the same.
-        let Ok(runs) = self.runs(&earlier.manifest, 0..earlier.size).await else {
-            return Ok(false);
-        };
-        for pack in &unsound {
-            let held: Vec<_> =
-                runs.iter().filter(|placed| placed.run.pack == *pack).copied().collect();
-            let needed = held.iter().flat_map(PlacedRun::chunks).collect();
-            let supply = |found| self.supply(found, &held, fresh);
-            if let Err(error) = Box::pin(self.repair(pack, &needed, supply)).await {
-                tracing::warn!(%pack, %error, "a damaged pack could not be rewritten");
+        for packs in unsound.chunks(PACKS_AT_ONCE) {
+            // Without its runs the file can supply nothing, and its root is replaced all the same.
+            let Ok(uses) = self.uses_of(packs, earlier).await else { return Ok(false) };
+            for (pack, (needed, runs)) in &uses {
+                let supply = |found| self.supply(found, runs, fresh);
+                if let Err(error) = Box::pin(self.repair(pack, needed, supply)).await {
+                    tracing::warn!(%pack, %error, "a damaged pack could not be rewritten");
+                }
             }
         }
         Ok(false)
+    }
+
+    /// For each of these packs, the chunks that a file uses, and enough of its runs to cover them. A
+    /// run is kept only if it adds a chunk, so a pack never has more runs than chunks.
+    async fn uses_of(
+        &self,
+        packs: &[Hash],
+        root: &Root,
+    ) -> Result<BTreeMap<Hash, (ChunkSet, Vec<PlacedRun>)>> {
+        let mut uses = BTreeMap::<_, (ChunkSet, Vec<_>)>::new();
+        let note = |runs: &[PlacedRun]| {
+            for placed in runs.iter().filter(|placed| packs.contains(&placed.run.pack)) {
+                let (chunks, kept) = uses.entry(placed.run.pack).or_default();
+                if placed.chunks().any(|number| !chunks.contains(number)) {
+                    chunks.insert_range(placed.chunks());
+                    kept.push(*placed);
+                }
+            }
+        };
+        self.visit_runs(&root.manifest, note).await?;
+        Ok(uses)
     }
 
     /// The packs that fail a file, or `None` if even its manifest cannot be read.

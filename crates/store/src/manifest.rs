@@ -6,11 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessera_chunking::Hash;
+use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
 use tessera_formats::{Built, ChunkSet, Index, ManifestBuilder, Pack, Page, Run};
 use tessera_runtime::Timestamp;
 
 use crate::{Error, Result, Root, Store};
+
+const RUNS_AT_ONCE: usize = 4096;
 
 /// Where a file's bytes are. The smaller forms lie in the root itself, and so cost no object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,16 +134,33 @@ impl Store {
         &self,
         manifest: &Manifest,
     ) -> Result<BTreeMap<Hash, ChunkSet>> {
-        /// A stretch whose runs fit in memory however short they are.
-        const STRETCH_BYTES: u64 = 1 << 30;
         let mut chunks = BTreeMap::new();
+        self.visit_runs(manifest, |runs| chunks_of(runs, &mut chunks)).await?;
+        Ok(chunks)
+    }
+
+    /// Shows `visit` all the runs of a manifest in order, a few thousand at a time. A client may cut
+    /// its file into millions, so they are never in memory together.
+    pub(crate) async fn visit_runs(
+        &self,
+        manifest: &Manifest,
+        mut visit: impl FnMut(&[PlacedRun]),
+    ) -> Result<()> {
         let mut offset = 0;
         loop {
-            let runs = self.runs(manifest, offset..offset + STRETCH_BYTES).await?;
-            let Some(last) = runs.last() else { return Ok(chunks) };
+            let runs = self.first_runs(manifest, offset..u64::MAX, RUNS_AT_ONCE).await?;
+            visit(&runs);
+            let Some(last) = runs.get(RUNS_AT_ONCE - 1) else { return Ok(()) };
             offset = last.end();
-            chunks_of(&runs, &mut chunks);
+            tokio::task::coop::consume_budget().await;
         }
+    }
+
+    /// How much of a file repeats no other part of it, at most. It is found without reading a table.
+    pub async fn distinct_bytes(&self, root: &Root) -> Result<u64> {
+        let chunks: usize =
+            self.listed_chunks(&root.manifest).await?.values().map(ChunkSet::len).sum();
+        Ok(root.size.min(chunks.max(1) as u64 * MAX_CHUNK_BYTES as u64))
     }
 
     async fn index(&self, pack: &Hash) -> Result<Arc<Index>> {

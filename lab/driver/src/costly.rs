@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 
 use crate::client::send;
 use crate::content::compute;
-use crate::{Client, Edit, Error, Pointer, Repository, Result, XetSession};
+use crate::{Client, Edit, Error, Pointer, Protocol, Repository, Result, XetSession};
 
 /// One such request, which can be sent any number of times.
 #[derive(Clone, Debug)]
@@ -77,6 +77,13 @@ impl Costly {
         let reading =
             XetSession::open(&anonymous(model), &model.api("xet-read-token/main")).await?;
         Ok((bytes, Self::get(reading.client, path)))
+    }
+
+    /// Commits these bytes as `large`, and gives a request for all of them.
+    pub async fn download(model: &Repository, bytes: Vec<u8>) -> Result<Self> {
+        model.push(Protocol::WholeFile, "main", "large", bytes).await?;
+        let url = model.resolve("main", "large").await?.url;
+        Ok(Self::get(anonymous(model), url))
     }
 
     /// Sends it, and gives the reply's body.

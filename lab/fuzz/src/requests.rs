@@ -100,7 +100,7 @@ impl Site {
             store,
             accounts,
             signer,
-            tessera_hub::Settings { url_lifetime: LONGEST_REQUEST },
+            tessera_hub::Settings { url_lifetime: LONGEST_REQUEST, ..Default::default() },
         );
         let settings = tessera_gateway::Settings { public_url: Some("/".into()), ..gateway };
         let weights: Vec<_> = (0..2_500_u32).flat_map(u32::to_le_bytes).collect();

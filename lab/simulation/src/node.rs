@@ -101,7 +101,7 @@ impl Node {
             store.clone(),
             accounts,
             signer,
-            tessera_hub::Settings { url_lifetime: Duration::MAX },
+            tessera_hub::Settings { url_lifetime: Duration::MAX, ..Default::default() },
         );
         if let Some(settings) = world.migration.get() {
             hub = hub.with_legacy(Arc::new(link.clone()), settings.clone());

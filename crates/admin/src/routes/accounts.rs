@@ -6,7 +6,7 @@ use axum::extract::{Path, Query, State};
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Account};
+use tessera_accounts::{Access, Account, Error as AccountsError};
 
 use crate::{Admin, Result};
 
@@ -26,6 +26,15 @@ pub struct Organisation {
 #[serde(deny_unknown_fields)]
 struct Joining {
     role: Option<Access>,
+    #[serde(default)]
+    same_accounts: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Making {
+    #[serde(default)]
+    same_accounts: bool,
 }
 
 pub(super) fn routes() -> Router<Admin> {
@@ -39,8 +48,8 @@ async fn list(State(admin): State<Admin>) -> Result<Json<Vec<Organisation>>> {
     let mut members = BTreeMap::<String, Vec<(String, Access)>>::new();
     for (name, account) in admin.accounts.accounts().await? {
         match account {
-            Account::Organisation => _ = members.entry(name).or_default(),
-            Account::User { roles } => {
+            Account::Organisation { .. } => _ = members.entry(name).or_default(),
+            Account::User { roles, .. } => {
                 for (organisation, role) in roles.iter() {
                     members.entry(organisation.to_owned()).or_default().push((name.clone(), role));
                 }
@@ -55,26 +64,45 @@ async fn list(State(admin): State<Admin>) -> Result<Json<Vec<Organisation>>> {
     Ok(Json(members.into_iter().map(describe).collect()))
 }
 
-async fn create(State(admin): State<Admin>, Path(name): Path<String>) -> Result<Json<()>> {
-    prepare_account(&admin, &name).await?;
-    Ok(Json(admin.accounts.create_organisation(&name).await?))
+async fn create(
+    State(admin): State<Admin>,
+    Path(name): Path<String>,
+    Query(Making { same_accounts }): Query<Making>,
+) -> Result<Json<()>> {
+    prepare(&admin, &name, Account::Organisation { is_local: false }, same_accounts).await?;
+    admin.accounts.create_organisation(&name).await?;
+    Ok(Json(()))
 }
 
 async fn add(
     State(admin): State<Admin>,
     Path((organisation, user)): Path<(String, String)>,
-    Query(Joining { role }): Query<Joining>,
+    Query(Joining { role, same_accounts }): Query<Joining>,
 ) -> Result<Json<()>> {
-    futures::try_join!(prepare_account(&admin, &organisation), prepare_account(&admin, &user))?;
+    prepare(&admin, &organisation, Account::Organisation { is_local: false }, same_accounts)
+        .await?;
+    prepare(&admin, &user, Account::shared_user(), same_accounts).await?;
     Ok(Json(admin.accounts.add_member(&organisation, &user, role.unwrap_or(Access::Write)).await?))
 }
 
-/// Finds out whether an account that is about to be made is one that the legacy hub has too.
-pub(super) async fn prepare_account(admin: &Admin, name: &str) -> Result<()> {
-    match &admin.migration {
-        Some(migration) => Ok(migration.prepare_account(name).await?),
-        None => Ok(()),
+/// Makes the account `shared` if the operator has said that it is the legacy hub's. Otherwise this
+/// refuses a name that the hub has and we have not, since the operator may not know that it is taken.
+async fn prepare(admin: &Admin, name: &str, shared: Account, is_the_hubs: bool) -> Result<()> {
+    if is_the_hubs {
+        admin.accounts.create_shared(name, shared).await?;
+    } else if admin.accounts.account(name).await?.is_none() && hub_has(admin, name).await? {
+        return Err(AccountsError::NameOfLegacyHub(name.to_owned()).into());
     }
+    Ok(())
+}
+
+/// Whether the legacy hub is known to have an account of this name.
+pub(super) async fn hub_has(admin: &Admin, name: &str) -> Result<bool> {
+    if admin.accounts.is_shared_name(name).await? {
+        return Ok(true);
+    }
+    let Some(migration) = &admin.migration else { return Ok(false) };
+    Ok(migration.has_repositories_of(name).await?)
 }
 
 async fn remove(

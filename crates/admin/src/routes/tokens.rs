@@ -6,7 +6,7 @@ use axum::extract::{Path, State};
 use axum::routing::{delete, get};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Scope, Token};
+use tessera_accounts::{Access, Account, Error as AccountsError, Scope, Token};
 use tessera_runtime::Timestamp;
 
 use crate::{Admin, Result};
@@ -25,6 +25,12 @@ pub struct NewToken {
     pub limits: Vec<String>,
     /// For how long it works, if not for ever.
     pub lifetime_seconds: Option<u64>,
+    /// Whether to refuse if the name is in use, here or on the legacy hub.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub new_user: bool,
+    /// Whether the user is the same as the legacy hub's user of that name, whatever that hub shows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub same_accounts: bool,
 }
 
 /// A token that has just been made. Its text cannot be had again.
@@ -36,6 +42,9 @@ pub struct IssuedToken {
     pub user: String,
     /// Its text.
     pub token: String,
+    /// Whether its user is the same as the legacy hub's of that name. Absent if there is no such hub.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shared_with_legacy: Option<bool>,
 }
 
 /// What is known of a token.
@@ -95,9 +104,20 @@ async fn create(
             .lifetime_seconds
             .map(|seconds| Timestamp::now() + Duration::from_secs(seconds)),
     };
-    super::accounts::prepare_account(&admin, &new.user).await?;
+    // A token is for whoever has the name already, on either side.
+    let account = admin.accounts.account(&new.user).await?;
+    let is_the_hubs = account.is_none() && super::accounts::hub_has(&admin, &new.user).await?;
+    if new.new_user && (account.is_some() || is_the_hubs) {
+        return Err(AccountsError::NameTaken(new.user).into());
+    }
+    let is_shared = is_the_hubs || new.same_accounts;
+    if is_shared {
+        admin.accounts.create_shared(&new.user, Account::shared_user()).await?;
+    }
+    let is_shared = is_shared || account.is_some_and(|account| !account.is_local(&new.user));
+    let shared_with_legacy = admin.migration.is_some().then_some(is_shared);
     let (id, token) = admin.accounts.create_token(&new.user, scope).await?;
-    Ok(Json(IssuedToken { id: id.to_string(), user: new.user, token }))
+    Ok(Json(IssuedToken { id: id.to_string(), user: new.user, token, shared_with_legacy }))
 }
 
 async fn list(State(admin): State<Admin>) -> Result<Json<Vec<ListedToken>>> {

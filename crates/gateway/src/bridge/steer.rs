@@ -84,7 +84,8 @@ impl Steerable {
             return Ok(Served::Here(send(hub.read_frames(ticket, range, form, None).await?)));
         };
         let content = content_at(ticket, range.start);
-        let choice = match self.uri.query() {
+        // Any client can add the mark. No gateway sends a download to a front one, so there it is false.
+        let choice = match self.uri.query().filter(|_| !steering.is_front()) {
             Some(STEERED) => Choice { elsewhere: None, is_crowded: false },
             Some(STEERED_IN_A_CROWD) => Choice { elsewhere: None, is_crowded: true },
             _ if self.must_stay => Choice { elsewhere: None, is_crowded: false },

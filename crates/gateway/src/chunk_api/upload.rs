@@ -74,7 +74,9 @@ pub(super) async fn pack(
         let Shown(pass) = pass?;
         // One batch, as it arrived and decoded. The store counts the pack itself.
         try_charge(2 * BATCH_BYTES).await?;
-        Ok::<_, Error>(gateway.hub.receive_pack(&pass, hash, decoded(&mut body)).await?)
+        gateway.hub.receive_pack(&pass, hash, decoded(&mut body)).await?;
+        gateway.hub.note_pack_received(&pass, body.received_bytes);
+        Ok::<_, Error>(())
     }
     .await;
     body.drain().await;

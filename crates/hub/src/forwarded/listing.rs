@@ -13,6 +13,7 @@ use tessera_runtime::Timestamp;
 
 use super::Forwarding;
 use super::reads::summarise;
+use crate::access::origin_of;
 use crate::{Filter, Hub, Page, Result, Summary};
 
 const PURPOSE: &str = "listing";
@@ -117,6 +118,9 @@ impl Hub {
         for (theirs, record) in theirs.into_iter().zip(records) {
             let after = Some((theirs.name.clone(), theirs.created));
             let mut summary = summarise(theirs);
+            let same = record.as_ref().map(|record| &record.value);
+            let same = same.filter(|ours| ours.authority.legacy_id() == Some(&summary.incarnation));
+            let origin = same.map_or(Origin::Legacy, origin_of);
             if let Some(ours) =
                 record.map(|record| record.value).filter(|ours| ours.authority.is_switched())
             {
@@ -131,9 +135,7 @@ impl Hub {
                 summary.commit = head.map(|head| head.commit);
                 summary.modified_at = head.map_or(summary.modified_at, |head| head.date);
             }
-            if !summary.private
-                || caller.may(Access::Read, &summary.name.to_string(), Origin::Legacy)
-            {
+            if !summary.private || caller.may(Access::Read, &summary.name.to_string(), origin) {
                 items.push(summary);
                 if items.len() == limit {
                     return Ok(Place::There { page, after });

@@ -9,6 +9,7 @@
 //! legacy hub checks rights in the same step as it answers, and a repository that was made again
 //! behind our back, now private, stays hidden.
 
+mod allowance;
 mod bytes;
 mod cached;
 mod downloads;
@@ -60,6 +61,7 @@ pub(crate) struct Forwarding {
     inline_hashes: Arc<Cache<BlobId, Sha256>>,
     /// Files that are being sent from the store to the legacy hub.
     copies: Budget,
+    allowances: Arc<allowance::Allowances>,
 }
 
 /// Which side has the answer.
@@ -98,6 +100,7 @@ impl Hub {
         let migration = Migration::new(store, catalog, accounts, legacy, settings);
         let forwarding = Forwarding {
             copies: Budget::new(COPIES_TO_LEGACY),
+            allowances: allowance::Allowances::new(self.settings.daily_copy_bytes),
             inline_hashes: Cache::new(CACHED_FILES).into(),
             migration,
             sizes: Cache::new(CACHED_FILES).into(),
@@ -154,15 +157,22 @@ impl Hub {
         {
             self.open(caller, name, access).await?;
         }
-        let is_insider = caller.may(Access::Read, &name.to_string(), Origin::Legacy);
-        let credential = match caller.relies_on_legacy_hub(Access::Read, name.owner()) {
+        // A local account has rights only in an incarnation that was made for it.
+        let own = match caller.acts_for_local(name.owner()) {
+            true => hold(|| self.catalog.lookup(name)).await?.filter(|it| it.made_for_local),
+            false => None,
+        };
+        let origin = if own.is_some() { Origin::Both } else { Origin::Legacy };
+        let is_insider = caller.may(Access::Read, &name.to_string(), origin);
+        let credential = match caller.relies_on_legacy_hub(Access::Read, name.owner(), origin) {
             true => caller.secret().map_or(Credential::Anonymous, |it| Credential::User(it.into())),
             false if is_insider => Credential::Operator,
             false => Credential::Anonymous,
         };
         let ask = |repository: Repository| {
             let private = repository.private.then(|| repository.clone());
-            let credential = credential.clone();
+            let is_another = own.as_ref().is_some_and(|own| own.id != repository.id);
+            let credential = if is_another { Credential::Anonymous } else { credential.clone() };
             question(There { hub: self, forwarding, repository, credential })
                 .map(|answer| (private, answer))
         };

@@ -83,6 +83,7 @@ impl Hub {
             });
             let claim = Claim { size, sha256: Some(sha256) };
             self.store.write(repository.id, claim, WriteOptions::default(), body).await?;
+            self.note_received(repository.id, size);
             fault::gate("upload-between-stores").await;
             tee.pass(None).await;
             Ok::<_, Error>(())
@@ -94,6 +95,13 @@ impl Hub {
                 tracing::debug!(%error, "an upload is sent to the legacy hub again, from the store");
                 self.mirror(repository.id, &[sha256]).await
             }
+        }
+    }
+
+    /// Notes that so many bytes of files have arrived for a repository, which earns its owner copies.
+    pub(crate) fn note_received(&self, repository: RepositoryId, bytes: u64) {
+        if let Some(forwarding) = &self.forwarding {
+            forwarding.allowances.earn(Holder::account(repository.account()), bytes);
         }
     }
 
@@ -158,12 +166,18 @@ impl Hub {
         object: Object,
         root: Root,
     ) -> Result<()> {
-        let mut copy = forwarding.copies.open(Holder::account(repository.id.account()));
+        let account = Holder::account(repository.id.account());
+        let distinct_bytes = self.store.distinct_bytes(&root).await?;
+        let withdrawal = forwarding.allowances.withdraw(account, root.size, distinct_bytes);
+        let mut withdrawal =
+            withdrawal.ok_or_else(|| Error::CopyAllowanceSpent(repository.name.clone()))?;
+        let mut copy = forwarding.copies.open(account);
         copy.grow(1).await;
         fault::gate("upload-between-stores").await;
         let body = self
             .store
             .read(&root, 0..root.size)
+            .inspect_ok(move |piece| withdrawal.note_sent(piece.len()))
             .map_err(|error| legacy::Error::NotSent { reason: error.to_string() });
         Ok(forwarding.upload(repository, object, body.boxed()).await?)
     }

@@ -60,7 +60,14 @@ impl HttpHub {
         };
         let is_about_rights = |refusal: &Refusal| matches!(refusal.status, 403 | 404);
         match self.refusal(user, name, Access::Read).await? {
-            None => Ok((to_write.status == 403).then_some(Role::Everywhere(Access::Read))),
+            None => {
+                // A hub may answer 401 or 404 to a token that only reads, but so may one that is failing.
+                let may_write = |credential| self.ask_leave(credential, name, Access::Write);
+                let only_reads = to_write.status == 403
+                    || always(|| may_write(&Credential::Operator)).await?
+                        && always(|| may_write(user).map_ok(|may| !may)).await?;
+                Ok(only_reads.then_some(Role::Everywhere(Access::Read)))
+            }
             Some(to_read) => {
                 // The user is refused both before and after the operator is let in, so it was there.
                 let may_read = |credential| self.ask_leave(credential, name, Access::Read);

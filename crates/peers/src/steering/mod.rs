@@ -10,6 +10,8 @@
 //! Invariant: a download is sent only to a gateway that has just answered a probe for it. Most
 //! clients do not survive a redirect to one that is dead.
 
+#[cfg(test)]
+mod fuzz;
 mod load;
 mod probe;
 
@@ -97,6 +99,11 @@ impl Steering {
         Self { peers, room: Arc::default(), load: Load::new(None), direct_url: None }
     }
 
+    /// Whether this is a front gateway, to which no download is ever steered.
+    pub fn is_front(&self) -> bool {
+        self.direct_url.is_none()
+    }
+
     /// Starts the thread that answers other gateways' probes, whenever `is_available` says that a
     /// download would be served here. `accept` is given what one of them knows of a download that
     /// it is sending here, and the time until which that may be trusted.
@@ -180,7 +187,8 @@ impl Steering {
             let full = answers.iter().filter(|answer| answer.is_full).count();
             *self.room.lock() = Some((Instant::now(), 2 * full <= answers.len()));
         }
-        choice.is_crowded |= answers.iter().map(|answer| answer.downloads).sum::<u32>() >= CROWD;
+        choice.is_crowded |=
+            answers.iter().map(|answer| answer.downloads.min(CROWD)).sum::<u32>() >= CROWD;
 
         let best = loads.best(if self.direct_url.is_some() { own_load } else { f32::MAX });
         if let Some(answer) = answers.iter().find(|answer| Some(answer.candidate) == best) {

@@ -20,9 +20,11 @@ use super::load::SAMPLE_INTERVAL;
 use super::{Content, Steering};
 use crate::{Direct, SIGNED_FOR};
 
-const REQUEST: &str = "probe";
-const ANSWER: &str = "answer to a probe";
+pub(super) const REQUEST: &str = "probe";
+pub(super) const ANSWER: &str = "answer to a probe";
 const LARGEST_DATAGRAM_BYTES: usize = 8 << 10;
+/// A handover that is to be trusted for longer than this is wrong, and is ignored.
+const LONGEST_TRUST: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 enum Request<H> {
@@ -62,6 +64,8 @@ pub(super) struct Round<'a> {
     socket: UdpSocket,
     signer: &'a Signer,
     id: u64,
+    /// The numbers of the candidates that were asked.
+    asked: Vec<usize>,
 }
 
 impl<'a> Round<'a> {
@@ -77,7 +81,8 @@ impl<'a> Round<'a> {
             Some(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
             _ => Ipv4Addr::UNSPECIFIED.into(),
         };
-        let round = Self { socket: UdpSocket::bind((own, 0)).await?, signer, id: random() };
+        let asked = candidates.iter().map(|(number, _)| *number).collect();
+        let round = Self { socket: UdpSocket::bind((own, 0)).await?, signer, id: random(), asked };
         for &(candidate, direct) in candidates {
             let direct_url = direct.url.clone();
             let probe = Request::<()>::Probe { round: round.id, candidate, content, direct_url };
@@ -88,10 +93,13 @@ impl<'a> Round<'a> {
 
     pub(super) async fn next_answer(&self) -> io::Result<Answer> {
         let mut buffer = [0; 256];
+        let is_sound = |answer: &Answer| {
+            answer.round == self.id && self.asked.contains(&answer.candidate) && answer.load >= 0.0
+        };
         loop {
             let length = self.socket.recv(&mut buffer).await?;
             let answer = verified::<Answer>(self.signer, ANSWER, &buffer[..length]);
-            if let Some(answer) = answer.filter(|answer| answer.round == self.id) {
+            if let Some(answer) = answer.filter(is_sound) {
                 return Ok(answer);
             }
         }
@@ -104,7 +112,7 @@ impl<'a> Round<'a> {
         (address, answer): (SocketAddr, &Answer),
         (knowledge, trusted_for): (H, Duration),
     ) {
-        let since_start = answer.sent_at.since_start + trusted_for;
+        let since_start = answer.sent_at.since_start.saturating_add(trusted_for);
         let trusted_until = Moment { since_start, ..answer.sent_at };
         self.send(&Request::Handover { knowledge, trusted_until }, address).await;
     }
@@ -141,7 +149,8 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
                 socket.send_to(text.as_bytes(), sender).ok();
             }
             Some(Request::Handover { knowledge, trusted_until })
-                if trusted_until.process == process =>
+                if trusted_until.process == process
+                    && trusted_until.since_start < started.elapsed() + LONGEST_TRUST =>
             {
                 accept(knowledge, started + trusted_until.since_start)
             }

@@ -25,6 +25,8 @@ pub(super) const MAX_SOURCES: usize = 6;
 const RECENT_SOURCES: usize = 2;
 /// How far a source is learned on either side of where the new file is thought to be in it.
 const REACH_BYTES: Range<u64> = 4 * WINDOW_BYTES as u64..512 << 20;
+/// Only a file that was cut into far smaller chunks than Xet makes has this many runs within reach.
+const MOST_RUNS_LEARNED: usize = 1 << 16;
 /// Bounds what one step pins and loads, however fragmented its source.
 const MAX_PACKS_PER_STEP: usize = 1024;
 const TABLES_AT_ONCE: usize = 32;
@@ -199,7 +201,8 @@ impl<'a> Finder<'a> {
                 continue;
             }
             source.learned = there.saturating_sub(reach)..there + reach;
-            match self.store.runs(&source.root.manifest, source.learned.clone()).await {
+            let (manifest, range) = (&source.root.manifest, source.learned.clone());
+            match self.store.first_runs(manifest, range, MOST_RUNS_LEARNED).await {
                 Ok(runs) => {
                     let is_inherited = source.file.repository == self.pins.repository;
                     let stretch =

@@ -26,6 +26,9 @@ enum Verb {
         /// Its name
         #[arg(value_parser = name)]
         organisation: String,
+        /// It is the same as the legacy hub's account of this name
+        #[arg(long)]
+        same_accounts: bool,
     },
     /// Add a user to an organisation, making either if need be, or change their role
     #[command(
@@ -37,6 +40,9 @@ enum Verb {
         /// What they may do in its repositories
         #[arg(long, default_value = "write", value_parser = ["read", "write"])]
         role: String,
+        /// Both are the same as the legacy hub's accounts of these names
+        #[arg(long)]
+        same_accounts: bool,
     },
     /// Take a user out of an organisation
     #[command(after_help = "Examples:\n  tessera org remove lab ada")]
@@ -64,12 +70,14 @@ pub(super) fn name(text: &str) -> Result<String, &'static str> {
 
 pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result<()> {
     let (method, path, done) = match verb {
-        Verb::Create { organisation } => {
-            (Method::PUT, organisation.clone(), format!("{organisation} is an organisation."))
+        Verb::Create { organisation, same_accounts } => {
+            let path = format!("{organisation}?same_accounts={same_accounts}");
+            (Method::PUT, path, format!("{organisation} is an organisation."))
         }
-        Verb::Add { membership: Membership { organisation, user }, role } => {
+        Verb::Add { membership: Membership { organisation, user }, role, same_accounts } => {
             let done = format!("{user} is in {organisation}, and may {role}.");
-            (Method::PUT, format!("{organisation}/members/{user}?role={role}"), done)
+            let query = format!("role={role}&same_accounts={same_accounts}");
+            (Method::PUT, format!("{organisation}/members/{user}?{query}"), done)
         }
         Verb::Remove(Membership { organisation, user }) => {
             let done = format!("{user} is not in {organisation}.");

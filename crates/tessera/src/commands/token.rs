@@ -43,6 +43,12 @@ enum Verb {
         /// End it after this long [default: never]
         #[arg(long, value_name = "TIME", value_parser = parse_duration)]
         expires: Option<Duration>,
+        /// Refuse if the name is in use, here or on the legacy hub
+        #[arg(long, conflicts_with = "same_accounts")]
+        new_user: bool,
+        /// The user is the same as the legacy hub's user of this name, even if none has been seen
+        #[arg(long)]
+        same_accounts: bool,
     },
     /// List the tokens that work
     #[command(after_help = "Examples:\n  tessera token list\n  tessera token list ada --all")]
@@ -63,11 +69,30 @@ enum Verb {
 
 pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result<()> {
     match verb {
-        Verb::Create { user, read_only, only, expires } => {
+        Verb::Create { user, read_only, only, expires, new_user, same_accounts } => {
             let lifetime_seconds = expires.map(|lifetime| lifetime.as_secs());
-            let new = NewToken { user, read_only, limits: only, lifetime_seconds };
+            let new = NewToken {
+                user,
+                read_only,
+                limits: only,
+                lifetime_seconds,
+                new_user,
+                same_accounts,
+            };
             let issued: IssuedToken = operator.post("/api/tokens", &new).await?;
             output.result(&issued, &issued.token);
+            let user = &issued.user;
+            match issued.shared_with_legacy {
+                Some(true) if !same_accounts => output.note(format!(
+                    "This is the legacy hub's account {user}, whose tokens there have the same \
+                     rights. For somebody else, revoke this token and use --new-user."
+                )),
+                Some(false) if !new_user => output.note(format!(
+                    "{user} exists only in Tessera, and has no rights in what others make on the \
+                     legacy hub. If the hub's {user} is the same person, use --same-accounts."
+                )),
+                _ => {}
+            }
         }
         Verb::List { user, all } => {
             let mut tokens: Vec<ListedToken> = operator.get("/api/tokens").await?;

@@ -1,8 +1,12 @@
-//! The open connections of one listener, and which of them are closed when there are too many.
+//! The open connections of one listener, and which of them are closed when they are too many, or
+//! could hold too much memory.
 //!
-//! A new connection is always accepted. Room is made by closing the longest silent connections of
-//! whoever has the most, so an account or an address that hoards them only loses its own.
+//! Invariant: each connection is counted for the most that its buffers can hold in its present state,
+//! and the sum never exceeds the limit. Nothing waits for that memory, because a slow client may keep
+//! it for days. Room is made by closing the longest silent connections of whoever has the most, so
+//! an account or an address that hoards them only loses its own.
 
+use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -15,14 +19,43 @@ use parking_lot::Mutex;
 use tessera_runtime::{Holder, SharedHolder};
 use tokio_util::sync::CancellationToken;
 
-/// Choosing looks at every connection, so one in this many is closed each time.
-const CLOSED_AT_ONCE_ONE_IN: usize = 100;
+/// Choosing looks at every connection, so one part in this many of a limit is freed each time.
+const FREED_AT_ONCE_ONE_IN: u64 = 100;
+
+/// A request's head, and the part of its body or reply that no budget counts, each in two copies.
+const SMALL_REQUEST_BYTES: u64 = 192 << 10;
+/// What a transfer holds besides its connection's buffer. The worst case is a download that is
+/// relayed from the legacy hub, which has the buffers of a second connection.
+const TRANSFER_BYTES: u64 = 896 << 10;
+/// After a transfer, its last piece may still be waiting to be sent, behind a full buffer.
+const AFTER_TRANSFER_BYTES: u64 = 256 << 10;
+
+/// What one connection may have waiting to be sent, here and again in the kernel. The defaults come
+/// to 4 MiB, for which every slow reader would have chunks fetched, decoded and held.
+const BUFFER_BYTES: u32 = 128 << 10;
+/// Sending in larger pieces is cheaper, so one that arrives while few are open may have this much.
+const BUFFER_BYTES_OF_FEW: u32 = 512 << 10;
+const FEW_CONNECTIONS: usize = 512;
+
+/// What all the connections of one listener may come to.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    pub(super) count: usize,
+    pub(super) bytes: u64,
+}
 
 pub(super) struct Connections {
-    most: usize,
+    limits: Limits,
     began: Instant,
     next_number: AtomicU64,
-    open: Mutex<HashMap<u64, Arc<Usage>>>,
+    open: Mutex<Open>,
+}
+
+#[derive(Default)]
+struct Open {
+    /// Each connection by its number, with the bytes that it is counted for.
+    all: HashMap<u64, (Arc<Usage>, u64)>,
+    bytes: u64,
 }
 
 /// What is known about one connection.
@@ -38,44 +71,91 @@ pub(super) struct Place {
     connections: Arc<Connections>,
     number: u64,
     pub(super) usage: Arc<Usage>,
+    /// How large the connection's buffer may grow.
+    pub(super) buffer_bytes: u32,
 }
+
+/// While this lasts, its connection is counted as one that is carrying a long body.
+pub(super) struct Transfer(Arc<Place>);
 
 impl Connections {
-    pub(super) fn new(most: usize) -> Arc<Self> {
+    pub(super) fn new(limits: Limits) -> Arc<Self> {
         let (next_number, open) = Default::default();
-        Arc::new(Self { most, began: Instant::now(), next_number, open })
+        Arc::new(Self { limits, began: Instant::now(), next_number, open })
     }
 
-    pub(super) fn admit(self: &Arc<Self>, holder: Holder) -> Place {
-        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
-        let place = Place { connections: self.clone(), number, usage: Arc::default() };
+    /// A new connection is always accepted.
+    pub(super) fn admit(self: &Arc<Self>, holder: Holder) -> Arc<Place> {
+        let (number, usage) = (self.next_number.fetch_add(1, Ordering::Relaxed), Arc::default());
+        let mut open = self.open.lock();
+        let are_few = open.all.len() < FEW_CONNECTIONS && open.bytes < self.limits.bytes / 2;
+        let buffer_bytes = if are_few { BUFFER_BYTES_OF_FEW } else { BUFFER_BYTES };
+        let place = Place { connections: self.clone(), number, usage, buffer_bytes };
         place.usage.holder.set(holder);
         place.note_activity();
-        let mut open = self.open.lock();
-        if open.len() >= self.most {
-            evict(&mut open, self.most.div_ceil(CLOSED_AT_ONCE_ONE_IN));
+        if open.all.len() >= self.limits.count {
+            let count =
+                open.evict((self.limits.count as u64).div_ceil(FREED_AT_ONCE_ONE_IN), |_| 1);
+            tracing::warn!(
+                count,
+                "--max-connections is reached, so the greediest client loses some"
+            );
         }
-        open.insert(number, place.usage.clone());
-        place
+        open.all.insert(number, (place.usage.clone(), 0));
+        self.recount(&mut open, number, SMALL_REQUEST_BYTES);
+        Arc::new(place)
+    }
+
+    /// Counts a connection for so many bytes from now on, unless it has been closed.
+    fn recount(&self, open: &mut Open, number: u64, bytes: u64) {
+        let Some((_, counted)) = open.all.get_mut(&number) else { return };
+        open.bytes = open.bytes - std::mem::replace(counted, bytes) + bytes;
+        if open.bytes > self.limits.bytes {
+            let excess = open.bytes - self.limits.bytes;
+            let count = open.evict(excess.max(self.limits.bytes / FREED_AT_ONCE_ONE_IN), |it| it);
+            tracing::warn!(
+                count,
+                "--connection-memory is used up, so the greediest client loses some"
+            );
+        }
     }
 }
 
-fn evict(open: &mut HashMap<u64, Arc<Usage>>, count: usize) {
-    let mut by_holder: HashMap<Holder, Vec<(u64, u64)>> = HashMap::new();
-    for (number, usage) in open.iter() {
-        let last_active = usage.last_active_micros.load(Ordering::Relaxed);
-        by_holder.entry(usage.holder.get()).or_default().push((last_active, *number));
+impl Open {
+    /// Closes connections whose weights add up to `wanted`, and says how many those were.
+    fn evict(&mut self, mut wanted: u64, weight_of_bytes: impl Fn(u64) -> u64) -> usize {
+        let mut by_holder: HashMap<Holder, Vec<_>> = HashMap::new();
+        for (number, (usage, bytes)) in &self.all {
+            let last_active = usage.last_active_micros.load(Ordering::Relaxed);
+            let connection = (Reverse((last_active, *number)), weight_of_bytes(*bytes));
+            by_holder.entry(usage.holder.get()).or_default().push(connection);
+        }
+        // A connection's rank is its weight, and that of its holder's others that were active since.
+        // The highest goes first.
+        let mut ranked = BinaryHeap::new();
+        for mut connections in by_holder.into_values() {
+            connections.sort_unstable();
+            let mut rank = 0;
+            for (silence, weight) in connections {
+                rank += weight;
+                ranked.push((rank, silence, weight));
+            }
+        }
+        let before = self.all.len();
+        while wanted > 0
+            && let Some((_, Reverse((_, number)), weight)) = ranked.pop()
+        {
+            self.remove(number).expect("it was just listed").evicted.cancel();
+            wanted = wanted.saturating_sub(weight);
+        }
+        before - self.all.len()
     }
-    // A connection's rank is how many its holder has that were active since. The highest goes.
-    let mut ranked = BinaryHeap::new();
-    for mut connections in by_holder.into_values() {
-        connections.sort_unstable();
-        ranked.extend(connections.into_iter().rev().map(std::cmp::Reverse).enumerate());
+
+    fn remove(&mut self, number: u64) -> Option<Arc<Usage>> {
+        let (usage, bytes) = self.all.remove(&number)?;
+        self.bytes -= bytes;
+        Some(usage)
     }
-    for (_, std::cmp::Reverse((_, number))) in std::iter::from_fn(|| ranked.pop()).take(count) {
-        open.remove(&number).expect("it was just listed").evicted.cancel();
-    }
-    tracing::warn!(count, "--max-connections is reached, so the greediest client loses some");
 }
 
 impl Place {
@@ -84,11 +164,28 @@ impl Place {
         let micros = self.connections.began.elapsed().as_micros() as u64;
         self.usage.last_active_micros.store(micros, Ordering::Relaxed);
     }
+
+    /// Counts the connection for a long body, which may close others.
+    pub(super) fn begin_transfer(self: &Arc<Self>) -> Transfer {
+        self.count_buffer_and(TRANSFER_BYTES);
+        Transfer(self.clone())
+    }
+
+    fn count_buffer_and(&self, bytes: u64) {
+        let (connections, bytes) = (&self.connections, u64::from(self.buffer_bytes) + bytes);
+        connections.recount(&mut connections.open.lock(), self.number, bytes);
+    }
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        self.0.count_buffer_and(AFTER_TRANSFER_BYTES);
+    }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.connections.open.lock().remove(&self.number);
+        self.connections.open.lock().remove(self.number);
     }
 }
 
@@ -112,11 +209,11 @@ pub(super) fn client_address(peer: IpAddr, headers: &HeaderMap, trusted: &[IpNet
 
 #[cfg(test)]
 mod tests {
-    use super::{Connections, HeaderMap, Holder, client_address};
+    use super::{Connections, HeaderMap, Holder, Limits, client_address};
 
     #[test]
     fn only_the_holder_with_the_most_loses_connections() {
-        let connections = Connections::new(10);
+        let connections = Connections::new(Limits { count: 10, bytes: u64::MAX });
         let admit = |name| connections.admit(Holder::account(name));
         let modest = ["ada"; 3].map(admit);
         let greedy = ["mallory"; 50].map(admit);
@@ -124,6 +221,26 @@ mod tests {
         assert!(modest.iter().chain([&late]).all(|place| !place.usage.evicted.is_cancelled()));
         let kept = greedy.iter().map(|place| !place.usage.evicted.is_cancelled());
         assert!(kept.eq((0..50).map(|number| number >= 44)));
+    }
+
+    #[test]
+    fn transfers_never_exceed_the_memory_and_only_the_greediest_holder_pays() {
+        let limits = Limits { count: 1000, bytes: 32 << 20 };
+        let connections = Connections::new(limits);
+        let transfer = |name| {
+            let transfer = connections.admit(Holder::account(name)).begin_transfer();
+            assert!(connections.open.lock().bytes <= limits.bytes);
+            transfer
+        };
+        // These are more numerous and have been silent longer, but they hold less.
+        let idle = ["ada"; 50].map(|name| connections.admit(Holder::account(name)));
+        let greedy = ["mallory"; 100].map(transfer);
+        let late = transfer("bob");
+        assert!(idle.iter().chain([&late.0]).all(|place| !place.usage.evicted.is_cancelled()));
+        assert!(greedy[0].0.usage.evicted.is_cancelled());
+        assert!(!greedy[99].0.usage.evicted.is_cancelled());
+        drop((idle, greedy, late));
+        assert_eq!(connections.open.lock().bytes, 0);
     }
 
     #[test]

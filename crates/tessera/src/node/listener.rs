@@ -1,17 +1,23 @@
 //! Accepts connections on one address, and speaks HTTP/1.1 on them, which is all that clients use.
 
 use std::net::{IpAddr, SocketAddr};
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{self, Poll};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
+use axum::http::header::CONTENT_LENGTH;
 use axum::http::{HeaderValue, Request};
+use axum::response::Response;
+use futures::TryFutureExt;
+use hyper::body::{Body, Bytes, Frame, Incoming, SizeHint};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use ipnet::IpNet;
-use tessera_runtime::Holder;
+use tessera_runtime::{Holder, Meter};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
@@ -20,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
-use super::connections::{Connections, Place, client_address};
+use super::connections::{Connections, Limits, Place, Transfer, client_address};
 use super::tls::Tls;
 
 /// The request line and all headers together.
@@ -31,13 +37,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Closing an idle connection can race with a request that an old client will not repeat, so it is
 /// done rarely.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 60);
-
-/// What one connection may have waiting to be sent, here and again in the kernel. The defaults come
-/// to 4 MiB, for which every slow reader would have chunks fetched, decoded and held.
-const UNSENT_BYTES: u32 = 128 << 10;
-/// Sending in larger pieces is cheaper, so one that arrives while few are open may have this much.
-const UNSENT_BYTES_OF_FEW: u32 = 512 << 10;
-const FEW_CONNECTIONS: usize = 512;
 
 pub(super) struct Listener {
     socket: TcpListener,
@@ -73,20 +72,13 @@ impl Listener {
     }
 
     /// Serves until `stop`, and returns once the requests in progress then have ended.
-    pub(super) async fn serve(
-        self,
-        router: Router,
-        most_connections: usize,
-        stop: CancellationToken,
-    ) {
-        let (connections, places) = (TaskTracker::new(), Connections::new(most_connections));
+    pub(super) async fn serve(self, router: Router, limits: Limits, stop: CancellationToken) {
+        let (connections, places) = (TaskTracker::new(), Connections::new(limits));
         while let Some(accepted) = stop.run_until_cancelled(self.socket.accept()).await {
             match accepted {
                 Ok((stream, peer)) => {
                     let place = places.admit(Holder::address(peer.ip()));
-                    let are_few = connections.len() < FEW_CONNECTIONS;
                     let connection = Connection {
-                        unsent_bytes: if are_few { UNSENT_BYTES_OF_FEW } else { UNSENT_BYTES },
                         tls: self.tls.clone(),
                         peer: peer.ip(),
                         trusted_proxies: self.trusted_proxies.clone(),
@@ -115,7 +107,6 @@ impl Listener {
 }
 
 struct Connection {
-    unsent_bytes: u32,
     tls: Option<Tls>,
     peer: IpAddr,
     trusted_proxies: Arc<[IpNet]>,
@@ -124,10 +115,10 @@ struct Connection {
 }
 
 impl Connection {
-    async fn greet(self, stream: TcpStream, place: &Place) {
+    async fn greet(self, stream: TcpStream, place: &Arc<Place>) {
         let _ = stream.set_nodelay(true);
         #[cfg(target_os = "linux")]
-        let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(self.unsent_bytes);
+        let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(place.buffer_bytes);
         let Some(tls) = &self.tls else { return self.converse(stream, place).await };
         match timeout(HANDSHAKE_TIMEOUT, tls.acceptor().accept(stream)).await {
             Ok(Ok(stream)) => self.converse(stream, place).await,
@@ -136,12 +127,12 @@ impl Connection {
         }
     }
 
-    async fn converse(self, stream: impl AsyncRead + AsyncWrite + Unpin, place: &Place) {
-        let Self { unsent_bytes, tls, peer, trusted_proxies, router, stop } = self;
+    async fn converse(self, stream: impl AsyncRead + AsyncWrite + Unpin, place: &Arc<Place>) {
+        let Self { tls, peer, trusted_proxies, router, stop } = self;
         let note_activity = |_: &[u8]| place.note_activity();
         let stream = InspectReader::new(InspectWriter::new(stream, note_activity), note_activity);
         let holder = place.usage.holder.clone();
-        let service = service_fn(move |mut request: Request<_>| {
+        let service = service_fn(move |mut request: Request<Incoming>| {
             // The gateway replaces the address with an account, if the request shows a token.
             holder.set(Holder::address(client_address(peer, request.headers(), &trusted_proxies)));
             request.extensions_mut().insert(holder.clone());
@@ -151,11 +142,13 @@ impl Connection {
                     .headers_mut()
                     .insert("x-forwarded-proto", HeaderValue::from_static("https"));
             }
-            router.clone().call(request)
+            let transfer = is_long(request.size_hint().exact()).then(|| place.begin_transfer());
+            let place = place.clone();
+            router.clone().call(request).map_ok(move |response| count(response, &place, transfer))
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
-            .max_buf_size(unsent_bytes as usize)
+            .max_buf_size(place.buffer_bytes as usize)
             .max_header_size(MAX_HEAD_BYTES)
             .header_read_timeout(IDLE_TIMEOUT)
             .serve_connection(TokioIo::new(stream), service);
@@ -171,5 +164,44 @@ impl Connection {
         if let Err(error) = outcome {
             tracing::debug!(%error, "a connection ended early");
         }
+    }
+}
+
+/// Whether a body of this length, or of an unknown one, needs more memory than any connection has.
+fn is_long(length: Option<u64>) -> bool {
+    length.is_none_or(|length| length > Meter::FREE_BYTES)
+}
+
+/// Counts the connection for a transfer until the reply has been sent, if either body is long.
+fn count(response: Response, place: &Arc<Place>, begun: Option<Transfer>) -> Response<Counted> {
+    let stated = || response.headers().get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
+    let length = response.size_hint().exact().or_else(stated);
+    let _transfer = begun.or_else(|| is_long(length).then(|| place.begin_transfer()));
+    response.map(|body| Counted { body, _transfer })
+}
+
+/// A reply's body, which keeps its transfer counted for as long as it lives.
+struct Counted {
+    body: axum::body::Body,
+    _transfer: Option<Transfer>,
+}
+
+impl Body for Counted {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut task::Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        Pin::new(&mut self.body).poll_frame(context)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
     }
 }

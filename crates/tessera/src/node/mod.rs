@@ -83,14 +83,17 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
 
     let mut signals = StopSignals::new()?;
     let stop = CancellationToken::new();
-    let most_connections = process::possible_connections(settings.limits.max_connections);
+    let limits = connections::Limits {
+        count: process::possible_connections(settings.limits.max_connections),
+        bytes: settings.limits.connection_memory,
+    };
     let mut background = JoinSet::new();
     let beating = background.spawn(admin.clone().beat());
     // It is a task of its own, because it must go on while the node drains.
     let taken_over = tokio::spawn(async move { watch.until_taken_over().await });
     // Operators can watch a node until it has drained, so their address is not told to stop.
-    background.spawn(operators.serve(for_operators, most_connections, CancellationToken::new()));
-    let serving = tokio::spawn(clients.serve(gateway, most_connections, stop.clone()));
+    background.spawn(operators.serve(for_operators, limits, CancellationToken::new()));
+    let serving = tokio::spawn(clients.serve(gateway, limits, stop.clone()));
 
     tracing::info!(name, url, admin_url, "ready");
     let text = format!("listening on {url}\noperators and the dashboard on {admin_url}");

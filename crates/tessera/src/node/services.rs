@@ -58,7 +58,10 @@ impl Assembly {
             store.clone(),
             accounts.clone(),
             signer,
-            tessera_hub::Settings { url_lifetime: settings.network.url_lifetime },
+            tessera_hub::Settings {
+                url_lifetime: settings.network.url_lifetime,
+                daily_copy_bytes: settings.migration.legacy_copy_allowance,
+            },
         );
         if engines.is_embedded() && settings.roles.contains(&Role::Gateway) {
             let locks =

@@ -150,11 +150,15 @@ pub(crate) struct Limits {
     /// first [default: 16MiB with a directory, and otherwise whatever there is memory for]
     #[arg(long, env = "TESSERA_READ_DEPTH", value_name = "SIZE", value_parser = parse_bytes)]
     pub(crate) read_depth: Option<u64>,
-    /// The most connections that are open at once. Beyond it, whoever has the most loses some. A
-    /// stalled download holds about 400 KiB
+    /// The most connections that are open at once. Beyond it, whoever has the most loses some
     #[arg(long, env = "TESSERA_MAX_CONNECTIONS", value_name = "COUNT", default_value = "50000")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) max_connections: u32,
+    /// Memory for the buffers of connections, counted at their worst: 1MiB for one that carries a
+    /// file, and 192KiB for another. Beyond it, whoever has the most loses some
+    #[arg(long, env = "TESSERA_CONNECTION_MEMORY", value_name = "SIZE", default_value = "12GiB")]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) connection_memory: u64,
     /// Memory for the bodies and replies of requests, apart from the bytes of files. One request may
     /// have half of it
     #[arg(long, env = "TESSERA_REQUEST_MEMORY", value_name = "SIZE", default_value = "2GiB")]
@@ -204,6 +208,16 @@ pub(crate) struct Migration {
     #[arg(long, env = "TESSERA_LEGACY_TOKEN_LIFETIME", value_name = "TIME", default_value = "30s")]
     #[arg(value_parser = parse_duration)]
     pub(crate) legacy_token_lifetime: Duration,
+    /// How much one account may have this gateway copy to the legacy hub each day, besides 32 times
+    /// what it sends. Files that arrive as chunks must be copied there whole until they switch
+    #[arg(
+        long,
+        env = "TESSERA_LEGACY_COPY_ALLOWANCE",
+        value_name = "SIZE",
+        default_value = "512GiB"
+    )]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) legacy_copy_allowance: u64,
     /// How many large files a worker copies at once, and how many repositories it imports besides
     /// [default: one for each core, and at least 16]
     #[arg(long, env = "TESSERA_MIGRATION_JOBS", value_name = "COUNT")]

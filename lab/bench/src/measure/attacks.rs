@@ -10,9 +10,10 @@ use anyhow::{Result, ensure};
 use lab_cluster::Node;
 use lab_data::Recipe;
 use lab_driver::{Client, Costly, Protocol, Repository};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
+use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
@@ -22,8 +23,8 @@ use crate::processes::peak_memory_bytes;
 
 const CORES: usize = 4;
 const CONNECTIONS: usize = 4000;
-const CONNECTION_KIB: usize = 400;
-const MEMORY_SETTINGS_MIB: [(&str, usize); 4] = [
+const MEMORY_SETTINGS_MIB: [(&str, usize); 5] = [
+    ("TESSERA_CONNECTION_MEMORY", 1536),
     ("TESSERA_CACHE_MEMORY", 256),
     ("TESSERA_READ_MEMORY", 128),
     ("TESSERA_UPLOAD_MEMORY", 256),
@@ -53,18 +54,25 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
     let attacks = prepare(&node).await?;
     let alone = honest_load(&model, args.seconds).await;
 
-    let mut attackers = JoinSet::new();
+    // The attackers have threads of their own, so that their work delays no honest client here.
+    let (threads, mut attackers) = (Runtime::new()?, JoinSet::new());
     for (name, count, attack) in attacks {
         if args.only.is_empty() || args.only.iter().any(|only| only == name) {
-            (0..count).for_each(|_| drop(attackers.spawn(attack.clone().repeat(node.address))));
+            for _ in 0..count {
+                attackers.spawn_on(attack.clone().repeat(node.address), threads.handle());
+            }
         }
     }
     sleep(Duration::from_secs(3)).await;
     let attacked = honest_load(&model, args.seconds).await;
 
+    threads.shutdown_background();
+
     let mut table = Table::default();
     for (case, alone, attacked) in [("pulls", alone.0, attacked.0), ("pushes", alone.1, attacked.1)]
     {
+        table.add(case, "median alone, ms", alone.median_ms);
+        table.add(case, "median under attack, ms", attacked.median_ms);
         table.add(case, "p99 alone, ms", alone.p99_ms);
         table.add(case, "p99 under attack, ms", attacked.p99_ms);
         table.add(case, "the ratio", attacked.p99_ms / alone.p99_ms).at_most(2.0);
@@ -72,15 +80,14 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
     }
     let settings: usize = MEMORY_SETTINGS_MIB.iter().map(|(_, mib)| mib).sum();
     let peak = peak_memory_bytes(node.process.pid())? >> 20;
-    let allowed = settings + CONNECTIONS * CONNECTION_KIB / 1024;
-    table.add("the node", "peak memory, MiB", peak as f64).at_most(allowed as f64);
+    table.add("the node", "peak memory, MiB", peak as f64).at_most(settings as f64);
     Ok(table)
 }
 
 /// A process inherits the cores of the thread that starts it.
 async fn start_on_few_cores() -> Result<Node> {
     let (all, mut few) = (sched_getaffinity(None)?, CpuSet::new());
-    ensure!(all.count() as usize >= CORES, "this needs {CORES} cores");
+    ensure!(all.count() as usize >= 2 * CORES, "this needs {CORES} cores, and as many for clients");
     (0..CpuSet::MAX_CPU).filter(|core| all.is_set(*core)).take(CORES).for_each(|it| few.set(it));
     let mut options = Node::options().env("TESSERA_MAX_CONNECTIONS", &CONNECTIONS.to_string());
     for (name, mib) in MEMORY_SETTINGS_MIB {
@@ -88,7 +95,13 @@ async fn start_on_few_cores() -> Result<Node> {
     }
     sched_setaffinity(None, &few)?;
     let node = options.start().await;
-    sched_setaffinity(None, &all)?;
+    let mut others = all;
+    (0..CpuSet::MAX_CPU).filter(|core| few.is_set(*core)).for_each(|core| others.unset(core));
+    for thread in std::fs::read_dir("/proc/self/task")? {
+        let id = thread?.file_name().to_string_lossy().parse()?;
+        // A thread may have ended since it was listed.
+        sched_setaffinity(Pid::from_raw(id), &others).ok();
+    }
     node
 }
 
@@ -129,7 +142,9 @@ async fn prepare(node: &Node) -> Result<Vec<(&'static str, usize, Attack)>> {
     den.create(false).await?;
     let (_, chunk_list) = Costly::tiny_chunks(&den, 1024).await?;
     let history = Costly::long_messages(&den, 100).await?;
+    let download = Costly::download(&den, noise(64 << 20)).await?;
     Ok(vec![
+        ("stalled-downloads", 1000, Attack::Stall(download, 0)),
         ("repeated-title", 4, Attack::Send(Costly::repeated_title(&den).await?)),
         ("long-messages", 4, Attack::Send(history.clone())),
         ("unread-replies", 50, Attack::Stall(history, 0)),
@@ -144,6 +159,7 @@ async fn prepare(node: &Node) -> Result<Vec<(&'static str, usize, Attack)>> {
 }
 
 struct Outcome {
+    median_ms: f64,
     p99_ms: f64,
     failures: usize,
 }
@@ -176,6 +192,7 @@ where
     let mut results = running.join_all().await;
     results.sort_by_key(|(_, took)| *took);
     Outcome {
+        median_ms: results[results.len() / 2].1.as_secs_f64() * 1e3,
         p99_ms: results[results.len() * 99 / 100].1.as_secs_f64() * 1e3,
         failures: results.iter().filter(|(succeeded, _)| !succeeded).count(),
     }

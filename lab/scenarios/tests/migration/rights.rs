@@ -7,7 +7,9 @@ use lab_scenarios::eventually;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::world::{ADA, BOB, Setup, WEIGHTS, World, ensure_file, first_large_file, weights};
+use crate::world::{
+    ADA, BOB, Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, weights,
+};
 
 const SHORT_MEMORY: &[&str] = &["--legacy-token-lifetime=100ms"];
 
@@ -176,7 +178,11 @@ async fn a_member_who_may_only_read_neither_purges_nor_deletes() -> Result<()> {
     world.turn_off().await?;
 
     import(&world, "hf_imported dan lab:read", &[]).await?;
-    world.gateway.operator.run(&["org", "add", "lab", "eve", "--role=read"]).await?;
+    world
+        .gateway
+        .operator
+        .run(&["org", "add", "lab", "eve", "--role=read", "--same-accounts"])
+        .await?;
     let eve = world.gateway.operator.create_token("eve").await?;
     for token in ["hf_cat", "hf_imported", &eve] {
         let model = through(&world, token, "lab/model");
@@ -235,6 +241,87 @@ async fn a_legacy_user_named_like_one_of_our_accounts_gets_none_of_its_rights() 
     ensure_readable(&through(&world, BOB, "bob/new")).await?;
     import(&world, "hf_dan dan", &["--same-accounts"]).await?;
     ensure_readable(&through(&world, "hf_dan", "acme/new")).await
+}
+
+#[tokio::test]
+async fn a_name_that_the_hub_had_first_is_not_taken_for_a_new_account() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--user=acme:hf_acme"], ..Setup::default() }).await?;
+    Client::new(&world.gateway.url).token("hf_acme").get("/api/whoami-v2").await?;
+    Client::new(&world.legacy.url).token(BOB).model("bob/old").create(true).await?;
+    let operator = &world.gateway.operator;
+    let commands: [&[&str]; 3] =
+        [&["org", "create", "acme"], &["org", "add", "acme", "dan"], &["org", "add", "new", "bob"]];
+    for command in commands {
+        ensure_refused(operator.run(command).await, &["the legacy hub has an account named"])?;
+    }
+    for name in ["acme", "bob"] {
+        let issued = operator.run(&["token", "create", name, "--new-user"]).await;
+        ensure_refused(issued, &["is the name of an account already"])?;
+    }
+    ensure!(operator.json(&["token", "create", "bob"]).await?["shared_with_legacy"] == true);
+    ensure!(operator.json(&["token", "create", "dan"]).await?["shared_with_legacy"] == false);
+    Ok(())
+}
+
+#[tokio::test]
+async fn our_account_has_no_rights_in_what_its_namesake_makes_on_the_hub() -> Result<()> {
+    let legacy = &["--user=dan:hf_dan:acme"];
+    let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    let operator = &world.gateway.operator;
+    operator.run(&["org", "add", "acme", "dan"]).await?;
+    let dan = operator.create_token("dan").await?;
+    for owner in ["dan", "acme"] {
+        let theirs =
+            Client::new(&world.legacy.url).token("hf_dan").model(&format!("{owner}/theirs"));
+        for model in [theirs, through(&world, &dan, &format!("{owner}/ours"))] {
+            model.create(true).await?;
+            model.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+        }
+    }
+    for has_switched in [false, true] {
+        if has_switched {
+            world.switch_all().await?;
+        }
+        for owner in ["dan", "acme"] {
+            let theirs = through(&world, &dan, &format!("{owner}/theirs"));
+            ensure_closed(&theirs).await?;
+            ensure!(is_refused(theirs.delete().await));
+            ensure_readable(&through(&world, &dan, &format!("{owner}/ours"))).await?;
+        }
+        let listed = Client::new(&world.gateway.url).token(&dan).list("/api/models").await?;
+        let ends_in_ours = |it: &serde_json::Value| it["id"].to_string().ends_with("/ours\"");
+        ensure!(listed.len() == 2 && listed.iter().all(ends_in_ours), "{listed:?}");
+    }
+    operator.run(&["org", "create", "acme", "--same-accounts"]).await?;
+    ensure_readable(&through(&world, &dan, "acme/theirs")).await?;
+    ensure_closed(&through(&world, &dan, "dan/theirs")).await
+}
+
+#[tokio::test]
+async fn tokens_that_had_no_repository_to_be_tried_on_gain_nothing_at_the_switch() -> Result<()> {
+    let legacy = &[
+        "--user=ada:hf_reader",
+        "--read-only-tokens=hf_reader",
+        "--user=cat:hf_cat:lab",
+        "--reading-members=cat:lab",
+    ];
+    let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    for token in ["hf_reader", "hf_cat"] {
+        Client::new(&world.gateway.url).token(token).get("/api/whoami-v2").await?;
+    }
+    // No token is shown again while the hub lives, and the gateway forgets what it has seen.
+    world.gateway.process.terminate().await?;
+    world.gateway.process.restart().await?;
+    secret(&world, "ada/one").await?;
+    secret(&world, "lab/one").await?;
+    world.switch_all().await?;
+    world.turn_off().await?;
+    for (token, id) in [("hf_reader", "ada/one"), ("hf_cat", "lab/one")] {
+        ensure!(is_refused(through(&world, token, id).delete().await), "{token} may write");
+        ensure_readable(&through(&world, token, id)).await?;
+        through(&world, ADA, id).delete().await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]

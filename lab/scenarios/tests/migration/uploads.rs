@@ -194,3 +194,23 @@ async fn a_copy_that_was_seen_before_its_repository_was_deleted_is_acknowledged(
     ensure!(copied.status() == 200, "{copied:?}");
     Ok(())
 }
+
+#[tokio::test]
+async fn copies_of_bytes_that_were_not_sent_end_with_the_accounts_allowance() -> Result<()> {
+    let nodes = &["--legacy-copy-allowance=5MiB"];
+    let world = World::with(Setup { nodes, ..Setup::default() }).await?;
+    let den = lab_driver::Client::new(&world.gateway.url).token(crate::world::BOB).model("bob/den");
+    den.create(false).await?;
+    let vast = lab_driver::Costly::vast_file(&den, 1).await?.send().await;
+    ensure!(vast.is_err_and(|it| it.to_string().contains("--legacy-copy-allowance")));
+    ensure!(den.at(&world.legacy.url).large_files().await?.is_empty());
+
+    // Together these are several times the allowance, but each earns its copy by what it sends.
+    let (model, mut file) = (world.old_model("ada/model").await?, weights(1));
+    for seed in 2..10 {
+        let changed = file.len() / 10;
+        file[..changed].copy_from_slice(&weights(seed)[..changed]);
+        model.push(Protocol::Xet, "main", WEIGHTS, file.clone()).await?;
+    }
+    ensure_file(&world.direct("ada/model"), "main", WEIGHTS, &file).await
+}

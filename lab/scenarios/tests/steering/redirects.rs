@@ -124,6 +124,11 @@ async fn a_front_gateway_serves_short_downloads_and_long_ones_only_when_it_is_al
     site.front.gates.close("serving-in-place")?.open();
 
     assert!(site.steered_url().await?.starts_with(&site.relay.url));
+    let marked = format!("{}?steered", site.public_url().await?);
+    eventually("a client's own mark does not keep its download at the front", async || {
+        Ok(redirect_of(get(&marked)?).await?.is_some())
+    })
+    .await?;
     let short = get(&site.public_url().await?)?.header("range", "bytes=0-4000000");
     assert_eq!(redirect_of(short).await?, None);
     site.target.process.kill();
@@ -153,4 +158,34 @@ async fn our_own_client_has_each_of_its_ranges_steered_afresh() -> Result<()> {
     })
     .await?;
     ensure_same(&std::fs::read(folder.path().join("in").join(PATH))?, &file())
+}
+
+#[tokio::test]
+async fn a_changed_url_gets_no_bytes_and_nothing_in_a_request_chooses_where_it_is_sent()
+-> Result<()> {
+    let site = Site::start().await?;
+    let (steered, public) = (site.steered_url().await?, site.public_url().await?);
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    let ticket =
+        steered.rfind('/').context("no ticket")? + 1..steered.find('?').context("no mark")?;
+    for place in ticket {
+        let mut changed = steered.clone();
+        changed
+            .replace_range(place..=place, if &steered[place..=place] == "A" { "Q" } else { "A" });
+        assert_eq!(client.get(&changed).send().await?.status(), 403, "{changed}");
+    }
+    for query in ["steered=//evil.example", "steered&steered=crowd", "%0d%0aLocation:evil", "@evil"]
+    {
+        let mut location = None;
+        eventually("it is steered", async || {
+            let request = get(&format!("{public}?{query}"))?;
+            let request = request.header("host", "evil").header("x-forwarded-host", "evil");
+            location = redirect_of(request).await?;
+            Ok(location.is_some())
+        })
+        .await?;
+        let path = public.replace(&site.front.url, "");
+        assert_eq!(location, Some(format!("{}{path}?steered", site.relay.url)));
+    }
+    Ok(())
 }

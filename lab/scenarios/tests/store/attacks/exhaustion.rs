@@ -140,6 +140,39 @@ async fn an_address_that_hoards_connections_loses_only_its_own() -> Result<()> {
 }
 
 #[tokio::test]
+async fn stalled_downloads_are_cut_off_when_they_could_hold_too_much_memory() -> Result<()> {
+    let settings =
+        [("TESSERA_CONNECTION_MEMORY", "32MiB"), ("TESSERA_TRUSTED_PROXIES", "127.0.0.0/8")];
+    let (scene, den) = start(&settings).await?;
+    // This is more than the kernel buffers, so no download ends by itself.
+    let size = 24 * MIB;
+    den.push(Protocol::WholeFile, "main", "large", noise(1, size)).await?;
+    let url = den.resolve("main", "large").await?.url.replace(&scene.node.url, "");
+    let stall = async |client: &str| {
+        let head =
+            format!("GET {url} HTTP/1.1\r\nConnection: close\r\nX-Forwarded-For: {client}\r\n\r\n");
+        let mut connection = TcpStream::connect(scene.node.address).await?;
+        connection.write_all(head.as_bytes()).await?;
+        timeout(PATIENCE, connection.read_u8()).await??;
+        anyhow::Ok(connection)
+    };
+    let (modest, mut hoard) = (stall("192.0.2.1").await?, Vec::new());
+    for _ in 0..60 {
+        hoard.push(stall("192.0.2.2").await?);
+    }
+    push_and_pull(&scene).await?;
+    let is_whole = async |mut connection: TcpStream| {
+        let copied = tokio::io::copy(&mut connection, &mut tokio::io::sink()).await;
+        copied.is_ok_and(|bytes| bytes > size as u64)
+    };
+    assert!(is_whole(modest).await);
+    let outcomes = futures::future::join_all(hoard.into_iter().map(is_whole)).await;
+    let kept = outcomes.into_iter().filter(|is_whole| *is_whole).count();
+    assert!((1..32).contains(&kept), "{kept} were kept");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_huge_head_is_refused() -> Result<()> {
     let (scene, _) = start(&[]).await?;
     let request = scene.ada.request(Method::GET, "/api/models").header("x-a", "a".repeat(40_000));

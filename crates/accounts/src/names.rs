@@ -1,0 +1,105 @@
+//! Whose account a name means, when both Tessera and the legacy hub give out names.
+//!
+//! Anyone can register a name on the hub, before or after an account of that name is made here. So
+//! an account is one of two kinds:
+//!
+//! - A *local* account exists only here. Its tokens and members have no rights in a repository that
+//!   somebody else made on the hub, and the hub's tokens have none in the repositories made here.
+//! - A *shared* account is the same on both sides.
+//!
+//! Invariant: a local account becomes shared only on the operator's word. It is never made under a
+//! name that an adopted token already has rights in, because each of the two is written on condition
+//! that the other is absent.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Record, Transaction};
+
+use crate::{Account, Accounts, Error, MAX_ATTEMPTS, Result, Token, Vouched};
+
+/// Says that the legacy hub's tokens have rights under a name, even in repositories made here.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SharedName;
+
+impl Record for SharedName {
+    const TABLE: &'static str = "shared-name";
+    const REPEATABLE: bool = true;
+}
+
+impl Accounts {
+    /// Whether a token of the legacy hub has had rights under this name.
+    pub async fn is_shared_name(&self, name: &str) -> Result<bool> {
+        Ok(self.metadata.get(&self.shared_key(name)).await?.is_some())
+    }
+
+    /// Records the operator's word that the legacy hub's account of this name is ours too. Adopted
+    /// tokens gain by it when they are next adopted.
+    pub async fn share_name(&self, name: &str) -> Result<()> {
+        self.metadata.put(&self.shared_key(name), &SharedName).await?;
+        if !self.account(name).await?.is_some_and(|account| account.is_local(name)) {
+            return Ok(());
+        }
+        // The account itself is changed last, so that a second attempt finds any members it missed.
+        let users = self.accounts().await?.into_iter();
+        let members = users.filter(|(user, account)| {
+            user != name && matches!(account, Account::User { local, .. } if local.contains(name))
+        });
+        for user in members.map(|(user, _)| user).chain([name.to_owned()]).collect::<Vec<_>>() {
+            self.change_account(&user, |account| {
+                let mut account = account.cloned().ok_or(Error::Contended)?;
+                match &mut account {
+                    Account::User { local, .. } => _ = local.remove(name),
+                    Account::Organisation { is_local } => *is_local = false,
+                }
+                Ok(account)
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Returns those of an adopted token's names that mean another account here. Each name that has
+    /// no account here is reserved for the hub.
+    pub(crate) async fn unshared_names(
+        &self,
+        vouched: &Vouched,
+        old: Option<Token>,
+    ) -> Result<BTreeSet<String>> {
+        // Version 0.1 shared every name, and recorded none of them.
+        let was_shared = |name: &str| {
+            let Some(Token { user, adoption: Some(adoption), .. }) = &old else { return false };
+            (user == name || adoption.role_in(name).is_some()) && !adoption.unshared.contains(name)
+        };
+        let mut unshared = BTreeSet::new();
+        for name in vouched.names() {
+            if !self.reserve(name, was_shared(name)).await? {
+                unshared.insert(name.to_owned());
+            }
+        }
+        Ok(unshared)
+    }
+
+    /// Whether the hub's tokens have rights under this name, as they do if it has no account here.
+    async fn reserve(&self, name: &str, was_shared: bool) -> Result<bool> {
+        let (shared, account) = (self.shared_key(name), self.account_key(name));
+        for _ in 0..MAX_ATTEMPTS {
+            let seen = match self.metadata.get_together((&shared, &account)).await? {
+                (Some(_), _) => return Ok(true),
+                (None, Some(seen)) if seen.value.is_local(name) || !was_shared => return Ok(false),
+                (None, seen) => seen,
+            };
+            let mut transaction = Transaction::new(shared.partition());
+            transaction.require(&account, seen.map(|seen| seen.version));
+            transaction.put(&shared, &SharedName);
+            if self.metadata.commit(transaction).await?.is_committed() {
+                return Ok(true);
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    pub(crate) fn shared_key(&self, name: &str) -> Key<SharedName> {
+        Key::new(self.metadata.partition_of(name.as_bytes())).with(name)
+    }
+}
