@@ -99,8 +99,9 @@ async fn around_routes(
     if route.as_str().starts_with("/content/") {
         return next.run(request).await;
     }
-    let answer = async |request| {
-        renamed::redirect(State(gateway.clone()), route, request, next).await.into_response()
+    let state = State(gateway.clone());
+    let answer = |request| async move {
+        renamed::redirect(state, route, request, next).await.into_response()
     };
     gateway.limits.apply(request, answer).await
 }

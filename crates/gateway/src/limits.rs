@@ -7,7 +7,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody, to_bytes};
@@ -20,6 +20,7 @@ use futures::{FutureExt, pending, poll, stream};
 use serde::Serialize;
 use tessera_runtime::{
     Budget, Meter, OverBudget, Pool, SharedHolder, background_threads, charge, in_place,
+    in_place_giving_way,
 };
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -30,6 +31,11 @@ const PIECE_BYTES: usize = 32 << 10;
 /// A client is slow once it has taken this long, and a second more for each [`PACE_BYTES`].
 const GRACE: Duration = Duration::from_secs(10);
 const PACE_BYTES: f64 = (256 << 10) as f64;
+
+/// After this many short steps in a row, a heavy request stops giving way until it takes a long one.
+/// Verifying a large file takes very many, and on a busy node each would wait long for a processor.
+const SHORT_STEPS: u64 = 16;
+const SHORT_STEP: Duration = Duration::from_micros(500);
 
 pub(crate) struct Limits {
     memory: Budget,
@@ -44,7 +50,7 @@ impl Limits {
     }
 
     /// Answers a request under a meter of its own.
-    pub(crate) async fn apply<F: Future<Output = Response>>(
+    pub(crate) async fn apply<F: Future<Output = Response> + Send>(
         &self,
         request: Request,
         answer: impl FnOnce(Request) -> F,
@@ -59,19 +65,34 @@ impl Limits {
         outcome.into_response()
     }
 
-    /// Once `work` is heavy, it needs a turn for each stretch between two of its waits.
-    pub(crate) async fn in_turns<F: Future + Unpin>(
+    /// Once `work` is heavy, it needs a turn for each stretch between two of its waits. Those
+    /// stretches also give way to all other work, unless they have proved to be short.
+    pub(crate) async fn in_turns<F: Future<Output: Send> + Unpin + Send>(
         &self,
         meter: &Meter,
         mut work: F,
     ) -> F::Output {
+        let mut short_steps = 0;
         loop {
             let progress = if meter.bytes() < Meter::HEAVY_BYTES {
                 poll!(&mut work)
             } else {
                 let holder = meter.holder().get().to_bytes();
                 let _turn = Box::pin(self.heavy_turns.take(&holder, 1)).await;
-                poll_fn(|context| Poll::Ready(in_place(|| work.poll_unpin(context)))).await
+                let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+                let step = || {
+                    let began = std::time::Instant::now();
+                    let progress =
+                        meter.enter(|| work.poll_unpin(&mut Context::from_waker(&waker)));
+                    (progress, began.elapsed())
+                };
+                let (progress, took) = if short_steps < SHORT_STEPS {
+                    in_place_giving_way(step)
+                } else {
+                    in_place(step)
+                };
+                short_steps = if took < SHORT_STEP { short_steps + 1 } else { 0 };
+                progress
             };
             if let Poll::Ready(output) = progress {
                 return output;

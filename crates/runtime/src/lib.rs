@@ -29,7 +29,8 @@ pub use patience::patiently;
 pub use pool::{Pool, Share};
 pub use reserve::Reserve;
 pub use threads::{
-    background, background_threads, compute, in_place, look_up, set_background_niceness,
+    background, background_threads, compute, in_place, in_place_giving_way, look_up,
+    set_background_niceness,
 };
 pub use throttle::Throttle;
 

@@ -74,6 +74,11 @@ impl Meter {
         }
     }
 
+    /// Calls `work` with this as the current meter, for a step that is taken on another thread.
+    pub fn enter<T>(&self, work: impl FnOnce() -> T) -> T {
+        CURRENT.sync_scope(self.clone(), work)
+    }
+
     /// Who the request is counted against. A change applies only until the budget is first used.
     pub fn holder(&self) -> &SharedHolder {
         &self.0.holder

@@ -66,6 +66,24 @@ pub fn in_place<T>(work: impl FnOnce() -> T) -> T {
     }
 }
 
+/// Like [`in_place`], but the work gives way even to [`background`] work. A thread cannot take its
+/// priority back, so one is started for the purpose, and this one waits for it.
+pub fn in_place_giving_way<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let runtime = Handle::current();
+    if runtime.runtime_flavor() != RuntimeFlavor::MultiThread {
+        return work();
+    }
+    let span = tracing::Span::current();
+    let giving_way = move || {
+        lower_priority();
+        lower_priority();
+        let _context = runtime.enter();
+        span.in_scope(work)
+    };
+    let outcome = in_place(|| std::thread::scope(|scope| scope.spawn(giving_way).join()));
+    outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
 /// How much [`background`] work can run at once. A simulation must not depend on its machine.
 pub fn background_threads() -> usize {
     if simulation::is_active() { 2 } else { *CORES }
@@ -93,14 +111,15 @@ async fn join<T>(task: JoinHandle<T>) -> T {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use super::{background, compute, set_background_niceness};
+    use super::{background, compute, in_place_giving_way, set_background_niceness};
 
-    #[tokio::test]
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
     async fn only_background_work_gives_way() {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
         let ours = niceness();
         set_background_niceness(3);
         assert_eq!(background(niceness).await, (ours + 3).min(19));
+        assert_eq!(in_place_giving_way(niceness), (ours + 6).min(19));
         assert_eq!((compute(niceness).await, niceness()), (ours, ours));
     }
 }

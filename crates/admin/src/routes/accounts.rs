@@ -10,6 +10,8 @@ use tessera_accounts::{Access, Account, Error as AccountsError};
 
 use crate::{Admin, Result};
 
+const SHARED_ORGANISATION: Account = Account::Organisation { is_local: false };
+
 /// An account whose members act for it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Organisation {
@@ -69,7 +71,10 @@ async fn create(
     Path(name): Path<String>,
     Query(Making { same_accounts }): Query<Making>,
 ) -> Result<Json<()>> {
-    prepare(&admin, &name, Account::Organisation { is_local: false }, same_accounts).await?;
+    match same_accounts {
+        true => admin.accounts.create_shared(&name, SHARED_ORGANISATION).await?,
+        false => prepare(&admin, &name, SHARED_ORGANISATION, false).await?,
+    }
     admin.accounts.create_organisation(&name).await?;
     Ok(Json(()))
 }
@@ -79,21 +84,21 @@ async fn add(
     Path((organisation, user)): Path<(String, String)>,
     Query(Joining { role, same_accounts }): Query<Joining>,
 ) -> Result<Json<()>> {
-    prepare(&admin, &organisation, Account::Organisation { is_local: false }, same_accounts)
-        .await?;
+    prepare(&admin, &organisation, SHARED_ORGANISATION, same_accounts).await?;
     prepare(&admin, &user, Account::shared_user(), same_accounts).await?;
     Ok(Json(admin.accounts.add_member(&organisation, &user, role.unwrap_or(Access::Write)).await?))
 }
 
-/// Makes the account `shared` if the operator has said that it is the legacy hub's. Otherwise this
-/// refuses a name that the hub has and we have not, since the operator may not know that it is taken.
-async fn prepare(admin: &Admin, name: &str, shared: Account, is_the_hubs: bool) -> Result<()> {
-    if is_the_hubs {
-        admin.accounts.create_shared(name, shared).await?;
-    } else if admin.accounts.account(name).await?.is_none() && hub_has(admin, name).await? {
-        return Err(AccountsError::NameOfLegacyHub(name.to_owned()).into());
+/// If only the legacy hub has this name, makes its account `shared`, provided that the operator means
+/// the hub's. Otherwise this refuses, since the operator may not know that the name is taken.
+async fn prepare(admin: &Admin, name: &str, shared: Account, means_the_hubs: bool) -> Result<()> {
+    if admin.accounts.account(name).await?.is_some() || !hub_has(admin, name).await? {
+        return Ok(());
     }
-    Ok(())
+    match means_the_hubs {
+        true => Ok(admin.accounts.create_shared(name, shared).await?),
+        false => Err(AccountsError::NameOfLegacyHub(name.to_owned()).into()),
+    }
 }
 
 /// Whether the legacy hub is known to have an account of this name.

@@ -40,7 +40,7 @@ enum Verb {
         /// What they may do in its repositories
         #[arg(long, default_value = "write", value_parser = ["read", "write"])]
         role: String,
-        /// Both are the same as the legacy hub's accounts of these names
+        /// Where only the legacy hub has one of these names, it means the hub's account
         #[arg(long)]
         same_accounts: bool,
     },

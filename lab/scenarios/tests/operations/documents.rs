@@ -113,8 +113,8 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
     let operator = &node.operator;
     operator.migrate().await?;
     operator.run(&["gc", "run"]).await?;
-    operator.run(&["org", "add", "lab", "ada"]).await?;
-    operator.run(&["org", "add", "lab", "bob", "--role", "read"]).await?;
+    operator.run(&["org", "add", "lab", "ada", "--same-accounts"]).await?;
+    operator.run(&["org", "add", "lab", "bob", "--role", "read", "--same-accounts"]).await?;
     let token = operator.json(&["token", "create", "ada"]).await?;
     operator.status().await?;
 
