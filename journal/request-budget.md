@@ -44,17 +44,30 @@ before, puts the honest behind the attacker.
 
 ## Measurements
 
-`tessera-lab measure attacks` runs ten attacks beside 40 pulls and 8 pushes a second, on a node with four cores. Its settings allow 4,250 MiB.
+`tessera-lab measure attacks` first ran ten attacks beside 40 pulls and 8 pushes a second, on a node with four cores. Its settings allowed 4,250 MiB.
 
 | Three runs of 12 s | p99 of pulls, against alone | p99 of pushes, against alone | Peak memory | Honest failures |
 |---|---|---|---|---|
 | Heavy requests take turns | 4.2, 3.0 and 2.3 times | 2.5, 2.9 and 1.5 times | 1,812 to 2,292 MiB | none |
 | Also a rest of three times each long turn (dropped, since it showed no clear gain) | 3.0, 2.3 and 2.0 times | 2.2, 2.6 and 4.9 times | 1,756 to 2,433 MiB | none |
 
-The target is twice, and all ten attacks together miss it. Run in seven separate groups, the same attacks kept within it: the worst was 1.4 times for pulls and 1.95 for pushes, in one run of 4 s each.
+The target is twice, and all ten attacks together missed it. Run in seven separate groups, the same attacks kept within it: the worst was 1.4 times for pulls and 1.95 for pushes, in one run of 4 s each.
 
 We first guessed that bounding memory would protect latency too. It did not: a reply of 24 MiB occupies a thread that also serves downloads. So a request
 that has charged 4 MiB takes turns with others like it on a quarter of the threads, and that thread's other tasks move away meanwhile.
+
+Turns were not enough. A profile showed that the attacks kept only about 1.3 of the four cores busy, nearly all of it in hashing, parsing and writing JSON at the
+priority of downloads. So an honest request did not lack a processor, but could be woken behind a step of many milliseconds. We also found two faults in the benchmark:
+its clients could run on the node's cores, and the attackers shared the honest clients' threads. With both put right, and with a thousand stalled downloads as an eleventh attack:
+
+| Three alternating runs of 14 s | p99 of pulls, against alone | p99 of pushes, against alone | Peak memory | Honest failures |
+|---|---|---|---|---|
+| Heavy steps at the normal priority | 3.2, 3.0 and 1.5 times | 2.1, 1.9 and 1.7 times | 1,777 to 2,104 MiB | none |
+| Heavy steps at niceness 19 | 1.9, 1.3 and 1.95 times | 1.6, 1.4 and 2.03 times | 1,622 to 2,216 MiB | none |
+
+A thread cannot take its priority back, so each such step starts a thread. A second runtime would avoid that, but the fetches that a heavy request began would then
+keep other readers waiting at its priority. Niceness 19 would starve an honest heavy request on a busy node, so we use twice `upload_niceness`, which is 10. And verifying a large
+shard takes very many short steps, so a request stops giving way after 16 short ones in a row.
 
 ## What a second attack found
 
