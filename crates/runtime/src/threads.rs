@@ -5,6 +5,7 @@
 //! Lookups in the embedded metadata have threads of their own too, because every request begins with
 //! one, and it must not wait in a queue behind the reading and decoding of whole files.
 
+use std::cell::Cell;
 use std::num::NonZero;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -15,6 +16,11 @@ use tokio::task::JoinHandle;
 use crate::simulation;
 
 static NICENESS: AtomicU8 = AtomicU8::new(0);
+
+thread_local! {
+    /// Whether this thread was started by [`in_place_giving_way`].
+    static IS_GIVING_WAY: Cell<bool> = const { Cell::new(false) };
+}
 
 static CORES: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
@@ -43,18 +49,31 @@ static LOOKUPS: LazyLock<Runtime> = LazyLock::new(|| {
 
 /// Like [`compute`], for short work that a request is waiting for. It queues only behind its like.
 pub async fn look_up<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if simulation::is_active() { work() } else { join(LOOKUPS.spawn_blocking(work)).await }
+    if simulation::is_active() { work() } else { join(spawn_on(LOOKUPS.handle(), work)).await }
 }
 
 /// Runs `work`, which may block, on a thread that serves no requests. A simulation runs it in place.
 pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if simulation::is_active() { work() } else { join(tokio::task::spawn_blocking(work)).await }
+    if simulation::is_active() { work() } else { join(spawn_on(&Handle::current(), work)).await }
 }
 
 /// Like [`compute`], but gives way to it. The work must not block, and should take no lock that a
 /// reader takes, since it may be kept waiting with the lock in hand.
 pub async fn background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if simulation::is_active() { work() } else { join(BACKGROUND.spawn_blocking(work)).await }
+    if simulation::is_active() { work() } else { join(spawn_on(BACKGROUND.handle(), work)).await }
+}
+
+/// Starts `work` on a blocking thread of `pool`. A new thread inherits the priority of its starter
+/// and then serves everyone, so a thread that is giving way has another one start the work.
+fn spawn_on<T: Send + 'static>(
+    pool: &Handle,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    if !IS_GIVING_WAY.get() {
+        return pool.spawn_blocking(work);
+    }
+    let pool = pool.clone();
+    tokio::spawn(async move { join(pool.spawn_blocking(work)).await })
 }
 
 /// Runs `work` on this very thread, whose other tasks move to another meanwhile. It is for work that
@@ -77,6 +96,7 @@ pub fn in_place_giving_way<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     let giving_way = move || {
         lower_priority();
         lower_priority();
+        IS_GIVING_WAY.set(true);
         let _context = runtime.enter();
         span.in_scope(work)
     };
@@ -111,6 +131,8 @@ async fn join<T>(task: JoinHandle<T>) -> T {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use futures::FutureExt;
+
     use super::{background, compute, in_place_giving_way, set_background_niceness};
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -118,6 +140,11 @@ mod tests {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
         let ours = niceness();
         set_background_niceness(3);
+        // Neither pool has an idle thread yet, so each must start one.
+        let mut both = Box::pin(async { tokio::join!(compute(niceness), background(niceness)) });
+        let early = in_place_giving_way(|| (&mut both).now_or_never());
+        let found = if let Some(found) = early { found } else { both.await };
+        assert_eq!(found, (ours, (ours + 3).min(19)));
         assert_eq!(background(niceness).await, (ours + 3).min(19));
         assert_eq!(in_place_giving_way(niceness), (ours + 6).min(19));
         assert_eq!((compute(niceness).await, niceness()), (ours, ours));
