@@ -78,9 +78,18 @@ Now an account records whether it is local, and `org` refuses a name that the hu
 is a token for whoever has the name, so it says what it did and offers `--new-user`. The mark is in the user's own record, so that
 authentication needs no further read, and accounts of version 0.1 stay shared.
 
+At first a plain `token create` made a local user too, if the hub was not known to have the name. That locked out an honest user whose token was made before
+her first repository on the hub, or while the hub was down. So only `--new-user` and `org` make local accounts.
+
 Before the start, a local account's new repositories are made on the hub too. We weighed letting it claim the whole name with its first
 one, but it could then have read whatever the stranger made later. So each such repository is marked. If a gateway dies between making and
 marking one, its maker has no rights in it until the operator joins the two accounts or deletes it.
+
+## A pass that outlived a gate
+
+Before `migrate start`, opening a repository confirms its record with the hub, so we rechecked visibility only after the start. But a pass is checked against the
+record alone. If a public repository was gated directly on the hub, a pass went on giving its stored files by hash, for as long as nothing else confirmed the record.
+Now a pass rechecks it too. That costs the hub one request in 30 s for each repository, and none if the hub has just resolved a file for that caller.
 
 ## URLs
 

@@ -29,7 +29,7 @@ pub enum Account {
 }
 
 impl Account {
-    /// A user who belongs to nothing, and is the same as the legacy hub's user of that name.
+    /// A user who belongs to nothing, and is not local.
     pub fn shared_user() -> Self {
         Self::User { roles: Roles::default(), local: BTreeSet::new() }
     }
@@ -76,8 +76,18 @@ impl Accounts {
     }
 
     /// Makes a local user, unless there is a user already.
-    pub(crate) async fn create_user(&self, user: &str) -> Result<()> {
+    pub async fn create_local_user(&self, user: &str) -> Result<()> {
         self.change_user(user, |_, _| ()).await
+    }
+
+    /// Makes a user who has rights in every repository under that name, unless there is a user already.
+    pub(crate) async fn create_user(&self, user: &str) -> Result<()> {
+        self.change_account(user, |account| match account {
+            Some(Account::Organisation { .. }) => Err(Error::NotAUser(user.to_owned())),
+            account => Ok(account.cloned().unwrap_or_else(Account::shared_user)),
+        })
+        .await
+        .map(drop)
     }
 
     /// Makes a local organisation, unless there is an organisation already, and returns it.

@@ -1,11 +1,14 @@
 //! Whose account a name means, when both Tessera and the legacy hub give out names.
 //!
 //! Anyone can register a name on the hub, before or after an account of that name is made here. So
-//! an account is one of two kinds:
+//! an account is one of three kinds:
 //!
 //! - A *local* account exists only here. Its tokens and members have no rights in a repository that
 //!   somebody else made on the hub, and the hub's tokens have none in the repositories made here.
 //! - A *shared* account is the same on both sides.
+//! - A user who was given a token before the hub was known to have that name, and was not said to be
+//!   new, is in between. That token is for whoever has the name, so it works in the hub's repositories
+//!   too. But the hub's tokens have no rights in those that are made here.
 //!
 //! Invariant: a local account becomes shared only on the operator's word. It is never made under a
 //! name that an adopted token already has rights in, because each of the two is written on condition

@@ -104,16 +104,9 @@ impl Hub {
         mut found: Option<Repository>,
         access: Access,
     ) -> Result<Repository> {
-        let relies_on_being_public = |it: &mut Repository| {
-            it.seen_since_start
-                && !(it.deleted || it.authority.is_switched() || it.private || it.gated)
-                && !caller.may(Access::Read, &name.to_string(), origin_of(it))
-        };
-        if let Some(migration) = self.migration()
-            && let Some(public) = found.take_if(relies_on_being_public)
-        {
-            let recheck = || migration.recheck_visibility(caller.token_id(), public.clone());
-            found = Some(hold(recheck).await?);
+        // Before the start, opening a repository confirms its record.
+        if let Some(unconfirmed) = found.take_if(|it| it.seen_since_start) {
+            found = Some(self.recheck_if_public(caller, unconfirmed).await?);
         }
         let is_for_the_hub = |it: &&Repository| {
             !it.deleted
@@ -156,6 +149,21 @@ impl Hub {
             }
         }
         Err(refusal_to_read(caller, repository))
+    }
+
+    /// The record, corrected if the caller relies on its being public and the legacy hub has
+    /// restricted it since.
+    async fn recheck_if_public(&self, caller: &Caller, found: Repository) -> Result<Repository> {
+        let relies_on_being_public = |it: &Repository| {
+            let is_public = !(it.deleted || it.authority.is_switched() || it.private || it.gated);
+            is_public && !caller.may(Access::Read, &it.name.to_string(), origin_of(it))
+        };
+        match self.migration().filter(|_| relies_on_being_public(&found)) {
+            Some(migration) => {
+                hold(|| migration.recheck_visibility(caller.token_id(), found.clone())).await
+            }
+            None => Ok(found),
+        }
     }
 
     /// The present rights of the token for which something was signed. A legacy token is checked
@@ -232,10 +240,14 @@ impl Hub {
     async fn readmit(
         &self,
         holder: Holder<'_>,
-        found: Repository,
+        mut found: Repository,
         access: Access,
     ) -> Result<Repository> {
         let caller = self.recognise(holder).await?;
+        if access == Access::Read && !found.seen_since_start {
+            // Nothing has confirmed this record, and the pass may be hours old.
+            found = self.recheck_if_public(&caller, found).await?;
+        }
         let admitted = self.admit(&caller, &found.name.clone(), Some(found), access).await;
         admitted.map_err(|error| if error.is_refusal() { Error::RightsEnded } else { error })
     }

@@ -108,8 +108,8 @@ impl Migration {
         }
     }
 
-    /// The record of a public repository, corrected if the legacy hub has restricted it since. After
-    /// the start nothing else would notice that in time to refuse a request by hash.
+    /// The record of a public repository, corrected if the legacy hub has restricted it since. Nothing
+    /// else would notice that in time to refuse a request by hash.
     ///
     /// The hub is not asked if it has just given this token a file, and is not waited for.
     pub async fn recheck_visibility(&self, token: TokenId, ours: Repository) -> Result<Repository> {

@@ -15,6 +15,7 @@ use tessera_catalog::{Authority, Catalog, Repository, RepositoryName, Repository
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction, Versioned};
 use tessera_runtime::{Timestamp, fault, random};
+use tessera_store::RepositoryId;
 
 use crate::authority::is_legacy;
 use crate::import::Strand;
@@ -23,6 +24,7 @@ use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result, by_name};
 
 /// An incarnation that a name stood for earlier, and that never switched.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredFormer", into = "StoredFormer")]
 pub(crate) struct Former {
     pub(crate) name: RepositoryName,
     /// The name's record as it was while it stood for this incarnation.
@@ -31,6 +33,50 @@ pub(crate) struct Former {
     /// Whether it was deleted through a gateway. If not, it is set aside. A deleted one is
     /// remembered so that a stale answer from the legacy hub cannot bring it back.
     pub(crate) deleted: bool,
+}
+
+/// A stored record may gain fields only at its very end, so those that [`RepositoryRecord`] has
+/// gained are kept apart from its others.
+#[derive(Serialize, Deserialize)]
+struct StoredFormer {
+    name: RepositoryName,
+    record: (RepositoryId, bool, Timestamp, Authority, bool, bool, bool),
+    since: Timestamp,
+    deleted: bool,
+    made_for_local: bool,
+}
+
+impl From<Former> for StoredFormer {
+    fn from(Former { name, record: it, since, deleted }: Former) -> Self {
+        let record = (
+            it.id,
+            it.private,
+            it.created_at,
+            it.authority,
+            it.deleted,
+            it.seen_since_start,
+            it.gated,
+        );
+        Self { name, record, since, deleted, made_for_local: it.made_for_local }
+    }
+}
+
+impl From<StoredFormer> for Former {
+    fn from(stored: StoredFormer) -> Self {
+        let (id, private, created_at, authority, deleted, seen_since_start, gated) = stored.record;
+        let made_for_local = stored.made_for_local;
+        let record = RepositoryRecord {
+            id,
+            private,
+            created_at,
+            authority,
+            deleted,
+            seen_since_start,
+            gated,
+            made_for_local,
+        };
+        Self { name: stored.name, record, since: stored.since, deleted: stored.deleted }
+    }
 }
 
 impl Record for Former {

@@ -110,12 +110,15 @@ async fn create(
     if new.new_user && (account.is_some() || is_the_hubs) {
         return Err(AccountsError::NameTaken(new.user).into());
     }
-    let is_shared = is_the_hubs || new.same_accounts;
-    if is_shared {
+    if is_the_hubs || new.same_accounts {
         admin.accounts.create_shared(&new.user, Account::shared_user()).await?;
+    } else if new.new_user {
+        admin.accounts.create_local_user(&new.user).await?;
     }
-    let is_shared = is_shared || account.is_some_and(|account| !account.is_local(&new.user));
-    let shared_with_legacy = admin.migration.is_some().then_some(is_shared);
+    let shared_with_legacy = match admin.migration {
+        Some(_) => Some(admin.accounts.is_shared_name(&new.user).await?),
+        None => None,
+    };
     let (id, token) = admin.accounts.create_token(&new.user, scope).await?;
     Ok(Json(IssuedToken { id: id.to_string(), user: new.user, token, shared_with_legacy }))
 }

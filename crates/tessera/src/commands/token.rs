@@ -43,7 +43,7 @@ enum Verb {
         /// End it after this long [default: never]
         #[arg(long, value_name = "TIME", value_parser = parse_duration)]
         expires: Option<Duration>,
-        /// Refuse if the name is in use, here or on the legacy hub
+        /// Refuse a name that is in use on either side, and give no rights in what others make under it on the legacy hub
         #[arg(long, conflicts_with = "same_accounts")]
         new_user: bool,
         /// The user is the same as the legacy hub's user of this name, even if none has been seen
@@ -88,8 +88,8 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
                      rights. For somebody else, revoke this token and use --new-user."
                 )),
                 Some(false) if !new_user => output.note(format!(
-                    "{user} exists only in Tessera, and has no rights in what others make on the \
-                     legacy hub. If the hub's {user} is the same person, use --same-accounts."
+                    "If the legacy hub has a {user}, its tokens get no rights in what is made in \
+                     Tessera. If that is the same person, use --same-accounts."
                 )),
                 _ => {}
             }

@@ -102,6 +102,36 @@ async fn a_repository_that_is_gated_after_it_was_copied_is_not_given_by_hash() -
 }
 
 #[tokio::test]
+async fn a_pass_ends_when_its_repository_is_gated_on_the_hub_before_the_start() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup { nodes: SHORT_MEMORY, ..Setup::default() }).await?;
+    let model = world.old_model("ada/model").await?;
+    let file = model.push(Protocol::WholeFile, "main", "rooted.bin", weights(1)).await?.pointer;
+    let url = model.api("xet-read-token/main");
+    let session = XetSession::open(&model.client().anonymous(), &url).await?;
+    session.reconstruction(&file.sha256, &(0..1)).await?;
+
+    let gate = |model: &mut serde_json::Value| model["gated"] = json!("manual");
+    let _gated = liar.tell(Lie::edit(|_, path| path.ends_with("ada/model"), gate));
+    eventually("the pass ends", async || {
+        Ok(is_refused(session.reconstruction(&file.sha256, &(0..1)).await))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_token_that_was_made_before_its_user_had_repositories_on_the_hub_works_in_them()
+-> Result<()> {
+    let world = World::with(Setup { legacy: &["--user=dan:hf_dan"], ..Setup::default() }).await?;
+    let dan = world.gateway.operator.create_token("dan").await?;
+    let direct = Client::new(&world.legacy.url).token("hf_dan").model("dan/later");
+    direct.create(true).await?;
+    let model = through(&world, &dan, "dan/later");
+    model.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+    world.switch_all().await?;
+    ensure_readable(&model).await
+}
+
+#[tokio::test]
 async fn a_token_for_one_repository_never_reads_another_and_blocks_the_switch() -> Result<()> {
     let legacy = &["--user=ada:hf_narrow", "--narrow-tokens=hf_narrow:ada/one"];
     let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
@@ -268,8 +298,8 @@ async fn our_account_has_no_rights_in_what_its_namesake_makes_on_the_hub() -> Re
     let legacy = &["--user=dan:hf_dan:acme"];
     let world = World::with(Setup { legacy, ..Setup::default() }).await?;
     let operator = &world.gateway.operator;
+    let dan = operator.run(&["token", "create", "dan", "--new-user"]).await?.trim().to_owned();
     operator.run(&["org", "add", "acme", "dan"]).await?;
-    let dan = operator.create_token("dan").await?;
     for owner in ["dan", "acme"] {
         let theirs =
             Client::new(&world.legacy.url).token("hf_dan").model(&format!("{owner}/theirs"));
@@ -362,15 +392,17 @@ async fn the_legacy_operators_token_does_not_operate_tessera() -> Result<()> {
 
 #[tokio::test]
 async fn an_owner_whom_the_hub_refused_by_mistake_gets_her_rights_back() -> Result<()> {
-    let (world, liar) = World::with_liar(Setup { nodes: SHORT_MEMORY, ..Setup::default() }).await?;
+    // The hub has never admitted this token, so its mistake contradicts nothing and is believed.
+    let setup = Setup { legacy: &["--user=ada:hf_new"], nodes: SHORT_MEMORY, ..Setup::default() };
+    let (world, liar) = World::with_liar(setup).await?;
     secret(&world, "ada/one").await?;
     world.switch_all().await?;
     secret(&world, "ada/two").await?;
-    let [one, two] = ["ada/one", "ada/two"].map(|id| through(&world, ADA, id));
+    let [one, two] = ["ada/one", "ada/two"].map(|id| through(&world, "hf_new", id));
     let pointer = Content::from(weights(1)).pointer().await;
 
     let mistake =
-        liar.tell(Lie::demoted(ADA, BOB).only(|_, path| path.ends_with("/objects/batch")));
+        liar.tell(Lie::demoted("hf_new", BOB).only(|_, path| path.ends_with("/objects/batch")));
     eventually("her token is taken to be limited", async || {
         Ok(is_refused(two.batch_upload(&pointer).await)
             && is_refused(one.batch_upload(&pointer).await))
