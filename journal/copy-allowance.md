@@ -24,11 +24,14 @@ These were weighed, and not measured.
 
 ## The choice
 
-An account gains 512 GiB a day, which covers the largest file that we plan for, and 32 bytes for each byte that it sends. So checkpoints that
+An account gains 4 TiB a day, and 32 bytes for each byte that it sends. So checkpoints that
 share up to 97% pay for themselves at any rate, and those that share 90% pay for three attempts each. Bytes are counted as they arrive, before
 they are decompressed. A copy is paid for before it begins, and gets back what it did not send, so breaking it off gains nothing.
 
-A byte that only repeats another of the same file costs 16, since nobody had to store it. A sparse file of up to 32 GiB still passes. The refusal is a 403
+We first chose 512 GiB, which covers the largest file. But a checkpoint is many files, and its packs are spread over all gateways while its shard reaches
+one. A first push of five files of 200 GB would have been refused. And 4 TiB a day is only what a link of 400 Mb/s could upload whole.
+
+A byte that only repeats another of the same file costs 16, since nobody had to store it. A sparse file of up to 256 GiB still passes. The refusal is a 403
 that names three ways out. One is to upload the file whole, which needs no allowance.
 
 The bound is for each gateway, so an attacker who reaches a hundred has a hundred allowances. Only a quota bounds an account across all of them.

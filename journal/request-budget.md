@@ -104,6 +104,28 @@ The price is that most transfers are counted for several times what they hold.
 Healing a file, and listing its packs, loaded up to a gigabyte's runs at once, which for a file of one-byte chunks is all of them. Both now walk
 the manifest 4,096 runs at a time.
 
+## What a third attack found
+
+A third reviewer looked for memory that is held *while a request is served*, and that no length in the request shows. All of it was in code newer than the budget, or beside it.
+
+| The attack | Before | After |
+|---|---|---|
+| 24 shards of 50 KB, whose terms each name an [excerpt](excerpts.md) of 8,192 scattered chunks. A term was charged 192 bytes, and became 8,192 runs. | 3,843 MiB | 226 MiB |
+| 60 downloads of a file of 160 KB that lies in 200 packs, each with a table of 512 KiB. A read opened all of them at once. | 505 MiB more | 272 MiB more |
+| Stalled ranges of a 10 MiB file on the legacy hub. Each kept the whole file, and was counted for 1 MiB. | 10 of 10 kept in 32 MiB | all but a few closed |
+
+These are peaks of one run of a development build. The first two nodes had 640 MiB for requests, uploads and the cache.
+
+- A manifest is now charged to its request as it grows, and so are the runs and tables behind a dedup answer.
+- What a file holds while it is hashed or looked up has a budget of its own. Charging it to the request would have made every push heavy, and a request that
+  holds memory and waits for more of the same can deadlock. A fixed number of places would let a few accounts keep everyone out for hours, so hashing
+  gives its memory back when somebody waits, and goes on from where it was.
+- A read plans at most 32 packs at once. That bounds the tables, but does not charge them.
+- The listener counts any unusually long piece of a reply against its connection.
+
+Giving way had a fault too. A new thread inherits its starter's niceness, so a heavy step that started a pool's thread left it slow for everyone. Such a step now has
+another thread start its work.
+
 ## What is left
 
 - The charges are estimates, made by reading the code. The benchmark and the fuzzer check them only for the cases that they try.

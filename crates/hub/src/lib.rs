@@ -60,7 +60,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { url_lifetime: Duration::from_secs(24 * 3600), daily_copy_bytes: 512 << 30 }
+        Self { url_lifetime: Duration::from_secs(24 * 3600), daily_copy_bytes: 4 << 40 }
     }
 }
 

@@ -118,7 +118,7 @@ impl Store {
                 settings.disk_cache.clone(),
             ),
             partial_digests: chunked::PartialDigests::new(1024),
-            verifying: chunked::Turns::new(),
+            verifying: chunked::Turns::new(settings.upload_memory_bytes / 2),
             checked_uploads: chunked::CheckedUploads::default(),
             leads: write::Leads::default(),
             ledgers: quota::Ledgers::default(),

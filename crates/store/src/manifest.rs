@@ -105,7 +105,7 @@ impl Store {
         let mut runs = Vec::new();
         match manifest {
             Manifest::Embedded(_) => {}
-            Manifest::Inline(page) => overlapping(page, 0, &range, &mut runs),
+            Manifest::Inline(page) => overlapping(page, 0, (&range, most), &mut runs),
             Manifest::Paged(pack) => {
                 let index = self.index(pack).await?;
                 let mut offset = range.start;
@@ -113,12 +113,11 @@ impl Store {
                     index.page_at(offset).filter(|_| offset < range.end && runs.len() < most)
                 {
                     let page = self.page(pack, number).await?;
-                    overlapping(&page, start, &range, &mut runs);
+                    overlapping(&page, start, (&range, most), &mut runs);
                     offset = start + page.bytes();
                 }
             }
         }
-        runs.truncate(most);
         Ok(runs)
     }
 
@@ -181,9 +180,14 @@ impl Store {
     }
 }
 
-fn overlapping(page: &Page, mut start: u64, range: &Range<u64>, runs: &mut Vec<PlacedRun>) {
+fn overlapping(
+    page: &Page,
+    mut start: u64,
+    (range, most): (&Range<u64>, usize),
+    runs: &mut Vec<PlacedRun>,
+) {
     for &run in page.runs() {
-        if start >= range.end {
+        if start >= range.end || runs.len() == most {
             break;
         }
         let placed = PlacedRun { start, run };

@@ -79,6 +79,28 @@ impl Costly {
         Ok((bytes, Self::get(reading.client, path)))
     }
 
+    /// A shard of `files`, each of which is `times` the same excerpt of 8,192 scattered one-byte
+    /// chunks. So each term adds that many runs to a manifest. The files' hashes are wrong.
+    pub async fn scattered_excerpts(model: &Repository, files: u8, times: usize) -> Result<Self> {
+        let chunk = |n: usize| Bytes::copy_from_slice(&Hash::of_chunk(&n.to_le_bytes()).0[..1]);
+        let chunks: Vec<_> = (0..xorb::MAX_CHUNKS).map(chunk).collect();
+        let hashes: Vec<_> = chunks.iter().map(|chunk| Hash::of_chunk(chunk)).collect();
+        let mut upload = model.xet_upload("main").await?;
+        upload.add_chunks(&chunks).await?;
+        upload.finish().await?;
+        let session = model.xet_upload("main").await?.session;
+        let offered = session.query(&hashes[0]).await?.into_iter().flat_map(|it| it.packs).next();
+        let term = Term {
+            pack: offered.ok_or(Error::malformed("the file was not offered"))?.hash,
+            chunks: 0..chunks.len() as u32,
+            plain_bytes: chunks.len() as u32,
+            verification: Some(verification_hash(&hashes)),
+        };
+        let terms = vec![term; times];
+        let file = |n| ListedFile { hash: Hash([n; 32]), terms: terms.clone(), sha256: None };
+        Ok(Self::shard(session, (1..=files).map(file).collect()))
+    }
+
     /// Commits these bytes as `large`, and gives a request for all of them.
     pub async fn download(model: &Repository, bytes: Vec<u8>) -> Result<Self> {
         model.push(Protocol::WholeFile, "main", "large", bytes).await?;

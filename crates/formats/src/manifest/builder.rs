@@ -58,6 +58,11 @@ impl ManifestBuilder {
         }
     }
 
+    /// The length of the pages that are complete.
+    pub fn encoded_bytes(&self) -> usize {
+        self.closed_bytes
+    }
+
     /// Ends the file.
     pub fn finish(mut self) -> Result<Built> {
         self.stop_growing();

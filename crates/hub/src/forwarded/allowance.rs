@@ -19,7 +19,7 @@ use tokio::time::Instant;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// With this, checkpoints that share up to 97% of their bytes pay for themselves at any rate.
 const EARNED_PER_BYTE: u64 = 32;
-/// Sending can raise a balance to so many days' allowance, which by default covers the largest file.
+/// Sending can raise a balance to so many days' allowance.
 const MOST_DAYS_SAVED: u64 = 8;
 /// What a byte costs that only repeats another of the same file. Nobody has had to store those.
 const COST_OF_REPEATED_BYTE: u64 = 16;
@@ -122,12 +122,13 @@ mod tests {
                     && copy(&allowances, "lab", file, 200 * GB)
             );
         }
-        assert!(copy(&allowances, "newcomer", (500 * GB, 500 * GB), 500 * GB));
+        // All of this checkpoint's packs went to other gateways.
+        assert!((0..20).all(|_| copy(&allowances, "newcomer", file, 200 * GB)));
     }
 
     #[tokio::test(start_paused = true)]
     async fn an_account_that_sends_nothing_gets_one_allowance_a_day_however_it_ends_its_copies() {
-        let allowances = defaults();
+        let allowances = Allowances::new(512 << 30);
         let copies =
             |file, sent| (0..1000).filter(|_| copy(&allowances, "mallory", file, sent)).count();
         assert_eq!(copies((1000 * GB, GB), 1000 * GB), 0);

@@ -21,6 +21,7 @@ use tessera_chunking::{Sha256, Sha256Hasher};
 use tessera_legacy::{self as legacy, Object};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::{FileId, RepositoryId};
+use tokio::sync::SemaphorePermit;
 
 use super::Forwarding;
 use super::cached::get_or_read;
@@ -31,6 +32,8 @@ const SMALL_FILE_BYTES: u64 = 10 << 20;
 
 const CHECKED_BYTES: u64 = 128 << 20;
 const INLINE_BYTES: u64 = 32 << 20;
+/// Of all the files that are being read whole into memory. No reading waits for its client.
+pub(super) const ARRIVING_BYTES: u32 = 256 << 20;
 
 pub(super) type CheckedFiles = Cache<FileId, Bytes, ByLength>;
 
@@ -54,6 +57,13 @@ impl<K> Weighter<K, Bytes> for ByLength {
 }
 
 type Body = BoxStream<'static, Result<Bytes>>;
+
+impl Forwarding {
+    async fn memory_for(&self, file_bytes: u64) -> SemaphorePermit<'_> {
+        let bytes = file_bytes.min(ARRIVING_BYTES.into()) as u32;
+        self.arriving.acquire_many(bytes).await.expect("it is never closed")
+    }
+}
 
 impl Hub {
     /// What [`Self::read`] does for a ticket whose SHA-256 has no root and no tombstone.
@@ -118,6 +128,7 @@ impl Hub {
         };
         if !is_whole && !range.is_empty() && is_small {
             let check = async {
+                let _memory = forwarding.memory_for(object.size).await;
                 let (mut whole, mut content) =
                     (relay(0..object.size), Vec::with_capacity(object.size as usize));
                 while let Some(piece) = whole.next().await? {
@@ -159,6 +170,7 @@ impl Hub {
             return Ok(self.store.read(&root, range).err_into().boxed());
         }
         let read = || async {
+            let _memory = forwarding.memory_for(ticket.size).await;
             let content = forwarding.migration.legacy().read_inline(name, commit, path).await?;
             match BlobId::of(&content) == blob {
                 true => Ok(content),
@@ -216,7 +228,9 @@ fn cut(ticket: &ContentTicket, content: &Bytes, range: Range<u64>) -> Result<Bod
     if stored != claimed {
         return Err(Error::WrongObjectSize { sha256, stored, claimed });
     }
-    Ok(stream::iter([Ok(content.slice(range.start as usize..range.end as usize))]).boxed())
+    // A slice would keep the whole file in memory for as long as its client likes.
+    let part = Bytes::copy_from_slice(&content[range.start as usize..range.end as usize]);
+    Ok(stream::iter([Ok(part)]).boxed())
 }
 
 /// Passes on a download from the legacy hub.

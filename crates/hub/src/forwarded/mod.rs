@@ -33,6 +33,7 @@ use tessera_legacy::{Absent, Credential, LegacyHub};
 use tessera_migration::Migration;
 use tessera_runtime::{Budget, ErrorKind};
 use tessera_store::FileId;
+use tokio::sync::Semaphore;
 
 pub(crate) use receipts::Receipt;
 pub(crate) use writes::credential_of;
@@ -54,6 +55,8 @@ pub(crate) struct Forwarding {
     checked: Arc<bytes::CheckedFiles>,
     /// The bytes of inline files that it has read there, by the repository that had them.
     inline_files: Arc<bytes::InlineFiles>,
+    /// A permit for each byte that is being read into one of those two caches.
+    arriving: Arc<Semaphore>,
     receipts: Arc<receipts::Receipts>,
     full_names: Arc<full_names::FullNames>,
     trees: Arc<trees::Trees>,
@@ -106,6 +109,7 @@ impl Hub {
             sizes: Cache::new(CACHED_FILES).into(),
             checked: bytes::checked_files().into(),
             inline_files: bytes::inline_files().into(),
+            arriving: Semaphore::new(bytes::ARRIVING_BYTES as usize).into(),
             receipts: receipts::receipts().into(),
             full_names: Arc::default(),
             trees: trees::Trees::new().into(),

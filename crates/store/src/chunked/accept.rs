@@ -9,10 +9,12 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_chunking::{Hash, Sha256, Sha256Hasher, TreeHasher, verification_hash};
+use tessera_chunking::{
+    Hash, MAX_CHUNK_BYTES, Sha256, Sha256Hasher, TreeHasher, verification_hash,
+};
 use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS, ManifestBuilder};
 use tessera_metadata::{Key, Transaction};
-use tessera_runtime::background;
+use tessera_runtime::{background, charge};
 
 use super::excerpt::{Excerpt, Sources};
 use super::{FileHashAlias, Upload};
@@ -26,6 +28,16 @@ use crate::{Claim, Error, FileId, Origin, Pin, Recent, RepositoryId, Result, Roo
 const TABLES_AT_ONCE: usize = 32;
 const CHUNKS_BETWEEN_YIELDS: usize = 512;
 const CHUNKS_PER_DIGEST_STEP: usize = 32;
+/// Hashing gives its memory to a waiting file only after so many steps, since it must then restart its read.
+const LEAST_DIGEST_STEPS: u32 = 16;
+/// The most that hashing a file, or inspecting a pack, has read and not yet used.
+const READ_BYTES: u64 = 9 << 20;
+/// Each chunk of an excerpt may lie in a run of its own, and finding one run takes this much memory.
+const PART_BYTES: u64 = 192;
+/// The terms that are looked up together reach no further into their packs than this, all told.
+const CHUNKS_AT_ONCE: u32 = 32 << 10;
+/// A manifest's pages are held once as they are built, and twice more while they become a pack.
+const COPIES_OF_MANIFEST: usize = 3;
 
 /// How far the SHA-256 of a file has got, by its repository and file hash. Hashing stops when its
 /// client hangs up, as some do after two minutes, so their next attempt must not start from nothing.
@@ -234,9 +246,12 @@ impl Store {
             return Ok(());
         }
         for (pack, chunks) in self.listed_chunks(&root.manifest).await? {
-            if shard.source_of(&pack) != Source::New
-                && !self.inspect(&[(pack, chunks)].into()).await?
-            {
+            if shard.source_of(&pack) == Source::New {
+                continue;
+            }
+            let bytes = READ_BYTES.min((chunks.len() * MAX_CHUNK_BYTES) as u64);
+            let _memory = self.0.verifying.memory(shard.upload.repository, bytes).await;
+            if !self.inspect(&[(pack, chunks)].into()).await? {
                 return Err(Error::damaged(&pack, "it does not read back"));
             }
         }
@@ -254,7 +269,9 @@ impl Store {
         let (mut runs, mut tree, mut samples) =
             (ManifestBuilder::new(), TreeHasher::new(), Samples::default());
         let (mut size, mut unbroken_chunks) = (0, 0);
-        for terms in file.terms.chunks(TABLES_AT_ONCE) {
+        for (terms, reach) in batches(&file.terms) {
+            let manifest_bytes = runs.encoded_bytes();
+            let memory = self.0.verifying.memory(upload.repository, reach * PART_BYTES).await;
             let parts = self.parts_of(terms, sources).await?;
             let opening: Vec<_> = parts.iter().flatten().map(|(pack, _)| *pack).collect();
             let open = async |pack| self.open_pack(&pack).await;
@@ -292,6 +309,8 @@ impl Store {
                     tokio::task::yield_now().await;
                 }
             }
+            drop((opened, memory));
+            charge(COPIES_OF_MANIFEST * (runs.encoded_bytes() - manifest_bytes)).await;
         }
         if tree.file_hash() != file.file_hash {
             return Err(Error::WrongFileHash {
@@ -306,23 +325,46 @@ impl Store {
     async fn digest(&self, upload: &Upload, root: &Root, repeats: u64) -> Result<Sha256> {
         let key = (upload.repository, root.file_hash);
         let (mut offset, mut hasher) = self.0.partial_digests.get(&key).unwrap_or_default();
-        let mut steps = self.read(root, offset..root.size).try_chunks(CHUNKS_PER_DIGEST_STEP);
-        let mut next = steps.try_next().await;
-        while let Some(chunks) = next.map_err(|failed| failed.1)? {
-            // The turn ends with the hashing, so a slow object store keeps nobody else waiting.
-            let turn = self.0.verifying.take(upload.repository, repeats).await;
-            offset += chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
-            let hashing = background(move || {
-                let _turn = turn;
-                chunks.iter().for_each(|chunk| hasher.update(chunk));
-                hasher
-            });
-            (hasher, next) = futures::join!(hashing, steps.try_next());
-            self.0.partial_digests.insert(key, (offset, hasher.clone()));
+        while offset < root.size {
+            let bytes = READ_BYTES.min(root.size - offset);
+            let memory = self.0.verifying.memory(upload.repository, bytes).await;
+            let mut steps = self.read(root, offset..root.size).try_chunks(CHUNKS_PER_DIGEST_STEP);
+            let (mut next, mut taken) = (steps.try_next().await, 0);
+            while let Some(chunks) = next.map_err(|failed| failed.1)? {
+                // The turn ends with the hashing, so a slow object store keeps nobody else waiting.
+                let turn = self.0.verifying.take(upload.repository, repeats).await;
+                offset += chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
+                let hashing = background(move || {
+                    let _turn = turn;
+                    chunks.iter().for_each(|chunk| hasher.update(chunk));
+                    hasher
+                });
+                (hasher, next) = futures::join!(hashing, steps.try_next());
+                self.0.partial_digests.insert(key, (offset, hasher.clone()));
+                taken += 1;
+                if taken >= LEAST_DIGEST_STEPS && memory.is_wanted_back() {
+                    break;
+                }
+            }
         }
         self.0.partial_digests.remove(&key);
         Ok(hasher.finish())
     }
+}
+
+/// The terms in the groups that are looked up together. With each comes the number of chunks from
+/// the start of each term's pack to the term's end, which bounds the runs that are looked at.
+fn batches(mut terms: &[Term]) -> impl Iterator<Item = (&[Term], u64)> {
+    std::iter::from_fn(move || {
+        let (mut count, mut reach) = (0, 0);
+        for term in terms.iter().take(TABLES_AT_ONCE) {
+            if count > 0 && reach + term.chunks.end > CHUNKS_AT_ONCE {
+                break;
+            }
+            (count, reach) = (count + 1, reach + term.chunks.end);
+        }
+        Some((terms.split_off(..count).filter(|_| count > 0)?, reach.into()))
+    })
 }
 
 /// The chunks that terms name, by pack.

@@ -11,8 +11,9 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
-use tessera_formats::{ChunkSet, MAX_PACK_BYTES, MAX_PACK_CHUNKS};
+use tessera_formats::{ChunkSet, Entry, MAX_PACK_BYTES, MAX_PACK_CHUNKS};
 use tessera_metadata::Key;
+use tessera_runtime::charge;
 
 use super::Upload;
 use super::excerpt::{Excerpt, Offer, Source};
@@ -27,6 +28,8 @@ const MAX_LISTED_CHUNKS: usize = 512 << 10;
 const MAX_PACKS: usize = 8192;
 /// Of one stretch. Only a file of tiny chunks has more.
 const MAX_RUNS: usize = 1 << 16;
+/// So many of a stretch's runs are loaded before anything is charged for them.
+const FEW_RUNS: usize = 512;
 const LOADS_AT_ONCE: usize = 32;
 
 /// An excerpt of a file, which the client takes for a pack.
@@ -113,6 +116,9 @@ impl Store {
         let (mut chosen, mut seen, mut chunks) = (Vec::new(), HashMap::<_, ChunkSet>::new(), 0);
         while let Some(candidate) = loaded.try_next().await? {
             let Some(mut candidate) = candidate else { continue };
+            if !self.load_further_runs(&mut candidate).await {
+                continue;
+            }
             let before = chunks;
             candidate.runs.retain(|placed| {
                 if chunks >= MAX_LISTED_CHUNKS || seen.len() >= MAX_PACKS {
@@ -126,13 +132,29 @@ impl Store {
                 chunks += new;
                 new > 0
             });
-            // The table's entry, and the chunk in each form that it has in an answer.
-            tessera_runtime::charge(256 * (chunks - before)).await;
+            // The chunk in each form that it has in an answer.
+            charge(192 * (chunks - before)).await;
             if !candidate.runs.is_empty() {
                 chosen.push(candidate);
             }
         }
         Ok(chosen)
+    }
+
+    /// Loads the runs after a candidate's first few, charging for each lot first. `false` if it cannot.
+    async fn load_further_runs(
+        &self,
+        Candidate { manifest, range, runs, .. }: &mut Candidate,
+    ) -> bool {
+        let mut most = FEW_RUNS;
+        while runs.len() == most && most < MAX_RUNS {
+            charge(2 * most * size_of::<PlacedRun>()).await;
+            let rest = runs[most - 1].end().min(range.end)..range.end;
+            let Ok(further) = self.first_runs(manifest, rest, most).await else { return false };
+            runs.extend(further);
+            most *= 2;
+        }
+        true
     }
 
     /// There is none for a file that has gone, cannot be read, or shares its short name.
@@ -149,7 +171,7 @@ impl Store {
         };
         let root = root.filter(|(found, _)| *found == file);
         let Some((_, root)) = root else { return Ok(None) };
-        let runs = self.first_runs(&root.manifest, range.clone(), MAX_RUNS).await.ok();
+        let runs = self.first_runs(&root.manifest, range.clone(), FEW_RUNS).await.ok();
         Ok(runs.map(|runs| Candidate { source, manifest: root.manifest, range, runs }))
     }
 
@@ -188,6 +210,9 @@ impl Store {
     ) -> Vec<OfferedPack> {
         let usable: BTreeMap<_, _> =
             records.iter().map(|(pack, it)| (*pack, it.usable())).collect();
+        // A pack's whole table is loaded, however few of its chunks are listed.
+        let entries = records.values().filter_map(|it| it.present.ranges().last()).map(|it| it.end);
+        charge(entries.sum::<u32>() as usize * size_of::<Entry>()).await;
         let opening: Vec<_> =
             records.into_iter().map(|(pack, it)| self.open_recorded(pack, it)).collect();
         let opened: Vec<_> = stream::iter(opening).buffered(LOADS_AT_ONCE).collect().await;

@@ -1,5 +1,6 @@
 //! From a byte range of a file to the pieces of chunks that make it up.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,6 +13,8 @@ use crate::{Error, Manifest, Result, Store};
 
 /// Ordinary chunks make this many pieces of 64 MiB. But a client may cut its file into single bytes.
 pub(super) const MAX_PIECES: usize = 1024;
+/// A plan holds the whole table of each of its packs, which may take half a megabyte.
+const MAX_PACKS: usize = 32;
 
 /// Some or all of one chunk.
 pub(crate) struct Piece {
@@ -27,10 +30,11 @@ impl Piece {
 }
 
 impl Store {
-    /// The pieces that, in order, are exactly `range` of the file, or else the first [`MAX_PIECES`]
-    /// of them.
+    /// The pieces that, in order, are exactly `range` of the file, or else the first of them: at most
+    /// [`MAX_PIECES`], in at most [`MAX_PACKS`] packs.
     pub(super) async fn plan(&self, manifest: &Manifest, range: Range<u64>) -> Result<Vec<Piece>> {
-        let runs = self.first_runs(manifest, range.clone(), MAX_PIECES).await?;
+        let mut runs = self.first_runs(manifest, range.clone(), MAX_PIECES).await?;
+        let range = range.start..keep_few_packs(&mut runs).unwrap_or(range.end);
         let packs =
             try_join_all(runs.iter().map(|placed| self.open_pack(&placed.run.pack))).await?;
         let mut pieces = Vec::new();
@@ -42,6 +46,16 @@ impl Store {
         assert!(is_whole || pieces.len() == MAX_PIECES, "a manifest covers its whole file");
         Ok(pieces)
     }
+}
+
+/// Drops the runs from the first that would be in one pack too many, and says where that starts.
+fn keep_few_packs(runs: &mut Vec<PlacedRun>) -> Option<u64> {
+    if runs.len() <= MAX_PACKS {
+        return None;
+    }
+    let mut packs = BTreeSet::new();
+    let first = runs.iter().position(|it| packs.insert(it.run.pack) && packs.len() > MAX_PACKS)?;
+    runs.drain(first..).next().map(|placed| placed.start)
 }
 
 /// Adds the pieces of one run that lie in `range`.

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 
 use bytes::Bytes;
-use futures::stream;
+use futures::{StreamExt, stream};
 use tessera_chunking::{Chunker, Hash, Sha256, TreeHasher, verification_hash};
 use tessera_store::{
     Error, Grantee, Pin, Reach, RepositoryId, Root, Settings, StatedFile, Store, Term, Upload,
@@ -73,6 +73,38 @@ async fn hashing_that_was_stopped_makes_no_root_and_goes_on_where_it_was() {
         files[0].sha256
     );
     assert!(store.read_bytes() < 125 * MIB as u64);
+}
+
+#[tokio::test]
+async fn files_that_must_take_turns_with_memory_are_all_hashed_whole() {
+    let store = store_with(Settings { upload_memory_bytes: 16 << 20, ..Settings::default() });
+    let (upload, part) = (upload(repository("a"), 1), chunks(&noise(1, 4 * MIB)));
+    let pack = tree(&part).pack_hash();
+    send(&store, &upload, pack, &part).await.unwrap();
+    let term = stated(pack, 0, &part).terms.remove(0);
+    let shards = (10..20).map(|times| {
+        let whole = stated(pack, 0, &vec![part.clone(); times].concat());
+        let files = [StatedFile { terms: vec![term.clone(); times], ..whole }];
+        let (store, upload) = (&store, Upload { id: UploadId::random(), ..upload });
+        async move { store.accept(&upload, &files, async |_| false).await }
+    });
+    assert_eq!(futures::future::try_join_all(shards).await.unwrap().concat().len(), 10);
+}
+
+#[tokio::test]
+async fn a_read_of_a_file_that_lies_in_many_packs_holds_few_of_their_tables_at_once() {
+    let (store, upload) = (store(), upload(repository("a"), 1));
+    let parts: Vec<_> = (0..100).map(|seed| Bytes::from(noise(seed, 50))).collect();
+    let mut file = StatedFile { terms: Vec::new(), ..stated(Hash([0; 32]), 0, &parts) };
+    for part in parts.chunks(1) {
+        send(&store, &upload, tree(part).pack_hash(), part).await.unwrap();
+        file.terms.extend(stated(tree(part).pack_hash(), 0, part).terms);
+    }
+    let root = store.accept(&upload, &[file], async |_| false).await.unwrap().remove(0).1;
+    assert_reads(&store, &root, &parts.concat()).await;
+    let before = store.read_bytes();
+    store.read(&root, 0..root.size).next().await.unwrap().unwrap();
+    assert_eq!(store.read_bytes() - before, 32 * 50);
 }
 
 #[tokio::test]

@@ -177,6 +177,13 @@ impl Place {
     }
 }
 
+impl Transfer {
+    /// Counts the connection for so many bytes more, which may close it or others.
+    pub(super) fn hold(&self, bytes: usize) {
+        self.0.count_buffer_and(TRANSFER_BYTES + bytes as u64);
+    }
+}
+
 impl Drop for Transfer {
     fn drop(&mut self) {
         self.0.count_buffer_and(AFTER_TRANSFER_BYTES);

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{self, Poll};
+use std::task::{self, Poll, ready};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -37,6 +37,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Closing an idle connection can race with a request that an old client will not repeat, so it is
 /// done rarely.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+
+/// A transfer is counted for pieces of a reply up to this long. A longer one is counted besides.
+const USUAL_PIECE_BYTES: usize = 512 << 10;
+const COPIED_PIECE_BYTES: usize = 128 << 10;
 
 pub(super) struct Listener {
     socket: TcpListener,
@@ -176,14 +180,17 @@ fn is_long(length: Option<u64>) -> bool {
 fn count(response: Response, place: &Arc<Place>, begun: Option<Transfer>) -> Response<Counted> {
     let stated = || response.headers().get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
     let length = response.size_hint().exact().or_else(stated);
-    let _transfer = begun.or_else(|| is_long(length).then(|| place.begin_transfer()));
-    response.map(|body| Counted { body, _transfer })
+    let transfer = begun.or_else(|| is_long(length).then(|| place.begin_transfer()));
+    response.map(|body| Counted { body, transfer, long_piece: Bytes::new() })
 }
 
 /// A reply's body, which keeps its transfer counted for as long as it lives.
 struct Counted {
     body: axum::body::Body,
-    _transfer: Option<Transfer>,
+    transfer: Option<Transfer>,
+    /// What is left of an unusually long piece. It is handed on in copies, since the connection
+    /// keeps its last pieces after this is dropped.
+    long_piece: Bytes,
 }
 
 impl Body for Counted {
@@ -194,14 +201,25 @@ impl Body for Counted {
         mut self: Pin<&mut Self>,
         context: &mut task::Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        Pin::new(&mut self.body).poll_frame(context)
+        let Self { body, transfer, long_piece } = &mut *self;
+        if long_piece.is_empty() {
+            let frame = ready!(Pin::new(body).poll_frame(context));
+            let piece = frame.as_ref().and_then(|frame| frame.as_ref().ok()?.data_ref());
+            let long = piece.filter(|piece| piece.len() > USUAL_PIECE_BYTES).zip(transfer.as_ref());
+            let Some((piece, transfer)) = long else { return Poll::Ready(frame) };
+            transfer.hold(piece.len());
+            *long_piece = piece.clone();
+        }
+        let part = long_piece.split_to(long_piece.len().min(COPIED_PIECE_BYTES));
+        Poll::Ready(Some(Ok(Frame::data(Bytes::copy_from_slice(&part)))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
+        self.long_piece.is_empty() && self.body.is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
+        let rest = self.body.size_hint().exact();
+        rest.map(|it| SizeHint::with_exact(it + self.long_piece.len() as u64)).unwrap_or_default()
     }
 }

@@ -156,7 +156,7 @@ pub(crate) struct Limits {
     pub(crate) max_connections: u32,
     /// Memory for the buffers of connections, counted at their worst: 1MiB for one that carries a
     /// file, and 192KiB for another. Beyond it, whoever has the most loses some
-    #[arg(long, env = "TESSERA_CONNECTION_MEMORY", value_name = "SIZE", default_value = "12GiB")]
+    #[arg(long, env = "TESSERA_CONNECTION_MEMORY", value_name = "SIZE", default_value = "20GiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) connection_memory: u64,
     /// Memory for the bodies and replies of requests, apart from the bytes of files. One request may
@@ -214,7 +214,7 @@ pub(crate) struct Migration {
         long,
         env = "TESSERA_LEGACY_COPY_ALLOWANCE",
         value_name = "SIZE",
-        default_value = "512GiB"
+        default_value = "4TiB"
     )]
     #[arg(value_parser = parse_bytes)]
     pub(crate) legacy_copy_allowance: u64,

@@ -140,6 +140,7 @@ async fn prepare(node: &Node) -> Result<Vec<(&'static str, usize, Attack)>> {
     let token = node.operator.create_token("mallory").await?;
     let den = Client::new(&node.url).token(&token).model("mallory/den");
     den.create(false).await?;
+    let scattered = Costly::scattered_excerpts(&den, 8, 1024).await?;
     let (_, chunk_list) = Costly::tiny_chunks(&den, 1024).await?;
     let history = Costly::long_messages(&den, 100).await?;
     let download = Costly::download(&den, noise(64 << 20)).await?;
@@ -152,6 +153,7 @@ async fn prepare(node: &Node) -> Result<Vec<(&'static str, usize, Attack)>> {
         ("nested-json", 4, Attack::Send(Costly::nested_json(&den))),
         ("empty-files", 2, Attack::Send(Costly::empty_files(&den, 480_000).await?)),
         ("vast-files", 16, Attack::Send(Costly::vast_file(&den, 256).await?)),
+        ("scattered-excerpts", 16, Attack::Send(scattered)),
         ("silent-shards", 2, Attack::Stall(Costly::empty_files(&den, 1).await?, 255 << 20)),
         ("unfinished-bodies", 1000, Attack::Stall(Costly::nested_json(&den), 1)),
         ("connections", CONNECTIONS, Attack::Connect),

@@ -5,6 +5,7 @@ mod backwards;
 mod comparison;
 mod damage;
 mod denials;
+mod exhaustion;
 mod healthy;
 mod moments;
 mod oddities;

@@ -69,6 +69,14 @@ async fn what_would_not_fit_in_memory_once_parsed_is_refused_with_the_reason() -
 }
 
 #[tokio::test]
+async fn the_manifest_that_a_small_shard_makes_of_excerpts_is_charged() -> Result<()> {
+    let (_scene, den) = start(&[("TESSERA_REQUEST_MEMORY", "16MiB")]).await?;
+    let shard = Costly::scattered_excerpts(&den, 1, 128).await?;
+    assert_refused(shard.send().await, 413, "--request-memory");
+    Ok(())
+}
+
+#[tokio::test]
 async fn silent_shards_stall_nobody() -> Result<()> {
     let (scene, _) = start(&[]).await?;
     let mut silent = Vec::new();
