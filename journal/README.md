@@ -11,6 +11,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Storing | [Chunking](chunking.md) | That our four-lane scan beat the library's. |
 | | [The stored formats](formats.md), [the codec](codec.md), [trees](trees.md) | That serving as stored would at least be quicker for Xet clients. |
 | | [Finding earlier chunks](deduplication.md) | That an account's latest files are what a new one resembles. |
+| | [A base with a thousand fine-tunes](popular-base.md) | That naming a public base reveals nothing private. |
 | | [Unseen damage](unseen-damage.md) | That reading back what an upload reuses is too dear. |
 | | [Fragmentation](fragmentation.md) | That it needs a cap. |
 | Serving | [Reading](reading.md) | That slow readers were nearly free, and that more read-ahead is better. |

@@ -15,7 +15,8 @@ chunk?" but "which files does this one resemble?". Three small records answer it
 | recent | The latest 128 files of a repository and 16 of an account, with their sizes. | With each file of 256 KiB or more. |
 | expected | What the files that a client has just announced probably replace. | At `preupload`. |
 
-Answers have since changed from real packs to [excerpts of files](excerpts.md). The figures below are from before that.
+Answers have since changed from real packs to [excerpts of files](excerpts.md). Hints and guesses have [changed too](popular-base.md).
+The figures below are from before that.
 
 ## Whole files were never the trouble
 
