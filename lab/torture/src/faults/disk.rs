@@ -5,6 +5,7 @@ use std::io::Write;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lab_tools::Debian;
@@ -13,6 +14,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::ioctl::{Setter, ioctl, opcode};
+use tokio::time::sleep;
 
 use crate::stage::sandbox::{command, run};
 
@@ -60,7 +62,15 @@ impl Disk {
 
     /// Replays the journal, as a boot would. All who used the disk must have ended.
     pub(super) async fn restore_power(&self) -> Result<()> {
-        run(command("umount", &[], &[&self.folder])).await?;
+        const ATTEMPTS: usize = 100;
+        // A child that we started while `cut_power` had the folder open holds it until its `exec`.
+        for attempt in 1.. {
+            match run(command("umount", &[], &[&self.folder])).await {
+                Ok(_) => break,
+                Err(error) if attempt == ATTEMPTS => return Err(error),
+                Err(_) => sleep(Duration::from_millis(100)).await,
+            }
+        }
         self.mount().await
     }
 
