@@ -18,12 +18,12 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, Record};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::{
-    Error as StoreError, FileId, Grantee, OfferedPack, Purges, Reach, RepositoryId, StatedFile,
-    Upload, UploadId,
+    Error as StoreError, FileId, Grantee, OfferedPack, Purges, Reach, RepositoryId, Root,
+    StatedFile, Upload, UploadId,
 };
 
 use crate::access::Holder;
-use crate::forwarded::Receipt;
+use crate::forwarded::{EarlyCopy, Receipt};
 use crate::served::Standing;
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
@@ -254,8 +254,15 @@ impl Hub {
             let outcome = self.may_read(pass.holder(), other).await;
             outcome.map_err(|error| drop(failure.set(error))).unwrap_or(false)
         };
-        let accepted =
-            self.store.accept_unless(&upload, files, &may_read, self.revoked(pass.holder())).await;
+        // In a shard of several files, the first would have to wait until all had been checked.
+        let forwarding = self.forwarding_for(Some(&repository))?.filter(|_| files.len() == 1);
+        let early_copy = OnceLock::new();
+        let copy_early = |sha256, root: &Root| {
+            let begin = |it| EarlyCopy::begin((it, &self.store), &repository, sha256, root);
+            early_copy.get_or_init(|| forwarding.and_then(begin));
+        };
+        let stop = self.revoked(pass.holder());
+        let accepted = self.store.accept_unless(&upload, files, &may_read, copy_early, stop).await;
         // Failing to find out whether a file may be read is no reason to make the client start again.
         if let (Err(_), Some(error)) = (&accepted, failure.into_inner()) {
             return Err(error);
@@ -276,9 +283,19 @@ impl Hub {
             Ok(_) if repository.authority.is_switched() => Ok(()),
             Ok(rooted) => {
                 let rooted: Vec<_> = rooted.into_iter().map(|(sha256, _)| sha256).collect();
+                let mirror = async {
+                    let early_copy =
+                        early_copy.into_inner().flatten().filter(|_| !rooted.is_empty());
+                    if let Some(copy) = early_copy
+                        && copy.finish().await
+                    {
+                        return Ok(());
+                    }
+                    self.mirror(pass.repository, &rooted).await
+                };
                 tokio::select! {
                     biased;
-                    mirrored = self.mirror(pass.repository, &rooted) => mirrored,
+                    mirrored = mirror => mirrored,
                     () = self.revoked(pass.holder()) => Err(Error::RightsEnded),
                 }
             }

@@ -301,7 +301,7 @@ impl Hub {
         let file = FileId { repository: repository.id, sha256: ticket.object.sha256 };
         let root = self.check(file).await?.root();
         self.believe_refusal(&repository, check_against(ticket.object, root.as_deref())).await?;
-        if is_switched(&repository) {
+        if self.are_mirrored(&repository, &[ticket.object]).await.is_ok_and(|held| held[0]) {
             return Ok(());
         }
         self.mirror(repository.id, &[ticket.object.sha256]).await

@@ -3,7 +3,7 @@
 //! Invariant (fresh): no promise rests on a glance. It may show the store as it was at any earlier
 //! time, even before a write that the same node has seen acknowledged.
 
-use crate::{Key, Metadata, Record, Result, Versioned};
+use crate::{Key, Keys, Metadata, Record, Result, Versioned};
 
 /// The store as it was at some time, usually a moment ago. It cannot be written.
 pub struct Glance(pub(crate) Metadata);
@@ -12,6 +12,11 @@ impl Glance {
     /// Like [`Metadata::get`].
     pub async fn get<R: Record>(&self, key: &Key<R>) -> Result<Option<Versioned<R>>> {
         self.0.get(key).await
+    }
+
+    /// Like [`Metadata::get_together`].
+    pub async fn get_together<K: Keys>(&self, keys: K) -> Result<K::Records> {
+        self.0.get_together(keys).await
     }
 
     /// Like [`Metadata::get_many`].

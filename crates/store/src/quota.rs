@@ -138,6 +138,16 @@ impl Ledger {
         Ok(quota)
     }
 
+    /// Like [`Self::read`], but cheaper if there is no quota. A new one may then be noticed late.
+    async fn glance(&self) -> Result<Option<Quota>> {
+        let had_none = self.balance.lock().quota.is_none();
+        if had_none && self.metadata.glance().get(&self.key()).await?.is_none() {
+            self.remember(None);
+            return Ok(None);
+        }
+        self.read().await
+    }
+
     /// Changes the record, if there is one.
     async fn update(&self, change: impl Fn(&mut Quota)) -> Result<()> {
         let key = self.key();
@@ -157,7 +167,7 @@ impl Ledger {
     /// Reserves room by the estimate, which may be too high.
     async fn try_reserve(self: &Arc<Self>, bytes: u64) -> Result<Reservation> {
         if self.balance.lock().read_at.is_none_or(|at| at.elapsed() >= REMEMBERED_FOR) {
-            match timeout(PATIENCE, self.read()).await {
+            match timeout(PATIENCE, self.glance()).await {
                 Ok(Ok(Some(quota))) if quota.counted_at.age() > COUNT_LIFETIME => {
                     tokio::spawn(self.clone().recount(Timestamp::now()));
                 }

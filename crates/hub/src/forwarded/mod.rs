@@ -13,6 +13,7 @@ mod allowance;
 mod bytes;
 mod cached;
 mod downloads;
+mod early_copy;
 mod full_names;
 mod inline_purges;
 mod listing;
@@ -35,6 +36,7 @@ use tessera_runtime::{Budget, ErrorKind};
 use tessera_store::FileId;
 use tokio::sync::Semaphore;
 
+pub(crate) use early_copy::EarlyCopy;
 pub(crate) use receipts::Receipt;
 pub(crate) use writes::credential_of;
 

@@ -14,14 +14,15 @@
 use std::pin::pin;
 
 use bytes::Bytes;
-use futures::channel::mpsc;
+use futures::channel::{mpsc, oneshot};
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use tessera_catalog::Repository;
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Body};
 use tessera_runtime::{Holder, fault};
-use tessera_store::{Claim, RepositoryId, Root, WriteOptions};
+use tessera_store::{Claim, RepositoryId, Root, Store, WriteOptions};
 
+use super::early_copy::hold_last_piece;
 use super::{Forwarding, not_the_users_fault};
 use crate::{Error, Hub, Object, Result, hold};
 
@@ -52,6 +53,36 @@ impl Forwarding {
         });
         fault::gate("upload-before-legacy").await;
         self.migration.legacy().upload(&to.name, object, body.boxed()).await
+    }
+
+    /// Copies a file from the store to the legacy hub, within its account's limits. If the file has
+    /// no root yet, its last piece waits for `rooted`.
+    pub(super) async fn send_whole(
+        &self,
+        store: &Store,
+        repository: &Repository,
+        (object, root): (Object, Root),
+        rooted: Option<oneshot::Receiver<()>>,
+    ) -> Result<()> {
+        let account = Holder::account(repository.id.account());
+        let distinct_bytes = store.distinct_bytes(&root).await?;
+        let withdrawal = self.allowances.withdraw(account, root.size, distinct_bytes);
+        let mut withdrawal =
+            withdrawal.ok_or_else(|| Error::CopyAllowanceSpent(repository.name.clone()))?;
+        let mut copy = self.copies.open(account);
+        copy.grow(1).await;
+        if rooted.is_none() {
+            fault::gate("upload-between-stores").await;
+        }
+        let body = store
+            .read(&root, 0..root.size)
+            .inspect_ok(move |piece| withdrawal.note_sent(piece.len()))
+            .map_err(|error| legacy::Error::NotSent { reason: error.to_string() });
+        let body = match rooted {
+            Some(rooted) => hold_last_piece(body.boxed(), root.size, rooted),
+            None => body.boxed(),
+        };
+        Ok(self.upload(repository, object, body).await?)
     }
 }
 
@@ -134,8 +165,9 @@ impl Hub {
         repository: &Repository,
         files: &[Sha256],
     ) -> Result<()> {
-        let copies = stream::iter(self.lacking(forwarding, repository, files).await?)
-            .map(|(object, root)| self.send_whole(forwarding, repository, object, root));
+        let copies = stream::iter(self.lacking(forwarding, repository, files).await?).map(
+            |(object, root)| forwarding.send_whole(&self.store, repository, (object, root), None),
+        );
         copies.buffered(COPIES_AT_ONCE).boxed().try_collect::<()>().await
     }
 
@@ -157,29 +189,6 @@ impl Hub {
             .zip(held)
             .filter_map(|(file, held)| (!held).then_some(file))
             .collect())
-    }
-
-    async fn send_whole(
-        &self,
-        forwarding: &Forwarding,
-        repository: &Repository,
-        object: Object,
-        root: Root,
-    ) -> Result<()> {
-        let account = Holder::account(repository.id.account());
-        let distinct_bytes = self.store.distinct_bytes(&root).await?;
-        let withdrawal = forwarding.allowances.withdraw(account, root.size, distinct_bytes);
-        let mut withdrawal =
-            withdrawal.ok_or_else(|| Error::CopyAllowanceSpent(repository.name.clone()))?;
-        let mut copy = forwarding.copies.open(account);
-        copy.grow(1).await;
-        fault::gate("upload-between-stores").await;
-        let body = self
-            .store
-            .read(&root, 0..root.size)
-            .inspect_ok(move |piece| withdrawal.note_sent(piece.len()))
-            .map_err(|error| legacy::Error::NotSent { reason: error.to_string() });
-        Ok(forwarding.upload(repository, object, body.boxed()).await?)
     }
 
     /// For each object, whether the legacy hub has it too, or need not.

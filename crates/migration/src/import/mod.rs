@@ -25,7 +25,7 @@ use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{StoredObject, all_pages};
 use tessera_metadata::Transaction;
-use tessera_store::RepositoryId;
+use tessera_store::{Purged, RepositoryId, Root};
 
 pub(crate) use conventions::keep_conventions;
 pub(crate) use correction::correct_refs;
@@ -141,18 +141,15 @@ impl Migration {
         files: Vec<Wanted>,
     ) -> Result<Vec<Wanted>> {
         let mut lacking = Vec::new();
-        for batch in files.chunks(tessera_metadata::MAX_OPERATIONS) {
-            let hashes: Vec<_> = batch.iter().map(|file| file.object.sha256).collect();
-            let roots = self.store.roots(repository, &hashes).await?;
-            let purged = self.store.purged(repository, &hashes).await?;
-            let found = batch.iter().zip(roots).zip(purged);
-            lacking.extend(
-                found
-                    .filter(|((_, root), purged)| {
-                        root.as_ref().is_none_or(|root| root.inline) && !purged
-                    })
-                    .map(|((file, _), _)| file.clone()),
-            );
+        for batch in files.chunks(tessera_metadata::MAX_OPERATIONS / 2) {
+            let hashes = batch.iter().map(|file| &file.object.sha256);
+            let keys = hashes.map(|it| (Root::key(repository, it), Purged::key(repository, it)));
+            let found = self.metadata.get_together(keys.collect::<Vec<_>>()).await?;
+            for (file, (root, purged)) in batch.iter().zip(found) {
+                if root.is_none_or(|root| root.value.inline) && purged.is_none() {
+                    lacking.push(file.clone());
+                }
+            }
         }
         Ok(lacking)
     }

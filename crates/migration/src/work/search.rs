@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tessera_catalog::RepositoryName;
-use tessera_metadata::{Key, Partition, Versioned};
+use tessera_metadata::{Key, Partition, Version, Versioned};
 use tessera_runtime::{Timestamp, random};
 use tokio::time::Instant;
 
@@ -41,6 +41,9 @@ pub(super) struct Search<'a> {
     /// For each queue that is longer than a page, the key after which its next page starts.
     cursors: BTreeMap<Queue, Key<Job>>,
     candidates: Vec<Found>,
+    /// The jobs that were lately handed out, as they were then. Taking one needs a commit, and a
+    /// survey that comes before that has landed still finds the job due.
+    handed_out: Vec<(Key<Job>, Version, Instant)>,
     surveyed_at: Instant,
     /// Whether the last survey cleared notices away, behind which there may be others.
     pub(super) is_making_way: bool,
@@ -57,6 +60,7 @@ impl<'a> Search<'a> {
             board_cursor: Some(Notice::at(Notice::AT_ONCE, start).key()),
             cursors: BTreeMap::new(),
             candidates: Vec::new(),
+            handed_out: Vec::new(),
             surveyed_at: Instant::now(),
             is_making_way: false,
             is_board_short: false,
@@ -90,7 +94,9 @@ impl<'a> Search<'a> {
             let need = *needs.entry(account).or_insert_with(|| (running(account), random::<u32>()));
             (job.demand().is_none(), need, Reverse(job.task.bytes_left()), random::<u32>())
         })?;
-        Some(self.candidates.swap_remove(index))
+        let (key, job) = self.candidates.swap_remove(index);
+        self.handed_out.push((key.clone(), job.version, Instant::now()));
+        Some((key, job))
     }
 
     /// Whether there seem to be more workers than jobs.
@@ -100,6 +106,7 @@ impl<'a> Search<'a> {
 
     async fn survey(&mut self, room: &Room) -> Result<()> {
         self.candidates.clear();
+        self.handed_out.retain(|(.., at)| at.elapsed() < SURVEY_LIFETIME);
         let migration = self.migration;
         let notices = self.next_notices(room).await?;
         if notices.is_empty() || !migration.recent_control().await?.is_working() {
@@ -184,7 +191,11 @@ impl<'a> Search<'a> {
         }) {
             let (last_key, last) = jobs.last().expect("a group is never empty");
             let before = self.candidates.len();
-            let due = jobs.iter().filter(|(_, job)| job.value.is_due());
+            let due = jobs.iter().filter(|(key, job)| {
+                let is_handed_out =
+                    |(other, version, _): &(_, _, _)| (other, *version) == (key, job.version);
+                job.value.is_due() && !self.handed_out.iter().any(is_handed_out)
+            });
             self.candidates.extend(due.take(JOBS_PER_ACCOUNT).cloned());
             cursor = Some(match self.candidates.len() == before {
                 true => last_key.clone(),

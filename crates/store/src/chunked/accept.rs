@@ -14,7 +14,7 @@ use tessera_chunking::{
 };
 use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS, ManifestBuilder};
 use tessera_metadata::{Key, Transaction};
-use tessera_runtime::{background, charge};
+use tessera_runtime::{background, charge, fault};
 
 use super::excerpt::{Excerpt, Sources};
 use super::{FileHashAlias, Upload};
@@ -112,15 +112,22 @@ impl Store {
         files: &[StatedFile],
         may_read: impl Fn(RepositoryId) -> F,
     ) -> Result<Vec<(Sha256, Root)>> {
-        Ok(self.accept_unless(upload, files, may_read, pending()).await?.expect("nothing stops it"))
+        Ok(self
+            .accept_unless(upload, files, may_read, |_, _| (), pending())
+            .await?
+            .expect("nothing stops it"))
     }
 
     /// The same, but if `stop` returns before all are verified, this gives `None` and makes no root.
+    ///
+    /// Each file that states a SHA-256 is shown to `preview` as soon as its chunks are known to be
+    /// the uploader's to name. Whether they have that SHA-256 is found out only afterwards.
     pub async fn accept_unless<F: Future<Output = bool>>(
         &self,
         upload: &Upload,
         files: &[StatedFile],
         may_read: impl Fn(RepositoryId) -> F,
+        preview: impl Fn(Sha256, &Root) + Sync,
         stop: impl Future<Output = ()> + Send,
     ) -> Result<Option<Vec<(Sha256, Root)>>> {
         const FILES_AT_ONCE: usize = 8;
@@ -141,7 +148,7 @@ impl Store {
         // more are begun, and those that have begun finish, so that their pins can be dropped.
         let mut outcomes = stream::iter(0..files.len())
             .take_while(|_| ready(!has_failed.load(Ordering::Relaxed)))
-            .map(|number| self.verify(shard, &files[number]))
+            .map(|number| self.verify(shard, &files[number], &preview))
             .buffered(FILES_AT_ONCE)
             .take_until(stop)
             .boxed();
@@ -159,6 +166,7 @@ impl Store {
             }
             return failure.map_or(Ok(None), Err);
         }
+        fault::gate("shard-before-roots").await;
         // A shard of one file drops its pins with its root. In another, later files still need them.
         let mut tidying = None;
         if files.len() == 1 && spent.len() <= PINS_DROPPED_WITH_A_ROOT {
@@ -197,7 +205,12 @@ impl Store {
         }
     }
 
-    async fn verify(&self, shard: &Shard<'_>, file: &StatedFile) -> Result<Verified> {
+    async fn verify(
+        &self,
+        shard: &Shard<'_>,
+        file: &StatedFile,
+        preview: &(dyn Fn(Sha256, &Root) + Sync),
+    ) -> Result<Verified> {
         let Shard { upload, sources, checked, .. } = shard;
         // An empty file waits for nothing, and a shard may list a million of them.
         tokio::task::coop::consume_budget().await;
@@ -217,6 +230,7 @@ impl Store {
         let (draft, samples) = self.draft(shard, file, repeats).await?;
         let claim = Claim { size: draft.root.size, sha256: file.sha256 };
         let secured = self.secure((upload.repository, upload.id), draft, checked).await?;
+        file.sha256.inspect(|sha256| preview(*sha256, &secured.root));
         let digest = async {
             let (repository, root) = (upload.repository, &secured.root);
             let stated = FileId { repository, sha256: file.sha256.unwrap_or(Sha256([0; 32])) };

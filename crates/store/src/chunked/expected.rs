@@ -40,7 +40,7 @@ impl Store {
         let Some(&&(mut largest_bytes, _)) = files.first() else { return };
         let key = repository.key::<Expected>();
         let keys = (&key, repository.key::<Recent>());
-        let Ok((earlier, own)) = self.metadata().get_together(keys).await else { return };
+        let Ok((earlier, own)) = self.metadata().glance().get_together(keys).await else { return };
         let recent =
             self.or_of_account(repository, own.map(|it| it.value).unwrap_or_default()).await;
         let assumed = Expected::or_newest(earlier.clone(), &recent);

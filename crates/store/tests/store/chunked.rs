@@ -65,7 +65,11 @@ async fn hashing_that_was_stopped_makes_no_root_and_goes_on_where_it_was() {
         }
     };
     assert!(
-        store.accept_unless(&upload, &files, async |_| false, half_read).await.unwrap().is_none()
+        store
+            .accept_unless(&upload, &files, async |_| false, |_, _| (), half_read)
+            .await
+            .unwrap()
+            .is_none()
     );
     assert!(records::<Root>(&store).await.is_empty());
     assert_eq!(

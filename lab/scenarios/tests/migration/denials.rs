@@ -451,12 +451,12 @@ async fn a_user_is_not_blamed_when_the_operators_token_loses_its_role() -> Resul
     ensure!(created.is_err_and(|error| error.status() == Some(503)), "it was said to exist");
     demoted.end();
 
-    let between = world.gateway.gates.close("upload-between-stores")?;
+    let held = world.gateway.gates.close("upload-before-legacy")?;
     let pushing = model.push(Protocol::Xet, "main", WEIGHTS, weights(1));
     let demote_for_a_while = async {
-        between.reached().await?;
+        held.reached().await?;
         let demoted = liar.tell(Lie::demoted(LEGACY_TOKEN, BOB));
-        between.open();
+        held.open();
         demoted.told(4).await
     };
     tokio::try_join!(async { Ok(pushing.await?) }, demote_for_a_while)?;

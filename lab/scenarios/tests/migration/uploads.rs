@@ -75,6 +75,27 @@ async fn a_gateway_that_dies_between_the_two_stores_has_acknowledged_nothing() -
 }
 
 #[tokio::test]
+async fn a_chunked_upload_starts_for_the_legacy_hub_before_its_root_and_ends_only_after()
+-> Result<()> {
+    let world = World::start().await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let content = Content::from(weights(1));
+    let pointer = content.pointer().await;
+    let copy = world.gateway.gates.close("upload-before-legacy")?;
+    let root = world.gateway.gates.close("shard-before-roots")?;
+    let meanwhile = async {
+        copy.reached().await?;
+        copy.open();
+        // A push of the same size that begins later has time to end.
+        model.push(Protocol::WholeFile, "main", WEIGHTS, weights(2)).await?;
+        ensure!(direct.batch_download(&pointer).await.is_err(), "it got there without a root");
+        Ok(())
+    };
+    overtake(root, model.upload(Protocol::Xet, "main", &pointer, &content), meanwhile).await?.0?;
+    ensure_same(&std::fs::read(world.legacy.file(&pointer.sha256))?, &weights(1))
+}
+
+#[tokio::test]
 async fn transfers_that_start_before_the_switch_end_after_it() -> Result<()> {
     let mut world = World::start().await?;
     let model = world.old_model(ID).await?;
