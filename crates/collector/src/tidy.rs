@@ -8,8 +8,8 @@ use futures::TryStreamExt;
 use tessera_catalog::Pending;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
 use tessera_store::{
-    Expected, FileHashAlias, Grant, Importing, Pin, Purged, Purges, Recent, RepositoryId, Retired,
-    Root, UploadId,
+    Expected, FileHashAlias, Grant, Importing, PartialImport, Pin, Purged, Purges, Recent,
+    RepositoryId, Retired, Root, UploadId,
 };
 
 use crate::Result;
@@ -52,6 +52,7 @@ impl Run<'_> {
             metadata.delete_all(repository.key::<FileHashAlias>()),
             metadata.delete_all(repository.key::<Purged>()),
             metadata.delete_all(repository.key::<Importing>()),
+            metadata.delete_all(repository.key::<PartialImport>()),
         )?;
         self.collector.catalog.clear(repository).await?;
         let mut transaction = Transaction::new(repository.partition());
@@ -94,7 +95,8 @@ impl Run<'_> {
     }
 
     pub(crate) async fn drop_expired_records(&self, partition: Partition) -> Result<()> {
-        self.drop_if(partition, |grant: &Grant| grant.renewed.age() >= Grant::LIFETIME).await
+        self.drop_if(partition, |grant: &Grant| grant.renewed.age() >= Grant::LIFETIME).await?;
+        self.drop_if(partition, PartialImport::is_abandoned).await
     }
 
     async fn drop_if<R: Record + Send + Sync + 'static>(

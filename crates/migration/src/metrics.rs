@@ -16,6 +16,7 @@ use crate::Migration;
 pub(crate) struct Metrics {
     pub(crate) copied_bytes: Counter,
     pub(crate) read_back_bytes: Counter,
+    pub(crate) resumed_bytes: Counter,
     pub(crate) relayed_bytes: Counter,
     pub(crate) imported_commits: Counter,
     pub(crate) divided_strands: Counter,
@@ -34,6 +35,7 @@ impl Default for Metrics {
         Self {
             copied_bytes: Counter::default(),
             read_back_bytes: Counter::default(),
+            resumed_bytes: Counter::default(),
             relayed_bytes: Counter::default(),
             imported_commits: Counter::default(),
             divided_strands: Counter::default(),
@@ -78,6 +80,7 @@ impl Migration {
         let (registry, metrics) = (registry.sub_registry_with_prefix("migration"), &self.metrics);
         for (name, help, counter) in [
             ("copied_bytes", "Bytes that workers read from the legacy hub", &metrics.copied_bytes),
+            ("resumed_bytes", "Bytes that an earlier copy had saved", &metrics.resumed_bytes),
             ("relayed_bytes", "Bytes passed on from it to users", &metrics.relayed_bytes),
             ("read_back_bytes", "Bytes that `verify` read back", &metrics.read_back_bytes),
             ("imported_commits", "Commits imported", &metrics.imported_commits),

@@ -69,7 +69,7 @@ pub use root::Root;
 pub use settings::Settings;
 pub use tessera_formats::Frame;
 pub use trash::{Garbage, Reason, Trashed};
-pub use write::{Claim, Importing, WriteOptions};
+pub use write::{Claim, Importing, PartialImport, Resumable, WriteOptions};
 
 /// Enough for a few streams to read ahead.
 const COLD_CACHE_BYTES: u64 = 64 << 20;

@@ -72,8 +72,12 @@ pub(crate) struct Pins {
 
 impl Pins {
     pub(crate) fn new(repository: RepositoryId) -> Self {
+        Self::of(repository, UploadId::random())
+    }
+
+    pub(crate) fn of(repository: RepositoryId, upload: UploadId) -> Self {
         let (keys, checked) = Default::default();
-        Self { repository, upload: UploadId::random(), keys, checked }
+        Self { repository, upload, keys, checked }
     }
 
     /// A key for one more pin.

@@ -30,6 +30,8 @@ pub struct Settings {
     pub upload_disk_bytes: u64,
     /// A pack is closed once its chunks hold this much, before compression.
     pub pack_bytes: u64,
+    /// An import saves its progress after this much, or after a 32nd of its file if that is more.
+    pub resume_bytes: u64,
     /// The fragmentation cap may store chunks again, up to this share of a whole file's new bytes.
     pub rewrite_percent: u8,
     /// Whether a user's upload reads back the stored chunks that it reuses.
@@ -53,6 +55,7 @@ impl Default for Settings {
             spool_directory: std::env::temp_dir(),
             upload_disk_bytes: 32768 * MIB,
             pack_bytes: 64 * MIB,
+            resume_bytes: 256 * MIB,
             rewrite_percent: 0,
             inspect_reused: false,
             instalment_bytes: 4096 * MIB,

@@ -23,7 +23,7 @@ pub enum Built {
 }
 
 /// Builds a manifest. It holds the encoded pages, which one pack bounds, and little else.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct ManifestBuilder {
     /// The run that the next chunk may extend.
     growing: Option<Run>,

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
 use tessera_legacy::{self as legacy, Absent};
 use tessera_runtime::fault;
-use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, WriteOptions};
+use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, Resumable, WriteOptions};
 
 use super::{Course, REQUESTS_AT_ONCE, Strand, Wanted};
 use crate::work::Haste;
@@ -57,8 +57,18 @@ impl Migration {
         haste: &(dyn Fn() -> Haste + Sync),
     ) -> Result<()> {
         fault::gate("worker-before-copy").await;
-        let (legacy::Object { sha256, size }, download) =
-            self.start_download(name, file.object).await;
+        let sha256 = file.object.sha256;
+        let resumable = self.store.resume(FileId { repository, sha256 }, file.object.size).await?;
+        let offset = resumable.as_ref().map_or(0, Resumable::offset);
+        let (legacy::Object { size, .. }, download) =
+            match resumable.as_ref().and_then(Resumable::size) {
+                Some(size) => {
+                    self.metrics.resumed_bytes.inc_by(offset);
+                    let object = legacy::Object { sha256, size };
+                    (object, self.legacy.download(name, object, offset..size))
+                }
+                None => self.start_download(name, file.object).await,
+            };
         let body =
             stream::try_unfold((self.clone(), download), |(migration, mut download)| async move {
                 let turn = migration.courtesy.turn().await;
@@ -70,11 +80,20 @@ impl Migration {
                 fault::gate("worker-mid-copy").await;
                 Ok::<_, Error>(Some((piece, (migration, download))))
             });
-        let options =
-            WriteOptions { like: file.like.clone(), origin: Origin::Import, inline: false };
-        let claim = Claim { size, sha256: Some(sha256) };
-        let reason = match self.store.write(repository, claim, options, body.boxed()).await {
+        let (like, body) = (file.like.clone(), body.boxed());
+        let written = match resumable {
+            Some(resumable) => Box::pin(resumable.write(size, like, body)).await,
+            None => {
+                let options = WriteOptions { like, origin: Origin::Import, inline: false };
+                let claim = Claim { size, sha256: Some(sha256) };
+                self.store.write(repository, claim, options, body).await
+            }
+        };
+        let reason = match written {
             Ok(_) | Err(store::Error::Purged { .. }) => return Ok(()),
+            // The wrong bytes may have been sent long ago. The store has forgotten them, and the hub
+            // is blamed only if one whole reading fails.
+            Err(store::Error::WrongSha256 { .. }) if offset > 0 => return Err(Error::Contended),
             Err(store::Error::WrongSha256 { actual, .. }) => {
                 self.note_hash(FileId { repository, sha256 }, false).await?;
                 format!("the legacy hub's bytes have another hash, {actual}")

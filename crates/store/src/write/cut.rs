@@ -4,6 +4,7 @@
 //! there are threads to spare. Otherwise one pass does everything, while the bytes are in the cache.
 
 use std::iter;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -61,6 +62,23 @@ pub(super) async fn cut(
         async { Ok(cutter.run(store, predecessor, for_cutter, chunks).await) },
     )?;
     Ok(apart.or(together).expect("one of them had a hasher").finish())
+}
+
+/// Sends the chunks of a body that holds the `rest` of an imported file, from the end of a chunk on.
+pub(super) async fn cut_without_sha256(
+    store: &Store,
+    body: impl Stream<Item = Result<Bytes>>,
+    rest: Range<u64>,
+    predecessor: Option<Root>,
+    chunks: mpsc::Sender<Cut>,
+) -> Result<()> {
+    let (_counted, (to_cutter, for_cutter)) = (store.0.bodies.clone(), mpsc::channel(QUEUE_BLOCKS));
+    let cutter = Cutter { offset: rest.start, ..Cutter::default() };
+    futures::try_join!(
+        gather(body, rest.end - rest.start, (&store.0.memory, Origin::Import), vec![to_cutter]),
+        async { Ok(cutter.run(store, predecessor, for_cutter, chunks).await) },
+    )
+    .map(drop)
 }
 
 async fn digest(queue: Option<mpsc::Receiver<Block>>) -> Option<Sha256Hasher> {

@@ -22,6 +22,7 @@ mod known;
 mod memory;
 mod packer;
 mod predecessor;
+mod resume;
 mod rivals;
 mod spool;
 
@@ -43,6 +44,7 @@ use self::inspector::Inspector;
 use self::known::Known;
 pub(crate) use self::memory::Memory;
 use self::packer::Packer;
+pub use self::resume::{PartialImport, Resumable};
 pub use self::rivals::Importing;
 use self::rivals::Rivals;
 use crate::advertise::Novelty;
@@ -104,7 +106,21 @@ impl Store {
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
-        let pins = Pins::new(repository);
+        self.write_with(Pins::new(repository), claim, options, None, body).await
+    }
+
+    async fn write_with<E>(
+        &self,
+        pins: Pins,
+        claim: Claim,
+        options: WriteOptions,
+        resumable: Option<&mut Resumable>,
+        body: impl Stream<Item = Result<Bytes, E>> + Send,
+    ) -> Result<(Sha256, Root)>
+    where
+        E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
+    {
+        let repository = pins.repository;
         let body = body.map_err(|error| Error::Body(error.into().into()));
         let written = if claim.size <= EMBEDDED_BYTES {
             Box::pin(self.write_embedded(&pins, claim, options, body)).await
@@ -113,10 +129,17 @@ impl Store {
         {
             let rivals = Rivals::new(self, FileId { repository, sha256 });
             rivals
-                .during(Box::pin(self.write_chunked(&pins, claim, options, Some(&rivals), body)))
+                .during(Box::pin(self.write_chunked(
+                    &pins,
+                    claim,
+                    options,
+                    Some(&rivals),
+                    resumable,
+                    body,
+                )))
                 .await
         } else {
-            Box::pin(self.write_chunked(&pins, claim, options, None, body)).await
+            Box::pin(self.write_chunked(&pins, claim, options, None, resumable, body)).await
         };
         self.unpin(&pins.take_keys()).await;
         self.0.metrics.written_bytes.inc_by(if written.is_ok() { claim.size } else { 0 });
@@ -129,6 +152,7 @@ impl Store {
         claim: Claim,
         options: WriteOptions,
         rivals: Option<&Rivals<'_>>,
+        resumable: Option<&mut Resumable>,
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<(Sha256, Root)> {
         // An import needs none: the legacy hub keeps its copy until `verify` has read ours back.
@@ -151,11 +175,20 @@ impl Store {
         let predecessor = like.first().map(|(_, root)| root.clone());
         // This loads the tables that the cutting is about to ask for.
         writer.finder.begin_with(like, &mut writer.known).await?;
-        let (chunks, cut) = mpsc::channel(cut::MAX_BLOCKS_AHEAD);
-        let (sha256, ()) = futures::try_join!(
-            cut::cut(self, body, (claim.size, options.origin), predecessor, chunks),
-            writer.place_all(cut, recent)
-        )?;
+        let sha256 = match resumable {
+            Some(import) => {
+                Box::pin(import.place_all(&mut writer, (claim.size, predecessor, recent), body))
+                    .await?
+            }
+            None => {
+                let (chunks, cut) = mpsc::channel(cut::MAX_BLOCKS_AHEAD);
+                let (sha256, ()) = futures::try_join!(
+                    cut::cut(self, body, (claim.size, options.origin), predecessor, chunks),
+                    writer.place_all(cut, Some(recent))
+                )?;
+                sha256
+            }
+        };
         claim.check_sha256(sha256)?;
 
         let Writer { mut known, inspector, finder, packer, tree, samples, .. } = writer;
@@ -268,9 +301,13 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    async fn place_all(&mut self, mut cut: mpsc::Receiver<Cut>, recent: Recent) -> Result<()> {
+    /// The first call for a file is given its repository's `recent` files, to look among them.
+    async fn place_all(
+        &mut self,
+        mut cut: mpsc::Receiver<Cut>,
+        mut recent: Option<Recent>,
+    ) -> Result<()> {
         let (mut window, mut rooms, mut window_bytes) = (Vec::new(), Vec::new(), 0);
-        let mut recent = Some(recent);
         while let Some((chunks, room)) = cut.recv().await {
             // This runs while the rest of the first window arrives. A silent sender causes no work.
             if let Some(recent) = recent.take() {

@@ -65,6 +65,19 @@ impl<'a> Packer<'a> {
         }
     }
 
+    /// Lists a chunk that an earlier write of this file has placed. This goes before any other.
+    pub(super) fn list(&mut self, pack: Hash, number: u32, plain_bytes: u32) {
+        assert!(self.unlisted.is_empty(), "the chunks would be out of order");
+        self.runs.push(pack, number, plain_bytes);
+    }
+
+    /// The runs so far, once every one of their packs is stored.
+    pub(super) async fn store_all(&mut self, known: &mut Known) -> Result<ManifestBuilder> {
+        self.flush(known).await?;
+        self.wait_until_storing(0).await?;
+        Ok(self.runs.clone())
+    }
+
     /// The runs, once every pack but the last is stored; and that pack.
     pub(super) async fn finish(
         mut self,

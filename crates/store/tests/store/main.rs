@@ -12,3 +12,4 @@ mod lost_replies;
 mod quotas;
 mod ranges;
 mod refusals;
+mod resuming;

@@ -183,6 +183,7 @@ fn store_settings(settings: &Settings, engines: &Engines) -> Result<tessera_stor
             16 << 20
         }),
         upload_memory_bytes: limits.upload_memory,
+        resume_bytes: limits.resume_interval.max(1 << 20),
         rewrite_percent: limits.rewrite_percent,
         inspect_reused: limits.inspect_reused.unwrap_or(!engines.has_cells()),
         upload_disk_bytes: limits.upload_disk,

@@ -173,6 +173,11 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_UPLOAD_DISK", value_name = "SIZE", default_value = "32GiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) upload_disk: u64,
+    /// A worker saves its progress in a file after this much, or after a 32nd of the file if that is
+    /// more. If it stops, the next worker goes on from there
+    #[arg(long, env = "TESSERA_RESUME_INTERVAL", value_name = "SIZE", default_value = "256MiB")]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) resume_interval: u64,
     /// How much a whole-file upload may add to its new bytes by storing scattered chunks again, so
     /// that it is read in fewer requests
     #[arg(long, env = "TESSERA_REWRITE_PERCENT", value_name = "PERCENT", default_value = "0")]

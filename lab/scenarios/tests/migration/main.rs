@@ -15,6 +15,7 @@ mod real_hub;
 mod remade;
 mod requests;
 mod rereading;
+mod resuming;
 mod rights;
 mod salvage;
 mod shadowed;

@@ -1,0 +1,262 @@
+//! Lets the import of a long file go on from where an earlier one stopped, on any node.
+//!
+//! Now and then an import stores what it has so far as a manifest, pins that, and records it with the
+//! state of the SHA-256. This happens at the end of a chunk. Where a chunk ends depends only on its
+//! own bytes, so the rest of the file is cut just as it would have been.
+//!
+//! Invariant (saved): the recorded state is that of exactly the bytes which the recorded manifest
+//! lists, since both come from one pass over the same chunks. So the hash of a resumed import is
+//! still the hash of all that its root will list.
+//!
+//! Invariant (reachable): nothing rests on the earlier import's pin, which only makes it likely that
+//! its chunks are still there. Whoever resumes pins and checks them like any others (`rely.rs`).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::Stream;
+use serde::{Deserialize, Serialize};
+use tessera_chunking::{Sha256, Sha256Hasher};
+use tessera_metadata::{Key, Record, Transaction};
+use tessera_runtime::{Timestamp, background, fault};
+use tokio::sync::mpsc;
+
+use super::cut::{self, Cut, MAX_BLOCKS_AHEAD};
+use super::{Claim, WriteOptions, Writer};
+use crate::checked::Checked;
+use crate::hint::Source;
+use crate::manifest::Draft;
+use crate::pin::Pins;
+use crate::rely::Secured;
+use crate::{Error, FileId, Origin, Pin, Recent, Result, Root, Store, UploadId};
+
+/// A file's progress is saved at most this often, since each time writes its whole manifest so far.
+const MAX_SAVES: u64 = 32;
+/// The collector drops a record that is older. By default its pins and chunks have gone by then.
+const LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
+/// How far hashing may run ahead of placing, and how much it does in one turn on a thread.
+const BLOCKS_AHEAD: usize = 32;
+const BLOCKS_PER_TURN: usize = 8;
+
+/// The part of a file that an unfinished import has stored.
+#[derive(Serialize, Deserialize)]
+pub struct PartialImport {
+    /// The length of the whole file.
+    size: u64,
+    /// The file's first bytes, as if they were a file.
+    prefix: Root,
+    /// The state of the SHA-256 after those bytes.
+    hasher: Vec<u8>,
+    /// The upload whose pins keep those bytes.
+    upload: UploadId,
+    saved_at: Timestamp,
+}
+
+impl Record for PartialImport {
+    const TABLE: &'static str = "partial-import";
+    const REPEATABLE: bool = true;
+}
+
+impl PartialImport {
+    /// Whether it is so old that its import will not be resumed.
+    pub fn is_abandoned(&self) -> bool {
+        self.saved_at.age() > LIFETIME
+    }
+
+    fn key(file: FileId) -> Key<Self> {
+        file.repository.key().with(file.sha256.as_bytes())
+    }
+}
+
+/// An import that saves its progress.
+pub struct Resumable {
+    store: Store,
+    file: FileId,
+    upload: UploadId,
+    hasher: Sha256Hasher,
+    /// The length of the whole file, and what has been saved of it.
+    saved: Option<(u64, Secured)>,
+}
+
+impl Store {
+    /// Prepares to import a file, from where an earlier import stopped if there was one. `None` if
+    /// the file is too short for that to be worth the trouble.
+    pub async fn resume(&self, file: FileId, size: u64) -> Result<Option<Resumable>> {
+        if size <= self.0.settings.resume_bytes {
+            return Ok(None);
+        }
+        let (store, upload, hasher) = (self.clone(), UploadId::random(), Sha256Hasher::new());
+        let mut import = Resumable { store, file, upload, hasher, saved: None };
+        let Some(found) = self.metadata().get(&PartialImport::key(file)).await? else {
+            return Ok(Some(import));
+        };
+        let PartialImport { size, prefix, hasher, upload: earlier, .. } = found.value;
+        if let Some(hasher) = Sha256Hasher::from_state(&hasher) {
+            import.hasher = hasher;
+            match import.save(size, Draft::of(prefix)).await {
+                Ok(()) => {}
+                Err(Error::Gone { .. } | Error::Damaged { .. }) => {
+                    import.hasher = Sha256Hasher::new();
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        self.metadata().delete_all(Pin::prefix(file.repository, earlier)).await.ok();
+        Ok(Some(import))
+    }
+}
+
+impl Resumable {
+    /// Like [`Store::write`] for a file of this `size`, whose bytes begin at [`Self::offset`].
+    pub async fn write<E>(
+        mut self,
+        size: u64,
+        like: Vec<Sha256>,
+        rest: impl Stream<Item = Result<Bytes, E>> + Send,
+    ) -> Result<(Sha256, Root)>
+    where
+        E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
+    {
+        let (store, pins) = (self.store.clone(), Pins::of(self.file.repository, self.upload));
+        let claim = Claim { size, sha256: Some(self.file.sha256) };
+        let options = WriteOptions { like, origin: Origin::Import, inline: false };
+        let written = store.write_with(pins, claim, options, Some(&mut self), rest).await;
+        self.end(&written).await;
+        written
+    }
+
+    /// How much of the file is stored already.
+    pub fn offset(&self) -> u64 {
+        self.saved.as_ref().map_or(0, |(_, prefix)| prefix.root.size)
+    }
+
+    /// The length of the file, if some of it is stored already.
+    pub fn size(&self) -> Option<u64> {
+        self.saved.as_ref().map(|(size, _)| *size)
+    }
+
+    /// Gives every chunk of the file a place, and returns the file's SHA-256.
+    pub(super) async fn place_all(
+        &mut self,
+        writer: &mut Writer<'_>,
+        (size, predecessor, recent): (u64, Option<Root>, Recent),
+        body: impl Stream<Item = Result<Bytes>>,
+    ) -> Result<Sha256> {
+        if let Some((_, prefix)) = &self.saved {
+            replay(&prefix.root, writer).await?;
+        }
+        let (store, rest) = (writer.store, writer.offset..size);
+        let interval = store.0.settings.resume_bytes.max(size / MAX_SAVES);
+        let (chunks, mut cut) = mpsc::channel(MAX_BLOCKS_AHEAD);
+        let place = async {
+            let mut recent = Some(recent);
+            loop {
+                let (hashed, to_place) = mpsc::channel(BLOCKS_AHEAD);
+                let (hasher, ()) = futures::try_join!(
+                    async { Ok(digest(self.hasher.clone(), interval, &mut cut, hashed).await) },
+                    writer.place_all(to_place, recent.take()),
+                )?;
+                if writer.offset == size {
+                    return Ok(hasher.finish());
+                }
+                self.hasher = hasher;
+                let runs = writer.packer.store_all(&mut writer.known).await?;
+                self.save(size, Draft::new(runs, writer.offset, writer.tree.file_hash(), false)?)
+                    .await?;
+                fault::gate("import-after-saving").await;
+            }
+        };
+        let cutting = cut::cut_without_sha256(store, body, rest, predecessor, chunks);
+        Ok(futures::try_join!(cutting, place)?.1)
+    }
+
+    /// Pins and checks a prefix whose bytes `self.hasher` has seen, and then records both.
+    async fn save(&mut self, size: u64, prefix: Draft) -> Result<()> {
+        let (store, repository) = (&self.store, self.file.repository);
+        // With no earlier checks to rely on, the prefix gets a pin of its own, which outlives a failure.
+        let prefix = store.secure((repository, self.upload), prefix, &Checked::default()).await?;
+        let record = PartialImport {
+            size,
+            prefix: prefix.root.clone(),
+            hasher: self.hasher.state(),
+            upload: self.upload,
+            saved_at: Timestamp::now(),
+        };
+        let commit = || {
+            let mut transaction = Transaction::new(repository.partition());
+            store.require_alive(&mut transaction, repository);
+            transaction.put(&PartialImport::key(self.file), &record);
+            store.commit(transaction)
+        };
+        store.patiently(commit).await?.ok_or(Error::Retired)?;
+        if let Some((_, earlier)) = self.saved.replace((size, prefix)) {
+            store.abandon(earlier).await;
+        }
+        Ok(())
+    }
+
+    /// Forgets the progress, unless the import failed for a reason that may pass. Bytes that have
+    /// the wrong hash may be in the saved part, so the next import must start from the beginning.
+    async fn end<T>(self, outcome: &Result<T>) {
+        let may_pass = |error: &Error| error.is_engine() || matches!(error, Error::Body(_));
+        if let Some((_, prefix)) = self.saved.filter(|_| !outcome.as_ref().is_err_and(may_pass)) {
+            self.store.metadata().delete(&PartialImport::key(self.file)).await.ok();
+            self.store.abandon(prefix).await;
+        }
+    }
+}
+
+/// Brings a new writer to where it would be if it had placed the chunks of `prefix` itself. Only
+/// the manifest and the packs' tables are read.
+async fn replay(prefix: &Root, writer: &mut Writer<'_>) -> Result<()> {
+    const STRETCH_BYTES: u64 = 1 << 30;
+    let store = writer.store;
+    loop {
+        let stretch = writer.offset..writer.offset + STRETCH_BYTES;
+        let runs = store.runs(&prefix.manifest, stretch).await?;
+        if runs.is_empty() {
+            break;
+        }
+        for placed in runs {
+            let pack = store.open_pack(&placed.run.pack).await?;
+            for number in (0..placed.run.repeat).flat_map(|_| placed.chunks()) {
+                let entry = &pack.table.entries()[number as usize];
+                writer.packer.list(pack.hash, number, entry.plain_bytes);
+                writer.samples.consider(&entry.hash, writer.offset, Source::Foreign);
+                writer.tree.push(entry.hash, entry.plain_bytes.into());
+                writer.offset += u64::from(entry.plain_bytes);
+                tokio::task::coop::consume_budget().await;
+            }
+        }
+    }
+    // The saved SHA-256 state vouches only for the chunks that gave this file hash.
+    match writer.tree.file_hash() {
+        actual if actual == prefix.file_hash => Ok(()),
+        actual => Err(Error::WrongFileHash { declared: prefix.file_hash, actual }),
+    }
+}
+
+/// Hashes chunks and passes them on, until at least `bytes` have passed or there are no more.
+async fn digest(
+    mut hasher: Sha256Hasher,
+    mut bytes: u64,
+    cut: &mut mpsc::Receiver<Cut>,
+    hashed: mpsc::Sender<Cut>,
+) -> Sha256Hasher {
+    let mut blocks = Vec::new();
+    while bytes > 0 && cut.recv_many(&mut blocks, BLOCKS_PER_TURN).await > 0 {
+        (hasher, blocks, bytes) = background(move || {
+            for chunk in blocks.iter().flat_map(|(chunks, _): &Cut| chunks) {
+                hasher.update(&chunk.plain);
+                bytes = bytes.saturating_sub(chunk.plain.len() as u64);
+            }
+            (hasher, blocks, bytes)
+        })
+        .await;
+        for block in blocks.drain(..) {
+            // Placing ends early only with an error, which the caller is about to see.
+            hashed.send(block).await.ok();
+        }
+    }
+    hasher
+}
