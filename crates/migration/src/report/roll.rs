@@ -12,8 +12,9 @@ use tessera_runtime::fault;
 
 use super::verdict::{Finding, Verdict};
 use crate::listing::WholeListing;
+use crate::set_aside::Former;
 use crate::work::{QUEUED_AT_ONCE, Task};
-use crate::{Migration, Obstacle, Reason, Result, Selection};
+use crate::{Migration, Obstacle, Reason, Result, Selection, SetAside};
 
 impl Migration {
     /// Queues the jobs of a round, and records what the round's listing rests on.
@@ -103,9 +104,38 @@ impl Migration {
         Ok(count)
     }
 
-    /// A partition's repositories that were not made here, and have not been deleted.
-    pub(super) async fn adopted_in(&self, partition: Partition) -> Result<Vec<Repository>> {
-        Ok(self.records_in(partition).await?.into_iter().filter(is_adopted).collect())
+    /// A partition's repositories that have neither switched nor been deleted. Of those that are
+    /// set aside, the ones that have already been `judged` are left out.
+    ///
+    /// A hub that keeps changing its answer moves a repository to and fro between its name's record
+    /// and a `Former`, so that separate scans can miss it in both. So the two are read together.
+    pub(super) async fn unswitched_in(
+        &self,
+        partition: Partition,
+        judged: &[SetAside],
+    ) -> Result<Vec<RepositoryName>> {
+        let mut unswitched = Vec::new();
+        for ours in self.records_in(partition).await? {
+            let legacy_id = ours.authority.legacy_id().filter(|_| !ours.authority.is_switched());
+            let Some(legacy_id) = legacy_id else { continue };
+            if ours.deleted {
+                let name = &ours.name;
+                let keys = (self.catalog.name_key(name), self.former_key(name, legacy_id));
+                let (now, former) = self.metadata.get_together(keys).await?;
+                let is_new = |former: &Former| {
+                    let is_same =
+                        |it: &SetAside| (&it.repository, it.since) == (name, former.since);
+                    !former.deleted && !judged.iter().any(is_same)
+                };
+                let has_returned =
+                    now.is_some_and(|now| !now.value.deleted && !now.value.authority.is_switched());
+                if !has_returned && !former.is_some_and(|former| is_new(&former.value)) {
+                    continue;
+                }
+            }
+            unswitched.push(ours.name);
+        }
+        Ok(unswitched)
     }
 
     async fn records_in(&self, partition: Partition) -> Result<Vec<Repository>> {

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::RepositoryName;
 use tessera_metadata::Key;
-use tessera_runtime::{ErrorKind, Timestamp};
+use tessera_runtime::{ErrorKind, Timestamp, fault};
 
 use super::verdict::{Basis, FINDINGS_SHOWN, Finding, Reread, Round, Verdict, Verification};
 use crate::neighbours::Neighbourhood;
@@ -82,11 +82,13 @@ impl Migration {
         {
             return Ok(None);
         }
-        let mut report = self.add_up(round).await?;
+        let set_aside = self.set_aside().await?;
+        let mut report = self.add_up(round, &set_aside).await?;
+        fault::gate("verify-after-adding-up").await;
         report.whole = control.round_is_whole;
         let is_final = report.whole && report.unswitched == 0;
         if is_final && report.problems.is_empty() {
-            report.problems = self.last_objections(&report.basis).await?;
+            report.problems = self.last_objections(&report.basis, &set_aside).await?;
         }
         report.passed = report.problems.is_empty();
         report.legacy_can_be_turned_off = report.passed && is_final;
@@ -106,7 +108,7 @@ impl Migration {
         Ok(Some(report))
     }
 
-    async fn add_up(&self, round: u64) -> Result<Verification> {
+    async fn add_up(&self, round: u64, set_aside: &[SetAside]) -> Result<Verification> {
         let record = self.round_record(round).await?;
         let problems = record.against_token.into_iter().chain(record.not_found).collect();
         let mut report = Verification { problems, basis: record.basis, ..Verification::default() };
@@ -134,15 +136,20 @@ impl Migration {
             report.read_earlier.add(&verdict.read_earlier);
             report.add_findings(&repository, verdict);
         }
-        self.add_set_aside(&record.selection, &mut report).await?;
+        self.add_set_aside(set_aside, &record.selection, &mut report).await?;
         report.owners_without_tokens = self.without_tokens(owners).await?;
         Ok(report)
     }
 
     /// Fails the round for each repository that is set aside, unless something shows that its owner
     /// deleted it. This comes after the jobs, which bring back those that the hub shows again.
-    async fn add_set_aside(&self, selection: &Selection, report: &mut Verification) -> Result<()> {
-        for SetAside { repository: name, legacy_id, cause, .. } in self.set_aside().await? {
+    async fn add_set_aside(
+        &self,
+        set_aside: &[SetAside],
+        selection: &Selection,
+        report: &mut Verification,
+    ) -> Result<()> {
+        for SetAside { repository: name, legacy_id, cause, .. } in set_aside.iter().cloned() {
             if !selection.covers(&name) || report.problems.len() >= FINDINGS_SHOWN {
                 continue;
             }
@@ -195,8 +202,9 @@ impl Migration {
             || self.progress(name).await?.is_some_and(|progress| is_other(&progress.legacy_id)))
     }
 
-    /// What can still stand in the way when every repository's own verdict is good.
-    async fn last_objections(&self, basis: &Basis) -> Result<Vec<Finding>> {
+    /// What can still stand in the way when every repository's own verdict is good. `judged` are
+    /// the copies that were set aside when the round was added up.
+    async fn last_objections(&self, basis: &Basis, judged: &[SetAside]) -> Result<Vec<Finding>> {
         let mut findings = Vec::new();
         if !basis.listing_was_steady {
             let message = "it changed each time that it was read, so it may have skipped a \
@@ -210,12 +218,12 @@ impl Migration {
             findings.push(Finding::new(THE_LISTING, message));
         }
         // A gateway may have found a repository since the round was listed.
-        let partitions = stream::iter(self.metadata.partitions()).map(|each| self.adopted_in(each));
+        let partitions = stream::iter(self.metadata.partitions());
+        let partitions = partitions.map(|each| self.unswitched_in(each, judged));
         let mut partitions = partitions.buffered(self.partitions_at_once()).boxed();
-        while let Some(repositories) = partitions.try_next().await? {
-            let unswitched = repositories.iter().filter(|it| !it.authority.is_switched());
-            let unswitched = unswitched.take(FINDINGS_SHOWN - findings.len());
-            findings.extend(unswitched.map(|it| Finding::new(&it.name, "is not switched")));
+        while let Some(names) = partitions.try_next().await? {
+            let names = names.iter().take(FINDINGS_SHOWN - findings.len());
+            findings.extend(names.map(|name| Finding::new(name, "is not switched")));
         }
         Ok(findings)
     }

@@ -464,6 +464,29 @@ async fn a_user_is_not_blamed_when_the_operators_token_loses_its_role() -> Resul
 }
 
 #[tokio::test]
+async fn a_repository_that_is_set_aside_while_verify_adds_up_fails_it() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    let _never_copied = world.worker.gates.close("worker-before-copy")?;
+    let added_up = world.gateway.gates.close("verify-after-adding-up")?;
+    let show_and_deny = async {
+        let late = world.old_model("ada/late").await?;
+        eventually("it has a record", async || Ok(late.refs().await.is_ok())).await?;
+        let denial = liar.tell(Lie::no_repository("ada/late"));
+        eventually("it is set aside", async || {
+            Ok(late.refs().await.is_err() && !set_aside(&world).await?.is_empty())
+        })
+        .await?;
+        Ok(denial)
+    };
+    let (verdict, _denial) = overtake(added_up, world.migrate(&["verify"]), show_and_deny).await?;
+    let refusal = verdict.err().context("verify passed")?;
+    ensure!(format!("{refusal:#}").contains("ada/late"), "{refusal:#}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_repository_that_returns_during_its_switch_still_verifies() -> Result<()> {
     let (mut world, liar) = World::with_liar(Setup::default()).await?;
     let model = world.old_model(ID).await?;
