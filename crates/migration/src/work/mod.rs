@@ -14,7 +14,6 @@ mod enrol;
 mod overload;
 mod pace;
 mod queue;
-mod ramp;
 mod room;
 mod search;
 mod slowdown;
