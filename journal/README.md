@@ -46,6 +46,8 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [The false answers that were still believed](second-answers.md) | That no false list of files, purge or name loses anything silently. |
 | | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
+| | [Not overloading the legacy hub](legacy-load.md) | That enrolling repositories gradually would make pulls quicker. |
+| | [Resuming the copy of a long file](resumed-copies.md) | |
 | Collecting | [Collection](collection.md) | |
 | | [The trash, repairs and checksums](trash.md) | That a proof about what records name covers every deletion. |
 | | [A full disk](full-disk.md) | That a test on a full disk shows that the product can make room. |
@@ -54,6 +56,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Engines | [The choice of engines](engines.md) | That every read must go through etcd's log. |
 | | [200 million records](metadata-size.md), [backup](backup.md) | |
 | | [Asking etcd less, and waiting for it less](metadata-calls.md) | That a frozen leader costs only its election. |
+| | [What a push waits for](pushes.md) | |
 | | [Believing etcd only with proof](metadata-proof.md) | That a read through the log is an answer of the whole group. |
 | | [The last second before a checkpoint](last-second.md) | That a loss is acceptable once it is listed. |
 | | [A flipped bit in the embedded store](embedded-damage.md) | That a checksum on every record protects one that is not found. |

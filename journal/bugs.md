@@ -55,3 +55,4 @@ test that would now fail without it. Add new ones at the end.
 | `import-tokens` let every token write, even one that a gateway knew to be read-only. | Review | It takes `--read-only`, and a token whose rights are not known keeps those that it had. | `importing_a_token_that_only_reads_gives_it_no_right_to_write` |
 | Both programs crashed before `main` under a preloaded library. | The torture run, seed 9504: it makes clocks jump with libfaketime | They had replaced `malloc`, and the library freed memory before the allocator was ready. They no longer do. | Every torture run with faults |
 | A commit that had been read got a 404: its gateway was frozen while its branch was deleted and its repository switched. | The torture run, seed 9611: once in 1.5 million operations | It was taken for a commit that the switch missed. The gateway now asks whether the legacy branch still has it ([overtaken requests](overtaken.md#a-branch-that-is-deleted)). | `a_commit_that_went_with_its_branch_is_neither_refused_nor_made_again` |
+| **`migrate verify` could say that the hub can be turned off, and miss a repository.** It scanned the copies that are set aside, and later the catalog. A hub that showed the repository before the first scan, and denied it before the second, hid it from both. | The simulation's story `lies`, after another change had moved its schedules | The last scan reads each tombstone together with its copy that is set aside. | `a_repository_that_is_set_aside_while_verify_adds_up_fails_it` |

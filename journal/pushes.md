@@ -1,0 +1,47 @@
+# What a push waits for
+
+## The problem
+
+A push in the main job should meet twice a pull's deadline in 95% of cases. For a checkpoint of 2 MB that is 264 ms.
+On separate machines, with a round trip of 3 ms and commits of 10 to 30 ms, only 38 to 52% of whole-file pushes and
+18 to 24% of Xet pushes did. Most of their time went on metadata calls that followed one another.
+[An earlier count](metadata-calls.md) had found 86 calls for a push and 51 for a migrated file. The targets are 25 and 20.
+
+Timings on a shared machine vary too much to show what one call costs. So `tessera-lab measure metadata-calls` runs the
+real code in the simulation, where a read takes 4 ms, a commit 20, a PUT 60, a GET or a request to the legacy hub 10,
+and bytes take no time. Each push goes to a node with empty caches. `--list` prints every call.
+
+## What changed
+
+| Before | Now | What it costs |
+|---|---|---|
+| The root's transaction came after a new pin and a new check of every pack. | It requires that the upload's earlier pins still have their versions, and checks only the other packs. | A node remembers what each upload has checked (`store/src/checked.rs`). |
+| A new pack was pinned, looked up and announced in three steps. | The pin and the intent are written at once, the intent on condition that the pack has no record. | One more case in `models/gc.pml`. |
+| Every sampled chunk got a hint. | Only those that the repository did not have get one. | Whoever follows a hint also looks at the newest files of that repository. |
+| Dropping the pins and noting the recent file were commits of their own. | Both are part of the root's transaction. | |
+| Records of one partition were read one after another. | They are read in one call. | |
+| Before the switch, a Xet upload was hashed, and then read again for the legacy hub. | Both happen at once. The hub gets the last piece only once the file has a root. | A shard with a false hash sends the hub an upload that is then broken off. It is charged to [the account's allowance](copy-allowance.md). |
+
+The last change applies only to a shard of one file. In a shard of several, no root is made until all are checked, so
+the first file's connection would stand idle for that long.
+
+## The result
+
+Means over checkpoints of 2 to 120 MB. The earlier count was of a running cluster, so the two are only roughly comparable.
+
+| | Metadata calls | Of those, commits | Waiting for calls, ms |
+|---|---|---|---|
+| A whole-file push, after the switch | 26.9 | 9.5 | 223 |
+| A Xet push, after the switch | 32.1 | 9.5 | 250 |
+| A whole-file push, before the switch | 34.9 | 9.5 | 285 |
+| A Xet push, before the switch | 39.1 | 9.5 | 298 |
+| A migrated file | 21.1 | 11.5 | |
+| The same, with its share of jobs and history | 40.3 | 15.8 | |
+
+**Both targets for calls are missed,** by 2 to 14 calls for a push and by one for a migrated file.
+
+The smallest push to a switched repository still waits for five commits in a row, and one PUT: the pin of the packs that it
+reuses, the intent of its new pack, that pack's record, the root, and the branch. That is 160 ms of its 218. Each rests on
+the one before, so to remove another we would have to change a safety rule, for instance by writing an object before its
+intent has landed. We did not try that. With these latencies the smallest pushes have about 45 ms left for their bytes after
+the switch, and none before it.
