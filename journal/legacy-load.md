@@ -43,7 +43,7 @@ This is one gateway, and 99% of the operations are reads. A push before the star
 
 On separate machines, a third of the main job's late pulls fell in the first three seconds after `migrate start`. We guessed that
 they waited behind the commits with which a worker enrols a whole page of the listing. So we tried enrolling 16 repositories in
-the first quarter of a second, and a sixteenth more in each one after that (`84ced38`).
+the first quarter of a second, and a sixteenth more in each one after that (`288cbe6`).
 
 | After `migrate start` | All at once | Gradually |
 |---|---|---|
