@@ -317,6 +317,26 @@ async fn a_commit_of_a_file_that_was_uploaded_during_a_denial_is_never_blamed() 
 }
 
 #[tokio::test]
+async fn nor_is_a_commit_of_a_file_that_the_hub_pretends_to_have() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    let pretending = liar.tell(Lie::edit(
+        |_, path| path.ends_with("/objects/batch"),
+        |answer| {
+            let object = &mut answer["objects"][0];
+            if object["actions"]["upload"].is_object() {
+                object["actions"].take();
+            }
+        },
+    ));
+    let pushed = model.push(Protocol::Xet, "main", WEIGHTS, weights(1)).await;
+    ensure!(pushed.is_err_and(|error| error.status() == Some(503)), "the user was blamed");
+    pretending.end();
+    model.push(Protocol::Xet, "main", WEIGHTS, weights(1)).await?;
+    ensure_file(&world.direct(ID), "main", WEIGHTS, &weights(1)).await
+}
+
+#[tokio::test]
 async fn a_private_upload_never_lands_in_the_next_repository_of_that_name() -> Result<()> {
     for protocol in Protocol::BOTH {
         let world = World::start().await?;
