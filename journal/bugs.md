@@ -56,3 +56,5 @@ test that would now fail without it. Add new ones at the end.
 | Both programs crashed before `main` under a preloaded library. | The torture run, seed 9504: it makes clocks jump with libfaketime | They had replaced `malloc`, and the library freed memory before the allocator was ready. They no longer do. | Every torture run with faults |
 | A commit that had been read got a 404: its gateway was frozen while its branch was deleted and its repository switched. | The torture run, seed 9611: once in 1.5 million operations | It was taken for a commit that the switch missed. The gateway now asks whether the legacy branch still has it ([overtaken requests](overtaken.md#a-branch-that-is-deleted)). | `a_commit_that_went_with_its_branch_is_neither_refused_nor_made_again` |
 | **`migrate verify` could say that the hub can be turned off, and miss a repository.** It scanned the copies that are set aside, and later the catalog. A hub that showed the repository before the first scan, and denied it before the second, hid it from both. | The simulation's story `lies`, after another change had moved its schedules | The last scan reads each tombstone together with its copy that is set aside. | `a_repository_that_is_set_aside_while_verify_adds_up_fails_it` |
+| A node that was frozen through a restore woke and acknowledged an upload, which the restored store lacked. | The torture run, seeds 2918151869 and 2662892367: two of a dozen runs with the operator's mistakes | The node looked for a takeover before it sent a status, but `/v2/shards` acknowledges later, in its body. It now also looks before each piece of a streamed answer to a write. | `a_streamed_answer_does_not_acknowledge_an_upload_that_a_restore_overtook` |
+| Repositories went on switching after `migrate pause`, for as long as their switches had been waiting for a turn with the legacy hub. | Review | The orders are read again once the turn has come. | `a_switch_that_is_called_off_while_it_waits_for_its_turn_is_not_made` |

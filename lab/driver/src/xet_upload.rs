@@ -162,6 +162,12 @@ impl XetUpload {
         Ok(())
     }
 
+    /// Sends the shard by the newest clients' route, and returns the frames that it is answered with.
+    pub async fn finish_streamed(self) -> Result<String> {
+        let request = self.session.client.request(Method::POST, "/v2/shards");
+        Ok(send(request.body(self.shard.encode())).await?.text().await?)
+    }
+
     fn find(&self, hash: &Hash) -> Option<Place> {
         self.known.iter().find_map(|(key, places)| {
             places.get(&if *key == PLAIN_KEY { *hash } else { hash.keyed(key) }).copied()

@@ -1,9 +1,11 @@
 //! Makes a node refuse every request once another store has taken its cells over.
 
-use axum::Router;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
+use axum::{BoxError, Router};
+use futures::TryStreamExt;
 use tessera_admin::Error as AdminError;
 use tessera_ownership::Watch;
 use tessera_runtime::ErrorKind;
@@ -27,10 +29,22 @@ async fn answer(State(watch): State<Watch>, request: Request, next: Next) -> Res
         if request.uri().path() == "/health/ready" {
             watch.check_confirmed()?;
         }
-        let response = next.run(request).await;
+        let may_write = !request.method().is_safe();
+        let mut response = next.run(request).await;
+        if may_write && response.body().size_hint().exact().is_none() {
+            response = response.map(|body| look_before_each_piece(body, watch.clone()));
+        }
         watch.check().await.map(|()| response)
     };
     checked
         .await
         .unwrap_or_else(|error| guard(AdminError::new(ErrorKind::Retry, error).into_response()))
+}
+
+/// A streamed answer sends its status before the write is made, and acknowledges it in its body.
+fn look_before_each_piece(body: Body, watch: Watch) -> Body {
+    Body::from_stream(body.into_data_stream().err_into::<BoxError>().and_then(move |piece| {
+        let watch = watch.clone();
+        async move { Ok(watch.check().await.map(|()| piece)?) }
+    }))
 }

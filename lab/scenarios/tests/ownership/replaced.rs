@@ -2,10 +2,10 @@
 
 use anyhow::{Result, ensure};
 use lab_cluster::Node;
-use lab_driver::Client;
+use lab_driver::{Client, Content};
 use lab_s3::{Fault, S3, Verb};
-use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{eventually, overtake};
 use reqwest::Method;
 
 use crate::{COLLECT, Site, ensure_file, model_at, push, refused, succeed};
@@ -109,6 +109,26 @@ async fn a_collector_frozen_through_a_restore_deletes_nothing_and_its_node_stops
     ensure!(readiness(&old_node).await? == 503, "the old node is still ready");
     let branched = model_at(&old_node).create_branch("branch", "main").await;
     ensure!(branched.is_err_and(|error| error.status() == Some(503)), "it still acknowledges");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_streamed_answer_does_not_acknowledge_an_upload_that_a_restore_overtook() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let node = old.start().await?;
+    push(&node, "earlier.bin", &noise(1, MIB)).await?;
+    let (backup, content) = (old.back_up().await?, Content::from(noise(2, MIB)));
+    let mut upload = model_at(&node).xet_upload("main").await?;
+    upload.add(&content.pointer().await, &content).await?;
+
+    let restore = async {
+        new.run(&["restore", &backup]).await?;
+        eventually("the node stops serving", async || Ok(readiness(&node).await? == 503)).await
+    };
+    let gate = node.gates.close("after-check")?;
+    let (frames, ()) = overtake(gate, upload.finish_streamed(), restore).await?;
+    ensure!(!frames.is_ok_and(|frames| frames.contains("\"result\"")), "it was acknowledged");
     Ok(())
 }
 
