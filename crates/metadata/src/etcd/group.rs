@@ -240,12 +240,21 @@ impl Group {
     }
 
     /// Sends reads again whenever they fail or are overtaken, without giving up on earlier tries.
+    ///
+    /// Once a member has disowned a request, all the others are asked. No request passes through a
+    /// group that has lost writes, so nothing would overtake one that waits for a frozen member.
     async fn insist(&self, reads: &[RequestOp], grace: Duration) -> Result<Answer> {
         let (mut deadline, mut attempts) = (pin!(sleep(self.deadline)), FuturesUnordered::new());
         let (mut cause, mut disowning) = ("no member answered".to_owned(), BTreeSet::new());
+        let mut asks_everyone = false;
         loop {
-            let place = self.preferred();
-            attempts.push(async move { (place, self.send(place, reads.to_vec()).await) });
+            let places = match std::mem::take(&mut asks_everyone) {
+                true => (0..self.members.len()).filter(|it| !disowning.contains(it)).collect(),
+                false => vec![self.preferred()],
+            };
+            for place in places {
+                attempts.push(async move { (place, self.send(place, reads.to_vec()).await) });
+            }
             tokio::select! {
                 biased;
                 Some((place, answer)) = attempts.next() => {
@@ -254,7 +263,7 @@ impl Group {
                         Err(Failure::Refused(error)) => return Err(error),
                         Err(Failure::NotTaken(why) | Failure::InDoubt(why)) => why,
                         Err(Failure::Disowned(error)) => {
-                            disowning.insert(place);
+                            asks_everyone = disowning.insert(place);
                             if disowning.len() == self.members.len().min(2) {
                                 return Err(error);
                             }
@@ -264,28 +273,33 @@ impl Group {
                     sleep(PAUSE).await;
                 }
                 () = &mut deadline => return Err(Error::Unavailable { cause }),
-                () = self.overtaken(grace) => drop(self.metrics.hedges.inc()),
+                is_disowned = self.overtaken(grace) => {
+                    asks_everyone = is_disowned;
+                    self.metrics.hedges.inc();
+                }
             }
         }
     }
 
-    /// Returns once a request sent now has been overtaken, and `grace` has passed since.
-    async fn overtaken(&self, grace: Duration) {
+    /// Returns once a request sent now has been overtaken, and `grace` has passed since. Says
+    /// whether that was by a probe which a member disowned.
+    async fn overtaken(&self, grace: Duration) -> bool {
         let (sent, before) = (Instant::now(), *self.passed.lock());
         let slowness = (3 * before.latency).saturating_sub(PATIENCE);
         sleep(PATIENCE + slowness).await;
-        {
+        let is_disowned = {
             let _turn = self.probing.lock().await;
-            if self.passed.lock().sent <= Some(sent) {
-                self.probe().await;
-            }
-        }
+            let is_overtaken = self.passed.lock().sent > Some(sent);
+            !is_overtaken && self.probe().await
+        };
         let is_same_leader = self.passed.lock().term == before.term;
         sleep(if is_same_leader { grace + slowness } else { GRACE_AFTER_ELECTION }).await;
+        is_disowned
     }
 
-    /// Sends empty requests to each member in turn, until one passes through the log.
-    async fn probe(&self) {
+    /// Sends empty requests to each member in turn, until one passes through the log. One that is
+    /// disowned has done so too. Returns whether it was.
+    async fn probe(&self) -> bool {
         let (mut place, mut attempts) = (self.preferred(), FuturesUnordered::new());
         loop {
             place = (place + 1) % self.members.len();
@@ -294,7 +308,11 @@ impl Group {
             loop {
                 tokio::select! {
                     biased;
-                    Some(answer) = attempts.next() => if let Ok(Ok(_)) = answer { return },
+                    Some(answer) = attempts.next() => match answer {
+                        Ok(Ok(_)) => return false,
+                        Ok(Err(Failure::Disowned(_))) => return true,
+                        _ => {}
+                    },
                     () = &mut interval => break,
                 }
             }
