@@ -8,6 +8,7 @@ mod impostor;
 mod inventory;
 mod late;
 mod plan;
+mod priority_sample;
 mod read_back;
 mod roll;
 mod status;

@@ -1,12 +1,15 @@
 //! Estimates, before anything is copied, how much there is, what it will shrink to, and how long
 //! that will take. It writes nothing.
 //!
+//! The files of every repository are listed, because a few may hold much of the estate, and nothing
+//! in the list of repositories shows which.
+//!
 //! The saving comes from windows placed evenly over the estate's bytes. Each is chunked beside the
 //! same stretch of its file's predecessor. Likeness between repositories is seen only where whole
 //! files are identical, so the real saving is usually greater.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,12 +20,17 @@ use tessera_legacy::{Absent, Listed, Object, all_pages};
 use tessera_runtime::{background, random};
 use tokio::time::Instant;
 
+use super::priority_sample::PrioritySample;
+use crate::authority::is_switched;
 use crate::import::{Strand, Wanted};
 use crate::{Migration, Result, Selection};
 
-/// The files of at most this many repositories are listed. They stand for the rest.
-const SAMPLED_REPOSITORIES: usize = 2000;
-const WINDOWS: u64 = 64;
+/// How many files are held in memory, to estimate the distinct bytes and to place the windows in.
+const SAMPLED_FILES: usize = 4096;
+/// If the files of more repositories than this cannot be listed, the hub is taken to be failing.
+const MAX_UNLISTED: u64 = 20;
+/// The windows do not overlap, unless there would be fewer than the first of these numbers.
+const WINDOWS: RangeInclusive<u64> = 64..=256;
 const WINDOW_BYTES: u64 = 2 << 20;
 /// How far content may have moved between two versions and still be seen.
 const SLACK_BYTES: u64 = 1 << 20;
@@ -33,7 +41,7 @@ const REQUESTS_AT_ONCE: usize = 16;
 pub struct Plan {
     /// How many are selected and not yet switched.
     pub repositories: u64,
-    /// How many of them had their files listed. If that is not all, the rest is extrapolated.
+    /// How many of them had their files listed. If the hub failed on a few, those are extrapolated.
     pub sampled_repositories: u64,
     /// Their large files.
     pub files: u64,
@@ -58,30 +66,22 @@ struct Candidate {
 impl Migration {
     /// Samples the selected repositories. `limit` is the rate that the operator has in mind.
     pub async fn plan(&self, selection: &Selection, limit: Option<u64>) -> Result<Plan> {
-        let (repositories, sample) = self.sample_repositories(selection).await?;
-        let mut plan =
-            Plan { repositories, sampled_repositories: sample.len() as u64, ..Plan::default() };
-        let listings =
-            stream::iter(sample).map(|name| self.candidates_in(name)).buffered(REQUESTS_AT_ONCE);
-        let mut files: Vec<Candidate> = listings.boxed().try_concat().await?;
-        let bytes_of = |files: &[Candidate]| files.iter().map(|file| file.object.size).sum::<u64>();
-        let scale = repositories as f64 / plan.sampled_repositories.max(1) as f64;
-        plan.files = (files.len() as f64 * scale) as u64;
-        plan.bytes = (bytes_of(&files) as f64 * scale) as u64;
+        let (mut plan, files) = self.pacing().run(self.list_estate(selection)).await?;
+        let scale = plan.repositories as f64 / plan.sampled_repositories.max(1) as f64;
+        plan.files = (plan.files as f64 * scale) as u64;
+        plan.bytes = (plan.bytes as f64 * scale) as u64;
 
-        let mut distinct = BTreeSet::new();
-        files.retain(|file| distinct.insert(file.object.sha256));
-        let distinct_bytes = bytes_of(&files);
+        let distinct_bytes: f64 = files.iter().map(|(_, bytes)| bytes).sum();
         let began = Instant::now();
         let looks = stream::iter(place_windows(&files, distinct_bytes))
-            .map(|(index, window)| self.look(&files[index], window));
+            .map(|(index, window)| self.look(&files[index].0, window));
         let looks: Vec<(u64, Option<f64>)> =
             looks.buffered(REQUESTS_AT_ONCE).boxed().try_collect().await?;
         plan.sampled_bytes = looks.iter().map(|(read, _)| read).sum();
         let shares: Vec<f64> = looks.iter().filter_map(|(_, kept)| *kept).collect();
         let kept =
             if shares.is_empty() { 1.0 } else { shares.iter().sum::<f64>() / shares.len() as f64 };
-        plan.stored_bytes = (distinct_bytes as f64 * scale * kept) as u64;
+        plan.stored_bytes = (distinct_bytes * scale * kept) as u64;
 
         let measured = (plan.sampled_bytes as f64 / began.elapsed().as_secs_f64().max(1e-3)) as u64;
         let limit = limit.or(self.current_control().await?.bytes_per_second);
@@ -90,32 +90,50 @@ impl Migration {
         Ok(plan)
     }
 
-    /// How many are selected and unswitched, and a uniform sample of them.
-    async fn sample_repositories(
-        &self,
-        selection: &Selection,
-    ) -> Result<(u64, Vec<RepositoryName>)> {
+    /// Counts the selected repositories and their files. Also returns a sample of the distinct
+    /// files, each with the bytes that it stands for.
+    async fn list_estate(&self, selection: &Selection) -> Result<(Plan, Vec<(Candidate, f64)>)> {
         let started = self.current_control().await?.started.is_some();
-        let (mut count, mut sample) = (0, Vec::new());
+        // The names are read first, since a cursor may not last for as long as the rest takes.
+        let mut names = Vec::new();
         for kind in Kind::ALL {
             let mut all = all_pages(|cursor| self.legacy.repositories(kind, None, cursor));
             while let Some(listed) = all.try_next().await? {
                 let Listed::Repository(theirs) = listed else { continue };
-                if !selection.covers(&theirs.name)
-                    || started
-                        && crate::authority::is_switched(&self.catalog.lookup(&theirs.name).await?)
-                {
-                    continue;
-                }
-                count += 1;
-                if sample.len() < SAMPLED_REPOSITORIES {
-                    sample.push(theirs.name);
-                } else if let Some(place) = sample.get_mut((random::<u64>() % count) as usize) {
-                    *place = theirs.name;
-                }
+                names.extend(selection.covers(&theirs.name).then_some(theirs.name));
             }
         }
-        Ok((count, sample))
+        let listings = stream::iter(names).map(|name| async move {
+            if started && is_switched(&self.catalog.lookup(&name).await?) {
+                return Ok(None);
+            }
+            self.candidates_in(name).await.map(Some)
+        });
+        let mut listings = listings.buffered(REQUESTS_AT_ONCE).boxed();
+        let (mut plan, mut sample) = (Plan::default(), PrioritySample::new(SAMPLED_FILES));
+        let mut failure = None;
+        while let Some(listing) = listings.next().await {
+            let Some(listing) = listing.transpose() else { continue };
+            plan.repositories += 1;
+            match listing {
+                Ok(files) => {
+                    plan.sampled_repositories += 1;
+                    for file in files {
+                        plan.files += 1;
+                        plan.bytes = plan.bytes.saturating_add(file.object.size);
+                        sample.add(file.object, file);
+                    }
+                }
+                Err(error) if plan.repositories - plan.sampled_repositories > MAX_UNLISTED => {
+                    return Err(error);
+                }
+                Err(error) => failure = Some(error),
+            }
+        }
+        match failure.filter(|_| plan.sampled_repositories == 0) {
+            Some(error) => Err(error),
+            None => Ok((plan, sample.finish())),
+        }
     }
 
     async fn candidates_in(&self, name: RepositoryName) -> Result<Vec<Candidate>> {
@@ -177,19 +195,22 @@ impl Migration {
     }
 }
 
-/// Windows at equal steps through the files laid end to end, so that each byte counts alike.
-fn place_windows(files: &[Candidate], total_bytes: u64) -> Vec<(usize, Range<u64>)> {
-    let step = total_bytes.div_ceil(WINDOWS).max(1);
-    let (mut windows, mut offset) = (Vec::new(), random::<u64>() % step);
-    for (index, file) in files.iter().enumerate() {
+/// Windows at equal steps through the files laid end to end, so that each byte counts alike. Each
+/// file takes as much room as it stands for.
+fn place_windows(files: &[(Candidate, f64)], total_bytes: f64) -> Vec<(usize, Range<u64>)> {
+    let count = (total_bytes as u64 / WINDOW_BYTES).clamp(*WINDOWS.start(), *WINDOWS.end());
+    let step = (total_bytes / count as f64).max(1.0);
+    let (mut windows, mut offset) = (Vec::new(), random::<f64>() * step);
+    for (index, (file, room)) in files.iter().enumerate() {
         let size = file.object.size;
-        while offset < size {
+        while offset < *room {
+            let middle = (offset / room * size as f64) as u64;
             let start =
-                offset.saturating_sub(WINDOW_BYTES / 2).min(size.saturating_sub(WINDOW_BYTES));
+                middle.saturating_sub(WINDOW_BYTES / 2).min(size.saturating_sub(WINDOW_BYTES));
             windows.push((index, start..size.min(start + WINDOW_BYTES)));
             offset += step;
         }
-        offset -= size;
+        offset -= room;
     }
     windows
 }

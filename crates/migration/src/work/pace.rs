@@ -88,7 +88,7 @@ impl Migration {
     }
 
     /// Makes a job's requests to the legacy hub keep to the operator's limit and to the hub's speed.
-    pub(super) fn pacing(&self) -> Pacing {
+    pub(crate) fn pacing(&self) -> Pacing {
         let migration = self.clone();
         let limit = move || {
             let migration = migration.clone();

@@ -23,6 +23,7 @@ mod migration_cost;
 mod migration_dedup;
 mod open_streams;
 mod outage;
+mod plan_accuracy;
 mod popular_base;
 mod programs;
 mod slow_uploads;
@@ -97,6 +98,8 @@ enum Benchmark {
     OpenStreams(open_streams::Args),
     /// The main job on a cluster, while one process is frozen or dead.
     Outage(outage::Args),
+    /// `migrate plan` against the truth, when one account has a third of the bytes.
+    PlanAccuracy(plan_accuracy::Args),
     /// What one more fine-tune takes after many others, and among many unrelated files.
     PopularBase(popular_base::Args),
     /// The node's memory, and one quick upload's speed, among many slow uploads.
@@ -139,6 +142,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::MigrationDedup(args) => migration_dedup::run(args).await?,
         Benchmark::OpenStreams(args) => open_streams::run(args).await?,
         Benchmark::Outage(args) => outage::run(args).await?,
+        Benchmark::PlanAccuracy(args) => plan_accuracy::run(args).await?,
         Benchmark::PopularBase(args) => popular_base::run(args).await?,
         Benchmark::SlowUploads(args) => slow_uploads::run(args).await?,
         Benchmark::Stream(args) => stream::run(args).await?,

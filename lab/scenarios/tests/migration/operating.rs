@@ -96,3 +96,24 @@ async fn a_switch_that_is_called_off_while_it_waits_for_its_turn_is_not_made() -
     ensure!(world.stage("ada/model").await? == "converted", "it switched");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_plan_counts_the_one_large_repository_among_thousands() -> Result<()> {
+    let mut world = World::start().await?;
+    world.legacy.process.kill();
+    let mut seeder = lab_legacy_hub::Seeder::open(&world.legacy.data())?;
+    seeder.add_small_repositories(2500, 1)?;
+    seeder.finish()?;
+    world.legacy.process.restart().await?;
+    world.old_model("ada/model").await?;
+    let bytes_in = async |arguments: &[&str]| {
+        let plan = world.migrate(arguments).await?;
+        ensure!(plan["sampled_repositories"] == plan["repositories"], "{plan}");
+        anyhow::Ok(plan["bytes"].as_u64().unwrap_or(0))
+    };
+    let small: Vec<_> = (0..25).map(|number| format!("--account=small-{number}")).collect();
+    let small: Vec<_> = ["plan"].into_iter().chain(small.iter().map(String::as_str)).collect();
+    let large = crate::world::weights(0).len() as u64;
+    ensure!(bytes_in(&["plan"]).await? == bytes_in(&small).await? + large);
+    Ok(())
+}

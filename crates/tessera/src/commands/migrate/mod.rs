@@ -283,7 +283,7 @@ fn read_inventory(file: &Path) -> Result<Vec<String>> {
 pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result<()> {
     match verb {
         Verb::Plan { which, rate } => {
-            output.note("Sampling the legacy hub...");
+            output.note("Listing every repository's files, and sampling their bytes...");
             let request = PlanRequest { selected: which.into(), bytes_per_second: rate };
             let plan: Plan = operator.post("/api/migration/plan", &request).await?;
             output.result(&plan, describe::plan(&plan));
