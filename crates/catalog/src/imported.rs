@@ -26,6 +26,14 @@ impl ImportedRef {
     }
 }
 
+/// Written by every transaction that changes an [`ImportedRef`], so that its version shows whether any has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefsWritten;
+
+impl Record for RefsWritten {
+    const TABLE: &'static str = "refs-written";
+}
+
 /// Marks a legacy commit that the switch missed, and that a gateway then made again here.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppliedAnew;

@@ -8,8 +8,8 @@ use tessera_store::{RepositoryId, Retired};
 use crate::tree::{Node, is_half_full};
 use crate::{
     Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, ForwardedCommit,
-    ImportedRef, PointerLength, ReadBack, Ref, RefChange, RepositoryName, RepositoryRecord, Result,
-    SentCommit, TagObject,
+    ImportedRef, PointerLength, ReadBack, Ref, RefChange, RefsWritten, RepositoryName,
+    RepositoryRecord, Result, SentCommit, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -59,6 +59,7 @@ impl Catalog {
         assert!(self.metadata.get(&id.key::<Retired>()).await?.is_some(), "{id} is not deleted");
         self.metadata.delete_all(id.key::<Ref>()).await?;
         self.metadata.delete_all(id.key::<ImportedRef>()).await?;
+        self.metadata.delete_all(id.key::<RefsWritten>()).await?;
         self.metadata.delete_all(id.key::<AppliedAnew>()).await?;
         self.metadata.delete_all(id.key::<ReadBack>()).await?;
         self.metadata.delete_all(id.key::<Conventions>()).await?;

@@ -44,7 +44,7 @@ pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, lfs_pointer};
 pub use imported::{
     Acknowledged, AppliedAnew, EarlyPurge, ForwardedCommit, ImportedRef, ReadBack, ReadProgress,
-    RefChange, SentCommit,
+    RefChange, RefsWritten, SentCommit,
 };
 pub use locate::{Located, Snapshot};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};

@@ -15,20 +15,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use tessera_catalog::{
-    Acknowledged, CommitId, Head, ImportedRef, RefChange, RefName, Repository, RepositoryName,
+    Acknowledged, CommitId, Head, RefChange, RefName, Repository, RepositoryName,
 };
 use tessera_legacy::Absent;
-use tessera_metadata::{Key, MAX_OPERATIONS, Transaction, Versioned};
+use tessera_metadata::{Key, MAX_OPERATIONS, Transaction};
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 
 use crate::import::{Import, Occasion};
+use crate::many_refs::{ImportedRefs, scan_imported};
 use crate::{Error, Migration, Obstacle, Reason, Result};
 
 /// The legacy hub's refs, with what was known of them before they were listed.
 pub(crate) struct Listing {
     pub(crate) refs: Vec<(RefName, CommitId)>,
-    pub(crate) imported: BTreeMap<RefName, Versioned<ImportedRef>>,
+    pub(crate) imported: ImportedRefs,
     acknowledged: Vec<(Key<Acknowledged>, Acknowledged)>,
     changes: Vec<RefChange>,
 }
@@ -65,12 +66,19 @@ impl Listing {
 impl Migration {
     /// Reads our records first, so that the listing must show all that they describe.
     pub(crate) async fn list_refs(&self, seen: &Repository) -> Result<Listing> {
-        let imported = self.metadata.scan_all(seen.id.key::<ImportedRef>());
-        let imported = imported.map_ok(|(_, found)| (found.value.0.clone(), found));
+        self.list_refs_after(seen, scan_imported(&self.metadata, seen.id)).await
+    }
+
+    /// The same, with another way to read the imported refs.
+    pub(crate) async fn list_refs_after(
+        &self,
+        seen: &Repository,
+        imported: impl Future<Output = Result<ImportedRefs>>,
+    ) -> Result<Listing> {
         let acknowledged = self.metadata.scan_all(seen.id.key::<Acknowledged>());
         let acknowledged = acknowledged.map_ok(|(key, found)| (key, found.value));
         let (imported, acknowledged, changes) = tokio::try_join!(biased;
-            imported.err_into().try_collect(),
+            imported,
             acknowledged.err_into().try_collect(),
             self.ref_changes(seen.id, None),
         )?;

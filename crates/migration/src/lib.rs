@@ -35,6 +35,7 @@ mod forward;
 mod health;
 mod import;
 mod listing;
+mod many_refs;
 mod metrics;
 mod neighbours;
 mod obstacle;

@@ -10,7 +10,8 @@
 
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
-    Authority, Head, ImportedRef, RefName, Repository, RepositoryName, RepositoryRecord, TreeId,
+    Authority, Head, ImportedRef, RefName, RefsWritten, Repository, RepositoryName,
+    RepositoryRecord, TreeId,
 };
 use tessera_legacy as legacy;
 use tessera_metadata::{Key, Record, Transaction};
@@ -98,6 +99,7 @@ impl Migration {
         transaction.require(&key, seen.map(|seen| seen.version));
         name.put(&mut transaction, repository, Some(head));
         transaction.put(&ImportedRef::key(repository, name), &ImportedRef(name.clone(), head, 0));
+        transaction.put(&repository.key(), &RefsWritten);
         self.metadata
             .commit(transaction)
             .await?

@@ -4,6 +4,9 @@
 //! to the incarnation that was sealed, and reach only files that have a root or were purged. They
 //! have also lost nothing that was imported or acknowledged before (`backwards.rs`).
 
+use std::pin::pin;
+
+use futures::future::maybe_done;
 use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
 use tessera_legacy::{Credential, pacing};
 use tessera_runtime::fault;
@@ -11,12 +14,15 @@ use tessera_runtime::fault;
 use crate::authority::{Seal, is_legacy, is_sealed, is_switched};
 use crate::backwards::Listing;
 use crate::import::{Import, Occasion, keep_conventions};
+use crate::many_refs::{EarlyRefs, MANY_REFS, divide};
 use crate::progress::Progress;
 use crate::unsupported::{broken_refs, unsupported};
 use crate::{Cause, Error, Goal, Migration, Result};
 
 /// A pass that found no more commits than this leaves little for the seal.
 const FEW_COMMITS: usize = 4;
+/// A commit is slow to import if its tree is large, so it counts once more for every so many files.
+const FILES_LIKE_A_COMMIT: usize = 5000;
 /// Catching up stops after this many passes, however well it is going.
 const MAX_PASSES: usize = 16;
 /// What a switch asks of the legacy hub if it finds nothing new.
@@ -29,6 +35,14 @@ pub enum Left {
     Finished,
     /// With strands that must be copied first.
     Copying,
+}
+
+/// What one pass over a repository found.
+#[derive(Clone, Copy)]
+struct Pass {
+    /// How many commits were new. One with a large tree counts as several.
+    commits: usize,
+    refs: usize,
 }
 
 impl Migration {
@@ -66,7 +80,7 @@ impl Migration {
         }
         // A copy under an old name may know of commits that no ref reaches.
         self.settle_old_names(&seen).await?;
-        let progress = self.catch_up(&seen).await?;
+        let (progress, last_pass) = self.catch_up(&seen).await?;
         if self.has_strands(seen.id).await? {
             return Ok(Left::Copying);
         }
@@ -84,20 +98,20 @@ impl Migration {
         self.require_waived(name, self.pushed_after_purge(&seen, started).await?).await?;
         self.require_waived(name, Vec::from_iter(self.try_untried_tokens(name).await?)).await?;
         self.aliases.keep_any_case(&seen).await?;
-        self.switch(seen).await
+        self.switch(seen, last_pass.refs >= MANY_REFS).await
     }
 
     /// Imports while everyone keeps writing, for as long as that leaves less and less to do.
-    async fn catch_up(&self, seen: &Repository) -> Result<Progress> {
+    async fn catch_up(&self, seen: &Repository) -> Result<(Progress, Pass)> {
         let known = self.progress(&seen.name).await?;
-        let mut commits = usize::MAX;
+        let mut last = Pass { commits: usize::MAX, refs: 0 };
         let progress = match known.filter(|known| known.repository == seen.id && !known.parked) {
             // Whatever has been uploaded since came through a gateway, and has a root already.
             Some(known) => known,
             None => {
                 let mut import = Import::new(self, seen, Occasion::Backlog);
                 let bytes = import.want_all_objects().await?;
-                commits = self.pass(import, seen).await?;
+                last = self.pass(import, seen).await?;
                 let legacy_id = seen.authority.legacy_id().unwrap_or_default().to_owned();
                 let progress = Progress { repository: seen.id, legacy_id, bytes, parked: false };
                 self.note_progress(seen, &progress).await?;
@@ -105,20 +119,20 @@ impl Migration {
             }
         };
         for _ in 0..MAX_PASSES {
-            if commits <= FEW_COMMITS || self.has_strands(seen.id).await? {
+            if last.commits <= FEW_COMMITS || self.has_strands(seen.id).await? {
                 break;
             }
-            let before = commits;
-            commits = self.pass(Import::new(self, seen, Occasion::CatchUp), seen).await?;
-            if commits >= before {
+            let before = last.commits;
+            last = self.pass(Import::new(self, seen, Occasion::CatchUp), seen).await?;
+            if last.commits >= before {
                 break;
             }
         }
-        Ok(progress)
+        Ok((progress, last))
     }
 
-    /// Imports all that the legacy refs reach now, and returns how many commits were new.
-    async fn pass(&self, import: Import<'_>, seen: &Repository) -> Result<usize> {
+    /// Imports all that the legacy refs reach now.
+    async fn pass(&self, import: Import<'_>, seen: &Repository) -> Result<Pass> {
         fault::gate("worker-before-listing").await;
         let listing = self.list_refs(seen).await?;
         let imported = import.history(&listing.refs).await?;
@@ -126,15 +140,20 @@ impl Migration {
         fault::gate("worker-before-refs").await;
         self.write_refs(seen, &listing, imported.heads).await?;
         self.forget_acknowledged(&listing).await?;
-        Ok(imported.new_commits)
+        let commits = imported.new_commits + imported.listed_files / FILES_LIKE_A_COMMIT;
+        Ok(Pass { commits, refs: listing.refs.len() })
     }
 
     /// After a break, seals again at once: writers who outrun the import can only be caught up with
     /// while they are held, and each break buys more time.
-    async fn switch(&self, mut seen: Repository) -> Result<Left> {
+    async fn switch(&self, mut seen: Repository, has_many_refs: bool) -> Result<Left> {
         for _ in 0..MAX_PASSES {
             let early = match fault::planted("BUG_LIST_BEFORE_SEAL") {
                 true => Some(self.list_refs(&seen).await?),
+                false => None,
+            };
+            let early_refs = match has_many_refs {
+                true => Some(EarlyRefs::read(&self.metadata, seen.id).await?),
                 false => None,
             };
             fault::gate("worker-sealing").await;
@@ -144,7 +163,7 @@ impl Migration {
                 self.require_order_to_switch(&seen.name).await?;
             }
             let seal = self.seal(&seen).await?;
-            let left = pacing::unpaced(self.switch_under(&seal, early)).await;
+            let left = pacing::unpaced(self.switch_under(&seal, early, early_refs)).await;
             drop(turn);
             if matches!(left, Ok(Left::Finished)) {
                 tracing::info!(repository = %seen.name, "switched");
@@ -176,7 +195,12 @@ impl Migration {
         (control.goals.of(name) == Some(Goal::Switch)).then_some(()).ok_or(Error::Overtaken)
     }
 
-    async fn switch_under(&self, seal: &Seal, early: Option<Listing>) -> Result<Left> {
+    async fn switch_under(
+        &self,
+        seal: &Seal,
+        early: Option<Listing>,
+        early_refs: Option<EarlyRefs>,
+    ) -> Result<Left> {
         let sealed = seal.repository();
         fault::gate("worker-after-seal").await;
         let noted_writes = async {
@@ -187,26 +211,36 @@ impl Migration {
         };
         let (before, ()) =
             tokio::try_join!(biased; self.incarnation_there(&sealed.name), noted_writes)?;
-        let (listing, described) = match early {
-            Some(listing) => (listing, None),
-            None => (self.list_refs(sealed).await?, before.and_then(|before| before.commit)),
+        let described = before.and_then(|before| before.commit).filter(|_| early.is_none());
+        let mut other_refs = pin!(maybe_done(self.legacy.other_refs(&sealed.name)));
+        let listing = match (early, early_refs) {
+            (Some(listing), _) => listing,
+            (None, None) => self.list_refs(sealed).await?,
+            // Both questions get the same long reply, so they are asked at once.
+            (None, Some(early_refs)) => {
+                let listing = self.list_refs_after(sealed, early_refs.now(&self.metadata));
+                tokio::join!(biased; listing, &mut other_refs).0?
+            }
         };
         let refs = &listing.refs;
+        let (mut heads, to_import) = divide(refs, &listing.imported);
         // An id is never reused. If the name still has it after the listing, it had it throughout.
         let import = Import::new(self, sealed, Occasion::Sealed);
-        let (there, other_refs, exceptions, imported) = tokio::join!(biased;
+        let (there, (), exceptions, imported) = tokio::join!(biased;
             self.incarnation_there(&sealed.name),
-            self.legacy.other_refs(&sealed.name),
+            &mut other_refs,
             self.exceptions.of(&sealed.name),
-            import.history(refs),
+            import.history(&to_import),
         );
+        let other_refs = other_refs.take_output().expect("it has been awaited");
         let there = there?.filter(|there| sealed.authority.legacy_id() == Some(&there.id));
         let there = there.ok_or(Error::Overtaken)?;
         let mut obstacles = unsupported(&there, refs, &other_refs?);
         obstacles.extend(exceptions?.obstacle(there.private));
         obstacles.extend(imported.iter().flat_map(|it| broken_refs(&it.broken_refs)));
         self.require_waived(&sealed.name, obstacles).await?;
-        let heads = imported?.heads;
+        heads.extend(imported?.heads);
+        heads.sort_by(|(one, _), (other, _)| one.cmp(other));
         self.check_listing(sealed, Occasion::Sealed, &listing, &heads).await?;
         self.check_described_head(sealed, described).await?;
         // A commit is stored only once each of its files has a root, a tombstone or a strand.

@@ -68,6 +68,11 @@ impl LegacyHub {
         self.counts("sent-bytes").await
     }
 
+    /// How many bytes its API has answered with since it started.
+    pub async fn api_bytes(&self) -> Result<u64> {
+        self.counts("api-bytes").await
+    }
+
     async fn counts<T: serde::de::DeserializeOwned>(&self, name: &str) -> Result<T> {
         let http = reqwest::Client::builder().tls_certs_only([]).no_proxy().build()?;
         Ok(http.get(format!("{}/laboratory/{name}", self.url)).send().await?.json().await?)

@@ -49,6 +49,15 @@ pub(crate) fn repository(call: &Call, name: &Name, revision: Option<&str>) -> Re
         Some(revision) => Some(repository.history.revision(revision, call.quirks())?),
         None => repository.history.head()?,
     };
+    if call.quirks().expand && !call.expanded.is_empty() {
+        let mut answer = summary(call, repository, commit.as_deref());
+        let is_wanted =
+            |field: &String| ["_id", "id"].contains(&&**field) || call.expanded.contains(field);
+        answer.as_object_mut().expect("a summary is an object").retain(|field, _| is_wanted(field));
+        if !call.expanded.iter().any(|field| field == "siblings") {
+            return json_reply(answer);
+        }
+    }
     let siblings = commit.iter().flat_map(|commit| &commit.tree).map(|(path, file)| {
         if !call.flag("blobs") {
             return json!({ "rfilename": path });

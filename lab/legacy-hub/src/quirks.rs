@@ -7,6 +7,9 @@ pub struct Quirks {
     /// Lists no more `siblings` than this, and does not say that there are more.
     #[arg(long, value_name = "N")]
     pub most_siblings: Option<usize>,
+    /// Describes a repository with only the fields that `expand` names, if it is given.
+    #[arg(long)]
+    pub expand: bool,
     /// Answers for a small file of a public repository with a 307 to `/api/resolve-cache/`,
     /// which does not give the file's size.
     #[arg(long)]
@@ -32,6 +35,7 @@ impl Default for Quirks {
     fn default() -> Self {
         Self {
             most_siblings: None,
+            expand: false,
             resolve_cache: false,
             redirect_wrong_case: false,
             prefer_tags: false,
@@ -48,6 +52,7 @@ impl Quirks {
     pub fn real_hub() -> Self {
         Self {
             most_siblings: Some(5),
+            expand: true,
             resolve_cache: true,
             redirect_wrong_case: true,
             tag_object_ids: true,

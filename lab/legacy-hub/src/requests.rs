@@ -15,6 +15,8 @@ pub(crate) struct Requests {
     by_route: Mutex<BTreeMap<String, u64>>,
     /// What has been sent of large files.
     pub(crate) sent_bytes: AtomicU64,
+    /// The bodies of its answers under `/api/`.
+    pub(crate) api_bytes: AtomicU64,
     /// When the requests that have arrived so far will all have been served.
     busy_until: Mutex<Option<Instant>>,
 }
@@ -39,6 +41,7 @@ impl Requests {
         match path {
             "/laboratory/requests" => Some(json!(*self.by_route.lock())),
             "/laboratory/sent-bytes" => Some(json!(self.sent_bytes.load(Ordering::Relaxed))),
+            "/laboratory/api-bytes" => Some(json!(self.api_bytes.load(Ordering::Relaxed))),
             _ => None,
         }
     }

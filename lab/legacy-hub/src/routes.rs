@@ -30,6 +30,8 @@ pub(crate) struct Call {
     pub(crate) origin: String,
     pub(crate) path: String,
     pub(crate) query: BTreeMap<String, String>,
+    /// Every value of `expand`, which is the one parameter that may be repeated.
+    pub(crate) expanded: Vec<String>,
     pub(crate) headers: HeaderMap,
 }
 
@@ -55,6 +57,7 @@ pub(crate) async fn dispatch(hub: Arc<Hub>, request: Request) -> Reply {
         caller: hub.users.identify(&parts.headers),
         origin: format!("http://{}", host.ok_or_else(|| Refusal::invalid("No Host header"))?),
         path: parts.uri.path().into(),
+        expanded: query.filter(|(name, _)| name == "expand").map(|it| it.1.into()).collect(),
         query: query.into_owned().collect(),
         headers: parts.headers,
         hub,

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use lab_data::Recipe;
 
-use crate::estate::{Change, Estate, File, Heading, MAIN, Name, NewCommit, now};
+use crate::estate::{Change, Estate, File, Heading, MAIN, Name, NewCommit, RefKind, now};
 use crate::journal::Journal;
 use crate::objects::Object;
 
@@ -85,6 +85,14 @@ impl Seeder {
         let id = commit.id.clone();
         self.record(Change::Commit { repository, branch: MAIN.into(), commit })?;
         Ok(id)
+    }
+
+    /// Gives a commit a tag.
+    pub fn tag(&mut self, id: &str, tag: &str, commit: &str) -> anyhow::Result<()> {
+        let found = self.estate.find(&Name { dataset: false, id: id.into() });
+        let repository = found.with_context(|| format!("create {id} first"))?.number;
+        let (name, target) = (tag.into(), Some(commit.into()));
+        self.record(Change::Point { repository, kind: RefKind::Tag, name, target })
     }
 
     /// Adds `count` repositories named `small-N/model-M`, a hundred to an account. Each has a

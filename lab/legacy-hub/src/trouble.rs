@@ -73,7 +73,12 @@ pub(crate) async fn answer(State(hub): State<Arc<Hub>>, request: Request) -> Res
         if let Some(delay) = trouble.commit_delay.filter(|_| is_commit).or(trouble.delay) {
             tokio::time::sleep(delay).await;
         }
-        routes::dispatch(hub, request).await.into_response()
+        let response = routes::dispatch(hub.clone(), request).await.into_response();
+        if path.starts_with("/api/") {
+            let bytes = axum::body::HttpBody::size_hint(response.body()).lower();
+            hub.requests.api_bytes.fetch_add(bytes, std::sync::atomic::Ordering::Relaxed);
+        }
+        response
     });
     match handling.await {
         Ok(response) if !happens(trouble.lost_reply_rate) => {

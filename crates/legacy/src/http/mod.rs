@@ -1,6 +1,7 @@
 //! The client of a real legacy hub: its URLs, its tokens and its pages.
 
 mod batch;
+mod descriptions;
 mod download;
 mod history;
 mod probe;
@@ -27,6 +28,7 @@ pub use transport::Deadlines;
 use crate::{Credential, Cursor, Error, Page, Result};
 
 const CACHED_URLS: usize = 16_384;
+const CACHED_NAMES: usize = 4096;
 
 /// Why a client could not be made.
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +49,8 @@ pub struct HttpHub {
     clients: Clients,
     /// Signed URLs that the hub has handed out. Each saves a download one round trip, until it fails.
     urls: Arc<Cache<(RepositoryName, Sha256), Url>>,
+    /// Repositories that were described with very many paths.
+    large_repositories: Arc<Cache<RepositoryName, ()>>,
 }
 
 impl HttpHub {
@@ -59,6 +63,7 @@ impl HttpHub {
             deadlines,
             clients: Clients::new()?,
             urls: Cache::new(CACHED_URLS).into(),
+            large_repositories: Cache::new(CACHED_NAMES).into(),
         })
     }
 

@@ -99,8 +99,7 @@ impl LegacyHub for HttpHub {
     }
 
     async fn repository(&self, repository: &RepositoryName) -> Result<Repository> {
-        let url = self.api(repository, &[]);
-        self.get::<wire::Repository>(&Credential::Operator, url).await?.named(repository)
+        self.describe(repository).await
     }
 
     async fn moved_to(&self, old: &RepositoryName) -> Result<Option<Repository>> {

@@ -3,6 +3,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tessera_accounts::Access;
 use tessera_catalog::{BlobId, Kind, RefName, RepositoryName};
@@ -46,7 +47,7 @@ impl From<Whoami> for model::Identity {
     }
 }
 
-/// Its `siblings` are deliberately not read: the hub cuts that list short, and does not say so.
+/// Its `siblings` are only counted: the hub cuts that list short, and does not say so.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(super) struct Repository {
@@ -60,9 +61,20 @@ pub(super) struct Repository {
     sha: Option<String>,
     created_at: Option<String>,
     last_modified: Option<String>,
+    siblings: Option<Vec<IgnoredAny>>,
 }
 
 impl Repository {
+    pub(super) fn path_count(&self) -> usize {
+        self.siblings.as_ref().map_or(0, Vec::len)
+    }
+
+    /// Whether an answer to `expand` has the optional fields that a switch depends on. One with
+    /// `siblings` is the plain answer of a hub that ignores the parameter.
+    pub(super) fn is_complete(&self) -> bool {
+        self.siblings.is_some() || !self.gated.is_null() && self.sha.is_some()
+    }
+
     pub(super) fn listed(self, kind: Kind) -> Result<Listed> {
         let Ok(name) = RepositoryName::within(kind, &self.id) else {
             return Ok(Listed::Misnamed(format!("{}/{}", kind.plural(), self.id)));

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
-use tessera_catalog::{Commit, Head, ImportedRef, Ref, RefName};
+use tessera_catalog::{Commit, Head, ImportedRef, Ref, RefName, RefsWritten};
 use tessera_metadata::{Metadata, Record, Transaction, Versioned};
 use tessera_store::RepositoryId;
 
@@ -50,6 +50,7 @@ async fn correct<R: Record + Send + 'static>(
             let mut transaction = Transaction::new(key.partition());
             transaction.require(&key, Some(version));
             transaction.put(&key, &value);
+            transaction.put(&repository.key(), &RefsWritten);
             if !metadata.commit(transaction).await?.is_committed() {
                 return Err(Error::Contended);
             }

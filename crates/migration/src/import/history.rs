@@ -39,6 +39,8 @@ pub(crate) struct Imported {
     /// The refs for which the hub shows no commit. They are not among `heads`.
     pub(crate) broken_refs: Vec<RefName>,
     pub(crate) new_commits: usize,
+    /// The files of those commits, added up.
+    pub(crate) listed_files: usize,
 }
 
 /// A commit that has yet to be stored.
@@ -80,10 +82,11 @@ impl Import<'_> {
 
         let limit =
             if self.occasion == Occasion::Sealed { SEALED_BATCH_ITEMS } else { BATCH_ITEMS };
-        let (mut batch, mut items) = (Vec::new(), 0);
+        let (mut batch, mut items, mut listed_files) = (Vec::new(), 0, 0);
         for (commit, lineage) in unseen {
             let (before, after) = trees.next().await?;
             let changes = self.compare(&before, after);
+            listed_files += after.len();
             items += 1 + changes.len();
             batch.push(Pending { commit, lineage, changes });
             if items >= limit {
@@ -106,7 +109,7 @@ impl Import<'_> {
             refs.iter().partition(|it| tags.broken.contains(&it.1));
         let heads = refs.iter().map(|(name, id)| (name.clone(), stored.heads[&tags.peel(*id)]));
         let broken_refs = broken.into_iter().map(|(name, _)| name.clone()).collect();
-        Ok(Imported { heads: heads.collect(), broken_refs, new_commits })
+        Ok(Imported { heads: heads.collect(), broken_refs, new_commits, listed_files })
     }
 
     /// Stores a commit again with these files, and secures those that it lacked. The refs that stand

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
-use tessera_catalog::{AppliedAnew, CommitId, Head, ImportedRef, RefName, Repository};
+use tessera_catalog::{AppliedAnew, CommitId, Head, ImportedRef, RefName, RefsWritten, Repository};
 use tessera_metadata::{MAX_OPERATIONS, Transaction};
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
@@ -42,9 +42,10 @@ impl Migration {
             version =
                 now.filter(|now| !now.authority.is_switched()).map_or(version, |now| now.version);
         }
-        for batch in changes.chunks(MAX_OPERATIONS / 2) {
+        for batch in changes.chunks((MAX_OPERATIONS - 1) / 2) {
             let mut transaction = Transaction::new(seen.id.partition());
             transaction.require(&self.catalog.name_key(&seen.name), Some(version));
+            transaction.put(&seen.id.key(), &RefsWritten);
             for (name, checked_against, new) in batch {
                 let key = ImportedRef::key(seen.id, name);
                 // Another worker may have imported a newer head, which this was not compared with.

@@ -12,9 +12,11 @@ mod engine_calls;
 mod etcd_group;
 mod failover;
 mod fragmentation;
+mod growing_history;
 mod huge_file;
 mod large_file;
 mod large_push;
+mod large_switch;
 mod legacy_load;
 mod long_manifest;
 mod many_repositories;
@@ -76,12 +78,16 @@ enum Benchmark {
     Failover(failover::Args),
     /// Cold reads of the last checkpoint of a long chain, against those of the first.
     Fragmentation(fragmentation::Args),
+    /// What the legacy hub sends for a history in which each commit adds a folder.
+    GrowingHistory(growing_history::Args),
     /// A file of 100 GB: pulled, copied by a worker that is killed on the way, and pulled again.
     HugeFile(huge_file::Args),
     /// The speed and the node's peak memory for one large file, up and down.
     LargeFile(large_file::Args),
     /// A push of 12 GB as chunks to the local cluster, and of the next checkpoint.
     LargePush(large_push::Args),
+    /// The longest wait at the switch of a repository with very many paths or tags.
+    LargeSwitch(large_switch::Args),
     /// Requests to a legacy hub that is near its limit, after the cut-in and after `migrate start`.
     LegacyLoad(legacy_load::Args),
     /// Range reads from a file of 1.5 million chunks, against those from a small file.
@@ -131,9 +137,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
         Benchmark::Failover(args) => failover::run(args).await?,
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
+        Benchmark::GrowingHistory(args) => growing_history::run(args).await?,
         Benchmark::HugeFile(args) => huge_file::run(args).await?,
         Benchmark::LargeFile(args) => large_file::run(args).await?,
         Benchmark::LargePush(args) => large_push::run(args).await?,
+        Benchmark::LargeSwitch(args) => large_switch::run(args).await?,
         Benchmark::LegacyLoad(args) => legacy_load::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,

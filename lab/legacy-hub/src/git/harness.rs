@@ -107,6 +107,11 @@ impl GitBackedHub {
         })
     }
 
+    /// How many bytes its API has answered with.
+    pub fn api_bytes(&self) -> u64 {
+        self.hub.requests.api_bytes.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// A command that runs git as a client in `folder`, which is also its home.
     pub fn git_client(folder: &Path) -> Result<Command> {
         let mut command = git()?;

@@ -7,6 +7,7 @@ mod damage;
 mod denials;
 mod exhaustion;
 mod healthy;
+mod large;
 mod moments;
 mod oddities;
 mod operating;
