@@ -2,7 +2,8 @@
 //!
 //! Small trees are listed whole, several commits at a time. A large tree is listed after its
 //! parent's, so that the folders which have not changed can be skipped. If that turns out to spare
-//! little, as in a flat tree or on a hub that is not git, large trees are listed like small ones.
+//! little, as in a flat tree or on a hub that is not git, large trees are listed like small ones
+//! for a while.
 //!
 //! A listing that came back short or stale would give a commit the wrong files after the switch. So
 //! every listing is confirmed before it is used (`confirm_files`).
@@ -21,6 +22,8 @@ use crate::{Migration, Result};
 
 /// After this many large trees in a row in which little was skipped, skipping is given up.
 const MAX_DISAPPOINTMENTS: usize = 3;
+/// It is tried again after this many more, since a history may change its shape.
+const TREES_BEFORE_RETRY: usize = 16;
 
 pub(super) struct Trees<'a> {
     migration: &'a Migration,
@@ -73,7 +76,14 @@ impl<'a> Trees<'a> {
             }
         }
         let files = match self.ahead.next().await {
-            Some(files) => files?,
+            Some(files) => {
+                if self.disappointments >= MAX_DISAPPOINTMENTS + TREES_BEFORE_RETRY {
+                    self.disappointments = MAX_DISAPPOINTMENTS - 1;
+                } else if self.disappointments >= MAX_DISAPPOINTMENTS {
+                    self.disappointments += 1;
+                }
+                files?
+            }
             None => {
                 let is_newest = !self.parents.contains(&commit);
                 let listing = list(migration, repository, commit, &before, is_newest).await?;

@@ -227,6 +227,37 @@ async fn the_unchanged_folders_of_a_large_tree_are_not_listed_again() -> Result<
 }
 
 #[tokio::test]
+async fn unchanged_folders_are_skipped_again_after_commits_that_changed_everything() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let options =
+        Options { users: vec!["ada:hf_ada".parse()?], ..Options::new(folder.path(), LEGACY_TOKEN) };
+    let hub = GitBackedHub::start_with(options)?;
+    let git = hub.create(ID)?;
+    for version in 0..11 {
+        let paths = (0..1100).map(|number| format!("data/{}/{number}", number % 11));
+        paths.fold(git.commit("main"), |it, path| it.text(&path, version.to_string())).make()?;
+    }
+    let mut late = Vec::new();
+    for step in 0..30 {
+        late.push(git.commit("main").text(&format!("step-{step}/log"), "the same").make()?);
+    }
+    // `start` itself lists the newest commit, to try the route.
+    let late = late[26..29].to_vec();
+    let liar = Liar::in_front_of(&hub.url).await?;
+    let site = Site::through(&liar.url, hub).await?;
+    let longest = Arc::new(AtomicUsize::new(0));
+    let note = longest.clone();
+    let _counting = liar.tell(Lie::edit(
+        move |_, path| late.iter().any(|commit| path.contains(&format!("/tree/{commit}"))),
+        move |page| _ = note.fetch_max(page.as_array().map_or(0, Vec::len), Ordering::SeqCst),
+    ));
+    site.migrate(&["start"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    ensure!((1..100).contains(&longest.load(Ordering::SeqCst)), "a page had {longest:?} entries");
+    Ok(())
+}
+
+#[tokio::test]
 async fn every_way_of_naming_a_commit_means_the_same_commit() -> Result<()> {
     let (mut site, git) = Site::start(Quirks { prefer_tags: true, ..Quirks::real_hub() }).await?;
     git.set_default_branch("trunk")?;
