@@ -37,6 +37,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Migrating | [Taking over](migration.md) | That forks which move together deduplicate by themselves. |
 | | [A hub that is real git](real-hubs.md) | That the first page of a history shows whether it holds a merge. |
 | | [What `verify` proves](verifying.md) | That a hub which lists nothing wrong has nothing wrong. |
+| | [Migrating the largest repositories](large-repositories.md) | That a seal is short if no file is copied under it. |
 | | [What `verify` need not read again](rereading.md) | That a file whose root is unchanged is unchanged. |
 | | [Copies to the legacy hub that nobody sent](copy-allowance.md) | That sharing a cost fairly bounds it. |
 | | [Rights that come from the legacy hub](legacy-rights.md) | That `whoami` says what a token may do. |

@@ -62,3 +62,6 @@ Before, by construction, the second run read as much as the first, a crash at 80
 | 8 | 901 MB | 0.000 | 1.03 | 0.51 |
 | 16 | 1,819 MB | 0.000 | 1.02 | 0.26 |
 | 32 | 3,629 MB | 0.000 | 1.02 | 0.26 |
+
+With each worker confined to one core (`--pin`), four took 0.47 of one's time for 16 files of 64 MB, and with no confinement 0.61 to 0.63. The
+target is 0.4. The machine was overloaded by other work in both runs, and the time has not been measured on separate machines.
