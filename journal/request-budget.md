@@ -126,6 +126,10 @@ These are peaks of one run of a development build. The first two nodes had 640 M
 Giving way had a fault too. A new thread inherits its starter's niceness, so a heavy step that started a pool's thread left it slow for everyone. Such a step now has
 another thread start its work.
 
+The scattered excerpts are now the benchmark's twelfth attack. We tried it in a development build on a machine with a load average near 200, where timings mean little.
+All twelve made p99 39 times worse for pulls and 26 for pushes, the other eleven 4.2 and 2.6 times, and the new one alone did not raise it. With all twelve,
+memory peaked at 1,895 of 4,224 MiB and no honest request failed.
+
 ## What is left
 
 - The charges are estimates, made by reading the code. The benchmark and the fuzzer check them only for the cases that they try.
