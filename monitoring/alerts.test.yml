@@ -14,6 +14,7 @@ tests:
       - { series: tessera_metadata_get_failures_total, values: 0x10 60+60x3000 }
       - { series: tessera_metadata_commit_failures_total, values: 0x3010 }
       - { series: 'tessera_metadata_problems{group="1"}', values: 0x10 1x3000 }
+      - { series: 'tessera_metadata_used_bytes{group="1"}', values: 1e9x10 7e9x3000 }
       - { series: 'tessera_objects_seconds_count{cell="0"}', values: 0+100x3010 }
       - { series: 'tessera_objects_failures_total{cell="0"}', values: 0x10 10+10x3000 }
       - { series: 'tessera_estate_packs{state="damaged"}', values: 0x10 1x3000 }
@@ -27,4 +28,4 @@ tests:
       - { eval_time: 10m, expr: 'ALERTS{alertstate="firing"}', exp_samples: [] }
       - eval_time: 50h
         expr: count(ALERTS{alertstate="firing"})
-        exp_samples: [{ labels: "{}", value: 14 }]
+        exp_samples: [{ labels: "{}", value: 15 }]

@@ -56,6 +56,17 @@ groups:
           summary: "etcd group {{ $labels.group }} has lost writes, is damaged, is full or is misconfigured."
           runbook_url: docs/runbooks.md#tesserametadataunsound
 
+      # The guard gives each group a quota of 8 GiB. Change both figures if you have raised it.
+      - alert: TesseraMetadataFilling
+        expr: >
+          max by (group) (tessera_metadata_used_bytes) > 6 * 2^30
+          or predict_linear(max by (group) (tessera_metadata_used_bytes)[14d:1h], 180 * 86400) > 8 * 2^30
+        for: 1d
+        labels: { severity: ticket }
+        annotations:
+          summary: "etcd group {{ $labels.group }} is three quarters full, or will be full within six months."
+          runbook_url: docs/runbooks.md#tesserametadatafilling
+
       - alert: TesseraCellFailing
         expr: >
           sum by (cell) (rate(tessera_objects_failures_total[5m]))

@@ -84,7 +84,8 @@ pub(super) fn disagreement(group: &Group, dispute: &Dispute) -> Error {
 async fn look_at(group: &Group, place: usize) -> Option<Result<u64, Error>> {
     let (member, joined, floor) = (&group.members[place], &group.joined, group.joined.floor());
     let own_copy = member.txn(joined.of_own_copy([]));
-    let (answer, alarms, ids) = tokio::try_join!(own_copy, member.alarms(), member.ids()).ok()?;
+    let (answer, (alarms, used_bytes), ids) =
+        tokio::try_join!(own_copy, member.status(), member.ids()).ok()?;
     let (answer, url) = (Answer::new(place, answer), member.url());
     if answer.cluster_id != joined.cluster_id {
         return Some(Err(misconfigured(group, &format!("{url} leads to another etcd cluster"))));
@@ -100,6 +101,7 @@ async fn look_at(group: &Group, place: usize) -> Option<Result<u64, Error>> {
         return Some(Err(misconfigured(group, &cause)));
     }
     group.disputes.keep_among(&Roster(ids));
+    group.metrics.set_used_bytes(group.number(), used_bytes);
     Some(match alarms.first() {
         None => Ok(answer.member_id),
         Some(alarm) if alarm.contains("NOSPACE") => Err(Error::OverQuota { group: group.number() }),

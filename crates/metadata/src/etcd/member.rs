@@ -100,11 +100,13 @@ impl Member {
         Ok(list.members.iter().map(|member| member.id).collect())
     }
 
-    /// The alarms that etcd has raised in the group, in its own words.
-    pub(crate) async fn alarms(&self) -> Result<Vec<String>, Failure> {
+    /// The alarms that etcd has raised in the group, in its own words, and how many bytes of this
+    /// member's database are in use.
+    pub(crate) async fn status(&self) -> Result<(Vec<String>, i64), Failure> {
         let status: StatusResponse =
             self.call("/etcdserverpb.Maintenance/Status", Empty {}).await?;
-        Ok(status.errors.into_iter().filter(|error| error.contains("alarm:")).collect())
+        let alarms = status.errors.into_iter().filter(|error| error.contains("alarm:"));
+        Ok((alarms.collect(), status.db_size_in_use))
     }
 
     pub(crate) async fn txn(&self, request: TxnRequest) -> Result<TxnResponse, Failure> {

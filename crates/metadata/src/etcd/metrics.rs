@@ -17,6 +17,7 @@ pub(super) struct Metrics {
     pub(super) glances: Counter,
     pub(super) logged_reads: Counter,
     problems: Family<[(&'static str, String); 1], Gauge>,
+    used_bytes: Family<[(&'static str, String); 1], Gauge>,
 }
 
 #[derive(Clone)]
@@ -31,9 +32,16 @@ impl Metrics {
         self.problems.get_or_create(&[("group", group.to_string())]).set(count as i64);
     }
 
+    pub(super) fn set_used_bytes(&self, group: usize, bytes: i64) {
+        self.used_bytes.get_or_create(&[("group", group.to_string())]).set(bytes);
+    }
+
     pub(super) fn register(&self, registry: &mut Registry) {
         let help = "Problems of an etcd group that need an operator; /health/cluster names them";
         registry.register("problems", help, self.problems.clone());
+        let help =
+            "How much of an etcd group's database is in use, by the member that answered last";
+        registry.register("used_bytes", help, self.used_bytes.clone());
         registry.register(
             "hedges",
             "Reads repeated because a member was slow",

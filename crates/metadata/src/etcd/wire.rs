@@ -210,6 +210,8 @@ pub(crate) struct Empty {}
 pub(crate) struct StatusResponse {
     #[prost(string, repeated, tag = "8")]
     pub(crate) errors: Vec<String>,
+    #[prost(int64, tag = "9")]
+    pub(crate) db_size_in_use: i64,
 }
 
 #[derive(Message)]

@@ -42,6 +42,11 @@ impl Grant {
     /// How long an unused grant must be kept. Clients trust their caches for 21 days.
     pub const LIFETIME: Duration = Duration::from_secs(35 * 24 * 3600);
 
+    /// A grant of these chunks that is given now.
+    pub fn new(chunks: ChunkSet) -> Self {
+        Self { chunks, renewed: Timestamp::now() }
+    }
+
     /// It lies beside the pack's record, and its suffix starts with the pack's hash. Version 0.1
     /// also gave grants for offers. Its keys lack the last part, so those no longer count.
     fn key(metadata: &Metadata, pack: &Hash, grantee: Grantee) -> Key<Self> {
@@ -57,7 +62,7 @@ impl Store {
     pub(super) fn granting(&self, grantee: Grantee, pack: &Pack) -> Transaction {
         let key = Grant::key(self.metadata(), &pack.hash, grantee);
         let mut transaction = Transaction::new(key.partition());
-        transaction.put(&key, &Grant { chunks: pack.table.present(), renewed: Timestamp::now() });
+        transaction.put(&key, &Grant::new(pack.table.present()));
         transaction
     }
 

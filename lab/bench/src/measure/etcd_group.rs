@@ -254,7 +254,7 @@ fn random_hash() -> Hash {
     Hash::of_chunk(&rand::random::<[u8; 8]>())
 }
 
-fn hint() -> Hint {
+pub(super) fn hint() -> Hint {
     let file = FileId {
         repository: RepositoryId::from_bytes(rand::random()),
         sha256: Sha256::from(random_hash()),
@@ -262,7 +262,7 @@ fn hint() -> Hint {
     Hint { places: vec![(file, rand::random_range(0..1 << 35))], ..Hint::default() }
 }
 
-fn pack_record() -> PackRecord {
+pub(super) fn pack_record() -> PackRecord {
     let text = random_hash().to_string();
     PackRecord {
         object: ObjectKey {

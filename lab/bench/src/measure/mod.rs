@@ -9,6 +9,8 @@ mod crowd;
 mod dashboard;
 mod dedup;
 mod engine_calls;
+mod etcd;
+mod etcd_capacity;
 mod etcd_group;
 mod failover;
 mod fragmentation;
@@ -18,6 +20,7 @@ mod large_file;
 mod large_push;
 mod large_switch;
 mod legacy_load;
+mod long_backup;
 mod long_manifest;
 mod many_repositories;
 mod metadata_calls;
@@ -72,6 +75,8 @@ enum Benchmark {
     Dedup(dedup::Args),
     /// What one call to etcd or to Ceph costs.
     EngineCalls(engine_calls::Args),
+    /// What a pack takes in etcd, with its hints and grants, and how many groups a store needs.
+    EtcdCapacity(etcd_capacity::Args),
     /// One etcd group with its share of the full-size estate.
     EtcdGroup(etcd_group::Args),
     /// How long each kind of call waits while an etcd member is frozen.
@@ -90,6 +95,8 @@ enum Benchmark {
     LargeSwitch(large_switch::Args),
     /// Requests to a legacy hub that is near its limit, after the cut-in and after `migrate start`.
     LegacyLoad(legacy_load::Args),
+    /// A backup of etcd, with a dataset whose commits each touch 32 folders.
+    LongBackup(long_backup::Args),
     /// Range reads from a file of 1.5 million chunks, against those from a small file.
     LongManifest(long_manifest::Args),
     /// The cost and memory of migrating 400,000 small repositories.
@@ -134,6 +141,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Dashboard(args) => dashboard::run(args).await?,
         Benchmark::Dedup(args) => dedup::run(args).await?,
         Benchmark::EngineCalls(args) => engine_calls::run(args).await?,
+        Benchmark::EtcdCapacity(args) => etcd_capacity::run(args).await?,
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
         Benchmark::Failover(args) => failover::run(args).await?,
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
@@ -143,6 +151,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::LargePush(args) => large_push::run(args).await?,
         Benchmark::LargeSwitch(args) => large_switch::run(args).await?,
         Benchmark::LegacyLoad(args) => legacy_load::run(args).await?,
+        Benchmark::LongBackup(args) => long_backup::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
         Benchmark::MetadataCalls(args) => metadata_calls::run(args)?,

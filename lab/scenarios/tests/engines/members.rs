@@ -100,6 +100,8 @@ async fn a_url_that_leads_to_a_restored_copy_is_reported_and_never_believed() ->
 }
 
 /// It follows the table of events in `docs/production.md`.
+///
+/// Runbook: TesseraMetadataFilling
 #[tokio::test]
 async fn health_reports_a_group_at_its_quota_until_the_quota_is_raised() -> Result<()> {
     let (folder, cell) = (tempfile::tempdir()?, S3::start().await?);
@@ -122,6 +124,14 @@ async fn health_reports_a_group_at_its_quota_until_the_quota_is_raised() -> Resu
     }
     until_health_says(&node, "etcd group 1 has reached its quota").await?;
     ensure!(ask(&node, "/metrics").await?.contains("tessera_metadata_problems{group=\"1\"} 1"));
+    eventually("the metrics show how full it is", async || {
+        let metrics = ask(&node, "/metrics").await?;
+        let value = |line: &str| {
+            line.strip_prefix("tessera_metadata_used_bytes{group=\"1\"} ")?.parse().ok()
+        };
+        Ok(metrics.lines().find_map(value).is_some_and(|bytes: u64| bytes > 500_000))
+    })
+    .await?;
     // A full group must not keep a node from starting and reading.
     node.process.kill();
     node.process.restart().await?;

@@ -68,7 +68,7 @@ async fn the_metrics_token_opens_metrics_and_nothing_else() -> Result<()> {
 
 #[test]
 fn alerts_fire_when_they_should_and_each_has_a_runbook() -> Result<()> {
-    promtool(&["test", "rules", "alerts.test.yml"])?;
+    promtool(&["test", "rules", "alerts.test.yml", "filling.test.yml"])?;
     let (alerts, runbooks) = (read("monitoring/alerts.yml")?, read("docs/runbooks.md")?);
     let names: Vec<_> =
         alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
