@@ -467,6 +467,7 @@ components:
       type: object
       properties:
         counted_at: { type: integer }
+        estimated: { type: boolean }
         files: { type: integer }
         logical_bytes: { type: integer }
         distinct_bytes: { type: integer }
@@ -480,6 +481,7 @@ components:
       type: object
       properties:
         counted_at: { type: integer }
+        estimated: { type: boolean }
         files: { type: integer }
         logical_bytes: { type: integer }
         distinct_bytes: { type: integer }

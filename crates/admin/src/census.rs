@@ -2,7 +2,8 @@
 //!
 //! Nothing on the write path keeps totals: they would be the one hot key of the store, and could
 //! drift. A small store is counted whenever someone asks. A large one is counted in the background,
-//! for at most a twentieth of the time, and only by a node that is being asked.
+//! for at most a twentieth of the time, and only by a node that is being asked. That count is
+//! saved, so a node that has just started need not wait for its own.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -10,19 +11,19 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Authority, RepositoryRecord};
-use tessera_metadata::{Key, Metadata, Partition};
+use tessera_metadata::{Key, Metadata, Partition, Record};
 use tessera_runtime::Timestamp;
 use tessera_store::{Manifest, PackRecord, RepositoryId, Root};
 use tokio::time::Instant;
 
-use crate::{Admin, Result};
+use crate::Result;
 
 const SMALL_STORE_RECORDS: u64 = 1_000_000;
+const SMALL_STORE_PACKS: u64 = 250_000;
+/// An estimate from so many has a standard error of about 3%.
+const SAMPLED_PACKS: usize = 1000;
 const PARTITIONS_AT_ONCE: usize = 8;
 const SHORTEST_REST: Duration = Duration::from_secs(5);
 const REST_FACTOR: u32 = 20;
@@ -43,6 +44,10 @@ pub struct Repositories {
 pub struct Census {
     /// When the count began.
     pub counted_at: Timestamp,
+    /// Whether the figures that come from packs were scaled up from a sample, because no node has
+    /// finished counting this large store yet.
+    #[serde(default)]
+    pub estimated: bool,
     /// The distinct files of each repository, added up.
     pub files: u64,
     /// Their lengths: what a whole-file store would hold.
@@ -94,96 +99,145 @@ struct Count {
     next_due: Instant,
 }
 
-/// Keeps the last count, and lets one run at a time.
-pub(crate) struct Taker {
+/// The last count of a large store, for nodes that have made none yet. It is JSON, so that a
+/// release can add a total without hiding the record from others.
+#[derive(Serialize, Deserialize)]
+struct SavedCensus(String);
+
+impl Record for SavedCensus {
+    const TABLE: &'static str = "census";
+    const REPEATABLE: bool = true;
+}
+
+/// Keeps a node's last count, and lets one run at a time.
+pub struct CensusTaker {
+    metadata: Metadata,
     last: Mutex<Option<Count>>,
     turn: Arc<tokio::sync::Mutex<()>>,
-    gauges: [Family<[(&'static str, &'static str); 1], Gauge>; 3],
 }
 
-impl Taker {
-    pub(crate) fn new(registry: &mut Registry) -> Self {
-        let new = Self { last: Mutex::default(), turn: Arc::default(), gauges: Default::default() };
-        let [bytes, packs, repositories] = new.gauges.clone();
-        let estate = registry.sub_registry_with_prefix("estate");
-        estate.register("bytes", "The whole store's size, from one node only", bytes);
-        estate.register("packs", "The whole store's packs, from one node only", packs);
-        estate.register("repositories", "Known repositories, from one node only", repositories);
-        new
+impl CensusTaker {
+    /// One that has counted nothing yet.
+    pub fn new(metadata: Metadata) -> Arc<Self> {
+        Arc::new(Self { metadata, last: Mutex::default(), turn: Arc::default() })
     }
-}
 
-impl Admin {
     /// A count that began after this call, unless the store is large and `recount` is false.
-    pub(crate) async fn estate(&self, recount: bool) -> Result<Arc<Estate>> {
-        let (asked, taker) = (Instant::now(), &self.0.census);
-        let is_large = |estate: &Arc<Estate>| estate.records() > SMALL_STORE_RECORDS;
-        if !recount && taker.last.lock().as_ref().is_some_and(|last| is_large(&last.estate)) {
-            return Ok(self.recent_estate().expect("there is a count"));
+    pub async fn census(self: &Arc<Self>, recount: bool) -> Result<Census> {
+        let asked = Instant::now();
+        if !recount && let Some(census) = self.census_if_large().await? {
+            self.count_if_due();
+            return Ok(census);
         }
-        let _turn = taker.turn.lock().await;
-        let last = taker.last.lock().clone();
-        match last.filter(|last| last.began >= asked || !recount && is_large(&last.estate)) {
-            Some(last) => Ok(last.estate),
+        let _turn = self.turn.lock().await;
+        let last = self.last.lock().clone();
+        match last.filter(|last| last.began >= asked || !recount && last.estate.census.is_large()) {
+            Some(last) => Ok(last.estate.census.clone()),
             None => self.count().await,
         }
     }
 
     /// The last count, at once. Another is started if one is due.
-    pub(crate) fn recent_estate(&self) -> Option<Arc<Estate>> {
-        let last = self.0.census.last.lock().clone();
-        if last.as_ref().is_none_or(|last| last.next_due <= Instant::now())
-            && let Ok(turn) = self.0.census.turn.clone().try_lock_owned()
-        {
-            let admin = self.clone();
+    pub(crate) fn recent_estate(self: &Arc<Self>) -> Option<Arc<Estate>> {
+        self.count_if_due();
+        self.last.lock().as_ref().map(|last| last.estate.clone())
+    }
+
+    /// This node's last count, or else any node's, or else an estimate. `None` for a small store.
+    async fn census_if_large(&self) -> Result<Option<Census>> {
+        if let Some(last) = &*self.last.lock() {
+            return Ok(Some(last.estate.census.clone()).filter(Census::is_large));
+        }
+        let saved = self.metadata.get(&Key::<SavedCensus>::new(Partition(0))).await?;
+        if let Some(census) = saved.and_then(|saved| serde_json::from_str(&saved.value.0).ok()) {
+            return Ok(Some(census));
+        }
+        let packs = self.estimate_packs().await?;
+        if !packs.is_large() {
+            return Ok(None);
+        }
+        let estate = Mutex::new(Estate { census: packs, ..Estate::default() });
+        self.each_partition(|each| count_files(&self.metadata, each, &estate)).await?;
+        Ok(Some(estate.into_inner().census))
+    }
+
+    /// Packs are spread by hash and sorted by it, so the first of one partition are a fair sample,
+    /// and the hash of the last one says what share of the partition they are.
+    async fn estimate_packs(&self) -> Result<Census> {
+        let first_partition = Key::<PackRecord>::new(Partition(0));
+        let sample = self.metadata.scan(&first_partition, None, SAMPLED_PACKS).await?;
+        let last = sample.get(SAMPLED_PACKS - 1).and_then(|(key, _)| key.suffix().first_chunk());
+        let reached = last.map_or(u32::MAX, |hash| u32::from_be_bytes(*hash).max(1));
+        let weight = self.metadata.partitions().len() as f64 * f64::from(u32::MAX);
+        let scaled = |total: u64| (total as f64 * weight / f64::from(reached)) as u64;
+
+        let mut totals = Census::default();
+        sample.iter().for_each(|(_, pack)| totals.add_pack(&pack.value));
+        Ok(Census {
+            counted_at: Timestamp::now(),
+            estimated: true,
+            distinct_bytes: scaled(totals.distinct_bytes),
+            stored_bytes: scaled(totals.stored_bytes),
+            condemned_bytes: scaled(totals.condemned_bytes),
+            packs: scaled(totals.packs),
+            damaged_packs: scaled(totals.damaged_packs),
+            ..Census::default()
+        })
+    }
+
+    fn count_if_due(self: &Arc<Self>) {
+        let is_due = self.last.lock().as_ref().is_none_or(|last| last.next_due <= Instant::now());
+        if is_due && let Ok(turn) = self.turn.clone().try_lock_owned() {
+            let taker = self.clone();
             tokio::spawn(async move {
-                if let Err(error) = admin.count().await {
+                if let Err(error) = taker.count().await {
                     tracing::warn!(%error, "the store could not be counted");
                 }
                 drop(turn);
             });
         }
-        last.map(|last| last.estate)
     }
 
-    /// Every node is scraped, but one count is enough, so only the spokesman has these gauges.
-    pub(crate) fn update_estate_metrics(&self) {
-        let [bytes, packs, repositories] = &self.0.census.gauges;
-        let Some(estate) = self.is_spokesman().then(|| self.recent_estate()).flatten() else {
-            return self.0.census.gauges.iter().for_each(Family::clear);
-        };
-        let census = &estate.census;
-        let Repositories { legacy, converting, switched } = census.repositories;
-        for (family, label, value) in [
-            (bytes, ("kind", "logical"), census.logical_bytes),
-            (bytes, ("kind", "distinct"), census.distinct_bytes),
-            (bytes, ("kind", "stored"), census.stored_bytes),
-            (bytes, ("kind", "condemned"), census.condemned_bytes),
-            (packs, ("state", "sound"), census.packs - census.damaged_packs),
-            (packs, ("state", "damaged"), census.damaged_packs),
-            (repositories, ("authority", "legacy"), legacy + converting),
-            (repositories, ("authority", "tessera"), switched),
-        ] {
-            family.get_or_create(&[label]).set(value as i64);
-        }
-    }
-
-    async fn count(&self) -> Result<Arc<Estate>> {
-        let (began, metadata) = (Instant::now(), self.store.metadata());
-        let estate = Mutex::new(Estate::default());
+    async fn count(&self) -> Result<Census> {
+        let (began, estate) = (Instant::now(), Mutex::new(Estate::default()));
         estate.lock().census.counted_at = Timestamp::now();
-        stream::iter(metadata.partitions())
-            .map(Ok)
-            .try_for_each_concurrent(PARTITIONS_AT_ONCE, |each| count_in(metadata, each, &estate))
-            .await?;
+        self.each_partition(|each| count_files(&self.metadata, each, &estate)).await?;
+        self.each_partition(|each| count_packs(&self.metadata, each, &estate)).await?;
         let estate = Arc::new(tessera_runtime::compute(|| estate.into_inner().ranked()).await);
         let next_due = began + SHORTEST_REST.max(began.elapsed() * REST_FACTOR);
-        *self.0.census.last.lock() = Some(Count { estate: estate.clone(), began, next_due });
-        Ok(estate)
+        let census = estate.census.clone();
+        *self.last.lock() = Some(Count { estate, began, next_due });
+        if let Err(error) = self.save(&census).await {
+            tracing::warn!(%error, "the count was not saved for other nodes");
+        }
+        Ok(census)
+    }
+
+    async fn save(&self, census: &Census) -> Result<()> {
+        let key = Key::<SavedCensus>::new(Partition(0));
+        if census.is_large() {
+            let json = serde_json::to_string(census).expect("a census can be serialised");
+            self.metadata.put(&key, &SavedCensus(json)).await?;
+        } else if self.metadata.get(&key).await?.is_some() {
+            self.metadata.delete(&key).await?;
+        }
+        Ok(())
+    }
+
+    async fn each_partition<F>(&self, work: impl Fn(Partition) -> F) -> Result<()>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let partitions = stream::iter(self.metadata.partitions()).map(Ok);
+        partitions.try_for_each_concurrent(PARTITIONS_AT_ONCE, work).await
     }
 }
 
-async fn count_in(metadata: &Metadata, partition: Partition, estate: &Mutex<Estate>) -> Result<()> {
+async fn count_files(
+    metadata: &Metadata,
+    partition: Partition,
+    estate: &Mutex<Estate>,
+) -> Result<()> {
     let mut repositories = HashMap::new();
     let mut records = metadata.scan_all(Key::<RepositoryRecord>::new(partition));
     while let Some((key, record)) = records.try_next().await? {
@@ -215,25 +269,39 @@ async fn count_in(metadata: &Metadata, partition: Partition, estate: &Mutex<Esta
         }
     }
     estate.lock().repositories.extend(repositories.into_values());
+    Ok(())
+}
 
+async fn count_packs(
+    metadata: &Metadata,
+    partition: Partition,
+    estate: &Mutex<Estate>,
+) -> Result<()> {
     let mut packs = metadata.scan_all(Key::<PackRecord>::new(partition));
     while let Some((_, pack)) = packs.try_next().await? {
-        let (pack, census) = (pack.value, &mut estate.lock().census);
-        census.packs += 1;
-        census.damaged_packs += u64::from(pack.damaged);
-        census.distinct_bytes += pack.plain_bytes;
-        census.stored_bytes += pack.object_bytes;
-        census.condemned_bytes +=
-            pack.object_bytes * pack.condemned.len() as u64 / pack.present.len().max(1) as u64;
+        estate.lock().census.add_pack(&pack.value);
     }
     Ok(())
 }
 
-impl Estate {
-    fn records(&self) -> u64 {
-        self.census.files + self.census.packs + self.repositories.len() as u64
+impl Census {
+    fn add_pack(&mut self, pack: &PackRecord) {
+        self.packs += 1;
+        self.damaged_packs += u64::from(pack.damaged);
+        self.distinct_bytes += pack.plain_bytes;
+        self.stored_bytes += pack.object_bytes;
+        self.condemned_bytes +=
+            pack.object_bytes * pack.condemned.len() as u64 / pack.present.len().max(1) as u64;
     }
 
+    fn is_large(&self) -> bool {
+        let Repositories { legacy, converting, switched } = self.repositories;
+        let records = self.files + self.packs + legacy + converting + switched;
+        self.packs > SMALL_STORE_PACKS || records > SMALL_STORE_RECORDS
+    }
+}
+
+impl Estate {
     fn ranked(mut self) -> Self {
         let mut accounts = BTreeMap::<&str, AccountCensus>::new();
         for repository in &self.repositories {

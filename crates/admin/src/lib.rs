@@ -9,6 +9,7 @@
 mod census;
 mod dashboard;
 mod error;
+mod estate_gauges;
 mod health;
 mod history;
 mod legacy_gauges;
@@ -27,7 +28,7 @@ use tessera_catalog::Catalog;
 use tessera_collector::{Collector, Options};
 use tessera_store::Store;
 
-pub use census::{Census, Repositories};
+pub use census::{Census, CensusTaker, Repositories};
 pub use error::{Error, Result};
 pub use phases::SlowRequest;
 pub use presence::{Node, NodeState, Role};
@@ -65,7 +66,8 @@ struct Shared {
     presence: presence::Presence,
     traffic: Arc<traffic::Traffic>,
     history: history::History,
-    census: census::Taker,
+    census: Arc<CensusTaker>,
+    estate_gauges: estate_gauges::EstateGauges,
     legacy_gauges: legacy_gauges::LegacyGauges,
     registry: Registry,
     metrics_token: Option<tessera_chunking::Sha256>,
@@ -81,7 +83,8 @@ impl Admin {
     ) -> Self {
         Self(Arc::new(Shared {
             traffic: Arc::new(traffic::Traffic::new(&mut registry)),
-            census: census::Taker::new(&mut registry),
+            census: CensusTaker::new(services.store.metadata().clone()),
+            estate_gauges: estate_gauges::EstateGauges::new(&mut registry),
             legacy_gauges: legacy_gauges::LegacyGauges::new(&mut registry),
             presence: presence::Presence::new(node, &mut registry),
             history: history::History::default(),

@@ -83,9 +83,10 @@ impl Catalog {
                 let (tree, edit) =
                     self.draft_tree(repository.id, parent, &proposal.changes).await?;
                 let seen = first_files.iter().copied().zip(&first.roots).collect();
-                Ok((tree, self.require_roots(repository.id, &edit, proposal, &seen).await?))
+                let adds_files = self.require_roots(repository.id, &edit, proposal, &seen).await?;
+                Ok((tree, edit, adds_files))
             };
-            let (tree, adds_files) = match drafted.await {
+            let (tree, edit, adds_files) = match drafted.await {
                 Ok(drafted) => drafted,
                 // What is missing may have been cleared away with the whole repository.
                 Err(error) => match self.standing(repository, proposal).await? {
@@ -104,6 +105,8 @@ impl Catalog {
                 merge: None,
             };
             let mut transaction = tree.save().await?;
+            self.index_paths(&mut transaction, repository.id, proposal.id, Some(&branch), &edit)
+                .await?;
             self.store.require_alive(&mut transaction, repository.id);
             // If nothing was purged since the first roots were read, nothing was since the others were.
             if adds_files {

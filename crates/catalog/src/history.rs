@@ -5,17 +5,16 @@
 //! makes no other kind, but it imports merges, and each of those records the order that the legacy
 //! hub gave. `journal/real-hubs.md` says why that order is stored and not worked out.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::{Timestamp, charge};
 use tessera_store::RepositoryId;
 
-use crate::{Catalog, CommitId, Error, Head, RefName, Result, TreeId};
+use crate::{Catalog, CommitId, Error, Head, Result, TreeId};
 
 /// One version of a repository. A commit never changes, except that `migrate verify` may correct
 /// the order in [`Self::merge`], or the tree of a commit that the legacy hub had listed wrongly.
@@ -237,42 +236,11 @@ impl Catalog {
         Ok(seen.contains(&commit))
     }
 
-    async fn stored_commit(&self, repository: RepositoryId, id: CommitId) -> Result<Commit> {
-        self.commit_by_id(repository, id).await?.ok_or(Error::BrokenHistory)
-    }
-
-    /// A path for each of these files, if any version that a ref reaches has one, with that ref.
-    ///
-    /// The newest versions are tried first, and `main` before other refs. Trees share most of their
-    /// nodes and each is visited once, so at worst this costs what the repository has stored.
-    pub async fn paths_of(
+    pub(crate) async fn stored_commit(
         &self,
         repository: RepositoryId,
-        files: &[Sha256],
-    ) -> Result<BTreeMap<Sha256, (RefName, String)>> {
-        let mut wanted: BTreeSet<Sha256> = files.iter().copied().collect();
-        let mut refs = self.refs(repository).await?;
-        refs.sort_by_key(|(name, _)| *name != RefName::main());
-        let mut to_visit: VecDeque<_> =
-            refs.iter().map(|(name, head)| (name, head.commit)).collect();
-        let (mut seen_commits, mut seen_nodes) = (BTreeSet::new(), BTreeSet::new());
-        let mut paths = BTreeMap::new();
-        while !wanted.is_empty()
-            && let Some((name, id)) = to_visit.pop_front()
-        {
-            if !seen_commits.insert(id) {
-                continue;
-            }
-            let commit = self.stored_commit(repository, id).await?;
-            let tree = self.tree(repository, commit.tree);
-            tree.visit_unseen(&mut seen_nodes, |path, file| {
-                if wanted.remove(&file.sha256) {
-                    paths.insert(file.sha256, (name.clone(), path.to_owned()));
-                }
-            })
-            .await?;
-            to_visit.extend(commit.ancestors().map(|ancestor| (name, ancestor)));
-        }
-        Ok(paths)
+        id: CommitId,
+    ) -> Result<Commit> {
+        self.commit_by_id(repository, id).await?.ok_or(Error::BrokenHistory)
     }
 }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_store::{RepositoryId, Retired};
 
+use crate::paths::{IndexedFromStart, LastAdded};
 use crate::tree::{Node, is_half_full};
 use crate::{
     Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, ForwardedCommit,
@@ -47,6 +48,8 @@ impl Catalog {
         self.copy_table::<Conventions>(from, to, |_| true).await?;
         self.copy_table::<TagObject>(from, to, |_| true).await?;
         self.copy_table::<PointerLength>(from, to, |_| true).await?;
+        self.copy_table::<IndexedFromStart>(from, to, |_| true).await?;
+        self.copy_table::<LastAdded>(from, to, |_| true).await?;
         self.copy_table::<Node>(from, to, |_| true).await?;
         self.copy_table::<Commit>(from, to, |key| commits.binary_search(key).is_ok()).await
     }
@@ -70,6 +73,8 @@ impl Catalog {
         self.metadata.delete_all(id.key::<SentCommit>()).await?;
         self.metadata.delete_all(id.key::<RefChange>()).await?;
         self.metadata.delete_all(id.key::<EarlyPurge>()).await?;
+        self.metadata.delete_all(id.key::<IndexedFromStart>()).await?;
+        self.metadata.delete_all(id.key::<LastAdded>()).await?;
         self.metadata.delete_all(id.key::<Commit>()).await?;
         self.metadata.delete_all(id.key::<Node>()).await?;
         Ok(self.metadata.delete_all(id.key::<Incarnation>()).await?)

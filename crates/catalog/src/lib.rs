@@ -20,6 +20,7 @@ mod incarnation;
 mod listing;
 mod locate;
 mod name;
+mod paths;
 mod pending;
 mod pointer;
 mod refs;
@@ -48,6 +49,7 @@ pub use imported::{
 };
 pub use locate::{Located, Snapshot};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};
+pub use paths::IndexedFromStart;
 pub use pending::Pending;
 pub use pointer::PointerLength;
 pub use refs::{Head, Ref};

@@ -224,6 +224,7 @@ impl Catalog {
             };
             let head = first.put(transaction, id, CommitId::random());
             RefName::main().put(transaction, id, Some(head));
+            transaction.put(&id.key(), &crate::IndexedFromStart);
         };
         self.create_with(name, id, private, add_first_commit).await
     }

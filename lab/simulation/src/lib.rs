@@ -7,6 +7,7 @@
 //! Each promise has a checker of its own (`promises/`). `overtaking/` uses the same nodes with no
 //! dice: it halts each request at each of its calls, and lets a deletion, purge or switch pass.
 //! `costs/` uses them with no faults, to count the calls of a push and of a migration.
+//! `scale/` counts what work on a whole store or a whole history reads, at any size.
 //!
 //! ```
 //! use lab_simulation::{Schedule, Story};
@@ -28,6 +29,7 @@ mod node;
 mod overtaking;
 mod promises;
 mod rot;
+pub mod scale;
 mod schedule;
 mod search;
 mod site;

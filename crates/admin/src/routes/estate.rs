@@ -32,7 +32,7 @@ async fn largest(
     State(admin): State<Admin>,
     Query(EstateQuery { search }): Query<EstateQuery>,
 ) -> Json<Option<Largest>> {
-    Json(admin.recent_estate().map(|estate| {
+    Json(admin.0.census.recent_estate().map(|estate| {
         let accounts = estate.accounts.iter().filter(|each| each.name.contains(&search));
         let repositories = estate.repositories.iter().filter(|each| each.name.contains(&search));
         Largest {

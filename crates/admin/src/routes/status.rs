@@ -39,21 +39,20 @@ async fn status(
     State(admin): State<Admin>,
     Query(query): Query<StatusQuery>,
 ) -> Result<Json<Status>> {
-    let (estate, by_stage, nodes, problems) = tokio::join!(
-        admin.estate(query.recount),
+    let (census, by_stage, nodes, problems) = tokio::join!(
+        admin.0.census.census(query.recount),
         admin.repositories_by_stage(),
         admin.nodes(),
         admin.problems()
     );
-    let (estate, by_stage, nodes) = match (estate, by_stage, nodes) {
-        (Ok(estate), Ok(by_stage), Ok(nodes)) => (estate, by_stage, nodes),
+    let (mut census, by_stage, nodes) = match (census, by_stage, nodes) {
+        (Ok(census), Ok(by_stage), Ok(nodes)) => (census, by_stage, nodes),
         // There are no figures during an outage, which is when an operator most needs the problems.
         (Err(error), ..) | (_, Err(error), _) | (.., Err(error)) => {
             let lines: Vec<_> = [error.message].into_iter().chain(problems).collect();
             return Err(Error::new(error.kind, lines.join("\nPROBLEM       ")));
         }
     };
-    let mut census = estate.census.clone();
     census.repositories = by_stage.unwrap_or(census.repositories);
     Ok(Json(Status { census, nodes, problems }))
 }

@@ -186,15 +186,19 @@ impl Tree<'_> {
         Ok(entries)
     }
 
-    /// Visits the files in all nodes that are not yet in `seen`, and adds those nodes to it.
+    /// Visits the files in all nodes that are not yet in `seen`, and adds those nodes to it. It
+    /// stops early once `seen` has `most_nodes`.
     pub(crate) async fn visit_unseen(
         &self,
         seen: &mut BTreeSet<NodeId>,
+        most_nodes: usize,
         mut visit: impl FnMut(&str, &File),
     ) -> Result<()> {
         let mut to_visit: Vec<NodeId> =
             self.id.0.into_iter().filter(|id| seen.insert(*id)).collect();
-        while let Some(id) = to_visit.pop() {
+        while seen.len() < most_nodes
+            && let Some(id) = to_visit.pop()
+        {
             match &*self.node(id).await? {
                 Node::Leaf(files) => files.iter().for_each(|(path, file)| visit(path, file)),
                 Node::Branch(children) => {

@@ -2,6 +2,7 @@
 
 mod commits;
 mod costs;
+mod paths;
 mod repositories;
 mod trees;
 mod watched;

@@ -11,6 +11,7 @@
 //! Invariant: a check that races with uploads and collection reports no false damage. A record is
 //! blamed only if it was read again after the failure, and had not changed.
 
+mod lease;
 mod metadata;
 mod packs;
 mod roots;

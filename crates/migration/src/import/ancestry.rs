@@ -90,6 +90,11 @@ impl<'a> Ancestry<'a> {
         (self.new, stored.collect())
     }
 
+    /// How many commits have been found that are not stored.
+    pub(super) fn new_commits(&self) -> usize {
+        self.new.len()
+    }
+
     /// Those of these ids that are not yet known to be commits.
     pub(super) async fn unknown(&mut self, ids: &[CommitId]) -> Result<Vec<CommitId>> {
         let unasked: Vec<_> = ids.iter().filter(|id| !self.looked_up.contains_key(id)).collect();

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{
-    BlobId, Commit, CommitId, Edit, File, Head, PointerLength, RefName, Repository, Run, TagObject,
-    TreeId,
+    BlobId, Commit, CommitId, Edit, File, Head, IndexedFromStart, PointerLength, RefName,
+    Repository, Run, TagObject, TreeId,
 };
 use tessera_legacy::{self as legacy, Files, Object};
 use tessera_metadata::{Transaction, Version};
@@ -47,6 +47,8 @@ pub(crate) struct Imported {
 struct Pending {
     commit: legacy::Commit,
     lineage: Lineage,
+    /// A ref that reaches it, if one is known.
+    reached_by: Option<RefName>,
     /// `None` deletes a path.
     changes: Vec<(String, Option<legacy::File>)>,
 }
@@ -65,6 +67,8 @@ struct Stored {
     heads: BTreeMap<CommitId, Head>,
     /// The latest known version of the repository's record.
     version: Version,
+    /// Whether the repository is known to have no commit yet.
+    has_no_commit: bool,
 }
 
 impl Import<'_> {
@@ -72,23 +76,28 @@ impl Import<'_> {
     pub(crate) async fn history(mut self, refs: &[(RefName, CommitId)]) -> Result<Imported> {
         let (migration, repository) = (self.migration, self.repository);
         let mut ancestry = Ancestry::new(&*migration.legacy, &migration.metadata, repository);
-        let tags = self.find_commits(refs, &mut ancestry).await?;
+        let (tags, reached_by) = self.find_commits(refs, &mut ancestry).await?;
         let (unseen, heads) = ancestry.finish();
         let new_commits = unseen.len();
         let stored_before = heads.clone();
-        let mut stored = Stored { heads, version: repository.version };
+        let mut stored = Stored { heads, version: repository.version, has_no_commit: false };
+        if new_commits > 0 && stored_before.is_empty() {
+            let commits = repository.id.key::<Commit>();
+            stored.has_no_commit = migration.metadata.scan(&commits, None, 1).await?.is_empty();
+        }
         let edges = unseen.iter().map(|(commit, lineage)| (commit.id, lineage.parent)).collect();
         let mut trees = Trees::new(migration, repository, &stored_before, edges);
 
         let limit =
             if self.occasion == Occasion::Sealed { SEALED_BATCH_ITEMS } else { BATCH_ITEMS };
         let (mut batch, mut items, mut listed_files) = (Vec::new(), 0, 0);
-        for (commit, lineage) in unseen {
+        for (place, (commit, lineage)) in unseen.into_iter().enumerate() {
             let (before, after) = trees.next().await?;
             let changes = self.compare(&before, after);
             listed_files += after.len();
             items += 1 + changes.len();
-            batch.push(Pending { commit, lineage, changes });
+            let reached_by = reached_by.get(place).map(|&name| name.clone());
+            batch.push(Pending { commit, lineage, reached_by, changes });
             if items >= limit {
                 self.store_batch(std::mem::take(&mut batch), &mut stored).await?;
                 items = 0;
@@ -123,7 +132,8 @@ impl Import<'_> {
         assert!(self.occasion == Occasion::Correction, "nodes would go on using the old tree");
         let (catalog, repository) = (&self.migration.catalog, self.repository);
         let Commit { parent, height, title, message, authors, date, merge, .. } = old;
-        let mut stored = Stored { heads: BTreeMap::new(), version: repository.version };
+        let mut stored =
+            Stored { heads: BTreeMap::new(), version: repository.version, has_no_commit: false };
         let mut before = Files::new();
         if let Some(parent) = parent {
             let commit = catalog.commit_by_id(repository.id, parent).await?;
@@ -134,31 +144,37 @@ impl Import<'_> {
         }
         let commit = legacy::Commit { id, title, message, date, authors };
         let (lineage, changes) = (Lineage { parent, height, merge }, self.compare(&before, files));
-        self.store_batch(vec![Pending { commit, lineage, changes }], &mut stored).await
+        self.store_batch(vec![Pending { commit, lineage, reached_by: None, changes }], &mut stored)
+            .await
     }
 
     /// Finds every commit that the refs reach: `main`'s first, then other branches', then the rest.
-    async fn find_commits(
+    /// Also returns, for each new commit in order, the ref through which it was found.
+    async fn find_commits<'a>(
         &self,
-        refs: &[(RefName, CommitId)],
+        refs: &'a [(RefName, CommitId)],
         ancestry: &mut Ancestry<'_>,
-    ) -> Result<AnnotatedTags> {
+    ) -> Result<(AnnotatedTags, Vec<&'a RefName>)> {
         ancestry.unknown(&refs.iter().map(|(_, id)| *id).collect::<Vec<_>>()).await?;
         let (mut branches, tags): (Vec<_>, Vec<_>) =
             refs.iter().partition(|(name, _)| matches!(name, RefName::Branch(_)));
         branches.sort_by_key(|(name, _)| *name != RefName::main());
-        for (_, id) in branches {
+        let mut reached_by = Vec::new();
+        for (name, id) in branches {
             ancestry.add(*id).await?;
+            reached_by.resize(ancestry.new_commits(), name);
         }
         let annotated =
             AnnotatedTags::find(&self.migration.metadata, self.repository.id, refs, ancestry)
                 .await?;
         let sound = tags.iter().filter(|(_, id)| !annotated.broken.contains(id));
-        let tagged: Vec<_> = sound.map(|(_, id)| annotated.peel(*id)).collect();
+        let tagged: Vec<_> = sound.clone().map(|(_, id)| annotated.peel(*id)).collect();
+        let names: BTreeMap<_, _> = sound.map(|&(name, id)| (annotated.peel(*id), name)).collect();
         for id in ancestry.unknown(&tagged).await? {
             ancestry.add(id).await?;
+            reached_by.resize(ancestry.new_commits(), names[&id]);
         }
-        Ok(annotated)
+        Ok((annotated, reached_by))
     }
 
     /// What changed from `before` to `after`. New large files become wanted.
@@ -258,17 +274,28 @@ impl Import<'_> {
         let (migration, repository) = (self.migration, self.repository);
         let mut tree = migration.catalog.tree(repository.id, TreeId::default());
         let mut commits = Vec::new();
-        for Pending { commit, lineage: Lineage { parent, height, merge }, changes } in together {
+        for Pending { commit, lineage, reached_by, changes } in together {
+            let (Lineage { parent, height, merge }, edit) = (lineage, edit_of(changes, inline));
             tree.turn_to(parent.map(|parent| stored.heads[&parent].tree).unwrap_or_default());
-            tree.apply(&edit_of(changes, inline)).await?;
+            tree.apply(&edit).await?;
             let legacy::Commit { id, title, message, date, authors } = commit;
             let commit =
                 Commit { parent, height, tree: tree.id(), title, message, authors, date, merge };
             stored.heads.insert(id, commit.head(id));
-            commits.push((id, commit));
+            commits.push((id, commit, reached_by, edit));
         }
         let mut writes = tree.save().await?;
-        for (id, commit) in &commits {
+        for (id, _, reached_by, edit) in &commits {
+            let reached_by = reached_by.as_ref();
+            migration
+                .catalog
+                .index_paths(&mut writes, repository.id, *id, reached_by, edit)
+                .await?;
+        }
+        if std::mem::take(&mut stored.has_no_commit) {
+            writes.put(&repository.id.key(), &IndexedFromStart);
+        }
+        for (id, commit, ..) in &commits {
             commit.put(&mut writes, repository.id, *id);
         }
         if self.occasion == Occasion::Correction {

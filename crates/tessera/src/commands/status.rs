@@ -21,8 +21,8 @@ Examples:
 
 /// Show what is stored, what that saves, and how the nodes are doing
 ///
-/// A store of under a million records is counted afresh. For a larger one this gives the
-/// last count, says how old it is, and has the node start another if one is due.
+/// A store of under a million records and 250,000 packs is counted afresh. For a larger one this
+/// gives the last count, says how old it is, and has the node start another if one is due.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Args {
@@ -68,6 +68,9 @@ fn describe(Status { census, nodes, problems }: &Status) -> String {
     ];
     if census.counted_at.age() > Duration::from_secs(10) {
         lines.push(format!("Counted       {} ago", units::duration(census.counted_at.age())));
+    }
+    if census.estimated {
+        lines.push("Estimated     from a sample of packs, until the first count has ended".into());
     }
     if census.damaged_packs > 0 {
         let packs = counted(census.damaged_packs, "pack");

@@ -6,6 +6,7 @@ mod client;
 mod codec;
 mod collection;
 mod crowd;
+mod damaged_scrub;
 mod dashboard;
 mod dedup;
 mod engine_calls;
@@ -13,6 +14,7 @@ mod etcd;
 mod etcd_capacity;
 mod etcd_group;
 mod failover;
+mod first_status;
 mod fragmentation;
 mod growing_history;
 mod huge_file;
@@ -20,6 +22,7 @@ mod large_file;
 mod large_push;
 mod large_switch;
 mod legacy_load;
+mod lfs_files;
 mod long_backup;
 mod long_manifest;
 mod many_repositories;
@@ -69,6 +72,8 @@ enum Benchmark {
     Collection(collection::Args),
     /// A thousand clients on one cold file.
     Crowd(crowd::Args),
+    /// How often a scrub checks each root, when every partition has lost objects.
+    DamagedScrub(damaged_scrub::Args),
     /// The dashboard's requests, with 400,000 repositories.
     Dashboard(dashboard::Args),
     /// What chains of checkpoints take, against exact deduplication.
@@ -81,6 +86,8 @@ enum Benchmark {
     EtcdGroup(etcd_group::Args),
     /// How long each kind of call waits while an etcd member is frozen.
     Failover(failover::Args),
+    /// What the first `tessera status` reads after a restart.
+    FirstStatus(first_status::Args),
     /// Cold reads of the last checkpoint of a long chain, against those of the first.
     Fragmentation(fragmentation::Args),
     /// What the legacy hub sends for a history in which each commit adds a folder.
@@ -95,6 +102,8 @@ enum Benchmark {
     LargeSwitch(large_switch::Args),
     /// Requests to a legacy hub that is near its limit, after the cut-in and after `migrate start`.
     LegacyLoad(legacy_load::Args),
+    /// What a page of `lfs-files` reads, with one object that was never committed.
+    LfsFiles(lfs_files::Args),
     /// A backup of etcd, with a dataset whose commits each touch 32 folders.
     LongBackup(long_backup::Args),
     /// Range reads from a file of 1.5 million chunks, against those from a small file.
@@ -138,12 +147,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Codec(args) => codec::run(args)?,
         Benchmark::Collection(args) => collection::run(args).await?,
         Benchmark::Crowd(args) => crowd::run(args).await?,
+        Benchmark::DamagedScrub(args) => damaged_scrub::run(args)?,
         Benchmark::Dashboard(args) => dashboard::run(args).await?,
         Benchmark::Dedup(args) => dedup::run(args).await?,
         Benchmark::EngineCalls(args) => engine_calls::run(args).await?,
         Benchmark::EtcdCapacity(args) => etcd_capacity::run(args).await?,
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
         Benchmark::Failover(args) => failover::run(args).await?,
+        Benchmark::FirstStatus(args) => first_status::run(args)?,
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
         Benchmark::GrowingHistory(args) => growing_history::run(args).await?,
         Benchmark::HugeFile(args) => huge_file::run(args).await?,
@@ -151,6 +162,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::LargePush(args) => large_push::run(args).await?,
         Benchmark::LargeSwitch(args) => large_switch::run(args).await?,
         Benchmark::LegacyLoad(args) => legacy_load::run(args).await?,
+        Benchmark::LfsFiles(args) => lfs_files::run(args)?,
         Benchmark::LongBackup(args) => long_backup::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
@@ -168,6 +180,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::WarmReads(args) => warm_reads::run(args).await?,
     };
     crate::print(&table, args.json)
+}
+
+/// Runs a simulation, which starts a runtime of its own and so cannot run on one of ours.
+fn on_own_thread<T: Send + 'static>(simulation: impl FnOnce() -> T + Send + 'static) -> T {
+    std::thread::spawn(simulation).join().expect("a simulation without faults does not panic")
 }
 
 /// A new repository, as its owner reaches it.

@@ -10,6 +10,7 @@ mod healthy;
 mod large;
 mod moments;
 mod oddities;
+mod old_paths;
 mod operating;
 mod purges;
 mod real_hub;

@@ -1,0 +1,62 @@
+//! Finding a file's path in a history that is too long for the short search.
+
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{File, IndexedFromStart, Proposal, RefName};
+use tessera_metadata::Record;
+use tessera_store::RepositoryId;
+
+use crate::{World, proposal, put};
+
+/// Commits a file to a branch, and then replaces it a hundred times.
+async fn bury(world: &World, branch: &str, path: &str) -> File {
+    let mut files = Vec::new();
+    for number in 0..=100 {
+        files.push(world.upload(&format!("{path} {number}")).await);
+        let change = Proposal { branch: branch.into(), ..proposal([put(path, files[number])]) };
+        world.catalog.commit(&world.repository, &change).await.unwrap();
+    }
+    files[0]
+}
+
+async fn path_of(world: &World, repository: RepositoryId, file: File) -> Option<String> {
+    let mut paths = world.other_node().paths_of(repository, &[file.sha256]).await.unwrap();
+    paths.remove(&file.sha256).map(|(name, path)| format!("{}:{path}", name.short()))
+}
+
+#[tokio::test]
+async fn a_file_has_a_path_for_as_long_as_some_ref_reaches_it() {
+    let world = World::new().await;
+    let (catalog, repository) = (&world.catalog, &world.repository);
+    let [first, second] = ["first", "second"].map(|name| RefName::Branch(name.into()));
+    bury(&world, "main", "other").await;
+    catalog.create_ref(repository, &first, world.at("main").await.unwrap().head).await.unwrap();
+    let file = bury(&world, "first", "a").await;
+    assert_eq!(path_of(&world, repository.id, file).await.as_deref(), Some("first:a"));
+
+    catalog.create_ref(repository, &second, world.at("first").await.unwrap().head).await.unwrap();
+    catalog.delete_ref(repository, &first).await.unwrap();
+    assert_eq!(path_of(&world, repository.id, file).await.as_deref(), Some("second:a"));
+    catalog.delete_ref(repository, &second).await.unwrap();
+    assert_eq!(path_of(&world, repository.id, file).await, None);
+}
+
+#[tokio::test]
+async fn a_duplicate_and_a_repository_with_no_index_have_their_paths() {
+    #[derive(Serialize, Deserialize)]
+    struct IndexEntry;
+    impl Record for IndexEntry {
+        const TABLE: &'static str = "added";
+    }
+
+    let world = World::new().await;
+    let (catalog, id, file) =
+        (&world.catalog, world.repository.id, bury(&world, "main", "a").await);
+    let copy = catalog.new_id(&"ada/copy".parse().unwrap());
+    catalog.copy_history(id, copy, &catalog.list_commits(id).await.unwrap()).await.unwrap();
+    catalog.seed_refs(copy, &catalog.refs(id).await.unwrap()).await.unwrap();
+    assert_eq!(path_of(&world, copy, file).await.as_deref(), Some("main:a"));
+
+    world.store.metadata().delete_all(id.key::<IndexEntry>()).await.unwrap();
+    world.store.metadata().delete_all(id.key::<IndexedFromStart>()).await.unwrap();
+    assert_eq!(path_of(&world, id, file).await.as_deref(), Some("main:a"));
+}

@@ -1,0 +1,20 @@
+//! Counts what is read by work that could grow with the store or with a history.
+//!
+//! Each function builds a store of the given size in memory, does the work with the product's own
+//! code, and returns its reads. Tests call them at small sizes, and benchmarks at large ones.
+
+mod counted;
+mod listing;
+mod scrub;
+mod status;
+
+pub use counted::Reads;
+pub use listing::list_large_files;
+pub use scrub::{Scrubbed, scrub_with_damage};
+pub use status::{FirstStatus, first_status};
+
+/// Runs `work` in virtual time.
+fn simulate<T>(work: impl Future<Output = T>) -> T {
+    let (runtime, _simulation) = crate::schedule::enter(0, None);
+    runtime.block_on(work)
+}
