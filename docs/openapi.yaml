@@ -652,11 +652,13 @@ components:
         cap: { oneOf: [{ $ref: "#/components/schemas/DeletionCap" }, { type: "null" }] }
         bytes_per_second: { type: [integer, "null"] }
         dry_run: { type: boolean }
+        resume: { type: boolean }
     CollectionReport:
       description: What a collection did.
       type: object
       properties:
         dry_run: { type: boolean }
+        resumed: { type: boolean }
         seconds: { type: number }
         mark: { $ref: "#/components/schemas/MarkCost" }
         condemned_packs: { type: integer }
@@ -708,6 +710,7 @@ components:
       type: object
       properties:
         read_data: { type: boolean }
+        resume: { type: boolean }
         bytes_per_second: { type: [integer, "null"] }
     CheckReport:
       description: What a check found.
@@ -719,6 +722,7 @@ components:
         files: { type: integer }
         damage: { $ref: "#/components/schemas/Damage" }
         broken_refs: { type: array, items: { type: string } }
+        resumed_from: { type: [integer, "null"] }
     ScrubStatus:
       description: The scrub's pace, and all known damage.
       type: object

@@ -6,8 +6,8 @@
 //! The run never waits for a helper. When nothing is left on offer it marks the unfinished
 //! stretches itself, so a helper may die or sleep at any point, and there is no lease.
 
-use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -18,6 +18,7 @@ use tessera_store::Garbage;
 use tokio::time::Instant;
 
 use crate::marks::{Marker, Marks, SPILLS, Spill};
+use crate::resume::{MarkProgress, WhichMark};
 use crate::run::{Run, RunId};
 use crate::steps::patiently;
 use crate::{Collector, MarkCost, Options, Result};
@@ -26,7 +27,7 @@ use crate::{Collector, MarkCost, Options, Result};
 const STRETCHES: usize = 256;
 
 /// Offers and spills of a run this old are removed. If it is still going, it stops.
-const LEFTOVER_AGE: Duration = Duration::from_secs(7 * 24 * 3600);
+pub(crate) const LEFTOVER_AGE: Duration = Duration::from_secs(7 * 24 * 3600);
 
 const OFFERS: Partition = Partition(0);
 
@@ -46,6 +47,14 @@ enum State {
 
 impl Record for Offer {
     const TABLE: &'static str = "mark-offer";
+}
+
+/// A mark that is under way.
+struct Mark {
+    which: WhichMark,
+    id: [u8; 16],
+    left: Vec<Range<u16>>,
+    marker: Marker,
 }
 
 impl Collector {
@@ -83,26 +92,52 @@ impl Offer {
 }
 
 impl Run<'_> {
-    /// Marks every partition, each at some time after this call began.
-    pub(crate) async fn mark_everything(&self) -> Result<Marks> {
+    /// Marks every partition, each at some time after this mark was first begun.
+    pub(crate) async fn mark_everything(&self, which: WhichMark) -> Result<Arc<Marks>> {
         let began = Instant::now();
+        let saved = self.progress.lock().marks.get(&which).cloned();
+        let MarkProgress { id, left, marks } = saved.unwrap_or_else(|| self.new_mark());
+        let marker = Marker::new(self.id, self.settings.marked_packs);
+        let marker = marker.starting_with(Arc::unwrap_or_clone(marks));
+        let mut mark = Mark { which, id, left, marker };
+        while began.elapsed() < self.settings.mark_alone_for
+            && let Some(stretch) = mark.left.first().cloned()
+        {
+            self.mark_own_stretch(stretch, &mut mark).await?;
+        }
+        if !mark.left.is_empty() {
+            self.mark_with_helpers(&mut mark).await?;
+        }
+        let marks = Arc::new(mark.marker.finish());
+        self.report.lock().mark = MarkCost { seconds: began.elapsed().as_secs_f64(), ..marks.cost };
+        let finished = MarkProgress { id, left: Vec::new(), marks: marks.clone() };
+        self.progress.lock().marks.insert(which, finished);
+        Ok(marks)
+    }
+
+    fn new_mark(&self) -> MarkProgress {
         let count = self.metadata().partitions().len();
         let length = count.div_ceil(STRETCHES);
         let stretch = |first: usize| first as u16..count.min(first + length) as u16;
-        let mut left: VecDeque<_> = (0..count).step_by(length).map(stretch).collect();
+        let left = (0..count).step_by(length).map(stretch).collect();
+        MarkProgress { id: random(), left, marks: Arc::default() }
+    }
 
-        let mut marker = Marker::new(self.id, self.settings.marked_packs);
-        while began.elapsed() < self.settings.mark_alone_for
-            && let Some(stretch) = left.pop_front()
-        {
-            self.mark_stretch(stretch, &marker).await?;
-        }
-        if !left.is_empty() {
-            self.mark_with_helpers(left.into(), &mut marker).await?;
-        }
-        let marks = marker.finish();
-        self.report.lock().mark = MarkCost { seconds: began.elapsed().as_secs_f64(), ..marks.cost };
-        Ok(marks)
+    async fn mark_own_stretch(&self, stretch: Range<u16>, mark: &mut Mark) -> Result<()> {
+        let Mark { which, id, left, marker } = mark;
+        self.mark_stretch(stretch.clone(), marker).await?;
+        left.retain(|other| *other != stretch);
+        self.save_if_due(|progress| {
+            let marks = Arc::new(marker.marks().clone());
+            progress.marks.insert(*which, MarkProgress { id: *id, left: left.clone(), marks });
+        })
+        .await;
+        Ok(())
+    }
+
+    pub(crate) fn count_effort(&self, cost: MarkCost) {
+        self.effort.add_records(cost.references);
+        self.effort.add_requests(cost.manifests, cost.manifest_bytes);
     }
 
     pub(crate) async fn mark_stretch(&self, stretch: Range<u16>, marker: &Marker) -> Result<()> {
@@ -112,31 +147,28 @@ impl Run<'_> {
         Ok(())
     }
 
-    async fn mark_with_helpers(
-        &self,
-        stretches: Vec<Range<u16>>,
-        marker: &mut Marker,
-    ) -> Result<()> {
-        let prefix = self.own_offers().with(random::<[u8; 16]>());
+    async fn mark_with_helpers(&self, mark: &mut Mark) -> Result<()> {
+        let prefix = self.own_offers().with(mark.id);
         let key = |stretch: &Range<u16>| prefix.clone().with(stretch.start.to_be_bytes());
         let mut transaction = Transaction::new(OFFERS);
-        for stretch in &stretches {
+        for stretch in &mark.left {
             let offer = Offer { run: self.id, partitions: stretch.clone(), state: State::Open };
             transaction.require(&key(stretch), None);
             transaction.put(&key(stretch), &offer);
         }
         // Here and below, an offer that cannot be written or read only leaves more for us to do.
+        // A resumed mark finds its offers there already, and with them what helpers have done since.
         self.metadata().commit(transaction).await.ok();
 
-        let mut left = stretches;
-        while !left.is_empty() {
-            let keys: Vec<_> = left.iter().map(key).collect();
+        while !mark.left.is_empty() {
+            let keys: Vec<_> = mark.left.iter().map(key).collect();
             let mut open = None;
             for offer in self.metadata().get_many(&keys).await.into_iter().flatten().flatten() {
                 match offer.value.state {
                     State::Marked(spills, cost) => {
-                        marker.adopt(spills, cost);
-                        left.retain(|stretch| *stretch != offer.value.partitions);
+                        self.count_effort(cost);
+                        mark.marker.adopt(spills, cost);
+                        mark.left.retain(|stretch| *stretch != offer.value.partitions);
                     }
                     State::Open => open = open.or(Some(offer)),
                     State::Taken => {}
@@ -147,11 +179,10 @@ impl Run<'_> {
                     self.advance(&key(&offer.partitions), version, &offer, State::Taken).await.ok();
                     offer.partitions
                 }
-                None if left.is_empty() => break,
-                None => left[0].clone(),
+                None if mark.left.is_empty() => break,
+                None => mark.left[0].clone(),
             };
-            self.mark_stretch(stretch.clone(), marker).await?;
-            left.retain(|other| *other != stretch);
+            self.mark_own_stretch(stretch, mark).await?;
         }
         Ok(())
     }

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use futures::stream::TryChunksError;
-use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Transaction, Versioned};
 use tessera_runtime::{ErrorKind, Throttle};
 use tessera_store::{FileId, Hint, Recent, RepositoryId, Root};
 
+use crate::resume::Step;
 use crate::run::Run;
 use crate::steps::{REQUEST_BYTES, each, patiently};
 use crate::{Collector, Result};
@@ -29,12 +29,15 @@ impl Run<'_> {
             return Ok(());
         }
         let standing = Cache::new(REMEMBERED_FILES.min(report.mark.references as usize + 1024));
-        let affected = Mutex::default();
-        self.each_partition(|partition| self.trim_hints(partition, &standing, &affected)).await?;
-        each(Vec::from_iter(affected.into_inner()), REPOSITORIES_AT_ONCE, |it| {
-            self.pass_hints_on(it)
-        })
-        .await
+        self.step(Step::TrimHints, |partition| self.trim_hints(partition, &standing)).await?;
+        let affected = Vec::from_iter(self.progress.lock().lost_hints.clone());
+        let pass_on = |repository| async move {
+            self.pass_hints_on(repository).await?;
+            self.progress.lock().lost_hints.remove(&repository);
+            self.save_if_due(|_| {}).await;
+            Ok(())
+        };
+        each(affected, REPOSITORIES_AT_ONCE, pass_on).await
     }
 
     /// A file writes no hints for the chunks that it inherits. So when the file that wrote them has
@@ -46,6 +49,7 @@ impl Run<'_> {
         for &(file, size) in recent.value.files() {
             if let Some(root) = self.store.root(repository, &file.sha256).await? {
                 self.throttle.admit(REQUEST_BYTES + size / BYTES_PER_TABLE_BYTE).await;
+                self.effort.add_requests(1, size / BYTES_PER_TABLE_BYTE);
                 // A file that cannot be read is for the scrub to report.
                 self.store.take_over_hints(file, &root).await.ok();
             }
@@ -57,14 +61,14 @@ impl Run<'_> {
         &self,
         partition: Partition,
         standing: &Cache<Key<Root>, ()>,
-        affected: &Mutex<BTreeSet<RepositoryId>>,
     ) -> Result<()> {
         let hints = self.metadata().scan_all(Key::<Hint>::new(partition));
         let mut pages = hints.try_chunks(MAX_OPERATIONS);
         while let Some(page) = pages.try_next().await.map_err(|TryChunksError(_, error)| error)? {
             let places = page.iter().flat_map(|(_, hint)| hint.value.oldest_first());
             let missing = self.missing(places.map(|(file, _)| file).collect(), standing).await?;
-            affected.lock().extend(missing.iter().map(|file| file.repository));
+            self.effort.add_records(page.len() as u64);
+            self.progress.lock().lost_hints.extend(missing.iter().map(|file| file.repository));
             let (mut transaction, mut dropped) = (Transaction::new(partition), 0);
             for (key, Versioned { value: mut hint, version }) in page {
                 let before = hint.clone();

@@ -5,6 +5,7 @@
 //! | why nothing reachable is ever swept | `protocol.rs`, with `rely.rs` in the store |
 //! | all that one collection does, in order | `run.rs` |
 //! | how a mark outgrows one machine | `marks.rs` and `helpers.rs` |
+//! | how a run that was killed is resumed | `resume.rs` |
 //! | `tessera check`, and the scrub | `check/mod.rs` |
 //!
 //! The collector takes no lock and holds no lease. Any number may run at once, and one may stop or
@@ -12,6 +13,7 @@
 
 mod check;
 mod compact;
+mod effort;
 mod error;
 mod forecast;
 mod helpers;
@@ -24,6 +26,7 @@ mod references;
 mod relink;
 mod removals;
 mod report;
+mod resume;
 mod run;
 mod schedule;
 mod settings;
@@ -44,7 +47,7 @@ pub use error::{Error, Result};
 pub use relink::{Relinked, relink};
 pub use report::{MarkCost, Report};
 pub use schedule::LastRun;
-pub use settings::{DeletionCap, Options, Settings};
+pub use settings::{DeletionCap, Options, Settings, Start};
 pub use unreadable::Unreadable;
 pub use worker::{Job, Pace, Rhythm};
 

@@ -94,7 +94,7 @@ impl Spill {
 }
 
 /// The result of a mark.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Marks {
     in_memory: BTreeMap<Partition, MarkedPacks>,
     packs_in_memory: usize,
@@ -162,6 +162,16 @@ pub(crate) struct Marker {
 impl Marker {
     pub(crate) fn new(run: RunId, capacity_packs: usize) -> Self {
         Self { marks: Mutex::default(), capacity_packs, run, ignored: BTreeSet::new() }
+    }
+
+    /// Goes on from the marks of a run that was interrupted.
+    pub(crate) fn starting_with(self, marks: Marks) -> Self {
+        Self { marks: marks.into(), ..self }
+    }
+
+    /// The marks so far. No reference may be being marked meanwhile.
+    pub(crate) fn marks(&mut self) -> &Marks {
+        self.marks.get_mut()
     }
 
     /// Leaves out deleted repositories that a real run would have cleared by now.

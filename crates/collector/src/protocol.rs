@@ -9,11 +9,14 @@
 //! it became. If it looked afterwards, it rescued the chunk, and the version is no longer ours.
 //!
 //! Nothing here depends on how long a step takes, or on being the only collector. The types carry
-//! the order: a sweep needs the [`Marked`] that only a [`Noted`] can become.
+//! the order: a sweep needs the [`Marked`] that only a [`Noted`] can become. A run that is
+//! resumed has the note and the marks of the one that was interrupted (`resume.rs`).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Partition, Transaction, Version, Versioned};
@@ -22,29 +25,30 @@ use tessera_store::{PackRecord, Pin, Root, Trashed};
 
 use crate::Result;
 use crate::marks::{Marker, Marks};
+use crate::resume::{Step, WhichMark};
 use crate::run::{RECORDS_AT_ONCE, Run, share_of};
 use crate::steps::{pack_of, patiently};
 use crate::trash::BATCH_OBJECTS;
 
 /// The versions of records whose condemned chunks have had their grace.
-#[derive(Default)]
-struct Noted(BTreeMap<Partition, Vec<(Hash, Version)>>);
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Noted(BTreeMap<Partition, Arc<[(Hash, Version)]>>);
 
 /// A note, and a mark that began after it.
 struct Marked {
     noted: Noted,
-    marks: Marks,
+    marks: Arc<Marks>,
 }
 
 impl Run<'_> {
     /// Sweeps what earlier runs condemned, and condemns what a later run may sweep. Returns the
     /// latest marks.
-    pub(crate) async fn collect_packs(&self) -> Result<Marks> {
+    pub(crate) async fn collect_packs(&self) -> Result<Arc<Marks>> {
         let mut earlier = None;
         if self.options.grace.is_zero() {
             // With no grace to wait out, this run does the earlier one's work too.
-            let marks = self.mark_everything().await?;
-            self.condemn(&marks).await?;
+            let marks = self.mark_everything(WhichMark::BeforeNote).await?;
+            self.condemn(Step::CondemnBeforeNote, &marks).await?;
             earlier = Some(marks);
         }
         let noted = self.note().await?;
@@ -56,16 +60,17 @@ impl Run<'_> {
         fault::gate("gc-after-mark").await;
         self.log_removals().await?;
         self.sweep(&marked).await?;
-        self.condemn(&marked.marks).await?;
+        self.condemn(Step::Condemn, &marked.marks).await?;
         Ok(marked.marks)
     }
 
     /// Step 1. The mark may be of any age: a wrong choice costs a writer one rescue.
-    async fn condemn(&self, marks: &Marks) -> Result<()> {
-        self.each_partition(|partition| async move {
+    async fn condemn(&self, step: Step, marks: &Marks) -> Result<()> {
+        self.step(step, |partition| async move {
             let marked = &marks.load(self.store.objects(), partition).await?;
             let records = self.metadata().scan_all(Key::<PackRecord>::new(partition)).err_into();
             let condemn = |(key, record): (_, Versioned<PackRecord>)| async move {
+                self.effort.add_records(1);
                 self.note_if_damaged(pack_of(&key), &record.value);
                 let unmarked = marked.unmarked(&pack_of(&key), &record.value.present);
                 self.condemn_chunks(key, record, unmarked).await
@@ -107,18 +112,26 @@ impl Run<'_> {
                 && let Some((key, Versioned { value: record, version })) =
                     records.try_next().await?
             {
+                self.effort.add_records(1);
                 if self.is_due(&record) && self.is_worth_sweeping(&record, &record.condemned) {
                     noted.push((pack_of(&key), version));
                 }
             }
-            Ok((!noted.is_empty()).then_some((partition, noted)))
+            if !noted.is_empty() {
+                self.progress.lock().noted.0.insert(partition, noted.into());
+            }
+            Ok(())
         };
-        Ok(Noted(self.map_partitions(note).await?.into_iter().flatten().collect()))
+        if fault::planted("BUG_RESUME_NOTES_AGAIN") {
+            self.progress.lock().finished.retain(|(step, _)| *step != Step::Note);
+        }
+        self.step(Step::Note, note).await?;
+        Ok(self.progress.lock().noted.clone())
     }
 
     /// Step 2, second half.
     async fn mark(&self, noted: Noted) -> Result<Marked> {
-        let marks = self.mark_everything().await?;
+        let marks = self.mark_everything(WhichMark::AfterNote).await?;
         // A part of the metadata that has lost writes would have shown too few pins and roots.
         patiently(self.settings, || async { Ok(self.metadata().confirm_current().await?) }).await?;
         Ok(Marked { marks, noted })
@@ -137,7 +150,7 @@ impl Run<'_> {
 
     /// Step 3.
     async fn sweep(&self, Marked { noted, marks }: &Marked) -> Result<()> {
-        self.each_partition(|partition| async move {
+        self.step(Step::Sweep, |partition| async move {
             let Some(noted) = noted.0.get(&partition) else { return Ok(()) };
             let marked = &marks.load(self.store.objects(), partition).await?;
             let sweep_pack = |(pack, version): (Hash, Version)| async move {
@@ -152,6 +165,7 @@ impl Run<'_> {
                 self.sweep_chunks(pack, record, dead).await
             };
             for batch in noted.chunks(BATCH_OBJECTS) {
+                self.effort.add_requests(batch.len() as u64, 0);
                 let sweeps: Vec<_> = batch.iter().copied().map(sweep_pack).collect();
                 let swept: Vec<_> =
                     stream::iter(sweeps).buffer_unordered(RECORDS_AT_ONCE).try_collect().await?;

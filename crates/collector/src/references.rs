@@ -72,6 +72,7 @@ impl Run<'_> {
             }
             let mut needs = self.follow(&key, reference).await?;
             needs.cost.references = 1;
+            self.count_effort(needs.cost);
             marker.add(self.store, needs).await
         };
         references.try_for_each_concurrent(RECORDS_AT_ONCE, mark).await

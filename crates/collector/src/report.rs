@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub struct Report {
     /// Whether nothing was changed.
     pub dry_run: bool,
+    /// Whether it went on with a run that was interrupted. The counts include that run's.
+    pub resumed: bool,
     /// How long it took.
     pub seconds: f64,
     /// The work of its last mark.

@@ -1,20 +1,22 @@
 //! One collection from start to end: its order of work, its allowances and its counts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Metadata, Partition};
 use tessera_objects::Cell;
-use tessera_runtime::{Reserve, Throttle, Timestamp, random};
+use tessera_runtime::{ErrorKind, Reserve, Throttle, Timestamp, random};
 use tessera_store::{PackRecord, Store};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::effort::Effort;
+use crate::resume::{Progress, Saving, Step};
 use crate::steps::patiently;
 use crate::{Collector, DeletionCap, Error, Options, Report, Result, Settings};
 
@@ -50,8 +52,9 @@ pub(crate) struct Run<'a> {
     pub(crate) compactions: Semaphore,
     /// The cells in which this run has stopped working, and why.
     pub(crate) failed_cells: Mutex<BTreeMap<Cell, tessera_objects::Error>>,
-    /// Some of the packs whose records say that they are damaged.
-    pub(crate) suspects: Mutex<BTreeSet<Hash>>,
+    pub(crate) progress: Mutex<Progress>,
+    pub(crate) saving: tokio::sync::Mutex<Saving>,
+    pub(crate) effort: Effort,
     may_delete: Allowance,
     may_waste: Allowance,
 }
@@ -67,7 +70,7 @@ impl Collector {
     /// One whole collection. It may be dropped at any point, and any number may run at once.
     pub async fn collect(&self, options: &Options, throttle: &Throttle) -> Result<Report> {
         let began = Instant::now();
-        let run = Run::new(self, options, throttle);
+        let mut run = Run::new(self, options, throttle);
         let outcome = Reserve::open_to(run.collect()).await;
         let mut report = run.report.into_inner();
         report.seconds = began.elapsed().as_secs_f64();
@@ -96,23 +99,37 @@ impl<'a> Run<'a> {
             report: Mutex::new(Report { dry_run: options.dry_run, ..Report::default() }),
             compactions: Semaphore::new(COMPACTIONS_AT_ONCE),
             failed_cells: Mutex::default(),
-            suspects: Mutex::default(),
+            progress: Mutex::default(),
+            saving: Saving::Off.into(),
+            effort: Effort::new(collector.settings.unsaved_records),
             may_delete: Allowance(0.into()),
             may_waste: Allowance(UNPROFITABLE_BYTES.into()),
         }
     }
 
-    async fn collect(&self) -> Result<()> {
+    async fn collect(&mut self) -> Result<()> {
         patiently(self.settings, || self.prepare()).await?;
-        self.each_partition(|partition| self.clear_deleted_repositories(partition)).await?;
-        self.each_partition(|partition| self.end_abandoned_uploads(partition)).await?;
-        let collected = self.collect_objects().await;
-        // Whatever cannot be removed now is removed as a leftover by a later run.
-        self.remove_own_marks().await.ok();
-        collected?;
+        if !self.options.dry_run {
+            self.resume_or_discard().await?;
+        }
+        let outcome = self.take_steps().await;
+        // A run that an outage stopped can be resumed, like one that was killed.
+        let is_outage = outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry);
+        if !(is_outage && self.has_saved().await) {
+            // Whatever cannot be removed now is removed as a leftover by a later run.
+            self.discard_own_progress().await.ok();
+            self.remove_own_marks().await.ok();
+        }
+        outcome.and_then(|()| self.report_failed_cells())
+    }
+
+    async fn take_steps(&self) -> Result<()> {
+        self.step(Step::ClearRepositories, |it| self.clear_deleted_repositories(it)).await?;
+        self.step(Step::EndUploads, |partition| self.end_abandoned_uploads(partition)).await?;
+        self.collect_objects().await?;
         if !self.options.dry_run {
             self.forget_missing_files().await?;
-            self.each_partition(|partition| self.drop_expired_records(partition)).await?;
+            self.step(Step::DropExpired, |partition| self.drop_expired_records(partition)).await?;
             patiently(self.settings, || self.remove_leftover_marks()).await?;
             for cell in self.store.objects().cells() {
                 let tidy = || self.store.objects().tidy_deletion_log(cell, LOG_AGE);
@@ -121,20 +138,20 @@ impl<'a> Run<'a> {
             }
             self.check_suspects().await?;
         }
-        self.report_failed_cells()
+        Ok(())
     }
 
     async fn collect_objects(&self) -> Result<()> {
         let marks = if self.options.dry_run {
-            self.forecast().await?
+            Arc::new(self.forecast().await?)
         } else {
             self.collect_packs().await?
         };
-        self.each_partition(|partition| self.cancel_old_intents(partition)).await?;
+        self.step(Step::CancelIntents, |partition| self.cancel_old_intents(partition)).await?;
         for cell in self.store.objects().cells() {
             self.in_cell(cell, || self.trash_strays(cell)).await?;
         }
-        self.each_partition(|partition| self.empty_trash(partition, &marks)).await
+        self.step(Step::EmptyTrash, |partition| self.empty_trash(partition, &marks)).await
     }
 
     async fn prepare(&self) -> Result<()> {
@@ -185,6 +202,24 @@ impl<'a> Run<'a> {
         F: Future<Output = Result<()>>,
     {
         self.map_partitions(work).await.map(drop)
+    }
+
+    /// The same, but it leaves out the partitions in which this step was finished before the run
+    /// was resumed.
+    pub(crate) async fn step<F>(&self, step: Step, work: impl Fn(Partition) -> F) -> Result<()>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let work = &work;
+        self.each_partition(|partition| async move {
+            if !self.progress.lock().finished.contains(&(step, partition)) {
+                work(partition).await?;
+                self.progress.lock().finished.insert((step, partition));
+                self.save_if_due(|_| {}).await;
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Whether a record has condemned chunks whose grace is over. The grace is only a courtesy.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Partition, Record};
 use tessera_runtime::{Throttle, Timestamp};
 
-use crate::{Collector, Error, Options, Report, Result};
+use crate::{Collector, Error, Options, Report, Result, Start};
 
 /// When someone last began a scheduled collection.
 #[derive(Serialize, Deserialize)]
@@ -45,8 +45,9 @@ impl Collector {
         options: &Options,
         throttle: &Throttle,
     ) -> Result<Option<Report>> {
+        let options = Options { start: Start::ResumeIfStalled, ..options.clone() };
         match self.take_turn(interval).await? {
-            true => self.collect(options, throttle).await.map(Some),
+            true => self.collect(&options, throttle).await.map(Some),
             false => Ok(None),
         }
     }

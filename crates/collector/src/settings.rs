@@ -18,6 +18,19 @@ pub struct Options {
     pub cap: DeletionCap,
     /// Whether to change nothing, and only say what would happen.
     pub dry_run: bool,
+    /// Whether to go on with a run that was interrupted.
+    pub start: Start,
+}
+
+/// Where a collection begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// At the beginning, so it finds whatever was there when it was started.
+    Afresh,
+    /// Where the last one with the same grace was interrupted, or at the beginning if none was.
+    Resume,
+    /// The same, unless that one may still be running.
+    ResumeIfStalled,
 }
 
 impl Default for Options {
@@ -27,6 +40,7 @@ impl Default for Options {
             upload_timeout: 24 * HOUR,
             cap: DeletionCap::Proportional,
             dry_run: false,
+            start: Start::Afresh,
         }
     }
 }
@@ -52,6 +66,8 @@ pub struct Settings {
     pub noted_packs: usize,
     /// How long a mark goes on alone before it offers the rest of its work to other workers.
     pub mark_alone_for: Duration,
+    /// How many records a collection reads, at least, between two saves of its progress.
+    pub unsaved_records: u64,
     /// How long a step is repeated while an engine is unavailable.
     pub patience: Duration,
 }
@@ -62,6 +78,7 @@ impl Default for Settings {
             marked_packs: 1 << 20,
             noted_packs: 1 << 22,
             mark_alone_for: Duration::from_secs(10),
+            unsaved_records: 1000,
             patience: Duration::from_secs(60),
         }
     }

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::stream::TryChunksError;
+use futures::{StreamExt, TryStreamExt, future};
 use tessera_chunking::Hash;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition};
 use tessera_objects::{Cell, ObjectKey};
@@ -33,9 +33,23 @@ impl Run<'_> {
         Ok(cancelled.await?)
     }
 
+    /// A resumed run passes over as many objects as it had looked at. If the listing has shifted,
+    /// a few strays are left for the next run.
     pub(crate) async fn trash_strays(&self, cell: Cell) -> Result<()> {
-        let mut pages = self.store.objects().list(cell, "").try_chunks(MAX_OPERATIONS);
+        let (mut done, mut listed) =
+            (self.progress.lock().listed.get(&cell).map_or(0, |it| *it), 0);
+        if done == usize::MAX {
+            return Ok(());
+        }
+        let is_done = move |_: &_| {
+            listed += 1;
+            future::ready(Ok(listed <= done))
+        };
+        let objects = self.store.objects().list(cell, "").try_skip_while(is_done);
+        let mut pages = objects.try_chunks(MAX_OPERATIONS).boxed();
         while let Some(page) = pages.try_next().await.map_err(|TryChunksError(_, error)| error)? {
+            done += page.len();
+            self.effort.add_records(page.len() as u64);
             // An object whose name we did not make is not ours to delete.
             let ours = |(object, bytes)| Some((Intent::pack_of(&object)?, object, bytes));
             let page: Vec<_> = page.into_iter().filter_map(ours).collect();
@@ -50,7 +64,9 @@ impl Run<'_> {
             }
             let trash = |(pack, object, bytes)| self.trash_stray(pack, object, bytes);
             each(unnamed, RECORDS_AT_ONCE, trash).await?;
+            self.save_if_due(|progress| _ = progress.listed.insert(cell, done)).await;
         }
+        self.progress.lock().listed.insert(cell, usize::MAX);
         Ok(())
     }
 

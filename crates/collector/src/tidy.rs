@@ -106,6 +106,7 @@ impl Run<'_> {
     ) -> Result<()> {
         let records = self.metadata().scan_all(Key::<R>::new(partition)).err_into();
         let drop_if_expired = |(key, record): (_, Versioned<R>)| async move {
+            self.effort.add_records(1);
             if is_expired(&record.value) {
                 self.delete_unchanged(&[(key, record.version)]).await?;
             }

@@ -24,6 +24,7 @@ impl Run<'_> {
     pub(crate) async fn empty_trash(&self, partition: Partition, marks: &Marks) -> Result<()> {
         let entries = self.metadata().scan_all(Key::<Trashed>::new(partition));
         let entries: Vec<_> = entries.map_ok(|(_, entry)| entry.value).try_collect().await?;
+        self.effort.add_requests(entries.len() as u64, 0);
         let mut left_bytes: u64 = entries.iter().map(|entry| entry.bytes).sum();
         // The cap has already counted the other objects, when their chunks were swept.
         let is_due = |entry: &Trashed| {

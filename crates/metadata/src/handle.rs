@@ -127,7 +127,16 @@ impl Metadata {
         &self,
         prefix: Key<R>,
     ) -> BoxStream<'static, Result<(Key<R>, Versioned<R>)>> {
-        let pages = stream::try_unfold(Some((self.clone(), prefix, None)), |cursor| async move {
+        self.scan_all_after(prefix, None)
+    }
+
+    /// The same, but only the records whose keys sort after `after`.
+    pub fn scan_all_after<R: Record + Send + 'static>(
+        &self,
+        prefix: Key<R>,
+        after: Option<Key<R>>,
+    ) -> BoxStream<'static, Result<(Key<R>, Versioned<R>)>> {
+        let pages = stream::try_unfold(Some((self.clone(), prefix, after)), |cursor| async move {
             let Some((metadata, prefix, after)) = cursor else { return Result::Ok(None) };
             let page = metadata.scan(&prefix, after.as_ref(), PAGE_RECORDS).await?;
             let last = page.get(PAGE_RECORDS - 1).map(|(key, _)| key.clone());

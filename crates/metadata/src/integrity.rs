@@ -41,15 +41,17 @@ impl Metadata {
 
     /// Compares every record of a partition with its checksum, whatever its table. This also finds
     /// a record whose key was damaged, and which no scan of one table would therefore meet.
-    pub async fn check_records(&self, partition: Partition) -> Result<()> {
-        let (partition, mut start) = (self.checked(partition), Bytes::new());
+    /// Returns how many records there are.
+    pub async fn check_records(&self, partition: Partition) -> Result<u64> {
+        let (partition, mut start, mut count) = (self.checked(partition), Bytes::new(), 0);
         loop {
             let rest = start..Bytes::from_static(&[u8::MAX]);
             let page = self.engine().scan(partition, rest, PAGE_RECORDS).await?;
             for (key, entry) in &page {
                 record::verified(partition, key, &entry.value)?;
             }
-            let Some((last, _)) = page.get(PAGE_RECORDS - 1) else { return Ok(()) };
+            count += page.len() as u64;
+            let Some((last, _)) = page.get(PAGE_RECORDS - 1) else { return Ok(count) };
             start = [last, &[0][..]].concat().into();
         }
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use lab_simulation::scale::{FirstStatus, first_status, list_large_files, scrub_with_damage};
+use lab_simulation::scale::{
+    FirstStatus, Work, first_status, kill_and_resume, list_large_files, scrub_with_damage,
+};
 
 #[test]
 fn the_first_status_of_a_large_store_does_not_read_its_packs() {
@@ -32,5 +34,13 @@ fn damage_in_every_partition_costs_the_scrub_one_more_pass_however_slow() {
         let scrubbed = scrub_with_damage(160, scan_time);
         assert_eq!(scrubbed.passes_over_roots, 2.0, "{scan_time:?}");
         assert_eq!(scrubbed.reported_files, scrubbed.lost_files);
+    }
+}
+
+#[test]
+fn work_that_is_killed_and_resumed_reads_little_more() {
+    for &work in Work::ALL {
+        let (whole, both) = kill_and_resume(work, 2000, 80);
+        assert!(both.count() * 5 <= whole.count() * 6, "{work:?} {whole:?} {both:?}");
     }
 }

@@ -194,6 +194,9 @@ fn every_bug_of_the_models_has_a_counterpart() {
         scripted
             .extend(text.split(['"', ',']).filter(|it| it.starts_with("BUG_")).map(String::from));
     }
+    // The stories' stores are too small for a collection to save its progress.
+    let resuming = include_str!("../src/scale/tests.rs");
+    scripted.extend(resuming.split('"').filter(|it| it.starts_with("BUG_")).map(String::from));
     for bug in scripted {
         assert!(named.remove(&bug), "{bug} is in no model");
     }

@@ -7,7 +7,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_collector::{
-    CheckReport, Damage, DeletionCap, Depth, Job, LastRun, Options, Pace, Report,
+    CheckReport, Damage, DeletionCap, Depth, Job, LastRun, Options, Pace, Report, Start,
 };
 use tessera_runtime::Throttle;
 
@@ -27,6 +27,9 @@ pub struct NewCollection {
     pub bytes_per_second: Option<u64>,
     /// Whether to change nothing, and only say what would happen.
     pub dry_run: bool,
+    /// Whether to go on with the last collection, if that was interrupted.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub resume: bool,
 }
 
 /// One check.
@@ -35,6 +38,9 @@ pub struct NewCollection {
 pub struct NewCheck {
     /// Whether to verify every chunk.
     pub read_data: bool,
+    /// Whether to go on with the last check of this depth, if that was interrupted.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub resume: bool,
     /// How fast it may read. Without this it has no limit.
     pub bytes_per_second: Option<u64>,
 }
@@ -94,6 +100,7 @@ async fn collect(
         upload_timeout: new.upload_timeout_seconds.map_or(usual.upload_timeout, span),
         cap: new.cap.unwrap_or(usual.cap),
         dry_run: new.dry_run,
+        start: if new.resume { Start::Resume } else { Start::Afresh },
     };
     Ok(Json(admin.collector.collect(&options, &Throttle::new(new.bytes_per_second)).await?))
 }
@@ -106,7 +113,11 @@ async fn collection_status(State(admin): State<Admin>) -> Result<Json<Collection
 
 async fn check(State(admin): State<Admin>, Json(new): Json<NewCheck>) -> Result<Json<CheckReport>> {
     let depth = if new.read_data { Depth::Data } else { Depth::Structure };
-    Ok(Json(admin.collector.check(depth, &Throttle::new(new.bytes_per_second)).await?))
+    let throttle = Throttle::new(new.bytes_per_second);
+    Ok(Json(match new.resume {
+        true => admin.collector.resume_check(depth, &throttle).await?,
+        false => admin.collector.check(depth, &throttle).await?,
+    }))
 }
 
 async fn scrub_status(State(admin): State<Admin>) -> Result<Json<ScrubStatus>> {

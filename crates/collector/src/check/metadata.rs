@@ -13,9 +13,13 @@ impl Check<'_> {
     /// believed. What the catalog lacks is reported.
     pub(super) async fn all_metadata(&self) -> Result<CheckReport> {
         let (settings, metadata) = (&self.collector.settings, self.metadata());
-        patiently(settings, || async { Ok(metadata.check_structure().await?) }).await?;
+        let done = self.progress.lock().sound_metadata.clone();
+        if done.is_empty() {
+            patiently(settings, || async { Ok(metadata.check_structure().await?) }).await?;
+        }
         let in_partition = |partition| patiently(settings, move || self.metadata_in(partition));
-        let all: Vec<_> = metadata.partitions().map(in_partition).collect();
+        let all: Vec<_> =
+            metadata.partitions().filter(|it| !done.contains(it)).map(in_partition).collect();
         let mut findings = stream::iter(all).buffered(PARTITIONS_AT_ONCE);
         let mut report = CheckReport::default();
         while let Some((damage, broken_refs)) = findings.try_next().await? {
@@ -29,7 +33,7 @@ impl Check<'_> {
     }
 
     async fn metadata_in(&self, partition: Partition) -> Result<(Damage, Vec<String>)> {
-        self.metadata().check_records(partition).await?;
+        self.effort.add_records(self.metadata().check_records(partition).await?);
         let (mut files, mut broken_refs) = (Vec::new(), Vec::new());
         for (repository, name, flaw) in self.collector.catalog.check(partition).await? {
             let mut broken = |what| broken_refs.push(format!("{repository} {name}: {what}"));
@@ -44,6 +48,10 @@ impl Check<'_> {
                     problem: "it has no root, and was not purged".into(),
                 }),
             }
+        }
+        if files.is_empty() && broken_refs.is_empty() {
+            self.progress.lock().sound_metadata.insert(partition);
+            self.save_if_due().await;
         }
         Ok((Damage { count: files.len() as u64, files }, broken_refs))
     }

@@ -14,6 +14,7 @@
 mod lease;
 mod metadata;
 mod packs;
+mod progress;
 mod roots;
 mod scrub;
 mod suspects;
@@ -21,15 +22,18 @@ mod suspects;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Metadata, Partition, Record, Version};
-use tessera_runtime::Throttle;
+use tessera_runtime::{Throttle, Timestamp};
 use tessera_store::PackRecord;
 use tokio::sync::Semaphore;
 
+use self::progress::{Progress, Saving, UNSAVED_RECORDS};
+use crate::effort::Effort;
 use crate::run::RECORDS_AT_ONCE;
 use crate::steps::{pack_of, patiently};
 use crate::{Collector, Result};
@@ -70,6 +74,9 @@ pub struct CheckReport {
     /// The first of the refs that lead to a commit or a tree that is missing.
     #[serde(default)]
     pub broken_refs: Vec<String>,
+    /// When the check began that this one resumed. Damage done since then may have been missed.
+    #[serde(default)]
+    pub resumed_from: Option<Timestamp>,
 }
 
 /// Roots that are not whole.
@@ -116,13 +123,32 @@ struct Check<'a> {
     /// Which chunks of a damaged pack are lost, as of a version of its record.
     lost: Cache<(Hash, Version), ChunkSet>,
     recovered: AtomicU64,
+    progress: Mutex<Progress>,
+    /// `None` if the progress is not saved.
+    saving: tokio::sync::Mutex<Option<Saving>>,
+    effort: Effort,
 }
 
 impl Collector {
     /// Checks every pack and every root. Damage is recorded, so that a new upload can heal it.
     pub async fn check(&self, depth: Depth, throttle: &Throttle) -> Result<CheckReport> {
-        let check = &Check::new(self, throttle);
-        let mut report = check.all_metadata().await?;
+        self.check_from(false, depth, throttle).await
+    }
+
+    /// Goes on with the last check of this depth if that was interrupted, and otherwise begins one.
+    pub async fn resume_check(&self, depth: Depth, throttle: &Throttle) -> Result<CheckReport> {
+        self.check_from(true, depth, throttle).await
+    }
+
+    async fn check_from(
+        &self,
+        resume: bool,
+        depth: Depth,
+        throttle: &Throttle,
+    ) -> Result<CheckReport> {
+        let mut check = Check::new(self, throttle);
+        let (resumed_from, check) = (check.begin(depth, resume).await?, &check);
+        let mut report = CheckReport { resumed_from, ..check.all_metadata().await? };
         let in_partition =
             |partition| patiently(&self.settings, move || check.packs_in(partition, depth));
         let all: Vec<_> = self.store.metadata().partitions().map(in_partition).collect();
@@ -135,6 +161,7 @@ impl Collector {
         report.files = files;
         report.damage.add(damage);
         report.recovered_packs = check.recovered.load(Relaxed);
+        check.discard_progress().await;
         Ok(report)
     }
 
@@ -151,8 +178,16 @@ impl Collector {
 
 impl<'a> Check<'a> {
     fn new(collector: &'a Collector, throttle: &'a Throttle) -> Self {
-        let (memory, lost) = (Semaphore::new(PACKS_AT_ONCE), Cache::new(REMEMBERED_PACKS));
-        Self { collector, throttle, memory, lost, recovered: AtomicU64::new(0) }
+        Self {
+            collector,
+            throttle,
+            memory: Semaphore::new(PACKS_AT_ONCE),
+            lost: Cache::new(REMEMBERED_PACKS),
+            recovered: AtomicU64::new(0),
+            progress: Mutex::default(),
+            saving: None.into(),
+            effort: Effort::new(UNSAVED_RECORDS),
+        }
     }
 
     fn metadata(&self) -> &'a Metadata {
@@ -161,20 +196,45 @@ impl<'a> Check<'a> {
 
     /// How many packs a partition has, and how many of them are damaged.
     async fn packs_in(&self, partition: Partition, depth: Depth) -> Result<(u64, u64)> {
-        let records = self.metadata().scan_all(Key::<PackRecord>::new(partition)).err_into();
-        let verdicts = records.map_ok(|(key, record)| self.pack(pack_of(&key), record, depth));
-        let mut verdicts = verdicts.try_buffer_unordered(RECORDS_AT_ONCE).boxed();
-        let (mut packs, mut damaged) = (0, 0);
-        while let Some(is_damaged) = verdicts.try_next().await? {
-            packs += 1;
-            damaged += u64::from(is_damaged);
+        let mut done = self.progress.lock().packs.get(&partition).copied().unwrap_or_default();
+        if !done.is_all {
+            let after = done.last.map(|pack| PackRecord::key(self.metadata(), &pack));
+            let records = self.metadata().scan_all_after(Key::new(partition), after);
+            let verdicts = records.err_into::<crate::Error>().map_ok(|(key, record)| async move {
+                self.save_if_due().await;
+                let pack = pack_of(&key);
+                Result::Ok((pack, self.pack(pack, record, depth).await?))
+            });
+            let mut verdicts = verdicts.try_buffered(RECORDS_AT_ONCE).boxed();
+            while let Some((pack, is_damaged)) = verdicts.try_next().await? {
+                done.count += 1;
+                done.damaged += u64::from(is_damaged);
+                done.last = Some(pack);
+                self.progress.lock().packs.insert(partition, done);
+            }
+            (done.last, done.is_all) = (None, true);
+            self.progress.lock().packs.insert(partition, done);
         }
-        Ok((packs, damaged))
+        Ok((done.count, done.damaged))
+    }
+
+    /// Like [`Self::roots_in`], unless they were found to be sound before the check was resumed.
+    async fn roots_unless_done(&self, partition: Partition) -> Result<(u64, Damage)> {
+        if let Some(&files) = self.progress.lock().sound_roots.get(&partition) {
+            return Ok((files, Damage::default()));
+        }
+        let (files, damage) = self.roots_in(partition).await?;
+        if damage.count == 0 {
+            self.progress.lock().sound_roots.insert(partition, files);
+            self.save_if_due().await;
+        }
+        Ok((files, damage))
     }
 
     async fn all_roots(&self) -> Result<(u64, Damage)> {
         let settings = &self.collector.settings;
-        let in_partition = |partition| patiently(settings, move || self.roots_in(partition));
+        let in_partition =
+            |partition| patiently(settings, move || self.roots_unless_done(partition));
         let all: Vec<_> = self.metadata().partitions().map(in_partition).collect();
         let mut findings = stream::iter(all).buffered(PARTITIONS_AT_ONCE);
         let (mut files, mut damage) = (0, Damage::default());

@@ -60,6 +60,7 @@ impl Check<'_> {
 
     async fn has_structure(&self, pack: Hash, record: &PackRecord) -> bool {
         self.throttle.admit(REQUEST_BYTES + u64::from(record.table_bytes)).await;
+        self.effort.add_requests(2, record.table_bytes.into());
         let objects = self.collector.store.objects();
         let (front, end) = futures::join!(
             objects.get(&record.object, 0..record.table_bytes.into()),
@@ -80,6 +81,7 @@ impl Check<'_> {
             let _memory = self.memory.acquire().await.expect("it is never closed");
             let object_bytes = record.value.object_bytes;
             self.throttle.admit(REQUEST_BYTES.max(object_bytes)).await;
+            self.effort.add_requests(1, object_bytes);
             self.collector.metrics.verified_bytes.inc_by(object_bytes);
             Ok(self.collector.store.unreadable_chunks(&pack, &record.value).await?)
         };

@@ -10,7 +10,7 @@ use tessera_store::{Manifest, PackRecord, RepositoryId, Retired, Root};
 
 use super::{Check, Damage, DamagedFile};
 use crate::Result;
-use crate::manifest::needs_of;
+use crate::manifest::{Needs, needs_of};
 use crate::run::RECORDS_AT_ONCE;
 
 /// The most damaged files that are named in one partition. Their record must fit a transaction.
@@ -80,7 +80,11 @@ impl Check<'_> {
             return Ok((Sha256::of(bytes) != *sha256).then_some(problem));
         }
         let needs = match needs_of(&self.collector.store, &root.manifest, self.throttle).await? {
-            Ok(needs) => needs.chunks,
+            Ok(Needs { chunks, cost }) => {
+                self.effort.add_records(1 + chunks.len() as u64);
+                self.effort.add_requests(cost.manifests, cost.manifest_bytes);
+                chunks
+            }
             Err(lacking) => {
                 let (pack, all) = (lacking.pack(), ChunkSet::all(MAX_PACK_CHUNKS));
                 let text = format!("manifest {pack} cannot be read");

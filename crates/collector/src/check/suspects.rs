@@ -16,7 +16,7 @@ const MOST_SUSPECTS: usize = 4096;
 
 impl Run<'_> {
     pub(crate) fn note_if_damaged(&self, pack: Hash, record: &PackRecord) {
-        let mut suspects = self.suspects.lock();
+        let suspects = &mut self.progress.lock().suspects;
         if record.damaged && suspects.len() < MOST_SUSPECTS {
             suspects.insert(pack);
         }
@@ -25,7 +25,7 @@ impl Run<'_> {
     /// Marks as sound those that can be read now, and repairs others from the trash if it can.
     pub(crate) async fn check_suspects(&self) -> Result<()> {
         let check = &Check::new(self.collector, self.throttle);
-        let suspects: Vec<_> = self.suspects.lock().iter().copied().collect();
+        let suspects: Vec<_> = self.progress.lock().suspects.iter().copied().collect();
         let suspected = suspects.len();
         let look_again = |pack| async move {
             let key = PackRecord::key(self.metadata(), &pack);
@@ -34,12 +34,12 @@ impl Run<'_> {
             let Some(record) = record.await? else { return Ok(()) };
             let judge = || check.pack(pack, record.clone(), Depth::Data);
             if self.in_cell(record.value.object.cell, judge).await? == Some(false) {
-                self.suspects.lock().remove(&pack);
+                self.progress.lock().suspects.remove(&pack);
             }
             Ok(())
         };
         each(suspects, RECORDS_AT_ONCE, look_again).await?;
-        if self.suspects.lock().len() < suspected && self.failed_cells.lock().is_empty() {
+        if self.progress.lock().suspects.len() < suspected && self.failed_cells.lock().is_empty() {
             // The list of damaged files may name some that are whole again.
             check.all_roots().await?;
         }

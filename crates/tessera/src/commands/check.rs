@@ -8,12 +8,13 @@ use tessera_runtime::ErrorKind;
 use crate::exit::failure;
 use crate::operator::Operator;
 use crate::output::{Output, table};
-use crate::units::parse_rate;
+use crate::units::{date, parse_rate};
 
 const EXAMPLES: &str = "\
 Examples:
   tessera check
   tessera check --read-data --rate 1GB/s
+  tessera check --read-data --resume
   tessera check --json | jq -r '.damage.files[] | [.repository, .path] | @tsv'";
 
 /// Find every file that is not whole. It exits with 0 only if there is none
@@ -27,6 +28,9 @@ pub(crate) struct Args {
     /// Also read every chunk, and compare it with its hash
     #[arg(long)]
     read_data: bool,
+    /// Go on with the last check of this kind, if it was interrupted. What it had finished is not read again
+    #[arg(long)]
+    resume: bool,
     /// Read no faster than this [default: no limit]
     #[arg(long, value_parser = parse_rate)]
     rate: Option<u64>,
@@ -34,11 +38,16 @@ pub(crate) struct Args {
     operator: Operator,
 }
 
-pub(crate) async fn run(Args { read_data, rate, operator }: Args, output: Output) -> Result<()> {
-    let new = NewCheck { read_data, bytes_per_second: rate };
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    let Args { read_data, resume, rate, operator } = args;
+    let new = NewCheck { read_data, resume, bytes_per_second: rate };
     let report: CheckReport = operator.post("/api/check", &new).await?;
-    let CheckReport { files, packs, damaged_packs, recovered_packs, damage, broken_refs } = &report;
+    let CheckReport { files, packs, damaged_packs, recovered_packs, damage, broken_refs, .. } =
+        &report;
     let mut text = format!("Checked       {files} files in {packs} packs\n");
+    if let Some(began) = report.resumed_from {
+        text += &format!("Resumed       the check that began at {}\n", date(began));
+    }
     if *recovered_packs > 0 {
         text += &format!("Recovered     {recovered_packs} packs, from the trash or from strays\n");
     }

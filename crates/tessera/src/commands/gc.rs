@@ -64,6 +64,9 @@ struct Run {
     /// Change nothing, and say what would happen
     #[arg(long)]
     dry_run: bool,
+    /// Go on with the last run, if it was interrupted and had the same grace. Garbage that is newer than that run may stay
+    #[arg(long, conflicts_with = "dry_run")]
+    resume: bool,
 }
 
 pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result<()> {
@@ -75,6 +78,7 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
                 cap: run.max_delete,
                 bytes_per_second: run.rate,
                 dry_run: run.dry_run,
+                resume: run.resume,
             };
             let report: Report = operator.post("/api/collection", &new).await?;
             output.result(&report, describe(&report));
@@ -123,6 +127,9 @@ fn describe(report: &Report) -> String {
     if report.held_back_bytes > 0 {
         let held_back = bytes(report.held_back_bytes);
         lines.push(format!("HELD BACK     {held_back}; if that is expected, raise --max-delete"));
+    }
+    if report.resumed {
+        lines.push("This resumed an earlier run, whose counts are included.".to_owned());
     }
     if report.dry_run {
         lines.push("This was a dry run, so none of it has happened.".to_owned());

@@ -43,7 +43,7 @@ pub(crate) struct Collection {
 impl Collection {
     pub(crate) fn options(&self) -> Options {
         let (grace, cap) = (self.gc_grace, self.gc_max_delete);
-        Options { grace, cap, upload_timeout: self.upload_timeout, dry_run: false }
+        Options { grace, cap, upload_timeout: self.upload_timeout, ..Options::default() }
     }
 
     pub(crate) fn collecting(&self) -> Rhythm {

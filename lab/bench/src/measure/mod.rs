@@ -34,6 +34,7 @@ mod outage;
 mod plan_accuracy;
 mod popular_base;
 mod programs;
+mod resuming;
 mod slow_uploads;
 mod store;
 mod stream;
@@ -124,6 +125,8 @@ enum Benchmark {
     PlanAccuracy(plan_accuracy::Args),
     /// What one more fine-tune takes after many others, and among many unrelated files.
     PopularBase(popular_base::Args),
+    /// What a collection, a check or a restore reads in all, when it is killed and resumed.
+    Resuming(resuming::Args),
     /// The node's memory, and one quick upload's speed, among many slow uploads.
     SlowUploads(slow_uploads::Args),
     /// The speed and cost of one pushed or migrated file, against one core's SHA-256.
@@ -173,6 +176,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Outage(args) => outage::run(args).await?,
         Benchmark::PlanAccuracy(args) => plan_accuracy::run(args).await?,
         Benchmark::PopularBase(args) => popular_base::run(args).await?,
+        Benchmark::Resuming(args) => resuming::run(args)?,
         Benchmark::SlowUploads(args) => slow_uploads::run(args).await?,
         Benchmark::Stream(args) => stream::run(args).await?,
         Benchmark::Switch(args) => switch::run(args).await?,

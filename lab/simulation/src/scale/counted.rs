@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::TryStreamExt;
 use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use tessera_catalog::Catalog;
@@ -36,6 +37,13 @@ pub struct Reads {
     pub bytes: u64,
 }
 
+impl Reads {
+    /// Records and requests together.
+    pub fn count(&self) -> u64 {
+        self.records + self.gets
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Counted {
     engine: MemoryEngine,
@@ -55,6 +63,24 @@ impl Counted {
     pub(super) fn collector(self: &Arc<Self>) -> Collector {
         let store = self.open();
         Collector::new(store.clone(), Catalog::new(store), Default::default())
+    }
+
+    /// Drops `work` once so many reads have been counted, as if its process had been killed.
+    pub(super) async fn kill_after(&self, reads: u64, work: impl Future) {
+        let enough = async {
+            while self.reads.lock().count() < reads {
+                sleep(READ_TIME).await;
+            }
+        };
+        tokio::select! { biased; () = enough => {}, _ = work => {} }
+    }
+
+    /// The names of all objects, apart from the logs that collection keeps.
+    pub(super) async fn objects(&self) -> Vec<String> {
+        let names = self.bucket.list("").map_ok(|(name, _)| name);
+        let mut names: Vec<_> = names.try_collect().await.expect("no faults");
+        names.retain(|name| !name.starts_with("deletions/") && !name.starts_with("markers/"));
+        names
     }
 
     /// The reads since the last call.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{TryStreamExt, future};
+use futures::future;
 use tessera_objects::Bucket;
 use tessera_runtime::Throttle;
 use tokio::time::{sleep, timeout};
@@ -31,9 +31,8 @@ pub fn scrub_with_damage(files: u32, scan_time: Duration) -> Scrubbed {
     simulate(async {
         let engines = Arc::new(Counted::default());
         engines.fill(files).await;
-        let objects: Vec<_> = engines.bucket.list("").try_collect().await.expect("no faults");
         let mut lost_files = 0;
-        for (name, _) in objects.iter().step_by(4) {
+        for name in engines.objects().await.iter().step_by(4) {
             engines.bucket.delete(name).await.expect("no faults");
             lost_files += 1;
         }
