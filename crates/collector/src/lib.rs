@@ -32,6 +32,7 @@ mod schedule;
 mod settings;
 mod steps;
 mod strays;
+mod takeover_progress;
 mod tidy;
 mod trash;
 mod unreadable;
@@ -48,6 +49,7 @@ pub use relink::{Relinked, relink};
 pub use report::{MarkCost, Report};
 pub use schedule::LastRun;
 pub use settings::{DeletionCap, Options, Settings, Start};
+pub use takeover_progress::TakeoverProgress;
 pub use unreadable::Unreadable;
 pub use worker::{Job, Pace, Rhythm};
 

@@ -10,9 +10,11 @@
 //! is safe because no node can open the store yet, and older nodes can announce no more deletions.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_formats::Table;
 use tessera_metadata::{Key, Metadata, Versioned};
@@ -20,12 +22,13 @@ use tessera_objects::{Error as ObjectsError, ObjectKey};
 use tessera_runtime::{fault, random};
 use tessera_store::{Intent, PackRecord, Store, Trashed};
 
-use crate::Result;
 use crate::run::RECORDS_AT_ONCE;
 use crate::steps::pack_of;
+use crate::takeover_progress::{Done, ListingPrefix, TakeoverProgress};
+use crate::{Error, Result};
 
 /// What became of the packs whose records did not name a standing object.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Relinked {
     /// How many were found in another object, which their records now name.
     pub moved: u64,
@@ -43,45 +46,91 @@ struct Relinking<'a> {
     /// The packs whose records are known to be right. Eight bytes of each hash are kept, so that
     /// 200 million of them fit in a few gigabytes.
     settled: Mutex<HashSet<u64>>,
-    report: Mutex<Relinked>,
+    /// Hashes of the keys of the objects that are listed now, and that an interrupted attempt considered.
+    listed_earlier: HashSet<u64>,
+    progress: &'a TakeoverProgress,
 }
 
-/// Lists every cell once and reads every pack record twice. It deletes no object.
-pub async fn relink(store: &Store) -> Result<Relinked> {
-    remove_damaged_records(store.metadata()).await?;
-    // The log comes first. An object that is not in it now will never be deleted by an older node.
-    let logged = store.objects().logged_deletions().map_ok(|it| (it.object, it.successor));
-    let logged = logged.try_collect().await?;
-    let relinking =
-        &Relinking { store, logged, settled: Mutex::default(), report: Mutex::default() };
-
-    let objects =
-        stream::iter(store.objects().cells()).flat_map(|cell| store.objects().list(cell, ""));
-    let consider = |(object, bytes)| relinking.consider(object, bytes);
-    objects.err_into().try_for_each_concurrent(RECORDS_AT_ONCE, consider).await?;
-
+/// Lists every cell once and reads every pack record three times. It deletes no object.
+pub async fn relink(store: &Store, progress: &TakeoverProgress) -> Result<Relinked> {
     let metadata = store.metadata();
-    let records = stream::iter(metadata.partitions())
-        .flat_map(|partition| metadata.scan_all(Key::<PackRecord>::new(partition)));
-    let account_for = |(key, record)| relinking.account_for(key, record);
-    records.err_into().try_for_each_concurrent(RECORDS_AT_ONCE, account_for).await?;
-    Ok(std::mem::take(&mut relinking.report.lock()))
+    remove_damaged_records(metadata, progress).await?;
+    let accounted = progress.done().accounted_partitions;
+    if accounted < metadata.partitions().len() {
+        // The log comes first. An object that is not in it now will never be deleted by an older node.
+        let logged = store.objects().logged_deletions().map_ok(|it| (it.object, it.successor));
+        let (logged, settled) = (logged.try_collect().await?, Mutex::default());
+        let mut relinking =
+            Relinking { store, logged, settled, listed_earlier: HashSet::new(), progress };
+        relinking.consider_all().await?;
+
+        for partition in metadata.partitions().skip(accounted) {
+            let records = metadata.scan_all(Key::<PackRecord>::new(partition));
+            let account_for = |(key, record)| relinking.account_for(key, record);
+            records.err_into().try_for_each_concurrent(RECORDS_AT_ONCE, account_for).await?;
+            progress.done().accounted_partitions += 1;
+            progress.save_if_due().await?;
+        }
+    }
+    Ok(progress.done().relinked.clone())
 }
 
 /// Such a record says nothing. If a file needs its pack, that is found again among the objects.
-async fn remove_damaged_records(metadata: &Metadata) -> Result<()> {
-    for partition in metadata.partitions() {
+async fn remove_damaged_records(metadata: &Metadata, progress: &TakeoverProgress) -> Result<()> {
+    let mended = progress.done().mended_partitions;
+    for partition in metadata.partitions().skip(mended) {
         let mut records = metadata.scan_past_damage(Key::<PackRecord>::new(partition)).boxed();
         while let Some((key, record)) = records.try_next().await? {
+            progress.effort.add_records(1);
             if record.is_none() {
                 metadata.delete(&key).await?;
             }
         }
+        progress.done().mended_partitions += 1;
+        progress.save_if_due().await?;
     }
     Ok(())
 }
 
 impl Relinking<'_> {
+    /// Considers every object in the cells, apart from those that an interrupted attempt did.
+    async fn consider_all(&mut self) -> Result<()> {
+        let (objects, progress) = (self.store.objects(), self.progress);
+        let list = || stream::iter(objects.cells()).flat_map(|cell| objects.list(cell, "")).boxed();
+        // The logs and claims among them change with each attempt.
+        let list = || list().try_filter(|(it, _)| future::ready(Intent::pack_of(it).is_some()));
+        let Done { listed: saved, is_all_listed, .. } = *progress.done();
+        let (mut listing, mut listed) = (list(), ListingPrefix::default());
+        while (is_all_listed || listed.objects < saved.objects)
+            && let Some((object, bytes)) = listing.try_next().await?
+        {
+            listed.add(hash_of((&object, bytes)));
+            self.listed_earlier.insert(hash_of(&object));
+        }
+        if is_all_listed {
+            return Ok(());
+        }
+        if listed != saved {
+            (listing, listed) = (list(), ListingPrefix::default());
+            self.listed_earlier.clear();
+        }
+
+        let relinking = &*self;
+        let considered = listing.err_into::<Error>().map_ok(|(object, bytes)| async move {
+            progress.effort.add_records(1);
+            progress.save_if_due().await?;
+            let hash = hash_of((&object, bytes));
+            relinking.consider(object, bytes).await.map(|()| hash)
+        });
+        let mut considered = considered.try_buffered(RECORDS_AT_ONCE).boxed();
+        while let Some(hash) = considered.try_next().await? {
+            listed.add(hash);
+            progress.done().listed = listed;
+        }
+        progress.done().is_all_listed = true;
+        Ok(())
+    }
+
     fn metadata(&self) -> &Metadata {
         self.store.metadata()
     }
@@ -98,7 +147,11 @@ impl Relinking<'_> {
         while let Some(Versioned { value: record, version }) = self.metadata().get(&key).await? {
             if record.object == object && !self.is_logged(&object) {
                 self.settled.lock().insert(fingerprint(&pack));
-                self.report.lock().doubtful.extend((bytes != record.object_bytes).then_some(pack));
+                self.progress
+                    .done()
+                    .relinked
+                    .doubtful
+                    .extend((bytes != record.object_bytes).then_some(pack));
                 break;
             }
             let front = self.store.objects().get(&object, 0..bytes.min(Table::MAX_BYTES.into()));
@@ -107,14 +160,14 @@ impl Relinking<'_> {
             if self.stands(&record.object).await?
                 && !self.is_fuller(&object, &table, &record).await?
             {
-                self.report.lock().doubtful.insert(pack);
+                self.progress.done().relinked.doubtful.insert(pack);
                 break;
             }
             let Some(kept) = self.keep(&pack, &object, bytes).await? else { break };
             let relinked = PackRecord::new(kept, &table);
             if self.metadata().put_if(&key, Some(version), &relinked).await?.is_committed() {
-                self.report.lock().moved +=
-                    u64::from(self.settled.lock().insert(fingerprint(&pack)));
+                let is_new = self.settled.lock().insert(fingerprint(&pack));
+                self.progress.done().relinked.moved += u64::from(is_new);
                 break;
             }
         }
@@ -124,6 +177,9 @@ impl Relinking<'_> {
     async fn stands(&self, object: &ObjectKey) -> Result<bool> {
         if self.is_logged(object) {
             return Ok(false);
+        }
+        if self.listed_earlier.contains(&hash_of(object)) {
+            return Ok(true);
         }
         Ok(self.store.objects().exists(object).await?)
     }
@@ -164,6 +220,7 @@ impl Relinking<'_> {
     /// Finds out what became of a pack that no listing showed. A listing may be late, so the
     /// deletion log is followed to the pack's last known object, and that is asked for by name.
     async fn account_for(&self, key: Key<PackRecord>, record: Versioned<PackRecord>) -> Result<()> {
+        self.progress.effort.add_records(1);
         let pack = pack_of(&key);
         let is_settled = || self.settled.lock().contains(&fingerprint(&pack));
         if is_settled() || self.stands(&record.value.object).await? {
@@ -180,13 +237,13 @@ impl Relinking<'_> {
                 Some(None)
                     if self.metadata().delete_if(&key, record.version).await?.is_committed() =>
                 {
-                    self.report.lock().swept += 1;
+                    self.progress.done().relinked.swept += 1;
                     return Ok(());
                 }
                 _ => break,
             }
         }
-        self.report.lock().doubtful.insert(pack);
+        self.progress.done().relinked.doubtful.insert(pack);
         Ok(())
     }
 }
@@ -200,4 +257,9 @@ fn unless_gone<T>(read: tessera_objects::Result<T>) -> Result<Option<T>> {
 
 fn fingerprint(pack: &Hash) -> u64 {
     u64::from_le_bytes(*pack.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// Another release may hash differently, which only makes it start the listing again.
+fn hash_of(value: impl std::hash::Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }

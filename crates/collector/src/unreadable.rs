@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS};
 use tessera_metadata::{Key, Versioned};
@@ -20,7 +20,7 @@ use tokio::sync::Mutex;
 use crate::manifest::needs_of;
 use crate::run::RECORDS_AT_ONCE;
 use crate::steps::each;
-use crate::{Collector, DamagedFile, Result};
+use crate::{Collector, DamagedFile, Result, TakeoverProgress};
 
 /// How many packs are read or rewritten at once. Each may take 64 MiB twice.
 const PACKS_AT_ONCE: usize = 8;
@@ -67,39 +67,47 @@ struct Search<'a> {
 impl Collector {
     /// Reads every root and manifest, and recovers what it can. Of the other packs it reads only
     /// those that are `doubtful` or marked as damaged, and those of files that were healed since.
-    pub async fn find_unreadable(&self, doubtful: BTreeSet<Hash>) -> Result<Unreadable> {
+    pub async fn find_unreadable(
+        &self,
+        doubtful: BTreeSet<Hash>,
+        progress: &TakeoverProgress,
+    ) -> Result<Unreadable> {
         let (store, metadata) = (&self.store, self.store.metadata());
         let events = Events::of(store.logged_file_events().await?);
         let search = &Search { store, events, doubtful: &doubtful, unread: Default::default() };
-        let roots = stream::iter(metadata.partitions())
-            .flat_map(|partition| metadata.scan_past_damage(Key::<Root>::new(partition)));
-        let verdicts = roots.err_into().map_ok(|(key, root)| async move {
-            let (repository, sha256) = Root::identify(&key);
-            let file = FileId { repository, sha256 };
-            let Some(root) = root else { return Ok((file, Verdict::DamagedRoot)) };
-            Ok::<_, crate::Error>((file, search.judge(file, root).await?))
-        });
-        let mut verdicts = verdicts.try_buffer_unordered(RECORDS_AT_ONCE).boxed();
         let mut found = Unreadable::default();
         let mut lost = BTreeMap::<RepositoryId, BTreeMap<Sha256, String>>::new();
-        while let Some((FileId { repository, sha256 }, verdict)) = verdicts.try_next().await? {
-            match verdict {
-                Verdict::Whole => {}
-                Verdict::Recovered => found.recovered += 1,
-                Verdict::Removed => found.removed.entry(repository).or_default().push(sha256),
-                Verdict::Lost(pack) => {
-                    let problem = format!("pack {pack} is missing or damaged");
-                    lost.entry(repository).or_default().insert(sha256, problem);
-                }
-                Verdict::DamagedRoot => {
-                    found.damaged_roots.push(Root::key(repository, &sha256));
-                    lost.entry(repository)
-                        .or_default()
-                        .insert(sha256, "its root is damaged".into());
+        let whole = progress.done().whole_partitions.clone();
+        for partition in metadata.partitions().filter(|it| !whole.contains(it)) {
+            let roots = metadata.scan_past_damage(Key::<Root>::new(partition));
+            let verdicts = roots.err_into().map_ok(|(key, root)| async move {
+                let (repository, sha256) = Root::identify(&key);
+                let file = FileId { repository, sha256 };
+                let Some(root) = root else { return Ok((file, Verdict::DamagedRoot)) };
+                Ok::<_, crate::Error>((file, search.judge(file, root).await?))
+            });
+            let mut verdicts = verdicts.try_buffer_unordered(RECORDS_AT_ONCE).boxed();
+            let mut is_whole = true;
+            while let Some((FileId { repository, sha256 }, verdict)) = verdicts.try_next().await? {
+                progress.effort.add_requests(1, 0);
+                is_whole &= matches!(verdict, Verdict::Whole | Verdict::Recovered);
+                let mut lose =
+                    |problem| lost.entry(repository).or_default().insert(sha256, problem);
+                match verdict {
+                    Verdict::Whole => {}
+                    Verdict::Recovered => progress.done().recovered_files += 1,
+                    Verdict::Removed => found.removed.entry(repository).or_default().push(sha256),
+                    Verdict::Lost(pack) => _ = lose(format!("pack {pack} is missing or damaged")),
+                    Verdict::DamagedRoot => {
+                        found.damaged_roots.push(Root::key(repository, &sha256));
+                        lose("its root is damaged".into());
+                    }
                 }
             }
+            progress.done().whole_partitions.extend(is_whole.then_some(partition));
+            progress.save_if_due().await?;
         }
-        drop(verdicts);
+        found.recovered = progress.done().recovered_files;
         for (repository, files) in lost {
             found.lost.extend(self.name_files(repository, files).await?);
         }

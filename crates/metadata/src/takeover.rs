@@ -24,6 +24,9 @@ pub struct Candidate {
 /// A store at a new epoch, which no node will open before [`Self::finish`].
 #[must_use]
 pub struct TakingOver {
+    /// The epoch of the attempt before this one, if that never opened the store. Whoever finds that
+    /// the cells have changed hands since must clear it.
+    pub interrupted_epoch: Option<u64>,
     metadata: Metadata,
     origin: Versioned<Origin>,
 }
@@ -59,6 +62,8 @@ impl Candidate {
             Phase::Restoring(date) | Phase::TakingOver(date) | Phase::Held(date) => date,
             Phase::Creating | Phase::Open => Timestamp::now(),
         };
+        let was_interrupted = matches!(self.origin.value.phase, Phase::TakingOver(_));
+        let interrupted_epoch = was_interrupted.then_some(self.identity().epoch);
         let identity = Identity { epoch, ..self.identity() };
         let (metadata, value) =
             (self.metadata, Origin { identity, phase: Phase::TakingOver(date) });
@@ -66,7 +71,7 @@ impl Candidate {
         let version = outcome.version().ok_or_else(overtaken)?;
         let stamps = metadata.partitions().map(|each| raise_stamp(&metadata, each, identity));
         future::try_join_all(stamps).await?;
-        Ok(TakingOver { metadata, origin: Versioned { value, version } })
+        Ok(TakingOver { interrupted_epoch, metadata, origin: Versioned { value, version } })
     }
 }
 

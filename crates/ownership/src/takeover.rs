@@ -58,7 +58,10 @@ impl Takeover {
 
         let count = highest.unwrap_or(0).max(identity.epoch) / EPOCH_STEP + 1;
         let epoch = count * EPOCH_STEP + random::<u64>() % EPOCH_STEP;
-        let taking_over = candidate.enter_epoch(epoch).await?;
+        let mut taking_over = candidate.enter_epoch(epoch).await?;
+        if source.is_some() || found.iter().any(|claims| claims.epoch != Some(identity.epoch)) {
+            taking_over.interrupted_epoch = None;
+        }
         let mut register = Register { location: self.location, ..Register::default() };
         for (bucket, claims) in cells.iter().zip(&found) {
             let known = listed.as_ref().and_then(|listed| *listed.cells.get(&bucket.cell)?);

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tessera_admin::{Error, Result};
 use tessera_catalog::Catalog;
 use tessera_chunking::Sha256;
-use tessera_collector::{Collector, DamagedFile, relink};
+use tessera_collector::{Collector, DamagedFile, TakeoverProgress, relink};
 use tessera_metadata::Candidate;
 use tessera_objects::{Bucket, Cell, DirectoryBucket};
 use tessera_ownership::Takeover;
@@ -29,6 +29,9 @@ pub(super) struct Options {
     /// Go on without the files that an earlier attempt listed. That attempt printed the code
     #[arg(long, value_name = "CODE")]
     give_up: Option<String>,
+    /// Go on from where the last attempt was interrupted, and do not look again at what it found in order
+    #[arg(long)]
+    resume: bool,
 }
 
 /// Returns what was found, for `--json`.
@@ -50,9 +53,12 @@ pub(super) async fn run(
     output.note(format!("The cells are claimed at epoch {epoch}. Looking for every pack."));
 
     let store = Store::new(metadata, objects, Default::default());
-    let found = relink(&store).await?;
+    let interrupted_epoch = taking_over.interrupted_epoch.filter(|_| options.resume);
+    let progress = TakeoverProgress::begin(&store, interrupted_epoch).await?;
+    let found = relink(&store, &progress).await?;
     let collector = Collector::new(store.clone(), Catalog::new(store), Default::default());
-    let files = collector.find_unreadable(found.doubtful).await?;
+    let files = collector.find_unreadable(found.doubtful, &progress).await?;
+    progress.discard().await?;
     let (lost, code) = (&files.lost, code_of(&files.lost));
     if !lost.is_empty() && options.give_up.as_ref() != Some(&code) {
         return Err(refusal(lost, &code));

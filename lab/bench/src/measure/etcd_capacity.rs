@@ -35,7 +35,7 @@ pub(super) struct Args {
     #[arg(long, default_value_t = 0.25)]
     grants_per_pack: f64,
     /// How many of the store's 4,096 partitions the group holds, in each run.
-    #[arg(long, value_delimiter = ',', default_value = "4,16,48")]
+    #[arg(long, value_delimiter = ',', default_value = "2,8,20")]
     partitions: Vec<u16>,
 }
 

@@ -117,9 +117,10 @@ async fn restore(world: &Arc<World>, site: &Site, file: &[u8]) -> bool {
             let metadata = candidate.metadata.clone();
             let (taking_over, objects) = takeover.run(candidate).await?;
             let store = Store::new(metadata, objects, Default::default());
-            let doubtful = relink(&store).await?.doubtful;
+            let progress = &tessera_collector::TakeoverProgress::unsaved();
+            let doubtful = relink(&store, progress).await?.doubtful;
             let collector = Collector::new(store.clone(), Catalog::new(store), Default::default());
-            let files = collector.find_unreadable(doubtful).await?;
+            let files = collector.find_unreadable(doubtful, progress).await?;
             // A careful operator gives files up only once the engines are healthy.
             if !files.lost.is_empty() && !world.is_calm() {
                 return Err("some files cannot be found".into());

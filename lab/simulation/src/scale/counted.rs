@@ -12,10 +12,11 @@ use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use tessera_catalog::Catalog;
 use tessera_chunking::Sha256;
-use tessera_collector::Collector;
+use tessera_collector::{Collector, TakeoverProgress, relink};
 use tessera_metadata::engine::{Change, Engine, Entry, Page, Verdict};
-use tessera_metadata::{MemoryEngine, Metadata, Partition, Record, Result};
+use tessera_metadata::{Candidate, MemoryEngine, Metadata, Partition, Record, Result};
 use tessera_objects::{Bucket, MemoryBucket, Objects, Payload, Result as ObjectsResult};
+use tessera_ownership::Takeover;
 use tessera_store::{Claim, RepositoryId, Root, Store, WriteOptions};
 use tokio::time::sleep;
 
@@ -65,6 +66,27 @@ impl Counted {
         Collector::new(store.clone(), Catalog::new(store), Default::default())
     }
 
+    /// The steps of `tessera backup restore` once the records are loaded. Returns how many files are lost.
+    pub(super) async fn take_over(
+        self: &Arc<Self>,
+        resume: bool,
+    ) -> tessera_collector::Result<u64> {
+        let candidate = Candidate::existing(self.clone()).await?;
+        let (metadata, buckets) = (candidate.metadata.clone(), vec![self.clone() as _]);
+        let takeover =
+            Takeover { buckets, location: None, copy_from: None, lost_cells: Vec::new() };
+        let (taking_over, objects) = takeover.run(candidate).await.expect("no faults");
+        let store = Store::new(metadata, objects, Default::default());
+        let interrupted_epoch = taking_over.interrupted_epoch.filter(|_| resume);
+        let progress = TakeoverProgress::begin(&store, interrupted_epoch).await?;
+        let doubtful = relink(&store, &progress).await?.doubtful;
+        let collector = Collector::new(store.clone(), Catalog::new(store), Default::default());
+        let lost = collector.find_unreadable(doubtful, &progress).await?.lost;
+        progress.discard().await?;
+        taking_over.finish().await?;
+        Ok(lost.len() as u64)
+    }
+
     /// Drops `work` once so many reads have been counted, as if its process had been killed.
     pub(super) async fn kill_after(&self, reads: u64, work: impl Future) {
         let enough = async {
@@ -75,11 +97,13 @@ impl Counted {
         tokio::select! { biased; () = enough => {}, _ = work => {} }
     }
 
-    /// The names of all objects, apart from the logs that collection keeps.
+    /// The names of all objects, apart from claims and logs.
     pub(super) async fn objects(&self) -> Vec<String> {
         let names = self.bucket.list("").map_ok(|(name, _)| name);
         let mut names: Vec<_> = names.try_collect().await.expect("no faults");
-        names.retain(|name| !name.starts_with("deletions/") && !name.starts_with("markers/"));
+        names.retain(|name| {
+            !["deletions/", "markers/", "owner/"].iter().any(|it| name.starts_with(it))
+        });
         names
     }
 

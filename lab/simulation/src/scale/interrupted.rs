@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_collector::{Depth, Options, Start};
+use tessera_metadata::Metadata;
 use tessera_runtime::Throttle;
 
-use super::counted::Counted;
+use super::counted::{Counted, PARTITIONS};
 use super::{Reads, simulate};
 
 /// Work on a whole store.
@@ -20,16 +21,28 @@ pub enum Work {
     Check,
     /// `tessera check --read-data`.
     CheckOfData,
+    /// `tessera backup restore`, from the point at which its records are loaded.
+    Restore,
 }
 
 impl Work {
     /// Every kind.
-    pub const ALL: &[Self] =
-        &[Self::Collection, Self::CollectionWithoutGrace, Self::Check, Self::CheckOfData];
+    pub const ALL: &[Self] = &[
+        Self::Collection,
+        Self::CollectionWithoutGrace,
+        Self::Check,
+        Self::CheckOfData,
+        Self::Restore,
+    ];
 
     /// A store of so many files, of which every tenth has been purged.
     pub(super) async fn prepare(self, files: u32) -> Arc<Counted> {
         let engines = Arc::new(Counted::default());
+        if let Self::Restore = self {
+            // This gives the store its identity, and claims its cell.
+            Metadata::open(engines.clone(), PARTITIONS).await.map(drop).expect("no faults");
+            engines.take_over(false).await.expect("no faults");
+        }
         let store = engines.open();
         for (repository, sha256) in engines.fill(files).await.into_iter().step_by(10) {
             store.purge(repository, &[sha256]).await.expect("no faults");
@@ -63,6 +76,7 @@ impl Work {
             Self::CollectionWithoutGrace => collect(Duration::ZERO).await,
             Self::Check => check(Depth::Structure).await,
             Self::CheckOfData => check(Depth::Data).await,
+            Self::Restore => engines.take_over(resume).await,
         }
     }
 

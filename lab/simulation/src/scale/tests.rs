@@ -2,11 +2,11 @@
 
 use tessera_chunking::{Hash, Sha256};
 use tessera_collector::Error;
-use tessera_metadata::Partition;
-use tessera_objects::Bucket;
+use tessera_metadata::{Candidate, Partition};
+use tessera_objects::{Bucket, Cell, CellBucket, Claim};
 use tessera_store::{Manifest, PackRecord, RepositoryId, Root};
 
-use super::counted::{PARTITIONS, write};
+use super::counted::{Counted, PARTITIONS, write};
 use super::{Work, simulate, simulate_with};
 
 const FILES: u32 = 1200;
@@ -62,22 +62,47 @@ fn a_root_that_cannot_be_read_stops_a_resumed_collection() {
 
 #[test]
 fn a_check_reports_all_the_damage_that_was_done_before_it_began() {
-    let (whole, _) = Work::Check.uninterrupted(FILES);
+    reports_earlier_damage(Work::Check);
+}
+
+#[test]
+fn a_restore_reports_all_the_damage_that_was_done_before_it_began() {
+    reports_earlier_damage(Work::Restore);
+}
+
+#[test]
+fn a_restore_starts_afresh_if_another_store_has_had_the_cells_meanwhile() {
+    let (whole, _) = Work::Restore.uninterrupted(FILES);
+    simulate(async {
+        let engines = Work::Restore.prepare(FILES).await;
+        engines.kill_after(whole.count() * 9 / 10, engines.take_over(false)).await;
+        let identity = Candidate::existing(engines.clone()).await.unwrap().identity();
+        let cell = CellBucket { store: identity.store, cell: Cell(0), bucket: engines.clone() };
+        cell.write(Claim::Epoch(identity.epoch + 1)).await.unwrap();
+        lose_every_object(&engines).await;
+        assert_eq!(engines.take_over(true).await.unwrap(), u64::from(FILES) * 9 / 10);
+    })
+}
+
+async fn lose_every_object(engines: &Counted) {
+    for name in engines.objects().await {
+        engines.bucket.delete(&name).await.unwrap();
+    }
+}
+
+/// The damage is done before the first run if that is resumed, and otherwise between the two.
+fn reports_earlier_damage(work: Work) {
+    let (whole, _) = work.uninterrupted(FILES);
     for (percent, resume) in [(50, true), (95, true), (50, false), (95, false)] {
         simulate(async {
-            let engines = Work::Check.prepare(FILES).await;
-            let lose_every_object = async || {
-                for name in engines.objects().await {
-                    engines.bucket.delete(&name).await.unwrap();
-                }
-            };
+            let engines = work.prepare(FILES).await;
             if resume {
-                lose_every_object().await;
+                lose_every_object(&engines).await;
             }
-            let first = Work::Check.run(&engines, false);
+            let first = work.run(&engines, false);
             engines.kill_after(whole.count() * percent / 100, first).await;
-            lose_every_object().await;
-            let damaged = Work::Check.run(&engines, resume).await.unwrap();
+            lose_every_object(&engines).await;
+            let damaged = work.run(&engines, resume).await.unwrap();
             assert_eq!(damaged, u64::from(FILES) * 9 / 10, "{percent} {resume}");
         })
     }
