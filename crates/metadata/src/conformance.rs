@@ -161,6 +161,12 @@ pub async fn pages_are_of_one_instant(metadata: &Metadata, partition: Partition)
         (batch * 250..(batch + 1) * 250).for_each(|it| transaction.put(&key(it), &Number(0)));
         assert!(metadata.commit(transaction).await.unwrap().is_committed());
     }
+    // Keys that lie close together, after and before wide gaps, mislead a guess of where a page ends.
+    let mut transaction = Transaction::new(partition);
+    for number in 0..200u8 {
+        transaction.put(&key(0).with([0, number]), &Number(0));
+    }
+    assert!(metadata.commit(transaction).await.unwrap().is_committed());
     let range = Key::<Number>::new(partition).range(None);
     let before = metadata.engine().scan(partition, range.clone(), usize::MAX).await.unwrap();
     let (mut pages, mut read) = (metadata.engine().scan_pages(partition, range), Vec::new());
