@@ -51,11 +51,13 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Resuming the copy of a long file](resumed-copies.md) | |
 | Collecting | [Collection](collection.md) | |
 | | [The trash, repairs and checksums](trash.md) | That a proof about what records name covers every deletion. |
+| | [Work that takes days](resuming.md) | |
 | | [A full disk](full-disk.md) | That a test on a full disk shows that the product can make room. |
 | | [One store owns a cell](ownership.md) | That checking the owner before a collection fences a store that was replaced. |
 | | [A restore accounts for each file](restored-files.md) | That a pack is swept only after its files were purged. |
 | Engines | [The choice of engines](engines.md) | That every read must go through etcd's log. |
-| | [200 million records](metadata-size.md), [backup](backup.md) | |
+| | [200 million records](metadata-size.md), [backup](backup.md) | That a page with a limit costs etcd only that page. |
+| | [Answers that grew with the store](large-stores.md) | |
 | | [Asking etcd less, and waiting for it less](metadata-calls.md) | That a frozen leader costs only its election. |
 | | [What a push waits for](pushes.md) | |
 | | [Believing etcd only with proof](metadata-proof.md) | That a read through the log is an answer of the whole group. |

@@ -67,7 +67,23 @@ A partition used to be one request, because one scan is one instant. A review tr
 folders: the backup failed under load, stalled a reader for 12 s, and took etcd to 11 GiB. Separate scans would tear a
 repository's records apart, and reading again until nothing has changed might never end under steady pushes. Both engines can already
 hold an instant, so `Engine::scan_pages` asks them to: etcd reads each page at the first one's revision, and SQLite keeps one read
-transaction open. The conformance suite changes records between the pages. That dataset has not been measured again.
+transaction open. The conformance suite changes records between the pages.
+
+`tessera-lab measure long-backup` then built that dataset on a real group, and showed that we had guessed wrong about etcd. It visits every key in a request's
+range, whatever the limit, so the pages of one partition cost the square of its length. At 6,400 commits the backup outlasted the five minutes of history that etcd
+promises to keep, and succeeded by luck. Now each request's range ends a few pages ahead, at a key guessed from the page before.
+
+| Commits | 400 | 1,600 | 6,400 |
+|---|---|---|---|
+| Records | 47,000 | 211,000 | 947,000 |
+| Pages, and the largest in MiB | 36, 3.0 | 154, 3.7 | 688, 3.6 |
+| Seconds, with each range to the partition's end | 1.8 | 31 | 390 |
+| Seconds, now | 0.5 | 4.7 | 32 |
+| A reader's longest wait, ms, before and now | 82, 10 | 329, 89 | 640, 258 |
+| A member's memory in GiB, and what the backup added | 0.25, 0.02 | 1.0, 0.13 | 3.1, 0.23 |
+
+These are single runs of a development build, on 32 cores at a load of 80 to 150 and with etcd's files in memory, so only the counts and sizes are exact. `tessera check` still
+reads a partition with ranges that run to its end. It has no deadline, but is slow on such a dataset.
 
 ## Correction: packs are not the only targets
 
