@@ -6,6 +6,9 @@ Nothing is stored for each chunk. But 18 PB still needs a pack record and a hint
 distinct bytes: about 200 million records. etcd keeps an index of every key in memory, and rebuilds it at
 each start. Earlier experiments found it happy at a million keys a group, which would mean 200 groups.
 
+**Correction.** That count has one hint for a pack, no grants, and none of the files' own records. [The capacity plan](../docs/capacity.md#etcd-groups) now
+counts them all, and asks for 64 groups where this page assumes 32. The comparisons below are of one group, and still hold.
+
 ## The options
 
 1. **One record to a key**, on 32 groups: 6.25 million keys each.

@@ -18,9 +18,8 @@ const STORE_PARTITIONS: u64 = 4096;
 const RECORDS_PER_TRANSACTION: usize = 200;
 const BUCKETS_PER_PARTITION: u64 = 2048;
 
-/// Half of the guard's quota. The rest is for five minutes of old revisions, for the records of
-/// repositories, and for growth.
-const PLANNED_BYTES: f64 = (4u64 << 30) as f64;
+/// What `docs/capacity.md` plans for a group: a quarter of the guard's quota.
+const PLANNED_BYTES: f64 = (2u64 << 30) as f64;
 const GIB: f64 = (1 << 30) as f64;
 
 #[derive(Debug, clap::Args)]
@@ -63,7 +62,7 @@ pub(super) async fn run(args: Args) -> Result<Table> {
         table.add(&case, "GiB in use", with_grants / GIB);
         table.add(&case, "peak resident GiB, largest member", group.peak_memory_bytes()? / GIB);
         let store_bytes = with_grants / count(packs) * args.packs as f64;
-        table.add(&case, "groups of 4 GiB for the whole store", store_bytes / PLANNED_BYTES);
+        table.add(&case, "groups of 2 GiB for the whole store", store_bytes / PLANNED_BYTES);
     }
     Ok(table)
 }
