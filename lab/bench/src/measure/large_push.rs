@@ -93,6 +93,8 @@ async fn push(cluster: &Cluster, client: Program, token: &str, recipe: Recipe) -
     let file = File::create(folder.path().join("out").join(NAME))?;
     recipe.build().write_to(&file)?;
     file.sync_all()?;
+    // Our own client refuses a file that is still open for writing.
+    drop(file);
 
     let (described, node) = (cluster.describe(), [cluster.operator()]);
     let daemons = described.processes.iter().filter_map(|it| Some((it.role.clone(), it.pid?)));
