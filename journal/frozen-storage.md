@@ -57,5 +57,7 @@ cell, reads waited 6.1 to 7.0 s with a grace of 5 s, and 4.2 to 4.9 s with 3. Un
 spare. The mirror is in commit dd5d904. It would be worth having for the newest checkpoints alone, which we did
 not try.
 
+In network namespaces, with ten daemons and a grace of 3 s, `bench namespaces` at `1.6,freeze=osd` had a longest wait of 2.1 s and no failed pull (one run).
+
 On separate machines with a grace of 8 s, the [fault tests](../docs/faults.md) saw waits of 9 to 12 s. So the
 target is met only where machines are steady enough for a short grace.

@@ -22,7 +22,7 @@ An overloaded gateway admits as many downloads as it can serve well above the pa
 
 ## When to begin
 
-**The first rule** began to hold once most bytes had gone too slowly for 400 ms, as CoDel would. It could not tell slow clients
+**The first rule** (commit dbd5535) began to hold once most bytes had gone too slowly for 400 ms, as CoDel would. It could not tell slow clients
 from a full link, so it held downloads on trial, and gave up if that did not help. We measured it with `tessera-lab bench`.
 
 | Gb/s on time | Offered | Never holding | The first rule |
@@ -43,3 +43,20 @@ typical speed was not enough: in the model, a changing mixture of clients at 2, 
 
 The price is that the first seconds of every overload are lost. In the model of one link (`crates/admission/tests`), offered twice its
 capacity, 0.64, 0.74 and 0.86 of links of 130, 200 and 1,000 MB/s are on time after those seconds. Without holding it is under 0.1.
+
+## Measured
+
+Each figure is one run of the main job with the second rule, at commit f542d69. **None shows a gain.**
+
+| Gb/s on time, of those completed | Offered | Never holding | The second rule |
+|---|---|---|---|
+| Four gateways with links of 200 MB/s, in namespaces, 25 s | 2 | not run | 1.61 of 2.03; nothing was held |
+| | 4 | 0.90 of 3.82 | 0.95 of 3.85 |
+| One embedded node on two cores, 15 s | 18 | 7.2 of 17.9 | 7.7 of 17.8 |
+| | 28 | 0.87 of 22.2 | **0.40** of 20.3 |
+
+- At 4 Gb/s the links carry nearly all that is offered, so the backlog hardly grows, and the logs show only three beginnings of an
+  overload. Between the peak and the links' capacity, the second rule therefore does little. We did not run it at 5 Gb/s, where the first gained.
+- At 18 Gb/s, which is over twice that node's peak, about the peak's worth is on time with or without holding.
+- At 28 Gb/s holding did not help, and we have not found out why. Requests may be late before their downloads begin, since resolves
+  wait for the same processors. Admitting at the resolve is the next thing to try.
