@@ -22,6 +22,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [When steering goes wrong](steering-failures.md) | That a client which survives a dead node also survives a frozen one. |
 | | [Past saturation](overload.md) | That late downloads show that a gateway is full. |
 | | [Writing](writing.md) | That an upload may keep its memory while its sender dawdles. |
+| | [A push of 12 GB](large-push.md) | That the limit of four packs at once slows it. |
 | | [What a written byte costs](written-bytes.md) | That hashing two files at once would gain most. |
 | | [What one request may cost](request-budget.md) | That a limit on a request's size limits its cost. |
 | | [Clients' stale caches](stale-caches.md) | That nothing we send can make a client wait past its ten seconds. |
