@@ -130,6 +130,16 @@ The scattered excerpts are now the benchmark's twelfth attack. We tried it in a 
 All twelve made p99 39 times worse for pulls and 26 for pushes, the other eleven 4.2 and 2.6 times, and the new one alone did not raise it. With all twelve,
 memory peaked at 1,895 of 4,224 MiB and no honest request failed.
 
+Then we measured all twelve once, with a release build of `c4c33e4` on a machine that ran nothing else. Each run has 30 s alone and 30 s under attack.
+
+| Run | p99 of pulls, alone and attacked | p99 of pushes, alone and attacked | Peak memory, of 4,224 MiB | Honest failures |
+|---|---|---|---|---|
+| 1 | 13.6 and 19.3 ms: 1.41 times | 76 and 97 ms: 1.27 times | 2,027 MiB | none |
+| 2 | 11.9 and 17.7 ms: 1.48 times | 72 and 107 ms: 1.49 times | 2,119 MiB | none |
+| 3 | 13.7 and 21.7 ms: 1.58 times | 87 and 124 ms: 1.42 times | 1,934 MiB | none |
+
+So the target is met where the node has its cores to itself. The attackers have one account and one address, and the node has no legacy hub.
+
 ## What is left
 
 - The charges are estimates, made by reading the code. The benchmark and the fuzzer check them only for the cases that they try.
