@@ -13,7 +13,7 @@ whole file back to check its SHA-256, which it cannot begin sooner, because only
 
 SHA-256 alone takes 7.7 s. Ceph's writes alone would have taken 38 s in the first run and 47 s in the second, so the disk varied.
 
-- **The check waited for round trips.** A download's read-ahead starts at 6 MiB, to spare other people's short reads. With
-  `read_ahead = "64MiB"` the check is within 1.6 times the hash alone. On a slow link that delays short reads, so it is not the default.
+- **The check waited for round trips.** A download's read-ahead starts at 6 MiB, to spare other people's short reads. The check of a
+  file of 1 GiB or more now has the second row's 64 MiB, which was measured through the setting. On a slow link that delays short reads while it lasts.
 - **More packs at once gained nothing,** though we had blamed that limit. It stays at four.
 - **The stock client alone needs more than the target** for the next checkpoint: it used 35 to 38 s of processor time, and sent its shard after 26 to 29 s.

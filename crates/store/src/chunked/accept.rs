@@ -342,7 +342,7 @@ impl Store {
         while offset < root.size {
             let bytes = READ_BYTES.min(root.size - offset);
             let memory = self.0.verifying.memory(upload.repository, bytes).await;
-            let mut steps = self.read(root, offset..root.size).try_chunks(CHUNKS_PER_DIGEST_STEP);
+            let mut steps = self.read_to_hash(root, offset).try_chunks(CHUNKS_PER_DIGEST_STEP);
             let (mut next, mut taken) = (steps.try_next().await, 0);
             while let Some(chunks) = next.map_err(|failed| failed.1)? {
                 // The turn ends with the hashing, so a slow object store keeps nobody else waiting.

@@ -96,12 +96,39 @@ impl Store {
         form: Form,
         is_crowded: Option<Arc<AtomicBool>>,
     ) -> BoxStream<'static, Result<Frame>> {
+        self.read_with(root, range, form, is_crowded, 0)
+    }
+
+    /// The rest of a file, for a hash of it. A hash takes bytes faster than a download's read-ahead
+    /// brings them, so for a large file this reads further ahead.
+    pub(crate) fn read_to_hash(
+        &self,
+        root: &Root,
+        start: u64,
+    ) -> BoxStream<'static, Result<Bytes>> {
+        const LARGE_FILE_BYTES: u64 = 1 << 30;
+        const FAR_AHEAD_BYTES: u64 = 64 << 20;
+        let wanted = if root.size < LARGE_FILE_BYTES { 0 } else { FAR_AHEAD_BYTES };
+        let ahead_bytes = wanted.min(self.0.reading.waiting_room_bytes / 4);
+        let frames = self.read_with(root, start..root.size, Form::Plain, None, ahead_bytes);
+        frames.map_ok(|frame| frame.bytes).boxed()
+    }
+
+    fn read_with(
+        &self,
+        root: &Root,
+        range: Range<u64>,
+        form: Form,
+        is_crowded: Option<Arc<AtomicBool>>,
+        least_ahead_bytes: u64,
+    ) -> BoxStream<'static, Result<Frame>> {
         assert!(range.start <= range.end && range.end <= root.size, "{range:?} of {}", root.size);
         if let Manifest::Embedded(bytes) = &root.manifest {
             let bytes = bytes.slice(range.start as usize..range.end as usize);
             return stream::iter((!bytes.is_empty()).then_some(Ok(Frame::raw(bytes)))).boxed();
         }
         let Reading { streams, waiting_room_bytes, read_ahead_bytes, .. } = &self.0.reading;
+        let read_ahead_bytes = read_ahead_bytes.max(&least_ahead_bytes);
         let share_bytes = waiting_room_bytes / Arc::strong_count(streams) as u64;
         let reader = Reader {
             store: self.clone(),
