@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use tessera_chunking::Hash;
 use tessera_store::{Error as StoreError, FileId, Form, Frame, Manifest};
 
 use crate::served::Standing;
@@ -24,6 +25,17 @@ impl Hub {
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
         let frames = self.read_frames(ticket, range, Form::Plain, None).await?;
         Ok(frames.map_ok(|frame| frame.bytes).boxed())
+    }
+
+    /// A few of the chunks in `range`, by which to find a gateway that has it cached. There are
+    /// none if the file has no root, or if anything fails.
+    pub async fn sample_chunks(&self, ticket: &ContentTicket, range: Range<u64>) -> Vec<(Hash, u32)> {
+        match self.standing(ticket.repository, ticket.sha256).await {
+            Ok(Standing::Rooted(root)) => {
+                self.store.sample_chunks(&root, range).await.unwrap_or_default()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// The same in either form, sharing its fetches with other gateways whenever `is_crowded` is

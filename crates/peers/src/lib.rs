@@ -72,3 +72,14 @@ impl Peers {
         self.members.update(gateways);
     }
 }
+
+/// A number that an experiment may set in the environment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
+            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
+        });
+        *VALUE
+    }};
+}

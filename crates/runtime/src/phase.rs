@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 pub enum Phase {
     /// The legacy hub.
     Legacy,
+    /// A pack's table, which takes a read of metadata and then one of the object store.
+    Table,
     /// The metadata store.
     Metadata,
     /// Another gateway's cache, or its answer to a probe.
@@ -31,12 +33,12 @@ pub enum Phase {
 
 impl Phase {
     /// Every phase.
-    pub const ALL: [Self; 6] =
-        [Self::Legacy, Self::Metadata, Self::Peer, Self::ObjectStore, Self::Queue, Self::Send];
+    pub const ALL: [Self; 7] =
+        [Self::Legacy, Self::Table, Self::Metadata, Self::Peer, Self::ObjectStore, Self::Queue, Self::Send];
 
     /// Its name in metrics and reports.
     pub fn name(self) -> &'static str {
-        ["legacy", "metadata", "peer", "object_store", "queue", "send"][self as usize]
+        ["legacy", "table", "metadata", "peer", "object_store", "queue", "send"][self as usize]
     }
 }
 

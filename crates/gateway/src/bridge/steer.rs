@@ -89,7 +89,11 @@ impl Steerable {
             Some(STEERED) => Choice { elsewhere: None, is_crowded: false },
             Some(STEERED_IN_A_CROWD) => Choice { elsewhere: None, is_crowded: true },
             _ if self.must_stay => Choice { elsewhere: None, is_crowded: false },
-            _ => steering.choose(content, bytes, || hub.recent_root(ticket)).await,
+            _ => {
+                let (sampler, file, range) = (hub.clone(), ticket.clone(), range.clone());
+                let samples = async move { sampler.sample_chunks(&file, range).await };
+                steering.choose((content, bytes), samples, || hub.recent_root(ticket)).await
+            }
         };
         if let Some(node) = choice.elsewhere {
             let mark = if choice.is_crowded { STEERED_IN_A_CROWD } else { STEERED };
@@ -99,7 +103,7 @@ impl Steerable {
                 (StatusCode::TEMPORARY_REDIRECT, headers).into_response(),
             ));
         }
-        let download = steering.begin(content, choice.is_crowded);
+        let download = steering.begin((content, bytes), choice.is_crowded);
         // Such a client is served wherever it arrives, so only keepers can spare its fetches.
         let shares =
             if self.must_stay { Arc::new(true.into()) } else { download.is_crowded.clone() };
@@ -111,7 +115,7 @@ impl Steerable {
 fn content_at(ticket: &ContentTicket, offset: u64) -> Content {
     let stretch = offset / STRETCH_BYTES;
     let similar =
-        Hash::of_chunk(&[&ticket.repository.as_bytes()[..], &stretch.to_le_bytes()].concat());
+        Hash::of_chunk(&[&ticket.repository.as_bytes()[..], &(stretch / tessera_peers::knob!("X_STRETCH", 1.0) as u64).to_le_bytes()].concat());
     let shorten = |hash: &[u8; 32]| u128::from_le_bytes(*hash.first_chunk().expect("it is longer"));
     Content { similar: shorten(similar.as_bytes()), file: shorten(&ticket.sha256.0), stretch }
 }

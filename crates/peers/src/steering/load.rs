@@ -24,6 +24,7 @@ pub(super) struct Load {
 struct State {
     files: HashMap<u128, File>,
     all_downloads: u32,
+    long_downloads: u32,
     busy_share: f32,
     /// When the processors' use was last read, and their busy and total time until then.
     last_sample: Option<(Instant, u64, u64)>,
@@ -41,6 +42,7 @@ struct File {
 pub struct Download {
     load: Arc<Load>,
     content: Content,
+    is_long: bool,
     /// Becomes true once a crowd wants the same file, even if this download came before it.
     pub is_crowded: Arc<AtomicBool>,
 }
@@ -57,7 +59,8 @@ impl Load {
     pub(super) fn now(&self, content: Content) -> (f32, u32) {
         let state = self.state.lock();
         let late = self.admission.as_ref().map_or(0, Admission::late_downloads) as u32;
-        let load = state.all_downloads.saturating_sub(late) as f32 / self.cores + state.busy_share;
+        let short = (state.all_downloads - state.long_downloads) as f32 * crate::knob!("X_SHORT", 0.5);
+        let load = (state.long_downloads as f32 + short - late as f32).max(0.0) / self.cores + state.busy_share * crate::knob!("X_BUSY", 1.0);
         let downloads =
             state.files.get(&content.file).and_then(|it| it.downloads.get(&content.stretch));
         (load, downloads.copied().unwrap_or(0))
@@ -67,15 +70,16 @@ impl Load {
         self.admission.as_ref().is_some_and(|admission| !admission.has_room())
     }
 
-    pub(super) fn begin(self: &Arc<Self>, content: Content, is_crowded: bool) -> Download {
-        let mut state = self.state.lock();
+    pub(super) fn begin(self: &Arc<Self>, (content, bytes): (Content, u64), is_crowded: bool) -> Download {
+        let (mut state, is_long) = (self.state.lock(), bytes > 17 << 20);
+        state.long_downloads += u32::from(is_long);
         state.all_downloads += 1;
         let file = state.files.entry(content.file).or_default();
         let downloads = file.downloads.entry(content.stretch).or_default();
         // Downloads that were steered at the same moment did not see each other in their probes.
         file.is_crowded.fetch_or(is_crowded || *downloads >= CROWD, Ordering::Relaxed);
         *downloads += 1;
-        Download { load: self.clone(), content, is_crowded: file.is_crowded.clone() }
+        Download { load: self.clone(), content, is_long, is_crowded: file.is_crowded.clone() }
     }
 
     /// Reads the processors' use, if that is due. Where the system does not say, it stays zero.
@@ -98,6 +102,7 @@ impl Drop for Download {
     fn drop(&mut self) {
         let (mut state, Content { file, stretch, .. }) = (self.load.state.lock(), self.content);
         state.all_downloads -= 1;
+        state.long_downloads -= u32::from(self.is_long);
         let downloads = &mut state.files.get_mut(&file).expect("it was counted").downloads;
         let count = downloads.get_mut(&stretch).expect("it was counted");
         *count -= 1;
@@ -127,7 +132,7 @@ mod tests {
     #[test]
     fn only_many_downloads_of_the_same_bytes_are_a_crowd_and_earlier_ones_join_it() {
         let load = Load::new(None);
-        let begin = |file, stretch| load.begin(Content { similar: 0, file, stretch }, false);
+        let begin = |file, stretch| load.begin((Content { similar: 0, file, stretch }, 0), false);
         let is_crowded = |download: &Download| download.is_crowded.load(Ordering::Relaxed);
         let other_files: Vec<_> = (1..20).map(|file| begin(file, 0)).collect();
         let one_client: Vec<_> = (1..20).map(|stretch| begin(0, stretch)).collect();

@@ -62,6 +62,9 @@ pub struct Content {
     pub stretch: u64,
 }
 
+/// A chunk, as its pack and its number there.
+pub type Sample = (tessera_chunking::Hash, u32);
+
 /// Where a download is to be served.
 pub struct Choice {
     /// The URL of another gateway, or `None` for this one.
@@ -75,6 +78,7 @@ pub struct Choice {
 pub struct Steering {
     peers: Peers,
     load: Arc<Load>,
+    has_cached: Arc<std::sync::OnceLock<Arc<dyn Fn(&Sample) -> bool + Send + Sync>>>,
     /// `None` for a front gateway.
     direct_url: Option<Arc<str>>,
     /// When the latest round of probes ended, and whether at least half of those who answered had room.
@@ -87,7 +91,7 @@ impl Steering {
     pub fn new(peers: Peers, direct_url: String, admission: Option<Admission>) -> Self {
         Self {
             peers,
-            room: Arc::default(),
+            room: Arc::default(), has_cached: Arc::default(),
             load: Load::new(admission),
             direct_url: Some(direct_url.into()),
         }
@@ -96,7 +100,7 @@ impl Steering {
     /// For a front gateway.
     pub fn for_front(peers: Peers) -> Self {
         peers.members.set_front();
-        Self { peers, room: Arc::default(), load: Load::new(None), direct_url: None }
+        Self { peers, room: Arc::default(), has_cached: Arc::default(), load: Load::new(None), direct_url: None }
     }
 
     /// Whether this is a front gateway, to which no download is ever steered.
@@ -111,15 +115,18 @@ impl Steering {
         &self,
         socket: std::net::UdpSocket,
         is_available: impl Fn() -> bool + Send + 'static,
+        has_cached: impl Fn(&Sample) -> bool + Send + Sync + 'static,
         accept: impl Fn(H, Instant) + Send + 'static,
     ) -> std::io::Result<()> {
         let steering = self.clone();
-        let answer = move || probe::answer_for_ever(&socket, &steering, is_available, accept);
+        let has_cached = Arc::new(has_cached);
+        self.has_cached.set(has_cached.clone()).ok();
+        let answer = move || probe::answer_for_ever(&socket, &steering, is_available, &*has_cached, accept);
         std::thread::Builder::new().name("probes".into()).spawn(answer).map(drop)
     }
 
     /// Counts a download of `content` towards this gateway's load. `is_crowded` is from its [`Choice`].
-    pub fn begin(&self, content: Content, is_crowded: bool) -> Download {
+    pub fn begin(&self, content: (Content, u64), is_crowded: bool) -> Download {
         self.load.begin(content, is_crowded)
     }
 
@@ -132,8 +139,8 @@ impl Steering {
     /// then returns, and for how long that may be trusted.
     pub async fn choose<H: Serialize>(
         &self,
-        content: Content,
-        bytes: u64,
+        (content, bytes): (Content, u64),
+        samples: impl Future<Output = Vec<Sample>> + Send + 'static,
         knowledge: impl FnOnce() -> Option<(H, Duration)>,
     ) -> Choice {
         let (own_load, own_downloads) = self.load.now(content);
@@ -151,10 +158,29 @@ impl Steering {
             return choice;
         }
         let members = &self.peers.members;
-        let candidates = members.candidates(content.similar, HOMES, RANDOM_CANDIDATES);
+        let is_old = crate::knob!("X_OLD", 0.0) > 0.0;
+        let (homes, random) = match is_old {
+            true => (HOMES, RANDOM_CANDIDATES),
+            false => (crate::knob!("X_HOMES", 6.0) as usize, crate::knob!("X_RANDOM", 1.0) as usize),
+        };
+        let samples = match is_old {
+            true => Vec::new(),
+            false => timeout(Duration::from_millis(15), tokio::spawn(samples)).await.ok().and_then(Result::ok).unwrap_or_default(),
+        };
+        let cost = |place: usize, load: f32, cached: usize| match is_old {
+            true => load,
+            false => {
+                let cold = 1.0 - cached as f32 / samples.len().max(1) as f32;
+                load + crate::knob!("X_COLD", 1.0) * cold + crate::knob!("X_RANK", 0.05) * place as f32
+            }
+        };
+        let candidates = members.candidates(content.similar, homes, random);
+        let own_cached = self.has_cached.get().map_or(0, |has| samples.iter().filter(|it| has(it)).count());
+        let own_place = candidates.iter().position(|it| members.is_own(it));
+        let own_load = cost(own_place.unwrap_or(homes), own_load, own_cached);
         let mut loads = Loads {
             all: candidates.iter().map(|it| members.is_own(it).then_some(own_load)).collect(),
-            homes: if is_short { 0 } else { HOMES.min(candidates.len()) },
+            homes: if is_short || !is_old { 0 } else { HOMES.min(candidates.len()) },
         };
         if loads.is_decided() {
             return choice;
@@ -162,7 +188,7 @@ impl Steering {
         let direct = |number: usize| candidates[number].direct.as_ref().expect("each has one");
         let others = candidates.iter().enumerate().filter(|(_, it)| !members.is_own(it));
         let others: Vec<_> = others.map(|(number, _)| (number, direct(number))).collect();
-        let Ok(round) = Round::begin(&self.peers.signer, &others, content).await else {
+        let Ok(round) = Round::begin(&self.peers.signer, &others, (content, &samples)).await else {
             return choice;
         };
 
@@ -171,8 +197,12 @@ impl Steering {
             while !loads.is_decided()
                 && let Ok(answer) = round.next_answer().await
             {
-                loads.all[answer.candidate] = Some(answer.load);
+                let cost = cost(answer.candidate, answer.load, answer.cached);
+                loads.all[answer.candidate] = Some(cost);
                 answers.push(answer);
+                if !is_old && cost < IDLE_LOAD {
+                    break;
+                }
             }
         };
         timed(Phase::Peer, timeout(patience, hear)).await.ok();

@@ -17,7 +17,7 @@ use tessera_runtime::{Timestamp, random};
 use tokio::net::UdpSocket;
 
 use super::load::SAMPLE_INTERVAL;
-use super::{Content, Steering};
+use super::{Content, Sample, Steering};
 use crate::{Direct, SIGNED_FOR};
 
 pub(super) const REQUEST: &str = "probe";
@@ -32,6 +32,8 @@ enum Request<H> {
         round: u64,
         candidate: usize,
         content: Content,
+        /// Some of the download's chunks.
+        samples: Vec<Sample>,
         /// Where the download would be sent. A gateway that has inherited a dead one's address, or
         /// that was restarted with another URL, must not vouch for it.
         direct_url: String,
@@ -52,6 +54,8 @@ pub(super) struct Answer {
     round: u64,
     pub(super) candidate: usize,
     pub(super) load: f32,
+    /// How many of the samples it has cached.
+    pub(super) cached: usize,
     /// How many downloads of the content that was asked about it is serving.
     pub(super) downloads: u32,
     pub(super) sent_at: Moment,
@@ -73,7 +77,7 @@ impl<'a> Round<'a> {
     pub(super) async fn begin(
         signer: &'a Signer,
         candidates: &[(usize, &Direct)],
-        content: Content,
+        (content, samples): (Content, &[Sample]),
     ) -> io::Result<Self> {
         let addresses = || candidates.iter().map(|(_, direct)| direct.probes.ip());
         let own: IpAddr = match addresses().next() {
@@ -84,8 +88,8 @@ impl<'a> Round<'a> {
         let asked = candidates.iter().map(|(number, _)| *number).collect();
         let round = Self { socket: UdpSocket::bind((own, 0)).await?, signer, id: random(), asked };
         for &(candidate, direct) in candidates {
-            let direct_url = direct.url.clone();
-            let probe = Request::<()>::Probe { round: round.id, candidate, content, direct_url };
+            let (direct_url, samples) = (direct.url.clone(), samples.to_vec());
+            let probe = Request::<()>::Probe { round: round.id, candidate, content, samples, direct_url };
             round.send(&probe, direct.probes).await;
         }
         Ok(round)
@@ -129,6 +133,7 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
     socket: &std::net::UdpSocket,
     steering: &Steering,
     is_available: impl Fn() -> bool,
+    has_cached: impl Fn(&Sample) -> bool,
     accept: impl Fn(H, Instant),
 ) {
     let (signer, load) = (&steering.peers.signer, &steering.load);
@@ -139,12 +144,13 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
         load.sample();
         let Ok((length, sender)) = socket.recv_from(&mut buffer) else { continue };
         match verified::<Request<H>>(signer, REQUEST, &buffer[..length]) {
-            Some(Request::Probe { round, candidate, content, direct_url })
+            Some(Request::Probe { round, candidate, content, samples, direct_url })
                 if steering.direct_url.as_deref() == Some(&direct_url) && is_available() =>
             {
                 let ((load, downloads), is_full) = (load.now(content), load.is_full());
                 let sent_at = Moment { process, since_start: started.elapsed() };
-                let answer = Answer { round, candidate, load, downloads, sent_at, is_full };
+                let cached = samples.iter().filter(|sample| has_cached(sample)).count();
+                let answer = Answer { round, candidate, load, cached, downloads, sent_at, is_full };
                 let text = signer.sign(ANSWER, &answer, Timestamp::now() + SIGNED_FOR);
                 socket.send_to(text.as_bytes(), sender).ok();
             }

@@ -18,6 +18,7 @@ mod form;
 mod inspect;
 mod open;
 mod plan;
+mod samples;
 pub(crate) mod whole;
 
 use std::collections::VecDeque;

@@ -14,6 +14,7 @@ use tessera_chunking::Hash;
 use tessera_formats::{Entry, Table};
 use tessera_objects::ObjectKey;
 use tessera_runtime::ErrorKind;
+use tessera_runtime::phase::{Phase, timed};
 
 use crate::{Error, PackRecord, Result, Store};
 
@@ -80,6 +81,10 @@ impl OpenPacks {
         let capacity_bytes = capacity_bytes.max(LEAST_CACHE_BYTES);
         Self(Cache::with_weighter((capacity_bytes >> 15) as usize, capacity_bytes, ByChunks))
     }
+
+    pub(super) fn peek(&self, pack: &Hash) -> Option<Arc<OpenPack>> {
+        self.0.peek(pack)
+    }
 }
 
 impl Store {
@@ -88,7 +93,7 @@ impl Store {
         let packs = &self.0.reading.packs.0;
         match packs.get(pack) {
             Some(open) => Ok(open),
-            None => Box::pin(packs.get_or_insert_async(pack, self.find_table(pack))).await,
+            None => Box::pin(timed(Phase::Table, packs.get_or_insert_async(pack, self.find_table(pack)))).await,
         }
     }
 

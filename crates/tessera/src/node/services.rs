@@ -129,6 +129,7 @@ impl Assembly {
         if engines.has_cells() {
             store.blocks().share_with(peers.clone());
         }
+        let cache = store.clone();
         let services = Services {
             hub: hub.clone(),
             store,
@@ -149,6 +150,7 @@ impl Assembly {
             steering.answer_probes(
                 socket,
                 move || availability.is_available(),
+                move |chunk| cache.has_cached(chunk),
                 move |root, until| hub.accept_root(root, until),
             )?;
         }

@@ -185,10 +185,13 @@ impl Machine {
     ) -> Result<()> {
         let build = Build::choose(run.program.as_ref().unwrap_or(&self.program)).await?;
         let fronts = if run.no_fronts || !build.has_fronts { 0 } else { self.layout.fronts };
-        let cache_bytes = estate.cache_bytes() / self.layout.gateways.len() as u64;
+        // A front gateway serves few bytes, so it gets a quarter of another's cache.
+        let is_front = self.layout.gateways[..fronts].contains(&self.args.machine);
+        let quarter = estate.cache_bytes() / (4 * self.layout.gateways.len() - 3 * fronts) as u64;
+        let cache_bytes = if is_front { quarter } else { 4 * quarter };
         let mut environment = run.environment.clone();
         environment.entry("TESSERA_CACHE_MEMORY".into()).or_insert(format!("{cache_bytes}B"));
-        if self.layout.gateways[..fronts].contains(&self.args.machine) {
+        if is_front {
             environment.insert("TESSERA_LAB_STEERING".into(), "off".into());
             environment.insert("TESSERA_FRONT".into(), "true".into());
         }
