@@ -99,7 +99,7 @@ impl Admin {
     async fn engine_problems(&self) -> Vec<String> {
         let (metadata, objects) = (self.store.metadata(), self.store.objects());
         let reads = future::join_all(metadata.partitions().map(|each| self.read_from(each)));
-        let ask = |cell| timeout(PATIENCE, objects.confirm_cell(cell));
+        let ask = |cell| timeout(PATIENCE, objects.recheck_cell(cell));
         let cells = future::join_all(objects.cells().map(ask));
         let (reads, cells, of_engine) = tokio::join!(reads, cells, metadata.problems());
 

@@ -221,6 +221,19 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         self.check_not_taken_over()
     }
 
+    /// Like [`Self::confirm_cell`], but cheap enough for every node to repeat every few seconds.
+    ///
+    /// It reads our own claims, and lists the bucket only if one has gone. In Ceph a listing asks
+    /// every storage daemon. It misses a takeover that has not yet removed our claim, so nothing may
+    /// be deleted on its word.
+    pub async fn recheck_cell(&self, cell: Cell) -> Result<()> {
+        let (standing, bucket) = (&self.state(cell)?.standing, self.cell_bucket(cell)?);
+        match self.checks_claims && standing.is_unchanged(&bucket, self.owner.epoch).await? {
+            true => self.check_not_taken_over(),
+            false => self.confirm_cell(cell).await,
+        }
+    }
+
     /// Fails if this node has seen a later epoch in any cell. It sends no request.
     pub fn check_not_taken_over(&self) -> Result<()> {
         match self.cells.iter().position(|state| state.standing.is_taken_over()) {

@@ -144,6 +144,17 @@ impl CellBucket {
         }
     }
 
+    /// Whether the bucket still has these claims of ours. A takeover removes the claim of our epoch.
+    pub(crate) async fn still_has(&self, epoch: u64, id: Option<BucketId>) -> Result<bool> {
+        let claims = [Some(Claim::Epoch(epoch)), id.map(Claim::Id)].into_iter().flatten();
+        let names: Vec<_> = claims.map(|claim| self.prefix() + &claim.text()).collect();
+        let reads = names.iter().map(|name| self.bucket.get(name, 0..u64::MAX));
+        match future::try_join_all(reads).await {
+            Err(error @ Error::Unavailable { .. }) => Err(error),
+            reads => Ok(reads.is_ok()),
+        }
+    }
+
     /// Fails unless `claims` are those of the bucket with the id `expected`.
     pub fn check_id(&self, claims: &Claims, expected: Option<BucketId>) -> Result<()> {
         match expected {

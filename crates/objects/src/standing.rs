@@ -37,6 +37,14 @@ impl Standing {
         self.taken_over.load(Relaxed)
     }
 
+    /// Whether a bucket that was ours still has the claims that showed it.
+    pub(crate) async fn is_unchanged(&self, bucket: &CellBucket, epoch: u64) -> Result<bool> {
+        match self.expected.get().filter(|_| self.is_confirmed()) {
+            Some(id) => bucket.still_has(epoch, *id).await,
+            None => Ok(false),
+        }
+    }
+
     /// Asks the bucket, in a request that begins now.
     pub(crate) async fn confirm(&self, bucket: &CellBucket, epoch: u64) -> Result<()> {
         let cell = bucket.cell.0;

@@ -18,6 +18,9 @@ use crate::{Error, Result};
 /// A node asks one cell this often, and each in turn. A takeover shows in all of them.
 const INTERVAL: Duration = Duration::from_secs(2);
 
+/// Most turns only read our own claims. A listing also shows a takeover that stopped halfway.
+const TURNS_PER_LISTING: u64 = 150;
+
 /// How long a takeover waits after its claims, so that running nodes have seen them before the new
 /// store opens. A node that has been paused for longer than this asks before it answers anyone.
 pub(crate) const NOTICE: Duration = Duration::from_secs(3);
@@ -111,8 +114,12 @@ impl Watch {
     /// Each cell has a loop of its own, so one that hangs does not keep the others from being asked.
     async fn keep_asking(&self, cell: Cell) {
         sleep(INTERVAL * (u32::from(cell.0) + 1)).await;
-        loop {
-            let mut answer = self.objects.confirm_cell(cell).await.map_err(Error::from);
+        for turn in 1_u64.. {
+            let answer = match turn % TURNS_PER_LISTING {
+                0 => self.objects.confirm_cell(cell).await,
+                _ => self.objects.recheck_cell(cell).await,
+            };
+            let mut answer = answer.map_err(Error::from);
             if !self.objects.expects(cell) {
                 // The cell is new, and was down when this node started.
                 answer = Register::add(&self.metadata, &self.objects, cell).await;
