@@ -154,7 +154,9 @@ impl Steering {
             Some(_) => (bytes < SHORT_BYTES, own_load < IDLE_LOAD),
             None => (bytes < FRONT_SHORT_BYTES, own_load < FRONT_LOAD),
         };
-        if is_short && is_idle {
+        let short_limit = crate::knob!("X_SHORTWARM", 0.0);
+        let tries_warm = is_short && is_idle && self.direct_url.is_none() && short_limit > 0.0;
+        if is_short && is_idle && !tries_warm {
             return choice;
         }
         let members = &self.peers.members;
@@ -176,6 +178,9 @@ impl Steering {
         };
         let candidates = members.candidates(content.similar, homes, random);
         let own_cached = self.has_cached.get().map_or(0, |has| samples.iter().filter(|it| has(it)).count());
+        if tries_warm && own_cached == samples.len() {
+            return choice;
+        }
         let own_place = candidates.iter().position(|it| members.is_own(it));
         let own_load = cost(own_place.unwrap_or(homes), own_load, own_cached);
         let mut loads = Loads {
@@ -205,8 +210,8 @@ impl Steering {
                 }
             }
         };
-        timed(Phase::Peer, timeout(patience, hear)).await.ok();
-        if answers.is_empty() && self.direct_url.is_none() {
+        timed(Phase::Peer, timeout(if tries_warm { Duration::from_millis(5) } else { patience }, hear)).await.ok();
+        if answers.is_empty() && self.direct_url.is_none() && !tries_warm {
             let first = timed(Phase::Peer, timeout(FRONT_PATIENCE, round.next_answer())).await;
             if let Ok(Ok(answer)) = first {
                 loads.all[answer.candidate] = Some(answer.load);
@@ -220,7 +225,7 @@ impl Steering {
         choice.is_crowded |=
             answers.iter().map(|answer| answer.downloads.min(CROWD)).sum::<u32>() >= CROWD;
 
-        let best = loads.best(if self.direct_url.is_some() { own_load } else { f32::MAX });
+        let best = loads.best(if self.direct_url.is_some() { own_load } else if tries_warm { short_limit } else { f32::MAX });
         if let Some(answer) = answers.iter().find(|answer| Some(answer.candidate) == best) {
             let chosen = direct(answer.candidate);
             if let Some(knowledge) = knowledge() {
