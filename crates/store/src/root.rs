@@ -27,6 +27,8 @@ pub struct Root {
     pub created: Timestamp,
     /// Whether we chose its chunks' boundaries. A client's may not follow the rule.
     pub is_cut_here: bool,
+    /// Where its chunks lay when it was written.
+    pub locations: crate::read::Locations,
 }
 
 impl Record for Root {

@@ -16,6 +16,7 @@ mod due;
 mod fetch;
 mod form;
 mod inspect;
+mod locations;
 mod open;
 mod plan;
 mod samples;
@@ -42,6 +43,7 @@ pub use self::cold::ColdReader;
 use self::due::Timetable;
 use self::fetch::{Fetching, Interest};
 pub use self::form::Form;
+pub use self::locations::Locations;
 pub(crate) use self::open::OpenPack;
 use self::open::{OpenPacks, Route};
 use crate::{Error, Manifest, Result, Root, Settings, Store};
@@ -137,6 +139,7 @@ impl Store {
             is_crowded,
             form,
             manifest: root.manifest.clone(),
+            locations: (range.end - range.start <= locations::SHORT_BYTES && std::env::var_os("X_LOCATE").is_some()).then(|| root.locations.clone()),
             ahead: ReadAhead::new(range.clone(), share_bytes, *read_ahead_bytes),
             timetable: Timetable::new(range.clone()),
             planning: VecDeque::new(),
@@ -196,6 +199,8 @@ struct Reader {
     is_crowded: Option<Arc<AtomicBool>>,
     form: Form,
     manifest: Manifest,
+    /// Until they have been used.
+    locations: Option<Locations>,
     remaining: Range<u64>,
     ahead: ReadAhead,
     timetable: Timetable,
@@ -208,6 +213,9 @@ impl Reader {
         let Range { start, end } = self.remaining;
         if start == end {
             return Ok(None);
+        }
+        if let Some(locations) = self.locations.take() {
+            Box::pin(self.store.read_by_locations((&self.manifest, &locations), start..end, self.form)).await;
         }
         self.timetable.follow(start);
         // A read that is one batch looks for its chunks only once.

@@ -276,6 +276,7 @@ impl Store {
             size: claim.size,
             file_hash: TreeHasher::from_iter(only_chunk).file_hash(),
             is_cut_here: true,
+            locations: Default::default(),
             manifest: Manifest::Embedded(bytes),
             inline: options.inline,
             created: Timestamp::now(),

@@ -24,7 +24,7 @@ pub(super) async fn measure(
         estate.0.iter().partition(|model| model.versions[0].size() >= LONG_BYTES);
     let mut report = "idle and cold, one pull at a time\n".to_owned();
     for (name, models, most_bytes) in [("64 KiB", short, SHORT_BYTES), ("a file", long, u64::MAX)] {
-        let (mut ours, mut theirs) = (Vec::new(), Vec::new());
+        let (mut ours, mut resolves, mut theirs) = (Vec::new(), Vec::new(), Vec::new());
         for (turn, model) in models.into_iter().take(PULLS).enumerate() {
             let (version, machine) = (model.versions.len() - 1, turn % gateways.len());
             let file = &model.versions[version];
@@ -32,7 +32,10 @@ pub(super) async fn measure(
             let [gateway, server] = [gateways, servers]
                 .map(|urls| Client::new(&urls[machine]).token(TOKEN).model(&model.id));
             let (began, path) = (Instant::now(), path(version));
-            let outcome = pull(&gateway, Protocol::WholeFile, &path, file, range.clone()).await?;
+            let pulling = pull(&gateway, Protocol::WholeFile, &path, file, range.clone());
+            let (outcome, exchanges) = lab_driver::traced(pulling).await;
+            let outcome = outcome?;
+            resolves.extend(exchanges.first().map(|it| (it.answered - it.sent).as_secs_f64() * 1e3));
             ours.push(began.elapsed().as_secs_f64() * 1e3);
             let began = Instant::now();
             let other = pull_reference(&server, reference, range).await?;
@@ -41,8 +44,9 @@ pub(super) async fn measure(
         }
         let ratio = quantile(ours.iter().zip(&theirs).map(|(ours, theirs)| ours / theirs), 0.5);
         let (count, ours, theirs) = (ours.len(), quantile(ours, 0.5), quantile(theirs, 0.5));
+        let resolve = quantile(resolves, 0.5);
         report += &format!(
-            "  {name}, {count} times: median {ours:.1} ms, and {theirs:.1} from nginx; {ratio:.2} times as long\n"
+            "  {name}, {count} times: median {ours:.1} ms, {resolve:.1} of them to resolve, and {theirs:.1} from nginx; {ratio:.2} times as long\n"
         );
     }
     Ok(report)
