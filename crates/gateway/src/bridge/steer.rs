@@ -115,7 +115,7 @@ impl Steerable {
 fn content_at(ticket: &ContentTicket, offset: u64) -> Content {
     let stretch = offset / STRETCH_BYTES;
     let similar =
-        Hash::of_chunk(&[&ticket.repository.as_bytes()[..], &(stretch / tessera_peers::knob!("X_STRETCH", 1.0) as u64).to_le_bytes()].concat());
+        Hash::of_chunk(&[&ticket.repository.as_bytes()[..], &(stretch / tessera_peers::knob!("X_STRETCH", 16.0) as u64).to_le_bytes()].concat());
     let shorten = |hash: &[u8; 32]| u128::from_le_bytes(*hash.first_chunk().expect("it is longer"));
     Content { similar: shorten(similar.as_bytes()), file: shorten(&ticket.sha256.0), stretch }
 }
