@@ -29,7 +29,11 @@ impl Hub {
 
     /// A few of the chunks in `range`, by which to find a gateway that has it cached. There are
     /// none if the file has no root, or if anything fails.
-    pub async fn sample_chunks(&self, ticket: &ContentTicket, range: Range<u64>) -> Vec<(Hash, u32)> {
+    pub async fn sample_chunks(
+        &self,
+        ticket: &ContentTicket,
+        range: Range<u64>,
+    ) -> Vec<(Hash, u32)> {
         match self.standing(ticket.repository, ticket.sha256).await {
             Ok(Standing::Rooted(root)) => {
                 self.store.sample_chunks(&root, range).await.unwrap_or_default()

@@ -20,7 +20,7 @@ use tessera_accounts::Signer;
 
 use crate::members::Members;
 pub use crate::serve::routes;
-pub use crate::steering::{Choice, Content, Download, Steering};
+pub use crate::steering::{Choice, Content, Download, Sample, Steering};
 
 /// What a request for blocks is signed for.
 const PURPOSE: &str = "blocks";
@@ -71,15 +71,4 @@ impl Peers {
     pub fn update(&self, gateways: impl IntoIterator<Item = Gateway>) {
         self.members.update(gateways);
     }
-}
-
-/// A number that an experiment may set in the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
 }

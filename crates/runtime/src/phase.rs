@@ -33,8 +33,15 @@ pub enum Phase {
 
 impl Phase {
     /// Every phase.
-    pub const ALL: [Self; 7] =
-        [Self::Legacy, Self::Table, Self::Metadata, Self::Peer, Self::ObjectStore, Self::Queue, Self::Send];
+    pub const ALL: [Self; 7] = [
+        Self::Legacy,
+        Self::Table,
+        Self::Metadata,
+        Self::Peer,
+        Self::ObjectStore,
+        Self::Queue,
+        Self::Send,
+    ];
 
     /// Its name in metrics and reports.
     pub fn name(self) -> &'static str {

@@ -61,7 +61,7 @@ pub use pin::{Pin, Pinned, UploadId};
 pub use publish::{Intent, Published, Staged};
 pub use purge::{Purged, Purges, Witness};
 pub use quota::Quota;
-pub use read::{ColdReader, Form};
+pub use read::{ColdReader, Form, Locations};
 pub use recent::Recent;
 pub use rely::Origin;
 pub use repository::{RepositoryId, Retired};

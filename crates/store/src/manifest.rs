@@ -56,7 +56,15 @@ impl Draft {
                 Built::Paged(pack) => (Manifest::Paged(pack.hash), Some(pack)),
             };
         let created = Timestamp::now();
-        let root = Root { size, file_hash, is_cut_here: false, manifest, inline, created, locations: Default::default() };
+        let root = Root {
+            size,
+            file_hash,
+            is_cut_here: false,
+            manifest,
+            inline,
+            created,
+            locations: Default::default(),
+        };
         Ok(Self { pages, ..Self::of(root) })
     }
 }

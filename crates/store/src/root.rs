@@ -7,7 +7,7 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, Record, Versioned};
 use tessera_runtime::Timestamp;
 
-use crate::{FileId, Manifest, RepositoryId, Result, Retired, Store};
+use crate::{FileId, Locations, Manifest, RepositoryId, Result, Retired, Store};
 
 /// A file of one repository, whose bytes were seen to have the SHA-256 in its key.
 ///
@@ -28,7 +28,7 @@ pub struct Root {
     /// Whether we chose its chunks' boundaries. A client's may not follow the rule.
     pub is_cut_here: bool,
     /// Where its chunks lay when it was written.
-    pub locations: crate::read::Locations,
+    pub locations: Locations,
 }
 
 impl Record for Root {

@@ -23,8 +23,10 @@ use super::{Source, frames};
 use crate::Gateway;
 use crate::error::Result;
 
-/// A repository's files are steered by their offset in stretches of this size. Successive
-/// checkpoints keep a tensor at about the same offset, so they find each other's chunks.
+/// A repository's files have homes for each part of this size. Successive checkpoints keep a tensor
+/// at about the same offset, so they find each other's chunks.
+const BYTES_PER_HOME: u64 = 256 << 20;
+/// Downloads of one file are a crowd if they start in the same stretch of this size.
 const STRETCH_BYTES: u64 = 16 << 20;
 /// The queries that mark a request which has been redirected already.
 const STEERED: &str = "steered";
@@ -83,7 +85,7 @@ impl Steerable {
         let Some(steering) = gateway.settings.steering.as_ref().filter(|_| bytes > 1) else {
             return Ok(Served::Here(send(hub.read_frames(ticket, range, form, None).await?)));
         };
-        let content = content_at(ticket, range.start);
+        let content = content_of(ticket, &range);
         // Any client can add the mark. No gateway sends a download to a front one, so there it is false.
         let choice = match self.uri.query().filter(|_| !steering.is_front()) {
             Some(STEERED) => Choice { elsewhere: None, is_crowded: false },
@@ -92,7 +94,7 @@ impl Steerable {
             _ => {
                 let (sampler, file, range) = (hub.clone(), ticket.clone(), range.clone());
                 let samples = async move { sampler.sample_chunks(&file, range).await };
-                steering.choose((content, bytes), samples, || hub.recent_root(ticket)).await
+                steering.choose(content, samples, || hub.recent_root(ticket)).await
             }
         };
         if let Some(node) = choice.elsewhere {
@@ -103,7 +105,7 @@ impl Steerable {
                 (StatusCode::TEMPORARY_REDIRECT, headers).into_response(),
             ));
         }
-        let download = steering.begin((content, bytes), choice.is_crowded);
+        let download = steering.begin(content, choice.is_crowded);
         // Such a client is served wherever it arrives, so only keepers can spare its fetches.
         let shares =
             if self.must_stay { Arc::new(true.into()) } else { download.is_crowded.clone() };
@@ -112,10 +114,14 @@ impl Steerable {
     }
 }
 
-fn content_at(ticket: &ContentTicket, offset: u64) -> Content {
-    let stretch = offset / STRETCH_BYTES;
-    let similar =
-        Hash::of_chunk(&[&ticket.repository.as_bytes()[..], &(stretch / tessera_peers::knob!("X_STRETCH", 16.0) as u64).to_le_bytes()].concat());
+fn content_of(ticket: &ContentTicket, range: &Range<u64>) -> Content {
+    let part = (range.start / BYTES_PER_HOME).to_le_bytes();
+    let similar = Hash::of_chunk(&[&ticket.repository.as_bytes()[..], &part].concat());
     let shorten = |hash: &[u8; 32]| u128::from_le_bytes(*hash.first_chunk().expect("it is longer"));
-    Content { similar: shorten(similar.as_bytes()), file: shorten(&ticket.sha256.0), stretch }
+    Content {
+        similar: shorten(similar.as_bytes()),
+        file: shorten(&ticket.sha256.0),
+        stretch: range.start / STRETCH_BYTES,
+        bytes: range.end - range.start,
+    }
 }

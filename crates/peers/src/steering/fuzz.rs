@@ -24,7 +24,7 @@ use crate::{Direct, Peers, SIGNED_FOR};
 
 const CASES: usize = 2000;
 const URL: &str = "http://target";
-const CONTENT: Content = Content { similar: 1, file: 2, stretch: 3 };
+const CONTENT: Content = Content { similar: 1, file: 2, stretch: 3, bytes: 4 };
 /// Only a gateway that has stopped answering takes this long.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -65,7 +65,8 @@ async fn no_signed_datagram_stops_a_gateway_or_is_believed_beyond_its_bounds() {
     let signer = Signer::open(&Metadata::in_memory(1)).await.unwrap();
     let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let (target, (trusts, trusted)) = (socket.local_addr().unwrap(), mpsc::channel());
-    let steering = Steering::new(Peers::new("target", signer.clone()).unwrap(), URL.into(), None);
+    let steering =
+        Steering::new(Peers::new("target", signer.clone()).unwrap(), URL.into(), None, |_| false);
     let accept = move |(): (), until| _ = trusts.send(until);
     steering.answer_probes(socket, || true, accept).unwrap();
 
@@ -73,7 +74,7 @@ async fn no_signed_datagram_stops_a_gateway_or_is_believed_beyond_its_bounds() {
     let bind = async || UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let (tap, forger) = (bind().await, bind().await);
     let direct = Direct { url: URL.into(), probes: tap.local_addr().unwrap() };
-    let round = Round::begin(&signer, &[(1, &direct)], CONTENT).await.unwrap();
+    let round = Round::begin(&signer, &[(1, &direct)], CONTENT, &[]).await.unwrap();
     let (probe, asker) = receive(&tap).await;
     tap.send_to(&probe, target).await.unwrap();
     let (answer, _) = receive(&tap).await;

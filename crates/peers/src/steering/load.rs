@@ -12,6 +12,8 @@ use super::{CROWD, Content};
 
 /// How often the processors' use is read. The kernel counts it in steps of 10 ms.
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// A download of at most this much, such as a Xet fetch, is soon over, so it counts as half of one.
+const BRIEF_BYTES: u64 = 17 << 20;
 
 /// The downloads that this gateway is serving, and its machine's recent use of its processors.
 pub(super) struct Load {
@@ -24,7 +26,7 @@ pub(super) struct Load {
 struct State {
     files: HashMap<u128, File>,
     all_downloads: u32,
-    long_downloads: u32,
+    brief_downloads: u32,
     busy_share: f32,
     /// When the processors' use was last read, and their busy and total time until then.
     last_sample: Option<(Instant, u64, u64)>,
@@ -42,7 +44,6 @@ struct File {
 pub struct Download {
     load: Arc<Load>,
     content: Content,
-    is_long: bool,
     /// Becomes true once a crowd wants the same file, even if this download came before it.
     pub is_crowded: Arc<AtomicBool>,
 }
@@ -58,9 +59,9 @@ impl Load {
     /// Late downloads that are held do not count, since a new one would go before them.
     pub(super) fn now(&self, content: Content) -> (f32, u32) {
         let state = self.state.lock();
-        let late = self.admission.as_ref().map_or(0, Admission::late_downloads) as u32;
-        let short = (state.all_downloads - state.long_downloads) as f32 * crate::knob!("X_SHORT", 0.5);
-        let load = (state.long_downloads as f32 + short - late as f32).max(0.0) / self.cores + state.busy_share * crate::knob!("X_BUSY", 1.0);
+        let late = self.admission.as_ref().map_or(0, Admission::late_downloads);
+        let weighted = state.all_downloads as f32 - state.brief_downloads as f32 / 2.0;
+        let load = (weighted - late as f32).max(0.0) / self.cores + state.busy_share;
         let downloads =
             state.files.get(&content.file).and_then(|it| it.downloads.get(&content.stretch));
         (load, downloads.copied().unwrap_or(0))
@@ -70,16 +71,16 @@ impl Load {
         self.admission.as_ref().is_some_and(|admission| !admission.has_room())
     }
 
-    pub(super) fn begin(self: &Arc<Self>, (content, bytes): (Content, u64), is_crowded: bool) -> Download {
-        let (mut state, is_long) = (self.state.lock(), bytes > 17 << 20);
-        state.long_downloads += u32::from(is_long);
+    pub(super) fn begin(self: &Arc<Self>, content: Content, is_crowded: bool) -> Download {
+        let mut state = self.state.lock();
+        state.brief_downloads += u32::from(content.bytes <= BRIEF_BYTES);
         state.all_downloads += 1;
         let file = state.files.entry(content.file).or_default();
         let downloads = file.downloads.entry(content.stretch).or_default();
         // Downloads that were steered at the same moment did not see each other in their probes.
         file.is_crowded.fetch_or(is_crowded || *downloads >= CROWD, Ordering::Relaxed);
         *downloads += 1;
-        Download { load: self.clone(), content, is_long, is_crowded: file.is_crowded.clone() }
+        Download { load: self.clone(), content, is_crowded: file.is_crowded.clone() }
     }
 
     /// Reads the processors' use, if that is due. Where the system does not say, it stays zero.
@@ -102,7 +103,7 @@ impl Drop for Download {
     fn drop(&mut self) {
         let (mut state, Content { file, stretch, .. }) = (self.load.state.lock(), self.content);
         state.all_downloads -= 1;
-        state.long_downloads -= u32::from(self.is_long);
+        state.brief_downloads -= u32::from(self.content.bytes <= BRIEF_BYTES);
         let downloads = &mut state.files.get_mut(&file).expect("it was counted").downloads;
         let count = downloads.get_mut(&stretch).expect("it was counted");
         *count -= 1;
@@ -132,7 +133,8 @@ mod tests {
     #[test]
     fn only_many_downloads_of_the_same_bytes_are_a_crowd_and_earlier_ones_join_it() {
         let load = Load::new(None);
-        let begin = |file, stretch| load.begin((Content { similar: 0, file, stretch }, 0), false);
+        let begin =
+            |file, stretch| load.begin(Content { similar: 0, file, stretch, bytes: 0 }, false);
         let is_crowded = |download: &Download| download.is_crowded.load(Ordering::Relaxed);
         let other_files: Vec<_> = (1..20).map(|file| begin(file, 0)).collect();
         let one_client: Vec<_> = (1..20).map(|stretch| begin(0, stretch)).collect();

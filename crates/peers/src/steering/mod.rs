@@ -1,8 +1,9 @@
 //! Chooses the gateway that serves a download, so that its bytes reach the client in one hop.
 //!
-//! Each piece of content has two *homes*, by rendezvous hashing, where its chunks are likely to be
-//! cached. The gateway that receives a download probes them and three others. It takes a home if
-//! one is idle, and otherwise the least loaded of all, itself included. So popular content spreads.
+//! Each piece of content has a few *homes*, by rendezvous hashing. The gateway that receives a
+//! download probes them and one other. Each answers with its load, and with how many of a sample of
+//! the download's chunks it has cached. The one with the lowest [`cost`] serves it. So a download
+//! goes to its chunks unless their gateway is busy, and popular content spreads.
 //!
 //! A *front* gateway is never chosen, and sends every long download away. Its link is then never
 //! full, so resolves and short downloads do not wait there behind other people's bytes.
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessera_admission::Admission;
+use tessera_chunking::Hash;
 use tessera_runtime::fault;
 use tessera_runtime::phase::{Phase, timed};
 use tokio::time::timeout;
@@ -31,12 +33,17 @@ use self::load::Load;
 use self::probe::{Answer, Round};
 use crate::Peers;
 
-const HOMES: usize = 2;
-const RANDOM_CANDIDATES: usize = 3;
+const HOMES: usize = 6;
+const RANDOM_CANDIDATES: usize = 1;
 /// A gateway whose [load](Load::now) is below this takes a download without delaying any other.
+/// Once one has a [`cost`] below it, the other answers are not waited for.
 const IDLE_LOAD: f32 = 0.6;
 /// A gateway that takes longer to answer is too busy, or too far away.
 const ANSWER_WITHIN: Duration = Duration::from_millis(8);
+/// A large file's manifest may have to be fetched first. The download then goes without samples.
+const SAMPLE_WITHIN: Duration = Duration::from_millis(15);
+/// That fetch goes on for this long, since the file's next fetches will want samples too.
+const SAMPLING_ENDS_AFTER: Duration = Duration::from_secs(1);
 /// For a shorter download, a redirect takes longer than a warm cache saves.
 const SHORT_BYTES: u64 = 1 << 20;
 /// A front gateway serves downloads of less than this itself, while its load is below
@@ -60,10 +67,12 @@ pub struct Content {
     pub file: u128,
     /// The part of the file in which it starts. Several downloads of one stretch are a crowd.
     pub stretch: u64,
+    /// Its length.
+    pub bytes: u64,
 }
 
 /// A chunk, as its pack and its number there.
-pub type Sample = (tessera_chunking::Hash, u32);
+pub type Sample = (Hash, u32);
 
 /// Where a download is to be served.
 pub struct Choice {
@@ -78,7 +87,7 @@ pub struct Choice {
 pub struct Steering {
     peers: Peers,
     load: Arc<Load>,
-    has_cached: Arc<std::sync::OnceLock<Arc<dyn Fn(&Sample) -> bool + Send + Sync>>>,
+    has_cached: Arc<dyn Fn(&Sample) -> bool + Send + Sync>,
     /// `None` for a front gateway.
     direct_url: Option<Arc<str>>,
     /// When the latest round of probes ended, and whether at least half of those who answered had room.
@@ -88,19 +97,25 @@ pub struct Steering {
 impl Steering {
     /// For the gateway that clients reach at `direct_url`. It steers to those of `peers` that have
     /// such a URL too. Nothing is steered here until [`Self::answer_probes`].
-    pub fn new(peers: Peers, direct_url: String, admission: Option<Admission>) -> Self {
+    pub fn new(
+        peers: Peers,
+        direct_url: String,
+        admission: Option<Admission>,
+        has_cached: impl Fn(&Sample) -> bool + Send + Sync + 'static,
+    ) -> Self {
         Self {
             peers,
-            room: Arc::default(), has_cached: Arc::default(),
             load: Load::new(admission),
+            has_cached: Arc::new(has_cached),
             direct_url: Some(direct_url.into()),
+            room: Arc::default(),
         }
     }
 
     /// For a front gateway.
     pub fn for_front(peers: Peers) -> Self {
         peers.members.set_front();
-        Self { peers, room: Arc::default(), has_cached: Arc::default(), load: Load::new(None), direct_url: None }
+        Self { direct_url: None, ..Self::new(peers, String::new(), None, |_| false) }
     }
 
     /// Whether this is a front gateway, to which no download is ever steered.
@@ -115,18 +130,15 @@ impl Steering {
         &self,
         socket: std::net::UdpSocket,
         is_available: impl Fn() -> bool + Send + 'static,
-        has_cached: impl Fn(&Sample) -> bool + Send + Sync + 'static,
         accept: impl Fn(H, Instant) + Send + 'static,
     ) -> std::io::Result<()> {
         let steering = self.clone();
-        let has_cached = Arc::new(has_cached);
-        self.has_cached.set(has_cached.clone()).ok();
-        let answer = move || probe::answer_for_ever(&socket, &steering, is_available, &*has_cached, accept);
+        let answer = move || probe::answer_for_ever(&socket, &steering, is_available, accept);
         std::thread::Builder::new().name("probes".into()).spawn(answer).map(drop)
     }
 
     /// Counts a download of `content` towards this gateway's load. `is_crowded` is from its [`Choice`].
-    pub fn begin(&self, content: (Content, u64), is_crowded: bool) -> Download {
+    pub fn begin(&self, content: Content, is_crowded: bool) -> Download {
         self.load.begin(content, is_crowded)
     }
 
@@ -135,88 +147,64 @@ impl Steering {
         self.room.lock().filter(|(at, _)| at.elapsed() < ROOM_KNOWN_FOR).map(|(_, room)| room)
     }
 
-    /// Chooses a gateway for a download of `bytes`. If it is another, it is sent what `knowledge`
-    /// then returns, and for how long that may be trusted.
+    /// Chooses a gateway for a download, of which `samples` gives some chunks. If it is another,
+    /// it is sent what `knowledge` then returns, and for how long that may be trusted.
     pub async fn choose<H: Serialize>(
         &self,
-        (content, bytes): (Content, u64),
+        content: Content,
         samples: impl Future<Output = Vec<Sample>> + Send + 'static,
         knowledge: impl FnOnce() -> Option<(H, Duration)>,
     ) -> Choice {
         let (own_load, own_downloads) = self.load.now(content);
         // A test needs a redirect for certain, however busy its machine is.
         let (own_load, patience) = match fault::is_closed("serving-in-place") {
-            true => (f32::MAX, Duration::from_secs(1)),
-            false => (own_load, ANSWER_WITHIN),
+            true => (f32::INFINITY, Some(Duration::from_secs(1))),
+            false => (own_load, None),
         };
         let mut choice = Choice { elsewhere: None, is_crowded: own_downloads >= CROWD };
-        let (is_short, is_idle) = match self.direct_url {
-            Some(_) => (bytes < SHORT_BYTES, own_load < IDLE_LOAD),
-            None => (bytes < FRONT_SHORT_BYTES, own_load < FRONT_LOAD),
-        };
-        let short_limit = crate::knob!("X_SHORTWARM", 0.0);
-        let tries_warm = is_short && is_idle && self.direct_url.is_none() && short_limit > 0.0;
-        if is_short && is_idle && !tries_warm {
+        let is_front = self.direct_url.is_none();
+        let (short_bytes, idle_load) =
+            if is_front { (FRONT_SHORT_BYTES, FRONT_LOAD) } else { (SHORT_BYTES, IDLE_LOAD) };
+        if content.bytes < short_bytes && own_load < idle_load {
             return choice;
         }
+
+        let sampling = tokio::spawn(timeout(SAMPLING_ENDS_AFTER, samples));
+        let samples = match timeout(patience.unwrap_or(SAMPLE_WITHIN), sampling).await {
+            Ok(Ok(Ok(samples))) => samples,
+            _ => Vec::new(),
+        };
         let members = &self.peers.members;
-        let is_old = crate::knob!("X_OLD", 0.0) > 0.0;
-        let (homes, random) = match is_old {
-            true => (HOMES, RANDOM_CANDIDATES),
-            false => (crate::knob!("X_HOMES", 6.0) as usize, crate::knob!("X_RANDOM", 1.0) as usize),
+        let candidates = members.candidates(content.similar, HOMES, RANDOM_CANDIDATES);
+        let own_place = candidates.iter().position(|it| members.is_own(it)).unwrap_or(HOMES);
+        let own_cost = match is_front {
+            true => f32::INFINITY,
+            false => cost(own_load, self.cached_share(&samples), own_place),
         };
-        let samples = match is_old {
-            true => Vec::new(),
-            false => timeout(Duration::from_millis(15), tokio::spawn(samples)).await.ok().and_then(Result::ok).unwrap_or_default(),
-        };
-        let cost = |place: usize, load: f32, cached: usize| match is_old {
-            true => load,
-            false => {
-                let cold = 1.0 - cached as f32 / samples.len().max(1) as f32;
-                load + crate::knob!("X_COLD", 1.0) * cold + crate::knob!("X_RANK", 0.05) * place as f32
-            }
-        };
-        let candidates = members.candidates(content.similar, homes, random);
-        let own_cached = self.has_cached.get().map_or(0, |has| samples.iter().filter(|it| has(it)).count());
-        if tries_warm && own_cached == samples.len() {
-            return choice;
-        }
-        let own_place = candidates.iter().position(|it| members.is_own(it));
-        let own_load = cost(own_place.unwrap_or(homes), own_load, own_cached);
-        let mut loads = Loads {
-            all: candidates.iter().map(|it| members.is_own(it).then_some(own_load)).collect(),
-            homes: if is_short || !is_old { 0 } else { HOMES.min(candidates.len()) },
-        };
-        if loads.is_decided() {
-            return choice;
-        }
-        let direct = |number: usize| candidates[number].direct.as_ref().expect("each has one");
+        let direct = |place: usize| candidates[place].direct.as_ref().expect("each has one");
         let others = candidates.iter().enumerate().filter(|(_, it)| !members.is_own(it));
-        let others: Vec<_> = others.map(|(number, _)| (number, direct(number))).collect();
-        let Ok(round) = Round::begin(&self.peers.signer, &others, (content, &samples)).await else {
+        let others: Vec<_> = others.map(|(place, _)| (place, direct(place))).collect();
+        if own_cost < IDLE_LOAD || others.is_empty() {
+            return choice;
+        }
+        let Ok(round) = Round::begin(&self.peers.signer, &others, content, &samples).await else {
             return choice;
         };
 
+        let cost_of = |answer: &Answer| cost(answer.load, answer.cached_share, answer.candidate);
         let mut answers: Vec<Answer> = Vec::new();
         let hear = async {
-            while !loads.is_decided()
+            while answers.len() < others.len()
+                && answers.last().is_none_or(|last| cost_of(last) >= IDLE_LOAD)
                 && let Ok(answer) = round.next_answer().await
             {
-                let cost = cost(answer.candidate, answer.load, answer.cached);
-                loads.all[answer.candidate] = Some(cost);
                 answers.push(answer);
-                if !is_old && cost < IDLE_LOAD {
-                    break;
-                }
             }
         };
-        timed(Phase::Peer, timeout(if tries_warm { Duration::from_millis(5) } else { patience }, hear)).await.ok();
-        if answers.is_empty() && self.direct_url.is_none() && !tries_warm {
+        timed(Phase::Peer, timeout(patience.unwrap_or(ANSWER_WITHIN), hear)).await.ok();
+        if answers.is_empty() && is_front {
             let first = timed(Phase::Peer, timeout(FRONT_PATIENCE, round.next_answer())).await;
-            if let Ok(Ok(answer)) = first {
-                loads.all[answer.candidate] = Some(answer.load);
-                answers.push(answer);
-            }
+            answers.extend(first.into_iter().flatten());
         }
         if !answers.is_empty() {
             let full = answers.iter().filter(|answer| answer.is_full).count();
@@ -225,8 +213,8 @@ impl Steering {
         choice.is_crowded |=
             answers.iter().map(|answer| answer.downloads.min(CROWD)).sum::<u32>() >= CROWD;
 
-        let best = loads.best(if self.direct_url.is_some() { own_load } else if tries_warm { short_limit } else { f32::MAX });
-        if let Some(answer) = answers.iter().find(|answer| Some(answer.candidate) == best) {
+        let best = answers.iter().min_by(|a, b| cost_of(a).total_cmp(&cost_of(b)));
+        if let Some(answer) = best.filter(|best| cost_of(best) < own_cost) {
             let chosen = direct(answer.candidate);
             if let Some(knowledge) = knowledge() {
                 round.hand_over((chosen.probes, answer), knowledge).await;
@@ -235,62 +223,29 @@ impl Steering {
         }
         choice
     }
+
+    fn cached_share(&self, samples: &[Sample]) -> f32 {
+        let cached = samples.iter().filter(|sample| (self.has_cached)(sample)).count();
+        cached as f32 / samples.len().max(1) as f32
+    }
 }
 
-/// What the candidates have answered so far. The first `homes` of them are homes.
-struct Loads {
-    all: Vec<Option<f32>>,
-    homes: usize,
-}
-
-impl Loads {
-    /// Whether no further answer could change the choice.
-    fn is_decided(&self) -> bool {
-        let first_not_busy =
-            self.all[..self.homes].iter().find(|it| it.is_none_or(|it| it < IDLE_LOAD));
-        matches!(first_not_busy, Some(Some(_))) || self.all.iter().all(Option::is_some)
-    }
-
-    /// The candidate to use, or `None` for this gateway.
-    fn best(&self, own_load: f32) -> Option<usize> {
-        let answered =
-            self.all.iter().enumerate().filter_map(|(number, it)| Some((number, (*it)?)));
-        let least = answered.clone().min_by(|a, b| a.1.total_cmp(&b.1))?;
-        // Where every gateway holds many slow downloads none is idle, and a home must still win.
-        let acceptable = IDLE_LOAD.max(least.1.min(own_load) * 1.25);
-        let home =
-            answered.into_iter().find(|(number, load)| *number < self.homes && *load < acceptable);
-        home.or(Some(least).filter(|(_, load)| *load < own_load)).map(|(number, _)| number)
-    }
+/// How unfit a gateway is for a download, in units of [load](Load::now). Fetching all of it counts
+/// as one more download for each core. Among equals the first home wins, so that the content's
+/// next download finds it cached there.
+fn cost(load: f32, cached_share: f32, place: usize) -> f32 {
+    load + (1.0 - cached_share) + 0.05 * place as f32
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn loads(all: &[f32]) -> Loads {
-        Loads {
-            all: all.iter().map(|load| Some(*load).filter(|it| *it >= 0.0)).collect(),
-            homes: 2,
-        }
-    }
-
-    /// A negative load stands for a candidate that has not answered.
     #[test]
-    fn an_idle_home_comes_first_and_then_the_least_loaded_that_answered() {
-        assert_eq!(loads(&[0.5, 0.1, 0.0]).best(0.0), Some(0));
-        assert_eq!(loads(&[-1.0, 0.5, 0.0]).best(0.0), Some(1));
-        assert_eq!(loads(&[2.0, 2.0, 0.7, 0.3]).best(1.0), Some(3));
-        assert_eq!(loads(&[2.0, 2.0, 0.7, -1.0]).best(0.2), None);
-        assert_eq!(loads(&[-1.0, -1.0]).best(9.0), None);
-        assert_eq!(loads(&[52.0, 48.0, 47.0]).best(50.0), Some(0));
-    }
-
-    #[test]
-    fn the_wait_ends_once_the_first_idle_home_is_known() {
-        assert!(loads(&[0.1, -1.0, -1.0]).is_decided());
-        assert!(loads(&[2.0, 0.1, -1.0]).is_decided());
-        assert!(!loads(&[-1.0, 0.1, 0.1]).is_decided());
-        assert!(!loads(&[2.0, 2.0, -1.0]).is_decided());
+    fn a_cache_wins_unless_its_gateway_is_busy() {
+        let idle_and_cold = cost(0.1, 0.0, 0);
+        assert!(cost(0.7, 1.0, HOMES) < idle_and_cold);
+        assert!(cost(1.5, 1.0, 0) > idle_and_cold);
+        assert!(cost(0.1, 0.0, 1) > idle_and_cold);
     }
 }

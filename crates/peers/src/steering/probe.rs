@@ -54,8 +54,8 @@ pub(super) struct Answer {
     round: u64,
     pub(super) candidate: usize,
     pub(super) load: f32,
-    /// How many of the samples it has cached.
-    pub(super) cached: usize,
+    /// The share of the samples that it has cached.
+    pub(super) cached_share: f32,
     /// How many downloads of the content that was asked about it is serving.
     pub(super) downloads: u32,
     pub(super) sent_at: Moment,
@@ -77,7 +77,8 @@ impl<'a> Round<'a> {
     pub(super) async fn begin(
         signer: &'a Signer,
         candidates: &[(usize, &Direct)],
-        (content, samples): (Content, &[Sample]),
+        content: Content,
+        samples: &[Sample],
     ) -> io::Result<Self> {
         let addresses = || candidates.iter().map(|(_, direct)| direct.probes.ip());
         let own: IpAddr = match addresses().next() {
@@ -89,7 +90,8 @@ impl<'a> Round<'a> {
         let round = Self { socket: UdpSocket::bind((own, 0)).await?, signer, id: random(), asked };
         for &(candidate, direct) in candidates {
             let (direct_url, samples) = (direct.url.clone(), samples.to_vec());
-            let probe = Request::<()>::Probe { round: round.id, candidate, content, samples, direct_url };
+            let probe =
+                Request::<()>::Probe { round: round.id, candidate, content, samples, direct_url };
             round.send(&probe, direct.probes).await;
         }
         Ok(round)
@@ -133,7 +135,6 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
     socket: &std::net::UdpSocket,
     steering: &Steering,
     is_available: impl Fn() -> bool,
-    has_cached: impl Fn(&Sample) -> bool,
     accept: impl Fn(H, Instant),
 ) {
     let (signer, load) = (&steering.peers.signer, &steering.load);
@@ -149,8 +150,9 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
             {
                 let ((load, downloads), is_full) = (load.now(content), load.is_full());
                 let sent_at = Moment { process, since_start: started.elapsed() };
-                let cached = samples.iter().filter(|sample| has_cached(sample)).count();
-                let answer = Answer { round, candidate, load, cached, downloads, sent_at, is_full };
+                let cached_share = steering.cached_share(&samples);
+                let answer =
+                    Answer { round, candidate, load, cached_share, downloads, sent_at, is_full };
                 let text = signer.sign(ANSWER, &answer, Timestamp::now() + SIGNED_FOR);
                 socket.send_to(text.as_bytes(), sender).ok();
             }

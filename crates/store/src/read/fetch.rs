@@ -28,7 +28,7 @@ const CHUNKS_PER_TURN: usize = 8;
 pub(super) struct Fetching {
     /// By pack and number, so that one pack's damage fails no reader of another.
     flights: Flights<(Hash, u32), Error, Due>,
-    memory: Gate,
+    pub(super) memory: Gate,
     /// What the object store has been asked for. A turn ends before decoding, which may wait for a core.
     pub(super) depth: Gate,
 }

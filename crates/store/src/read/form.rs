@@ -35,8 +35,7 @@ pub enum Form {
 impl Form {
     /// Verifies the bytes that were fetched for a chunk, and makes its entry in the cache.
     pub(super) fn keep(self, entry: &Entry, stored: &[u8]) -> Result<Bytes, Error> {
-        static ENCODED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_ENCODED").is_some());
-        if (self == Self::Stored || *ENCODED)
+        if self == Self::Stored
             && let Some(encoded) = encoded_entry(entry, entry.codec, stored)
         {
             let length = entry.plain_bytes as usize;

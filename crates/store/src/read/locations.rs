@@ -4,6 +4,8 @@
 //! Without this a reader asks for the pack's record, then for its table, and then for the chunks.
 //! With it, the reader asks at once for the table and for the bytes where the chunks should be.
 //!
+//! Only a manifest that lies in its root has locations. A larger file's reader first fetches its pages.
+//!
 //! Invariant (exact): a location is only a hint. The table must have the pack's hash, and each chunk
 //! its checksum. Whatever fails or is missed here is read in the ordinary way afterwards.
 
@@ -11,18 +13,19 @@ use std::ops::Range;
 
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
-use tessera_chunking::MAX_CHUNK_BYTES;
+use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
 use tessera_formats::Table;
 use tessera_objects::ObjectKey;
+use tokio::time::Instant;
 
-use super::Form;
+use super::{Form, OpenPack};
 use crate::manifest::PlacedRun;
-use crate::{Manifest, Store};
+use crate::{Manifest, Root, Store};
 
 /// More would make the root large.
 const MOST_OBJECTS: usize = 16;
-/// A longer read has time for the ordinary way.
-pub(super) const SHORT_BYTES: u64 = 4 << 20;
+/// A longer read is quicker in the ordinary way, which sends its first bytes while it fetches more.
+const SHORT_BYTES: u64 = 512 << 10;
 
 /// The locations of the runs of a manifest that lies in its root. Empty for any other.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,6 +58,16 @@ impl Store {
         Locations { objects, runs }
     }
 
+    /// Without steering, the keeper of an object's blocks probably has them, and is asked instead.
+    pub(super) fn locations_to_use(
+        &self,
+        root: &Root,
+        range: &Range<u64>,
+    ) -> Option<Box<Locations>> {
+        let helps = range.end - range.start <= SHORT_BYTES && self.blocks().are_downloads_steered();
+        helps.then(|| Box::new(root.locations.clone()))
+    }
+
     /// Brings into the cache those chunks of `range` whose packs' tables it lacks.
     pub(super) async fn read_by_locations(
         &self,
@@ -75,32 +88,39 @@ impl Store {
                 && self.0.reading.packs.peek(&run.pack).is_none()
             {
                 let within = wanted.start - placed.start..wanted.end - placed.start;
-                reads.push(self.read_located(placed, object, estimate(stored, run.bytes, within), form));
+                let span = estimate(stored, run.bytes, within);
+                let shortcut = self.read_located(run.pack, object, span, form);
+                reads.push(async move { self.open_by(&run.pack, shortcut).await.ok() });
             }
         }
         join_all(reads).await;
     }
 
+    /// Fetches a pack's table and `span` together, and caches the chunks that lie within `span`.
     async fn read_located(
         &self,
-        PlacedRun { run, .. }: PlacedRun,
+        pack: Hash,
         (object, table_bytes): &(ObjectKey, u32),
         span: Range<u64>,
         form: Form,
-    ) -> Option<()> {
+    ) -> Option<OpenPack> {
+        let reading = &self.0.reading;
+        let _memory =
+            reading.fetching.memory.enter(3 * (span.end - span.start), Instant::now()).await;
         let get = |range| self.blocks().get_uncached(object, range);
+        self.0.metrics.fetches.inc_by(2);
         let (table, bytes) = join(get(0..u64::from(*table_bytes)), get(span.clone())).await;
-        let table = Table::parse(&table.ok()?).ok().filter(|it| it.pack_hash() == run.pack)?;
+        let table = Table::parse(&table.ok()?).ok().filter(|it| it.pack_hash() == pack)?;
         let bytes = bytes.ok()?;
         for entry in table.entries().iter().filter(|entry| entry.is_present()) {
             if span.start <= entry.stored.start && entry.stored.end <= span.end {
                 let at = (entry.stored.start - span.start) as usize;
-                let kept = form.keep(entry, &bytes[at..at + entry.span().len()]).ok()?;
-                self.0.reading.chunks.insert(entry.hash, kept);
+                let kept = form.keep(entry, bytes.get(at..at + entry.span().len())?).ok()?;
+                self.0.metrics.missed_bytes.inc_by(entry.plain_bytes.into());
+                reading.chunks.insert(entry.hash, kept);
             }
         }
-        self.remember_table(run.pack, object.clone(), table);
-        Some(())
+        Some(OpenPack::new(pack, object.clone(), table))
     }
 }
 

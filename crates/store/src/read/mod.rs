@@ -5,7 +5,8 @@
 //!
 //! A manifest names packs and chunk numbers, so there is no chunk index to ask. `plan` turns a
 //! range into pieces of chunks, `fetch` gets the chunks that the cache lacks, `ahead` decides how
-//! early, and `due` in what order. `form` says whether a chunk is cached and sent plain or encoded.
+//! early, and `due` in what order. `locations` spares a short cold read two round trips.
+//! `form` says whether a chunk is cached and sent plain or encoded.
 //! A stream holds one small batch and reads ahead only into the cache, so a slow reader costs little
 //! memory.
 
@@ -139,7 +140,7 @@ impl Store {
             is_crowded,
             form,
             manifest: root.manifest.clone(),
-            locations: (range.end - range.start <= locations::SHORT_BYTES && std::env::var_os("X_LOCATE").is_some()).then(|| root.locations.clone()),
+            locations: self.locations_to_use(root, &range),
             ahead: ReadAhead::new(range.clone(), share_bytes, *read_ahead_bytes),
             timetable: Timetable::new(range.clone()),
             planning: VecDeque::new(),
@@ -200,7 +201,7 @@ struct Reader {
     form: Form,
     manifest: Manifest,
     /// Until they have been used.
-    locations: Option<Locations>,
+    locations: Option<Box<Locations>>,
     remaining: Range<u64>,
     ahead: ReadAhead,
     timetable: Timetable,
@@ -214,8 +215,11 @@ impl Reader {
         if start == end {
             return Ok(None);
         }
-        if let Some(locations) = self.locations.take() {
-            Box::pin(self.store.read_by_locations((&self.manifest, &locations), start..end, self.form)).await;
+        if let Some(locations) = self.locations.take()
+            && matches!(self.route(), Route::Cached)
+        {
+            let file = (&self.manifest, &*locations);
+            Box::pin(self.store.read_by_locations(file, start..end, self.form)).await;
         }
         self.timetable.follow(start);
         // A read that is one batch looks for its chunks only once.

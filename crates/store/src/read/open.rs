@@ -42,7 +42,7 @@ pub(crate) struct OpenPack {
 }
 
 impl OpenPack {
-    fn new(hash: Hash, object: ObjectKey, table: Table) -> Self {
+    pub(super) fn new(hash: Hash, object: ObjectKey, table: Table) -> Self {
         let ends = table.entries().iter().scan(0, |end, entry| {
             *end += entry.plain_bytes;
             Some(*end)
@@ -90,11 +90,26 @@ impl OpenPacks {
 impl Store {
     /// A pack's table, from the cache if it is there.
     pub(crate) async fn open_pack(&self, pack: &Hash) -> Result<Arc<OpenPack>> {
-        let packs = &self.0.reading.packs.0;
-        match packs.get(pack) {
+        match self.0.reading.packs.0.get(pack) {
             Some(open) => Ok(open),
-            None => Box::pin(timed(Phase::Table, packs.get_or_insert_async(pack, self.find_table(pack)))).await,
+            None => Box::pin(timed(Phase::Table, self.open_by(pack, async { None }))).await,
         }
+    }
+
+    /// Loads a pack's table by `shortcut`, or from its record if that gives none. However many
+    /// readers want one table, only the first runs either.
+    pub(super) async fn open_by(
+        &self,
+        pack: &Hash,
+        shortcut: impl Future<Output = Option<OpenPack>>,
+    ) -> Result<Arc<OpenPack>> {
+        let load = async {
+            match shortcut.await {
+                Some(open) => Ok(Arc::new(open)),
+                None => self.find_table(pack).await,
+            }
+        };
+        self.0.reading.packs.0.get_or_insert_async(pack, load).await
     }
 
     /// Like [`Self::open_pack`], for a caller who has just read the pack's record.

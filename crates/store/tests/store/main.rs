@@ -13,3 +13,4 @@ mod quotas;
 mod ranges;
 mod refusals;
 mod resuming;
+mod steered;

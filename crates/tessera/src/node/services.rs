@@ -105,7 +105,11 @@ impl Assembly {
             (pace > 0 && settings.roles.contains(&Role::Gateway)).then(|| Admission::start(pace));
         admission.iter().for_each(|admission| admission.register_metrics(&mut registry));
         let steering = match &node.direct_url {
-            Some(url) => Some(Steering::new(peers.clone(), url.clone(), admission.clone())),
+            Some(url) => {
+                let store = store.clone();
+                let has_cached = move |chunk: &_| store.has_cached(chunk);
+                Some(Steering::new(peers.clone(), url.clone(), admission.clone(), has_cached))
+            }
             None => settings.network.front.then(|| Steering::for_front(peers.clone())),
         };
         let gateway = if settings.roles.contains(&Role::Gateway) {
@@ -129,7 +133,6 @@ impl Assembly {
         if engines.has_cells() {
             store.blocks().share_with(peers.clone());
         }
-        let cache = store.clone();
         let services = Services {
             hub: hub.clone(),
             store,
@@ -150,7 +153,6 @@ impl Assembly {
             steering.answer_probes(
                 socket,
                 move || availability.is_available(),
-                move |chunk| cache.has_cached(chunk),
                 move |root, until| hub.accept_root(root, until),
             )?;
         }

@@ -35,7 +35,8 @@ pub(super) async fn measure(
             let pulling = pull(&gateway, Protocol::WholeFile, &path, file, range.clone());
             let (outcome, exchanges) = lab_driver::traced(pulling).await;
             let outcome = outcome?;
-            resolves.extend(exchanges.first().map(|it| (it.answered - it.sent).as_secs_f64() * 1e3));
+            resolves
+                .extend(exchanges.first().map(|it| (it.answered - it.sent).as_secs_f64() * 1e3));
             ours.push(began.elapsed().as_secs_f64() * 1e3);
             let began = Instant::now();
             let other = pull_reference(&server, reference, range).await?;

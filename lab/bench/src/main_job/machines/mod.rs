@@ -229,7 +229,8 @@ impl Machine {
             fault.inflict((cluster, &self.layout), workload, start).await
         };
         let all = &description.gateways;
-        let or_others = |some: Range<usize>| if some.is_empty() { &all[fronts..] } else { &all[some] };
+        let or_others =
+            |some: Range<usize>| if some.is_empty() { &all[fronts..] } else { &all[some] };
         let is_pusher = self.layout.pushers.contains(&self.args.machine);
         let gateways = or_others(if is_pusher { for_pulls..fronts } else { 0..for_pulls });
         let play = self.play(run, estate, (workload, start), gateways, &nodes);

@@ -1,0 +1,81 @@
+//! What a node does where downloads are steered: it samples its cache, and uses a root's locations.
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, try_join_all};
+use tessera_cache::{Keepers, Span};
+use tessera_metadata::Transaction;
+use tessera_store::{Intent, PackRecord, Root, Store};
+
+use crate::fixture::{MIB, cold, counter, edited, noise, read, records, repository, store, write};
+
+const RANGE: std::ops::Range<u64> = 2_000_000..2_065_536;
+
+struct SteeredPeers;
+
+impl Keepers for SteeredPeers {
+    fn are_downloads_steered(&self) -> bool {
+        true
+    }
+
+    fn ask<'a>(&'a self, _: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>> {
+        Box::pin(async { None })
+    }
+}
+
+fn steered(store: &Store) -> Store {
+    let node = cold(store);
+    node.blocks().share_with(SteeredPeers);
+    node
+}
+
+async fn assert_reads_range(node: &Store, root: &Root, file: &[u8]) {
+    let expected = &file[RANGE.start as usize..RANGE.end as usize];
+    assert!(read(node, root, RANGE).await.unwrap() == expected, "the bytes differ");
+}
+
+#[tokio::test]
+async fn a_short_cold_read_needs_no_pack_record() {
+    let (store, file) = (store(), noise(1, 4 * MIB));
+    let root = write(&store, repository("a"), &file).await;
+    for record in records::<PackRecord>(&store).await {
+        let key = PackRecord::key(store.metadata(), &Intent::pack_of(&record.object).unwrap());
+        let mut transaction = Transaction::new(key.partition());
+        transaction.delete(&key);
+        assert!(store.metadata().commit(transaction).await.unwrap().is_committed());
+    }
+    assert!(read(&cold(&store), &root, RANGE).await.is_err(), "the ordinary way needs one");
+    assert_reads_range(&steered(&store), &root, &file).await;
+}
+
+#[tokio::test]
+async fn many_short_cold_reads_of_one_range_fetch_it_once() {
+    let (store, file) = (store(), noise(1, 4 * MIB));
+    let (root, node) = (write(&store, repository("a"), &file).await, steered(&store));
+    try_join_all((0..50).map(|_| read(&node, &root, RANGE))).await.unwrap();
+    assert_eq!(counter(&node, "fetches"), 2, "the table and the chunks");
+}
+
+#[tokio::test]
+async fn locations_of_other_bytes_or_of_a_missing_object_change_no_answer() {
+    let (store, file) = (store(), noise(1, 4 * MIB));
+    let root = write(&store, repository("a"), &file).await;
+    let other = write(&store, repository("b"), &noise(2, 5 * MIB)).await;
+    let missing = write(&self::store(), repository("c"), &noise(3, 4 * MIB)).await;
+    for locations in [other.locations, missing.locations] {
+        assert_reads_range(&steered(&store), &Root { locations, ..root.clone() }, &file).await;
+    }
+}
+
+#[tokio::test]
+async fn samples_of_one_version_find_what_was_cached_for_another() {
+    let (store, owner, first) = (store(), repository("a"), noise(1, 12 * MIB));
+    let first_root = write(&store, owner, &first).await;
+    let second_root = write(&store, owner, &edited(&first, 0..3 * MIB, 2)).await;
+    let samples = store.sample_chunks(&second_root, 0..second_root.size).await.unwrap();
+    let node = steered(&store);
+    let cached = || samples.iter().map(|it| node.has_cached(it)).collect::<Vec<_>>();
+    assert_eq!(cached(), [false; 12]);
+
+    read(&node, &first_root, 0..first_root.size).await.unwrap();
+    assert_eq!(cached(), [[false; 3], [true; 3], [true; 3], [true; 3]].concat());
+}
