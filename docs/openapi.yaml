@@ -534,6 +534,7 @@ components:
           type: object
           properties:
             legacy: { type: number }
+            table: { type: number }
             metadata: { type: number }
             peer: { type: number }
             object_store: { type: number }

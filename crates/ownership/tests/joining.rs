@@ -195,3 +195,19 @@ async fn a_node_that_cannot_see_the_new_claim_still_announces_no_deletion() {
     site.take_over(&[&cell]).await.unwrap();
     site.join(&[&cell]).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_recheck_notices_a_takeover_and_a_bucket_that_was_emptied() {
+    let (site, taken, emptied) = (Site::default(), bucket(), bucket());
+    let objects = site.join(&[&taken]).await.unwrap();
+    objects.recheck_cell(Cell(0)).await.unwrap();
+    site.take_over(&[&taken]).await.unwrap();
+    assert!(objects.recheck_cell(Cell(0)).await.is_err());
+    assert!(objects.check_not_taken_over().is_err());
+
+    let objects = Site::default().join(&[&emptied]).await.unwrap();
+    for (name, _) in emptied.list("").try_collect::<Vec<_>>().await.unwrap() {
+        emptied.delete(&name).await.unwrap();
+    }
+    assert!(objects.recheck_cell(Cell(0)).await.is_err());
+}
