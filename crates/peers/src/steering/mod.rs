@@ -162,7 +162,7 @@ impl Steering {
             false => (own_load, None),
         };
         let mut choice = Choice { elsewhere: None, is_crowded: own_downloads >= CROWD };
-        let is_front = self.direct_url.is_none();
+        let is_front = self.is_front();
         let (short_bytes, idle_load) =
             if is_front { (FRONT_SHORT_BYTES, FRONT_LOAD) } else { (SHORT_BYTES, IDLE_LOAD) };
         if content.bytes < short_bytes && own_load < idle_load {

@@ -16,13 +16,10 @@ use crate::processes::{GATEWAY, LEGACY_HUB, LOAD};
 pub(super) struct Layout {
     #[serde(deserialize_with = "list")]
     pub(super) gateways: Vec<String>,
-    /// So many of the gateways, from the first on, are front gateways. They get all pulls.
+    /// So many of the gateways, from the first on, are front gateways. They get all pulls, and the
+    /// others get all pushes.
     #[serde(default)]
     pub(super) fronts: usize,
-    /// So many more front gateways, after those, get all pushes. With none, pushes go to the
-    /// gateways that serve long downloads.
-    #[serde(default)]
-    pub(super) fronts_for_pushes: usize,
     #[serde(deserialize_with = "list")]
     pub(super) workers: Vec<String>,
     #[serde(deserialize_with = "list")]
@@ -57,8 +54,7 @@ impl Layout {
         let needed =
             [&layout.gateways, &layout.workers, &layout.legacy, &layout.load, &layout.pushers];
         ensure!(needed.iter().all(|list| !list.is_empty()), "a list of machines is empty");
-        let fronts = layout.fronts + layout.fronts_for_pushes;
-        ensure!(fronts < layout.gateways.len(), "not every gateway can be a front");
+        ensure!(layout.fronts < layout.gateways.len(), "not every gateway can be a front");
         Ok(layout)
     }
 

@@ -13,7 +13,6 @@ pub(super) mod namespaces;
 mod run;
 mod servers;
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -185,10 +184,7 @@ impl Machine {
         workload: Workload,
     ) -> Result<()> {
         let build = Build::choose(run.program.as_ref().unwrap_or(&self.program)).await?;
-        let (for_pulls, fronts) = match run.no_fronts || !build.has_fronts {
-            true => (0, 0),
-            false => (self.layout.fronts, self.layout.fronts + self.layout.fronts_for_pushes),
-        };
+        let fronts = if run.no_fronts || !build.has_fronts { 0 } else { self.layout.fronts };
         // A front gateway serves few bytes, so it gets a quarter of another's cache.
         let is_front = self.layout.gateways[..fronts].contains(&self.args.machine);
         let quarter = estate.cache_bytes() / (4 * self.layout.gateways.len() - 3 * fronts) as u64;
@@ -228,11 +224,7 @@ impl Machine {
             let Some(fault) = run.fault else { return Ok(()) };
             fault.inflict((cluster, &self.layout), workload, start).await
         };
-        let all = &description.gateways;
-        let or_others =
-            |some: Range<usize>| if some.is_empty() { &all[fronts..] } else { &all[some] };
-        let is_pusher = self.layout.pushers.contains(&self.args.machine);
-        let gateways = or_others(if is_pusher { for_pulls..fronts } else { 0..for_pulls });
+        let gateways = description.gateways.split_at(fronts);
         let play = self.play(run, estate, (workload, start), gateways, &nodes);
         let records = tokio::try_join!(play, fault).map(|(records, ())| records);
         barrier.wait(records.with_context(|| format!("on {}", self.args.machine))).await?;
@@ -251,7 +243,7 @@ impl Machine {
         run: &Run,
         estate: &Estate,
         (workload, start): (Workload, Instant),
-        gateways: &[String],
+        (fronts, others): (&[String], &[String]),
         nodes: &[Operator],
     ) -> Result<Vec<Record>> {
         let (machine, retries) = (&self.args.machine, run.fault.is_some());
@@ -263,6 +255,8 @@ impl Machine {
             share_among(&self.layout.load, false).or(share_among(&self.layout.pushers, true));
         let (servers, reference) =
             (urls(&self.layout.gateways, NGINX_PORT)?, Arc::new(servers::reference()));
+        let is_pusher = self.layout.pushers.contains(machine);
+        let gateways = if is_pusher || fronts.is_empty() { others } else { fronts };
         if run.kind == Kind::Idle {
             if self.is_operator {
                 print!("{}", idle::measure(estate, gateways, (&servers, &reference)).await?);
