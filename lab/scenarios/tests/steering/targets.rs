@@ -62,8 +62,10 @@ async fn nobody_is_steered_to_a_gateway_that_no_cell_answers() -> Result<()> {
     let config = Config::new("", &[&cell])?;
     let options = Node::options().args(&config.arguments());
     let site = Site::start_with(options).await?;
-    // Nodes confirm a cell by listing its claims. The front gateway can still read the file.
-    cell.misbehave(|request| (request.verb == Verb::List).then_some(Fault::Hold));
+    // Nodes confirm a cell by listing or reading its claims. The front gateway can still read the file.
+    cell.misbehave(|request| {
+        (request.verb == Verb::List || request.key.contains("owner/")).then_some(Fault::Hold)
+    });
     eventually("it is passed over", async || Ok(site.redirect().await?.is_none())).await?;
     cell.behave();
     site.steered_url().await.map(drop)
