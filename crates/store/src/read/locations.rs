@@ -10,13 +10,14 @@
 //! its checksum. Whatever fails or is missed here is read in the ordinary way afterwards.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
 use tessera_formats::Table;
 use tessera_objects::ObjectKey;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{Form, OpenPack};
 use crate::manifest::PlacedRun;
@@ -26,6 +27,9 @@ use crate::{Manifest, Root, Store};
 const MOST_OBJECTS: usize = 16;
 /// A longer read is quicker in the ordinary way, which sends its first bytes while it fetches more.
 const SHORT_BYTES: u64 = 512 << 10;
+/// The pack may have moved since, and the cell that it left may be stalled. Every other reader of
+/// the pack on this node waits too, so the pack's record is asked after this long.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 /// The locations of the runs of a manifest that lies in its root. Empty for any other.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -109,7 +113,8 @@ impl Store {
             reading.fetching.memory.enter(3 * (span.end - span.start), Instant::now()).await;
         let get = |range| self.blocks().get_uncached(object, range);
         self.0.metrics.fetches.inc_by(2);
-        let (table, bytes) = join(get(0..u64::from(*table_bytes)), get(span.clone())).await;
+        let both = join(get(0..u64::from(*table_bytes)), get(span.clone()));
+        let (table, bytes) = timeout(PATIENCE, both).await.ok()?;
         let table = Table::parse(&table.ok()?).ok().filter(|it| it.pack_hash() == pack)?;
         let bytes = bytes.ok()?;
         for entry in table.entries().iter().filter(|entry| entry.is_present()) {

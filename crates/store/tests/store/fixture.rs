@@ -8,8 +8,10 @@ use futures::{TryStreamExt, stream};
 use prometheus_client::registry::Registry;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Partition, Record};
-use tessera_objects::Objects;
-use tessera_store::{Claim, PackRecord, RepositoryId, Result, Root, Settings, Store, WriteOptions};
+use tessera_objects::{ObjectKey, Objects};
+use tessera_store::{
+    Claim, Intent, PackRecord, RepositoryId, Result, Root, Settings, Store, WriteOptions,
+};
 
 pub(crate) const MIB: usize = 1 << 20;
 
@@ -84,6 +86,17 @@ pub(crate) async fn records<R: Record + Send + 'static>(store: &Store) -> Vec<R>
         all.extend(found.into_iter().map(|(_, record)| record.value));
     }
     all
+}
+
+/// Gives a pack a new object and leaves the old one in place, as compaction does until the grace ends.
+pub(crate) async fn moved(store: &Store, old: &PackRecord) -> PackRecord {
+    let object = ObjectKey { cell: old.object.cell, name: format!("{}0", old.object.name) };
+    let bytes = store.objects().get_whole(&old.object).await.unwrap();
+    store.objects().put(&object, bytes.into()).await.unwrap();
+    let key = PackRecord::key(store.metadata(), &Intent::pack_of(&object).unwrap());
+    let new = PackRecord { object, ..old.clone() };
+    store.metadata().put(&key, &new).await.unwrap();
+    new
 }
 
 /// The bytes of all chunks in all packs, before compression.

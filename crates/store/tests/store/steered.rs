@@ -1,14 +1,23 @@
 //! What a node does where downloads are steered: it samples its cache, and uses a root's locations.
 
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::{self, BoxFuture, try_join_all};
+use futures::stream::BoxStream;
 use tessera_cache::{Keepers, Span};
-use tessera_metadata::Transaction;
-use tessera_store::{Intent, PackRecord, Root, Store};
+use tessera_metadata::{Metadata, Transaction};
+use tessera_objects::{Bucket, MemoryBucket, Objects, Owner, Payload, Result};
+use tessera_store::{Intent, PackRecord, Root, Settings, Store};
 
-use crate::fixture::{MIB, cold, counter, edited, noise, read, records, repository, store, write};
+use crate::fixture::{
+    MIB, cold, counter, edited, moved, noise, read, records, repository, store, write,
+};
 
-const RANGE: std::ops::Range<u64> = 2_000_000..2_065_536;
+const RANGE: Range<u64> = 2_000_000..2_065_536;
 
 struct SteeredPeers;
 
@@ -19,6 +28,39 @@ impl Keepers for SteeredPeers {
 
     fn ask<'a>(&'a self, _: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>> {
         Box::pin(async { None })
+    }
+}
+
+/// A bucket in which reads of one object never end.
+#[derive(Default)]
+struct Hanging {
+    bucket: MemoryBucket,
+    name: OnceLock<String>,
+}
+
+#[async_trait]
+impl Bucket for Hanging {
+    async fn put(&self, name: &str, payload: Payload) -> Result<()> {
+        self.bucket.put(name, payload).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        if self.name.get().is_some_and(|hanging| hanging == name) {
+            return future::pending().await;
+        }
+        self.bucket.get(name, range).await
+    }
+
+    async fn stamp(&self, name: &str) -> Result<String> {
+        self.bucket.stamp(name).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        self.bucket.delete(name).await
+    }
+
+    fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
+        self.bucket.list(prefix)
     }
 }
 
@@ -64,6 +106,22 @@ async fn locations_of_other_bytes_or_of_a_missing_object_change_no_answer() {
     for locations in [other.locations, missing.locations] {
         assert_reads_range(&steered(&store), &Root { locations, ..root.clone() }, &file).await;
     }
+}
+
+#[tokio::test]
+async fn a_read_does_not_wait_for_a_stalled_place_that_its_pack_has_left() {
+    let (bucket, file) = (Arc::new(Hanging::default()), noise(1, 4 * MIB));
+    let objects = Objects::new(Owner::default(), vec![bucket.clone()]);
+    let store = Store::new(Metadata::in_memory(4), objects, Settings::default());
+    let root = write(&store, repository("a"), &file).await;
+    let old = records::<PackRecord>(&store).await.remove(0);
+    moved(&store, &old).await;
+    bucket.name.set(old.object.name).unwrap();
+
+    tokio::time::pause();
+    let node = steered(&store);
+    let read = assert_reads_range(&node, &root, &file);
+    tokio::time::timeout(Duration::from_secs(2), read).await.expect("it waits for the old object");
 }
 
 #[tokio::test]
