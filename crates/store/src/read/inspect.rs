@@ -31,7 +31,7 @@ impl Store {
         for (pack, chunks) in needed.iter().filter(|_| self.0.settings.inspect_reused) {
             let read = |pack, _| self.read_back(pack, chunks);
             match async {
-                self.with_pack(self.open_pack(pack).await?, super::Route::Cached, read).await
+                self.with_pack(self.open_current(pack).await?, super::Route::Cached, read).await
             }
             .await
             {
@@ -61,7 +61,7 @@ impl Store {
 
     /// Records no damage to chunks. The second try is for a pack that has moved.
     pub(crate) async fn reads_back(&self, pack: &Hash, chunks: &ChunkSet) -> bool {
-        let read = || async { self.read_back(self.open_pack(pack).await?, chunks).await };
+        let read = || async { self.read_back(self.open_current(pack).await?, chunks).await };
         read().await.is_ok() || {
             self.forget_table(pack);
             read().await.is_ok()

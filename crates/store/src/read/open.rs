@@ -96,6 +96,20 @@ impl Store {
         }
     }
 
+    /// The table of the object that a pack's record names now. The one in the cache may be that of
+    /// an earlier object, which can still be read while it is in the trash.
+    pub(super) async fn open_current(&self, pack: &Hash) -> Result<Arc<OpenPack>> {
+        let known = self.open_pack(pack).await?;
+        let record = self.pack_records([pack]).await?.pop().flatten();
+        if record.is_some_and(|record| record.object == known.object) {
+            return Ok(known);
+        }
+        let load = |record, route| self.load_table(pack, record, route);
+        let current = Box::pin(self.with_current_object(pack, load)).await?;
+        self.0.reading.packs.0.insert(*pack, current.clone());
+        Ok(current)
+    }
+
     /// Loads a pack's table by `shortcut`, or from its record if that gives none. However many
     /// readers want one table, only the first runs either.
     pub(super) async fn open_by(

@@ -4,7 +4,8 @@ use tessera_metadata::Key;
 use tessera_store::{Error, PackRecord, Root, Settings, Store};
 
 use crate::fixture::{
-    MIB, assert_reads, cold, edited, noise, read, records, repository, store, store_with, write,
+    MIB, assert_reads, cold, edited, moved, noise, read, records, repository, store, store_with,
+    write,
 };
 
 async fn flip(store: &Store, pack: &PackRecord, offsets: &[usize]) {
@@ -85,6 +86,21 @@ async fn an_upload_that_inspects_inherits_no_unseen_damage_and_reports_it() {
             let is_whole = cold(&store).is_whole(&first_root).await.unwrap();
             assert_eq!(is_whole, second == first, "the damage is either mended or on record");
         }
+    }
+}
+
+#[tokio::test]
+async fn an_upload_inspects_a_packs_current_object_and_not_the_one_whose_table_is_cached() {
+    let first = noise(1, 4 * MIB);
+    for second in [edited(&first, 0..MIB, 2), first.clone()] {
+        let store = store_with(Settings { inspect_reused: true, ..Settings::default() });
+        let owner = repository("a");
+        write(&store, owner, &first).await;
+        let pack = moved(&store, &records::<PackRecord>(&store).await[0]).await;
+        flip(&store, &pack, &[3 * MIB]).await;
+
+        let root = write(&store, owner, &second).await;
+        assert_reads(&store, &root, &second).await;
     }
 }
 
