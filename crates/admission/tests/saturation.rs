@@ -181,6 +181,8 @@ async fn below_saturation_no_download_is_held() {
         outcomes(gateway.offer(load, 120, ORDINARY).await).await;
         assert_eq!(gateway.holds(), 0, "{capacity}");
     }
+    let all = outcomes(Gateway::new(1000 * MB).offer(0.6, 60, ORDINARY).await).await;
+    assert_eq!(on_time(&all), 1.0);
 }
 
 #[tokio::test(start_paused = true)]
