@@ -99,6 +99,7 @@ async fn no_signed_datagram_stops_a_gateway_or_is_believed_beyond_its_bounds() {
         forger.send_to(forge(&signer, ANSWER, &answer, random).as_bytes(), asker).await.unwrap();
         while let Ok(Ok(heard)) = timeout(Duration::ZERO, round.next_answer()).await {
             assert!(heard.candidate == 1 && heard.load >= 0.0);
+            assert!((0.0..=1.0).contains(&heard.cached_share));
             round.hand_over((target, &heard), ((), Duration::from_secs(1))).await;
         }
     }

@@ -100,7 +100,10 @@ impl<'a> Round<'a> {
     pub(super) async fn next_answer(&self) -> io::Result<Answer> {
         let mut buffer = [0; 256];
         let is_sound = |answer: &Answer| {
-            answer.round == self.id && self.asked.contains(&answer.candidate) && answer.load >= 0.0
+            answer.round == self.id
+                && self.asked.contains(&answer.candidate)
+                && answer.load >= 0.0
+                && (0.0..=1.0).contains(&answer.cached_share)
         };
         loop {
             let length = self.socket.recv(&mut buffer).await?;
