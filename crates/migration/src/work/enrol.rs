@@ -8,7 +8,8 @@ use tessera_catalog::{Kind, RepositoryName};
 use tessera_legacy::{Cursor, Listed, Repository};
 use tessera_runtime::fault;
 
-use super::{Job, Lease, Next, QUEUED_AT_ONCE, Task};
+use super::ramp::Ramp;
+use super::{Job, Lease, Next, Task};
 use crate::listing::others_than;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result, Selection};
 
@@ -36,7 +37,7 @@ impl Migration {
                 // Some may have fallen between two pages, if the listing moved meanwhile.
                 let others = others_than(&*self.legacy, &enrolled).await?;
                 is_empty = enrolled.is_empty() && others.is_empty();
-                self.enrol_all(others).await?;
+                self.enrol_all(&others, &mut Ramp::default()).await?;
             }
             Purpose::Verify { round, selection } => self.list_round(*round, selection).await?,
         }
@@ -62,7 +63,7 @@ impl Migration {
         mut kind: Kind,
         mut cursor: Option<Cursor>,
     ) -> Result<BTreeSet<RepositoryName>> {
-        let mut enrolled = BTreeSet::new();
+        let (mut enrolled, mut ramp) = (BTreeSet::new(), Ramp::default());
         loop {
             let page = self.legacy.repositories(kind, None, cursor).await?;
             fault::gate("worker-before-enrolling").await;
@@ -76,7 +77,7 @@ impl Migration {
                 }
             }
             enrolled.extend(repositories.iter().map(|theirs| theirs.name.clone()));
-            self.enrol_all(repositories).await?;
+            self.enrol_all(&repositories, &mut ramp).await?;
             cursor = page.next;
             if cursor.is_none() {
                 match Kind::ALL.into_iter().find(|next| *next > kind) {
@@ -89,11 +90,15 @@ impl Migration {
         }
     }
 
-    async fn enrol_all(&self, repositories: Vec<Repository>) -> Result<()> {
-        let partitions = repositories.iter().map(|it| self.partition_of(&it.name)).collect();
-        let enrolments = stream::iter(repositories).map(|it| self.enrol_to_migrate(it));
-        enrolments.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
-        self.announce(partitions).await
+    async fn enrol_all(&self, mut repositories: &[Repository], ramp: &mut Ramp) -> Result<()> {
+        while !repositories.is_empty() {
+            let step;
+            (step, repositories) = repositories.split_at(ramp.admit(repositories.len()).await);
+            let enrolments = stream::iter(step.to_vec()).map(|it| self.enrol_to_migrate(it));
+            enrolments.buffered(ramp.at_once()).boxed().try_collect::<()>().await?;
+            self.announce(step.iter().map(|it| self.partition_of(&it.name)).collect()).await?;
+        }
+        Ok(())
     }
 
     /// The listing may be out of date, so it never takes a name from an incarnation. It does give

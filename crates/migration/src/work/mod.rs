@@ -14,6 +14,7 @@ mod enrol;
 mod overload;
 mod pace;
 mod queue;
+mod ramp;
 mod room;
 mod search;
 mod slowdown;
