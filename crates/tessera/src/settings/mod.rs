@@ -137,9 +137,9 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_READ_AHEAD", value_name = "SIZE", default_value = "6MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) read_ahead: u64,
-    /// The speed at which a download counts as on time. A gateway that cannot give it to all
-    /// downloads gives it to some, and holds the others. With 0 it never holds any
-    #[arg(long, env = "TESSERA_DOWNLOAD_PACE", value_name = "RATE", default_value = "62500kB/s")]
+    /// The speed at which a download counts as on time, such as 62500kB/s. A gateway that cannot
+    /// give it to all downloads gives it to some, and holds the others. With 0 it never holds any
+    #[arg(long, env = "TESSERA_DOWNLOAD_PACE", value_name = "RATE", default_value = "0")]
     #[arg(value_parser = parse_rate)]
     pub(crate) download_pace: u64,
     /// Memory for chunks that are being fetched and decoded

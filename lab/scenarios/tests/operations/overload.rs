@@ -9,7 +9,7 @@ use lab_scenarios::files::{MIB, ensure_same, noise};
 
 #[tokio::test]
 async fn held_downloads_get_their_bytes_and_the_gateway_says_that_it_is_overloaded() -> Result<()> {
-    let node = Node::start().await?;
+    let node = Node::options().env("TESSERA_DOWNLOAD_PACE", "62500kB/s").start().await?;
     let model = Client::new(&node.url).token(ADMIN_TOKEN).model("ada/model");
     let bytes = noise(1, 20 * MIB);
     model.create(false).await?;
