@@ -39,7 +39,7 @@ Three runs of each on an idle machine, in turn. The hub by itself had every pull
 
 This is one gateway, and 99% of the operations are reads. A push before the start still costs the hub nine requests.
 
-## Enrolling repositories gradually, which did not help
+## Enrolling repositories gradually
 
 On separate machines, a third of the main job's late pulls fell in the first three seconds after `migrate start`. We guessed that
 they waited behind the commits with which a worker enrols a whole page of the listing. So we tried enrolling 16 repositories in
@@ -51,5 +51,6 @@ the first quarter of a second, and a sixteenth more in each one after that (`288
 | Its p99, ms | 40.0, 37.6, 38.6 | 39.4, 38.8, 41.8 |
 | Repositories switched in ten seconds | 24, 32, 35 | 28, 25, 22 |
 
-No pull was quicker, so we removed it. But this benchmark has an embedded store and no late pulls, and we did not try the change
-on separate machines. **Why those pulls are late is still unknown.**
+No pull was quicker, so we removed it. That was wrong: this benchmark has an embedded store and no late pulls. On separate machines, with etcd's
+disks limited, the late pulls of the first four seconds fell from 29 to 11 at 6 Gb/s, from 35 to 13 at 8, and from 70 to 10 at 12.
+Migration kept its share. Those are single runs, of one build after the other. So it is back (`fdbb160`).

@@ -60,3 +60,6 @@ Each figure is one run of the main job with the second rule, at commit f542d69. 
 - At 18 Gb/s, which is over twice that node's peak, about the peak's worth is on time with or without holding.
 - At 28 Gb/s holding did not help, and we have not found out why. Requests may be late before their downloads begin, since resolves
   wait for the same processors. Admitting at the resolve is the next thing to try.
+
+On the reference cluster at 16 Gb/s, where the object store is the limit, 13.3 Gb/s were on time with holding and 13.9 without, in one run each
+and with gradual enrolment only in the second. With holding, four pulls took over 10 s, and without it none. So holding is **off by default** (`38a9b35`).

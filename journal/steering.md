@@ -18,6 +18,8 @@ for whole-file clients and then for Xet clients. The target is 99% for both.
 **Most rows are one run of 30 s on a 30 GB estate, so they are weak evidence.** Runs of the same thing that follow each other differ by
 a point or more. An hour apart, one build differed by more than ten points, as the last section shows.
 
+[A later entry](steering-by-cache.md) replaces the choice of gateway and the layout of the machines, and has the newest figures.
+
 ## What was chosen
 
 1. **Steering.** The gateway that gets a long download probes five others by UDP, and redirects the client once. It prefers
@@ -75,9 +77,6 @@ Loading a file's tables when it is resolved was useful while the same gateway th
 
 ## Not built
 
-- A manifest that says where its chunks lie, so that the first cold byte needs one read of the object store and not two or three.
-  It is what the time of an idle 64 KiB read still needs.
-- Sending our own client chunks as they are stored, and letting it choose among nodes.
 - librados in place of Ceph's S3 gateway, which takes a fifth of all the processor time.
 
 The keepers of blocks and their hedged reads are still there. Crowds need them, and so do clusters whose gateways
