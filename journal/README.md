@@ -49,7 +49,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [The false answers that were still believed](second-answers.md) | That no false list of files, purge or name loses anything silently. |
 | | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
-| | [Not overloading the legacy hub](legacy-load.md) | That enrolling repositories gradually would make pulls quicker. |
+| | [Not overloading the legacy hub](legacy-load.md) | That a benchmark on one machine could show whether gradual enrolment helps. |
 | | [Resuming the copy of a long file](resumed-copies.md) | |
 | Collecting | [Collection](collection.md) | |
 | | [The trash, repairs and checksums](trash.md) | That a proof about what records name covers every deletion. |

@@ -30,7 +30,8 @@ Encoded chunks fetched a little less again, but the whole cluster did 12% less f
 ## One wait for the object store
 
 A root now says where its chunks lay when it was written (`2270fbc`). A short read asks for the pack's table and for those bytes at
-once, and for no record. The checksums confirm the guess, and a wrong one costs a round trip.
+once, and for no record. The checksums confirm the guess, and a wrong one costs a round trip. A review found that a stale location in a stalled
+cell blocked every reader of that pack, so the record is now asked after a second (`3852d6f`).
 
 | | Without | With |
 |---|---|---|
