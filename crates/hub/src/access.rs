@@ -118,6 +118,7 @@ impl Hub {
         else {
             return admit_by_our_rules(caller, name, found, access);
         };
+        tessera_runtime::fault::gate("admit-before-asking").await;
         let is_restricted = repository.private || repository.gated;
         // A refusal to write is told only to someone who may read.
         for asked in [Access::Write, Access::Read] {
@@ -134,12 +135,15 @@ impl Hub {
             match permit {
                 Permit::Granted if asked == access => return Ok(repository.clone()),
                 Permit::Granted => {
-                    // The hub also refuses a write to a repository that it no longer has.
+                    // The hub also refuses a write to a repository that it no longer has. Its name
+                    // may by now be another incarnation's, of which that refusal says nothing.
                     let now = hold(|| migration.confirm_afresh(name, found.clone())).await?;
-                    return Err(match now.is_some_and(|now| !now.deleted) {
-                        true => Error::MayNotWrite(name.clone()),
-                        false => hidden(caller, name),
-                    });
+                    return Err(
+                        match now.is_some_and(|now| now.id == repository.id && !now.deleted) {
+                            true => Error::MayNotWrite(name.clone()),
+                            false => hidden(caller, name),
+                        },
+                    );
                 }
                 Permit::Refused => {}
                 Permit::Ours(now) => {

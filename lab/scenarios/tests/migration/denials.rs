@@ -522,3 +522,27 @@ async fn a_repository_that_returns_during_its_switch_still_verifies() -> Result<
     world.wait().await?;
     world.turn_off().await.map(drop)
 }
+
+#[tokio::test]
+async fn an_owner_is_not_told_that_she_may_not_write_when_her_repository_is_made_again()
+-> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.old_model("ada/other").await?;
+    world.migrate(&["start", "--repository", "ada/other"]).await?;
+    // The hub is never asked about the operator's token, so it passes the gate.
+    let as_operator = Client::new(&world.gateway.url).token(ADMIN_TOKEN).model(ID);
+    let asking = world.gateway.gates.close("admit-before-asking")?;
+    let make_again = async {
+        asking.reached().await?;
+        as_operator.delete().await?;
+        as_operator.create(false).await?;
+        asking.open();
+        anyhow::Ok(())
+    };
+    let (written, made) = tokio::join!(model.create_branch("side", "main"), make_again);
+    made?;
+    let refusal = format!("{:#}", written.err().context("its repository was deleted")?);
+    ensure!(refusal.contains("404"), "{refusal}");
+    Ok(())
+}
