@@ -18,6 +18,7 @@
 
 byte objects = X;   /* the objects in the cell, as bits */
 byte logged;        /* those that the deletion log names */
+byte merged;        /* those whose entries a collector has since merged into a new one */
 byte claim = 1;     /* the highest epoch in the cell */
 byte oldest = 1;    /* the claims of epochs below this have been removed */
 byte taken = 1;     /* the highest epoch that the old store or a takeover has claimed */
@@ -50,6 +51,20 @@ active proctype old_node() {
   delete(strays, 1)
 }
 
+/* After one false 404, a collector merges an entry although its DELETE is still to come. */
+active proctype merger() {
+  byte entry;
+end:
+  atomic { logged != 0 -> entry = logged; merged = entry };
+  logged = logged & ~entry
+}
+
+/* A listing is no snapshot. At worst it passes the merged entry's place first. */
+inline list_and_read_log() {
+  in_log = in_log | merged;
+  in_log = in_log | logged
+}
+
 proctype restore(byte n) {
   byte seen, in_log, listed, strays;
 #ifdef BUG_EPOCH_FROM_CLOCK
@@ -72,7 +87,10 @@ proctype restore(byte n) {
 #endif
   if :: claim != epoch[n] -> goto done :: else fi;
 #if !defined(BUG_READ_LOG_BEFORE_CLAIMING) && !defined(BUG_IGNORE_DELETION_LOG)
-  in_log = logged;
+  list_and_read_log();
+#ifndef BUG_LIST_LOG_ONCE
+  list_and_read_log();
+#endif
 #endif
   listed = objects;
   if

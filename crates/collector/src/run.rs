@@ -9,7 +9,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Metadata, Partition};
-use tessera_objects::Cell;
+use tessera_objects::{Cell, LOG_AGE};
 use tessera_runtime::{ErrorKind, Reserve, Throttle, Timestamp, random};
 use tessera_store::{PackRecord, Store};
 use tokio::sync::Semaphore;
@@ -36,10 +36,6 @@ const UNPROFITABLE_BYTES: u64 = 4 << 30;
 /// The default cap is one part in this many of the store, but never less than `LEAST_CAP_BYTES`.
 const CAPPED_PART: u64 = 20;
 const LEAST_CAP_BYTES: u64 = 256 << 30;
-
-/// How long the deletion log and the file log are kept. A restore of an older backup cannot tell
-/// which files were purged since, and asks the operator to give them up.
-const LOG_AGE: Duration = Duration::from_secs(90 * 24 * 3600);
 
 pub(crate) struct Run<'a> {
     pub(crate) collector: &'a Collector,

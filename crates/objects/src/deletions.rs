@@ -11,7 +11,13 @@
 //!
 //! An entry also says which object took each one's place. A restore can therefore tell a pack that
 //! was swept on purpose from one that it has merely failed to find.
+//!
+//! A listing may show an entry that cannot be read. It may have been merged since, or the 404 may be
+//! false, or the name may be a ghost: Ceph goes on listing a deleted object if one of its gateways
+//! was frozen while storing it. So an entry is removed only after a merged one names it among its
+//! deletions, and a reader goes on without an entry only if it has read such a merged one.
 
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::time::Duration;
 
@@ -20,10 +26,20 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_runtime::{Timestamp, fault, random};
 
-use crate::{Cell, Error, ObjectKey, Objects, Result};
+use crate::{Bucket, Cell, Error, ObjectKey, Objects, Result};
 
 /// Where the log is kept. No caller's object has a name that starts like this.
 pub(crate) const DELETIONS: &str = "deletions/";
+
+/// How long the deletion log and the file log are kept. A restore of an older backup cannot tell
+/// which files were purged since, and asks the operator to give them up.
+pub const LOG_AGE: Duration = Duration::from_secs(90 * 24 * 3600);
+
+/// Starts the name of an empty entry that sorts last, and proves that a listing is whole.
+const PROOF: &str = "deletions/last-";
+
+/// How often a log is listed before a reader gives up on an entry. A sound bucket needs two.
+const MAX_LISTINGS: usize = 5;
 
 /// Ends the name of an entry whose objects were all gone when it was written.
 const FINISHED: &str = "-finished";
@@ -62,7 +78,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
             let answer = self.confirm_cell(cell).await;
             if let Err(Error::TakenOver { .. }) = answer {
                 // If the entry stays, it only makes the next takeover copy these objects.
-                bucket.delete(&name).await.ok();
+                merge(bucket, vec![ObjectKey { cell, name }], Vec::new()).await.ok();
             }
             return answer;
         }
@@ -71,40 +87,107 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         self.confirm_cell(own).await
     }
 
-    /// Every deletion in the logs of all cells. An entry that is merged meanwhile may be missed, but
-    /// its objects are gone by then.
+    /// Every deletion that was in the logs of all cells when this began.
     pub fn logged_deletions(&self) -> BoxStream<'_, Result<Deletion>> {
-        let entries = stream::iter(self.cells()).then(|cell| self.all_log_entries(cell));
-        let entries = entries.map_ok(|entries| stream::iter(entries).map(Ok)).try_flatten();
-        let entries = entries.map_ok(move |entry| async move { self.read_entry(&entry).await });
-        let entries = entries.try_buffer_unordered(REQUESTS_AT_ONCE);
-        entries.map_ok(|deletions| stream::iter(deletions).map(Ok)).try_flatten().boxed()
+        let logs = stream::iter(self.cells())
+            .then(move |cell| self.read_log(move || self.all_log_entries(cell)));
+        logs.map_ok(|deletions| stream::iter(deletions).map(Ok)).try_flatten().boxed()
+    }
+
+    /// Fails if an entry of a log cannot be read. It writes nothing, so a takeover can ask before
+    /// it has shut the present owner out.
+    pub async fn check_deletion_log(&self) -> Result<()> {
+        for cell in self.cells() {
+            self.read_log(|| self.log_entries(cell).try_collect()).await?;
+        }
+        Ok(())
+    }
+
+    /// An entry that is merged during one listing may be missed, and so may the merged one. That
+    /// then stands throughout the next listing, so there are at least two.
+    async fn read_log<F>(&self, list: impl Fn() -> F) -> Result<Vec<Deletion>>
+    where
+        F: Future<Output = Result<Vec<ObjectKey>>>,
+    {
+        let (mut unread, mut done, mut deletions) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        for listing in 1.. {
+            unread.extend(list().await?.into_iter().filter(|it| !it.name.starts_with(PROOF)));
+            let read = |entry| async move { self.read_entry(&entry).await.map(|it| (entry, it)) };
+            let reads = stream::iter(&unread - &done).map(read);
+            let mut reads = reads.buffer_unordered(REQUESTS_AT_ONCE).boxed();
+            while let Some((entry, read)) = reads.try_next().await? {
+                let Some(read) = read else { continue };
+                done.insert(entry);
+                for deletion in read {
+                    match deletion.object.name.starts_with(DELETIONS) {
+                        true => _ = done.insert(deletion.object),
+                        false => deletions.push(deletion),
+                    }
+                }
+            }
+            unread.retain(|entry| !done.contains(entry) && !is_expired(entry, LOG_AGE));
+            match unread.first() {
+                None if listing > 1 => break,
+                Some(entry) if listing == MAX_LISTINGS => {
+                    return Err(Error::MissingFromLog { name: entry.to_string() });
+                }
+                _ => {}
+            }
+        }
+        Ok(deletions)
     }
 
     /// Merges the entries of a cell's log whose objects are all gone, and removes those that were
     /// merged more than `age` ago. While an object remains, a `DELETE` for it may still arrive, so
     /// its entry stays as it is.
     pub async fn tidy_deletion_log(&self, cell: Cell, age: Duration) -> Result<()> {
-        let (mut finished, mut deletions) = (Vec::new(), Vec::new());
+        let bucket = self.owned_bucket(cell).await?;
         let entries: Vec<_> = self.log_entries(cell).try_collect().await?;
-        for entry in entries {
-            if entry.name.ends_with(FINISHED) {
-                if date_of(&entry).is_some_and(|date| date.age() >= age) {
-                    self.owned_bucket(cell).await?.delete(&entry.name).await?;
-                }
+        let (merged, unmerged): (Vec<_>, _) =
+            entries.into_iter().partition(|entry| entry.name.ends_with(FINISHED));
+        let (mut finished, mut deletions, mut absent) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for entry in unmerged {
+            let Some(listed) = self.read_entry(&entry).await? else {
+                absent.insert(entry);
                 continue;
-            }
-            let listed = self.read_entry(&entry).await?;
+            };
             if self.any_remains(listed.clone()).await? {
                 continue;
             }
             finished.push(entry);
             deletions.extend(listed);
             if deletions.len() >= MERGED_DELETIONS {
-                self.merge(cell, take(&mut finished), &take(&mut deletions)).await?;
+                merge(bucket, take(&mut finished), take(&mut deletions)).await?;
             }
         }
-        self.merge(cell, finished, &deletions).await
+        merge(bucket, finished, deletions).await?;
+        self.clear_ghosts(absent, &merged).await?;
+        for entry in merged.iter().filter(|entry| is_expired(entry, age)) {
+            bucket.delete(&entry.name).await?;
+        }
+        Ok(())
+    }
+
+    /// A ghost must not outlast the merged entry that explains it. Only a `PUT` and then a `DELETE`
+    /// clear its name, and whoever reads it in between must find all that it once said.
+    async fn clear_ghosts(
+        &self,
+        mut absent: BTreeSet<ObjectKey>,
+        merged: &[ObjectKey],
+    ) -> Result<()> {
+        let mut latest_first = merged.iter().rev();
+        while let Some(entry) = latest_first.next().filter(|_| !absent.is_empty()) {
+            let bucket = self.owned_bucket(entry.cell).await?;
+            let deletions = self.read_entry(entry).await?.unwrap_or_default();
+            for ghost in deletions.iter().map(|it| &it.object).filter(|it| absent.remove(it)) {
+                bucket.put(&ghost.name, encode(&deletions).into()).await?;
+                bucket.delete(&ghost.name).await?;
+            }
+        }
+        for entry in absent {
+            tracing::warn!("{}", Error::MissingFromLog { name: entry.to_string() });
+        }
+        Ok(())
     }
 
     async fn any_remains(&self, deletions: Vec<Deletion>) -> Result<bool> {
@@ -113,34 +196,11 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         looks.boxed().try_any(std::future::ready).await
     }
 
-    async fn merge(
-        &self,
-        cell: Cell,
-        entries: Vec<ObjectKey>,
-        deletions: &[Deletion],
-    ) -> Result<()> {
-        if entries.is_empty() {
-            return Ok(());
-        }
-        let bucket = self.owned_bucket(cell).await?;
-        match bucket.put(&(new_name() + FINISHED), encode(deletions).into()).await {
-            Err(Error::Full) => return Ok(()),
-            written => written?,
-        }
-        let remove = |entry: ObjectKey| async move { bucket.delete(&entry.name).await };
-        stream::iter(entries)
-            .map(remove)
-            .buffer_unordered(REQUESTS_AT_ONCE)
-            .boxed()
-            .try_collect()
-            .await
-    }
-
     /// Lists a cell's log, and proves that the listing is neither late nor cut short: it must show
     /// an empty entry that has just been written, under a name that sorts last.
     async fn all_log_entries(&self, cell: Cell) -> Result<Vec<ObjectKey>> {
         let bucket = self.owned_bucket(cell).await?;
-        let last = format!("{DELETIONS}last-{:016x}{FINISHED}", random::<u64>());
+        let last = format!("{PROOF}{:016x}{FINISHED}", random::<u64>());
         bucket.put(&last, encode(&[]).into()).await?;
         let entries: Result<Vec<_>> = self.log_entries(cell).try_collect().await;
         bucket.delete(&last).await?;
@@ -158,23 +218,42 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         names.map_ok(move |(name, _)| ObjectKey { cell, name }).boxed()
     }
 
-    async fn read_entry(&self, entry: &ObjectKey) -> Result<Vec<Deletion>> {
-        match self.get_unless_absent(entry).await? {
-            // It has been removed since it was listed, so it no longer matters.
-            None => Ok(Vec::new()),
-            Some(read) => {
-                decode(&read).ok_or_else(|| Error::DamagedLog { name: entry.to_string() })
-            }
+    /// `None` if the cell does not find it.
+    async fn read_entry(&self, entry: &ObjectKey) -> Result<Option<Vec<Deletion>>> {
+        let damaged = || Error::DamagedLog { name: entry.to_string() };
+        match self.owned_bucket(entry.cell).await?.get(&entry.name, 0..u64::MAX).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            read => decode(&read?).map(Some).ok_or_else(damaged),
         }
     }
+}
+
+/// Replaces `entries` with one that holds `deletions`, and that names those entries as deleted too.
+async fn merge(
+    bucket: &dyn Bucket,
+    entries: Vec<ObjectKey>,
+    mut deletions: Vec<Deletion>,
+) -> Result<()> {
+    if entries.is_empty() {
+        return Ok(());
+    }
+    deletions.extend(entries.iter().cloned().map(|object| Deletion { object, successor: None }));
+    match bucket.put(&(new_name() + FINISHED), encode(&deletions).into()).await {
+        Err(Error::Full) => return Ok(()),
+        written => written?,
+    }
+    let remove = |entry: ObjectKey| async move { bucket.delete(&entry.name).await };
+    stream::iter(entries).map(remove).buffer_unordered(REQUESTS_AT_ONCE).boxed().try_collect().await
 }
 
 fn new_name() -> String {
     format!("{DELETIONS}{:020}-{:016x}", Timestamp::now().0, random::<u64>())
 }
 
-fn date_of(entry: &ObjectKey) -> Option<Timestamp> {
-    Some(Timestamp(entry.name.strip_prefix(DELETIONS)?.split_once('-')?.0.parse().ok()?))
+/// Whether this is a merged entry that a collection may have removed for its age.
+fn is_expired(entry: &ObjectKey, age: Duration) -> bool {
+    let date = || entry.name.strip_prefix(DELETIONS)?.split_once('-')?.0.parse().ok();
+    entry.name.ends_with(FINISHED) && date().is_some_and(|date| Timestamp(date).age() >= age)
 }
 
 /// One line of text for each deletion, so that an operator can read and search the log.

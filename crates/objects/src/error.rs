@@ -43,6 +43,11 @@ pub enum Error {
     EarlierEpoch { cell: u16 },
     #[error("the entry {name} of the deletion log cannot be read; try again, or remove it")]
     DamagedLog { name: String },
+    #[error(
+        "the entry {name} of the deletion log is listed, but not found; try again, and if it stays \
+         so, see \"When an entry of the deletion log is missing\" in docs/backup.md"
+    )]
+    MissingFromLog { name: String },
     #[error("the object store cannot be used as configured: {cause}")]
     Misconfigured { cause: String },
 }
@@ -54,6 +59,7 @@ impl Error {
             Self::NotFound { .. } => ErrorKind::NotFound,
             // A disk that is mounted again, or a bucket that is repaired, has its claim again.
             Self::Unavailable { .. } | Self::Unclaimed { .. } => ErrorKind::Retry,
+            Self::MissingFromLog { .. } => ErrorKind::Retry,
             Self::BadName { .. } => ErrorKind::Invalid,
             Self::Full => ErrorKind::Full,
             Self::Truncated { .. } | Self::DamagedLog { .. } => ErrorKind::Corrupt,

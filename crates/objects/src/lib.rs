@@ -24,7 +24,7 @@ pub mod conformance;
 
 pub use bucket::{Bucket, Payload};
 pub use checksum::Checksum;
-pub use deletions::Deletion;
+pub use deletions::{Deletion, LOG_AGE};
 pub use directory::DirectoryBucket;
 pub use error::{Error, Result};
 pub use handle::{Cell, MayDelete, NoDeleting, ObjectKey, Objects};

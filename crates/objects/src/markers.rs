@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use futures::TryStreamExt;
 
-use crate::{Cell, NoDeleting, ObjectKey, Objects, Result};
+use crate::{Cell, Error, NoDeleting, ObjectKey, Objects, Result};
 
 /// No caller's object has a name that starts like this.
 pub(crate) const MARKERS: &str = "markers/";
@@ -48,6 +48,15 @@ impl Markers {
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
         let name = format!("{}{name}", self.folder);
         self.objects.get_unless_absent(&ObjectKey { cell: self.cell, name }).await
+    }
+
+    /// Like [`Self::get`], for a caller who loses nothing by believing one 404.
+    pub async fn get_if_found(&self, name: &str) -> Result<Option<Bytes>> {
+        let bucket = self.objects.owned_bucket(self.cell).await?;
+        match bucket.get(&format!("{}{name}", self.folder), 0..u64::MAX).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            read => read.map(Some),
+        }
     }
 
     /// The names of all the markers, in order.

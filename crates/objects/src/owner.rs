@@ -110,13 +110,17 @@ impl CellBucket {
     /// It ends only on a listing that shows no earlier claim and does show the new one. That sorts
     /// last, so a listing which is late or cut short lacks it.
     pub async fn remove_epochs_before(&self, epoch: u64) -> Result<()> {
-        let prefix = self.prefix();
+        let (prefix, mut deleted) = (self.prefix(), BTreeSet::new());
         for _ in 0..MAX_LISTINGS {
             let names: Vec<_> = self.bucket.list(&prefix).try_collect().await?;
             let (mut shows_new, mut shows_earlier) = (false, false);
             for (name, _) in names {
                 match name.strip_prefix(&prefix).and_then(Claim::parse) {
                     Some(Claim::Epoch(found)) if found < epoch => {
+                        // Ceph can go on listing a deleted name until it is written again.
+                        if !deleted.insert(found) {
+                            self.write(Claim::Epoch(found)).await?;
+                        }
                         self.bucket.delete(&name).await?;
                         shows_earlier = true;
                     }

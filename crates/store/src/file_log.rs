@@ -108,7 +108,7 @@ impl Store {
 
 async fn read_entry(log: &Markers, name: &str) -> Result<Vec<FileEvent>> {
     for _ in 0..ATTEMPTS {
-        if let Some(events) = log.get(name).await?.and_then(|entry| decode(&entry)) {
+        if let Some(events) = log.get_if_found(name).await?.and_then(|entry| decode(&entry)) {
             return Ok(events);
         }
     }

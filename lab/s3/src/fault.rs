@@ -57,6 +57,9 @@ pub enum Fault {
     StoreFlipped,
     /// A PUT or a DELETE is acknowledged, and has no effect.
     Ignore,
+    /// A DELETE takes effect, but the key is listed until it is next written. Ceph does this if a
+    /// gateway was frozen while it stored the object.
+    Ghost,
     /// A listing leaves out the objects whose keys start like this, as one that is late would.
     Unlisted(&'static str),
     /// The request is served honestly after this long.

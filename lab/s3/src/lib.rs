@@ -13,7 +13,7 @@
 mod fault;
 mod serve;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -41,6 +41,8 @@ pub struct S3 {
 
 struct State {
     objects: Mutex<BTreeMap<String, Bytes>>,
+    /// The keys that are listed, and have no object.
+    ghosts: Mutex<BTreeSet<String>>,
     rule: Mutex<Option<Rule>>,
     /// Changes with the rule, which wakes the requests that are held.
     rule_changed: watch::Sender<()>,
@@ -52,8 +54,9 @@ impl S3 {
     pub async fn start() -> Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let endpoint = format!("http://{}", listener.local_addr()?);
-        let (objects, rule, requests) = Default::default();
-        let state = Arc::new(State { objects, rule, requests, rule_changed: watch::channel(()).0 });
+        let (objects, ghosts, rule, requests) = Default::default();
+        let rule_changed = watch::channel(()).0;
+        let state = Arc::new(State { objects, ghosts, rule, requests, rule_changed });
         let server = tokio::spawn(serve::serve(listener, state.clone()));
         Ok(Self { endpoint, state, server })
     }
@@ -89,6 +92,11 @@ impl S3 {
     /// Reads or changes the objects directly, as a failing disk or a careless operator would.
     pub fn edit<T>(&self, edit: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T) -> T {
         edit(&mut self.state.objects.lock())
+    }
+
+    /// The keys that a [`Fault::Ghost`] has left in the listings.
+    pub fn ghosts(&self) -> BTreeSet<String> {
+        self.state.ghosts.lock().clone()
     }
 
     /// Flips one bit of a stored object for good.

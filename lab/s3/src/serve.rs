@@ -75,7 +75,10 @@ async fn answer(
         Verb::List => list(&state, &request.key, parameter("continuation-token"), fault),
         Verb::Delete => {
             if fault != Some(Fault::Ignore) {
-                state.objects.lock().remove(key);
+                let removed = state.objects.lock().remove(key);
+                if removed.is_some() && fault == Some(Fault::Ghost) {
+                    state.ghosts.lock().insert(key.into());
+                }
             }
             StatusCode::NO_CONTENT.into_response()
         }
@@ -124,13 +127,15 @@ fn put(state: &State, key: &str, body: Bytes, md5: Option<&str>, fault: Option<F
     }
     if fault != Some(Fault::Ignore) {
         state.objects.lock().insert(key.into(), flipped_by(Fault::StoreFlipped, received));
+        state.ghosts.lock().remove(key);
     }
     OBJECT_HEADERS.into_response()
 }
 
 /// Tessera's keys need no escaping in XML.
 fn list(state: &State, prefix: &str, after: &str, fault: Option<Fault>) -> Response {
-    let objects = state.objects.lock();
+    let mut objects = state.objects.lock().clone();
+    objects.extend(state.ghosts.lock().iter().map(|key| (key.clone(), Bytes::new())));
     let is_hidden = |key: &str| matches!(fault, Some(Fault::Unlisted(it)) if key.starts_with(it));
     let page: Vec<_> = objects
         .range(prefix.max(after).to_owned()..)

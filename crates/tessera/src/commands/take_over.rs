@@ -10,7 +10,7 @@ use tessera_catalog::Catalog;
 use tessera_chunking::Sha256;
 use tessera_collector::{Collector, DamagedFile, TakeoverProgress, relink};
 use tessera_metadata::Candidate;
-use tessera_objects::{Bucket, Cell, DirectoryBucket};
+use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner};
 use tessera_ownership::Takeover;
 use tessera_runtime::ErrorKind;
 use tessera_store::Store;
@@ -47,6 +47,8 @@ pub(super) async fn run(
         copy_from: options.copy_objects_from.map(open_source).transpose()?,
         lost_cells: options.lost_cell.into_iter().map(Cell).collect(),
     };
+    // Once the cells are claimed, neither store can start until the log has been read.
+    Objects::new(Owner::default(), takeover.buckets.clone()).check_deletion_log().await?;
     let metadata = candidate.metadata.clone();
     let (taking_over, objects) = takeover.run(candidate).await?;
     let epoch = objects.owner().epoch;

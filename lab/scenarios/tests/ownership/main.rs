@@ -2,6 +2,7 @@
 
 mod clones;
 mod guide;
+mod logs;
 mod replaced;
 mod restores;
 mod starting;

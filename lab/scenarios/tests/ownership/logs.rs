@@ -1,0 +1,87 @@
+//! The two logs that a restore reads: entries that come and go, and events that were undone.
+
+use anyhow::{Context, Result, ensure};
+use lab_s3::{Fault, Request, S3, Verb};
+use lab_scenarios::eventually;
+use lab_scenarios::files::{MIB, noise};
+
+use crate::{COLLECT, Site, ensure_file, model_at, push, refused, succeed};
+
+fn is_for_log(request: &Request, verb: Verb) -> bool {
+    request.verb == verb && request.key.starts_with("deletions/")
+}
+
+#[tokio::test]
+async fn names_that_are_listed_after_their_deletion_stop_no_restore_and_no_collection() -> Result<()>
+{
+    let cell = S3::start().await?;
+    let (old, new, kept) = (Site::new(&[&cell])?, Site::new(&[&cell])?, noise(1, MIB));
+    let node = old.start().await?;
+    push(&node, "kept.bin", &kept).await?;
+    let purged = push(&node, "purged.bin", &noise(2, MIB)).await?;
+    let backup = old.back_up().await?;
+    model_at(&node).purge(&purged).await?;
+    let expired = ["deletions/1-0-finished", "markers/files/1-0"];
+    cell.edit(|all| all.extend(expired.map(|name| (name.into(), "end\n".into()))));
+    let mut deleted = std::collections::HashSet::new();
+    cell.misbehave(move |it| {
+        (it.verb == Verb::Delete && deleted.insert(it.key.clone())).then_some(Fault::Ghost)
+    });
+    node.operator.run(COLLECT).await?;
+    drop(node);
+    let is_merged = |key: &String| key.starts_with("deletions/") && !key.ends_with("finished");
+    ensure!(cell.ghosts().iter().any(is_merged), "no entry was merged");
+
+    new.run(&["restore", &backup]).await?;
+    new.run(&["take-over"]).await?;
+    new.run(&["release"]).await?;
+    cell.behave();
+    let node = new.start().await?;
+    node.operator.run(COLLECT).await?;
+    ensure!(!cell.ghosts().iter().any(is_merged), "the collection should have cleared the name");
+    ensure_file(&node, "kept.bin", &kept).await
+}
+
+#[tokio::test]
+async fn an_entry_that_nothing_explains_stops_a_restore_before_it_takes_the_cells() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new, entry) = (Site::new(&[&cell])?, Site::new(&[&cell])?, "deletions/1-0");
+    push(&old.start().await?, "file.bin", &noise(1, MIB)).await?;
+    let backup = old.back_up().await?;
+    cell.edit(|all| all.insert(entry.into(), "end\n".into()));
+    cell.misbehave(move |it| (it.verb == Verb::Get && it.key == entry).then_some(Fault::NotFound));
+
+    refused(new.run(&["restore", &backup]).await, "is listed, but not found")?;
+    old.start().await?.operator.run(COLLECT).await?;
+    ensure!(cell.edit(|all| all.contains_key(entry)), "an entry was removed unread");
+    cell.behave();
+    new.run(&["restore", &backup]).await
+}
+
+#[tokio::test]
+async fn an_entry_that_is_merged_while_a_restore_reads_the_log_is_not_missed() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    push(&old.start().await?, "file.bin", &noise(1, MIB)).await?;
+    let (backup, (doomed, _)) = (old.back_up().await?, cell.packs().pop_first().context("none")?);
+    let (entry, deletion) = ("deletions/1-0", format!("0:{doomed} none\n"));
+    cell.edit(|all| all.insert(entry.into(), format!("{deletion}end\n").into()));
+    let mut is_claimed = false;
+    cell.misbehave(move |it| {
+        is_claimed |= it.verb == Verb::Put && it.key.contains("generation-");
+        (is_claimed && is_for_log(it, Verb::Get)).then_some(Fault::Hold)
+    });
+
+    let merge = async {
+        eventually("the restore asks for the entry", async || Ok(cell.faults() > 0)).await?;
+        let merged = format!("{deletion}0:{entry} none\nend\n");
+        cell.edit(|all| all.insert("deletions/2-0-finished".into(), merged.into()));
+        cell.edit(|all| all.remove(entry));
+        cell.behave();
+        Ok(())
+    };
+    let mut restore = new.command(&["restore", &backup])?;
+    tokio::try_join!(succeed(&mut restore), merge)?;
+    cell.edit(|all| all.remove(&doomed));
+    new.start().await?.operator.run(&["check", "--read-data"]).await.map(drop)
+}
