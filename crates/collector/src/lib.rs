@@ -15,6 +15,7 @@ mod check;
 mod compact;
 mod effort;
 mod error;
+mod fates;
 mod forecast;
 mod helpers;
 mod hints;

@@ -21,7 +21,7 @@ use crate::steps::patiently;
 const SLACK: Duration = Duration::from_secs(600);
 
 /// About three megabytes.
-const EVENTS_PER_ENTRY: usize = 50_000;
+pub(crate) const EVENTS_PER_ENTRY: usize = 50_000;
 
 /// Says that the purges and deletions before this time are in the log.
 #[derive(Serialize, Deserialize)]

@@ -6,17 +6,18 @@
 //! That a pack was swept excuses nothing. It is also swept when its file is healed into other packs,
 //! and when the store that swept it was restored from a backup that did not have the file.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use futures::{StreamExt, TryStreamExt};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS};
 use tessera_metadata::{Key, Versioned};
 use tessera_objects::ObjectKey;
-use tessera_runtime::{Throttle, Timestamp};
-use tessera_store::{FileEvent, FileId, Manifest, PackRecord, RepositoryId, Retired, Root, Store};
+use tessera_runtime::Throttle;
+use tessera_store::{FileId, Manifest, PackRecord, RepositoryId, Retired, Root, Store};
 use tokio::sync::Mutex;
 
+use crate::fates::Fates;
 use crate::manifest::needs_of;
 use crate::run::RECORDS_AT_ONCE;
 use crate::steps::each;
@@ -34,6 +35,8 @@ pub struct Unreadable {
     pub removed: BTreeMap<RepositoryId, Vec<Sha256>>,
     /// All the others, repository by repository.
     pub lost: Vec<DamagedFile>,
+    /// Those that have been purged or deleted since, and are whole.
+    revived: Vec<FileId>,
     damaged_packs: BTreeSet<Hash>,
     damaged_roots: Vec<Key<Root>>,
 }
@@ -41,23 +44,14 @@ pub struct Unreadable {
 enum Verdict {
     Whole,
     Recovered,
-    Removed,
     /// It needs this pack.
     Lost(Hash),
     DamagedRoot,
 }
 
-/// The file log, by file.
-#[derive(Default)]
-struct Events {
-    purged: HashMap<FileId, Timestamp>,
-    deleted: HashSet<RepositoryId>,
-    replaced: HashMap<FileId, Vec<Root>>,
-}
-
 struct Search<'a> {
     store: &'a Store,
-    events: Events,
+    fates: Fates,
     doubtful: &'a BTreeSet<Hash>,
     /// The chunks that each object could not supply when it was read. The work on a pack is done
     /// under the lock that its hash chooses, so that two files do not rewrite one pack at once.
@@ -73,8 +67,8 @@ impl Collector {
         progress: &TakeoverProgress,
     ) -> Result<Unreadable> {
         let (store, metadata) = (&self.store, self.store.metadata());
-        let events = Events::of(store.logged_file_events().await?);
-        let search = &Search { store, events, doubtful: &doubtful, unread: Default::default() };
+        let fates = Fates::read(store).await?;
+        let search = &Search { store, fates, doubtful: &doubtful, unread: Default::default() };
         let mut found = Unreadable::default();
         let mut lost = BTreeMap::<RepositoryId, BTreeMap<Sha256, String>>::new();
         let whole = progress.done().whole_partitions.clone();
@@ -83,20 +77,26 @@ impl Collector {
             let verdicts = roots.err_into().map_ok(|(key, root)| async move {
                 let (repository, sha256) = Root::identify(&key);
                 let file = FileId { repository, sha256 };
-                let Some(root) = root else { return Ok((file, Verdict::DamagedRoot)) };
-                Ok::<_, crate::Error>((file, search.judge(file, root).await?))
+                let Some(root) = root else { return Ok((file, false, Verdict::DamagedRoot)) };
+                let was_removed = search.fates.was_removed(file, &root.value);
+                Ok::<_, crate::Error>((file, was_removed, search.judge(file, root).await?))
             });
             let mut verdicts = verdicts.try_buffer_unordered(RECORDS_AT_ONCE).boxed();
             let mut is_whole = true;
-            while let Some((FileId { repository, sha256 }, verdict)) = verdicts.try_next().await? {
+            while let Some((file, was_removed, verdict)) = verdicts.try_next().await? {
                 progress.effort.add_requests(1, 0);
-                is_whole &= matches!(verdict, Verdict::Whole | Verdict::Recovered);
+                let FileId { repository, sha256 } = file;
+                let is_kept = matches!(verdict, Verdict::Whole | Verdict::Recovered);
+                found.revived.extend((is_kept && was_removed).then_some(file));
+                is_whole &= is_kept && !was_removed;
                 let mut lose =
                     |problem| lost.entry(repository).or_default().insert(sha256, problem);
                 match verdict {
                     Verdict::Whole => {}
                     Verdict::Recovered => progress.done().recovered_files += 1,
-                    Verdict::Removed => found.removed.entry(repository).or_default().push(sha256),
+                    Verdict::Lost(_) if was_removed => {
+                        found.removed.entry(repository).or_default().push(sha256)
+                    }
                     Verdict::Lost(pack) => _ = lose(format!("pack {pack} is missing or damaged")),
                     Verdict::DamagedRoot => {
                         found.damaged_roots.push(Root::key(repository, &sha256));
@@ -134,6 +134,7 @@ impl Collector {
         for (repository, files) in &files.removed {
             store.purge(*repository, files).await?;
         }
+        Fates::settle(store, &files.revived).await?;
         let mark = |pack| async move {
             if let Some(record) = metadata.get(&PackRecord::key(metadata, pack)).await? {
                 store.report_damage(pack, &record.value.object).await?;
@@ -164,7 +165,7 @@ impl Collector {
 
 impl Search<'_> {
     async fn judge(&self, file: FileId, root: Versioned<Root>) -> Result<Verdict> {
-        let replacements = self.events.replaced.get(&file).map_or(&[][..], Vec::as_slice);
+        let replacements = self.fates.replacements(file);
         // A file that was healed had been found damaged, and the records may be too old to say so.
         let (manifest, is_suspect) = (&root.value.manifest, !replacements.is_empty());
         let Some((pack, _)) = self.first_lacking(manifest, is_suspect).await? else {
@@ -173,8 +174,7 @@ impl Search<'_> {
         if self.store.metadata().get(&file.repository.key::<Retired>()).await?.is_some() {
             return Ok(Verdict::Whole);
         }
-        let was_removed = self.events.was_removed(file, &root.value);
-        if !was_removed && self.make_whole(manifest, is_suspect).await? {
+        if self.make_whole(manifest, is_suspect).await? {
             return Ok(Verdict::Recovered);
         }
         for replacement in replacements {
@@ -183,7 +183,7 @@ impl Search<'_> {
                 return Ok(Verdict::Recovered);
             }
         }
-        Ok(if was_removed { Verdict::Removed } else { Verdict::Lost(pack) })
+        Ok(Verdict::Lost(pack))
     }
 
     /// Copies the chunks that a manifest lacks out of whichever objects have them.
@@ -236,31 +236,5 @@ impl Search<'_> {
 
     fn lock_of(&self, pack: &Hash) -> &Mutex<HashMap<ObjectKey, ChunkSet>> {
         &self.unread[usize::from(pack.as_bytes()[0]) % PACKS_AT_ONCE]
-    }
-}
-
-impl Events {
-    fn of(logged: Vec<FileEvent>) -> Self {
-        let mut events = Self::default();
-        for event in logged {
-            match event {
-                FileEvent::Purged(file, at) => {
-                    let latest = events.purged.entry(file).or_default();
-                    *latest = at.max(*latest);
-                }
-                FileEvent::Deleted(repository) => _ = events.deleted.insert(repository),
-                FileEvent::Replaced(file, root) => {
-                    events.replaced.entry(file).or_default().push(root)
-                }
-            }
-        }
-        events
-    }
-
-    /// An upload after a purge undoes it. Either sign of one is enough: that the upload was logged,
-    /// or that the root is newer than the purge. So a clock alone never excuses a file.
-    fn was_removed(&self, file: FileId, root: &Root) -> bool {
-        let is_purged = self.purged.get(&file).is_some_and(|at| *at > root.created);
-        self.deleted.contains(&file.repository) || (is_purged && !self.replaced.contains_key(&file))
     }
 }

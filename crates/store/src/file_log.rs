@@ -17,9 +17,9 @@ use tessera_objects::{Cell, Error as ObjectsError, Markers};
 use tessera_runtime::{Timestamp, random};
 
 use crate::read::whole::ATTEMPTS;
-use crate::{FileHashAlias, FileId, RepositoryId, Result, Root, Store};
+use crate::{FileHashAlias, FileId, Purged, RepositoryId, Result, Root, Store};
 
-/// Something that lets the collector sweep chunks which a file used to need.
+/// Something that lets the collector sweep chunks which a file used to need, or that undoes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FileEvent {
     /// The file was purged at this time.
@@ -28,12 +28,33 @@ pub enum FileEvent {
     Deleted(RepositoryId),
     /// An upload healed the file or brought it back, and was about to give it this root.
     Replaced(FileId, Root),
+    /// The file was brought back from its purge of this time, and from all that earlier epochs logged.
+    Revived(FileId, Timestamp),
+}
+
+/// A place in the order of events. Clocks decide only within one epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment {
+    /// That of the store which logged the event. Earlier releases did not say, which counts as zero.
+    pub epoch: u64,
+    /// The time.
+    pub at: Timestamp,
+}
+
+impl Moment {
+    /// When the entry of this name was written.
+    fn of_entry(name: &str) -> Option<Self> {
+        let mut parts = name.split('-');
+        let at = Timestamp(parts.next()?.parse().ok()?);
+        Some(Self { epoch: parts.nth(1).map_or(Some(0), |epoch| epoch.parse().ok())?, at })
+    }
 }
 
 impl Store {
     /// Writes one entry, to the first cell that takes it.
     pub async fn log_file_events(&self, events: &[FileEvent]) -> Result<(), ObjectsError> {
-        let name = format!("{:020}-{:016x}", Timestamp::now().0, random::<u64>());
+        let epoch = self.objects().owner().epoch;
+        let name = format!("{:020}-{:016x}-{epoch}", Timestamp::now().0, random::<u64>());
         let (entry, first) = (encode(events), self.objects().choose_cell());
         let mut written = self.file_log(first).put(&name, entry.clone()).await;
         for cell in self.objects().cells().filter(|&cell| cell != first) {
@@ -44,12 +65,13 @@ impl Store {
         written
     }
 
-    /// Every event in the logs of all cells, in no promised order.
-    pub async fn logged_file_events(&self) -> Result<Vec<FileEvent>> {
+    /// Every event in the logs of all cells, with when it was logged, in no promised order.
+    pub async fn logged_file_events(&self) -> Result<Vec<(Moment, FileEvent)>> {
         let mut events = Vec::new();
         for log in self.objects().cells().map(|cell| self.file_log(cell)) {
             for name in log.list().await? {
-                events.extend(read_entry(&log, &name).await?);
+                let logged = Moment::of_entry(&name).unwrap_or_default();
+                events.extend(read_entry(&log, &name).await?.into_iter().map(|it| (logged, it)));
             }
         }
         Ok(events)
@@ -59,21 +81,27 @@ impl Store {
     pub async fn tidy_file_log(&self, cell: Cell, age: Duration) -> Result<(), ObjectsError> {
         let log = self.file_log(cell);
         for name in log.list().await? {
-            let date = name.split_once('-').and_then(|(date, _)| date.parse().ok());
-            if date.is_some_and(|date| Timestamp(date).age() >= age) {
+            if Moment::of_entry(&name).is_some_and(|logged| logged.at.age() >= age) {
                 log.remove(&name).await?;
             }
         }
         Ok(())
     }
 
-    /// Logs the root that is about to take the place of a damaged or purged one.
-    pub(crate) async fn log_replacement(&self, file: FileId, root: &Root) -> Result<()> {
+    /// Logs the root that is about to take the place of a damaged one, or of a `tombstone`.
+    pub(crate) async fn log_replacement(
+        &self,
+        file: FileId,
+        root: &Root,
+        tombstone: Option<&Purged>,
+    ) -> Result<()> {
         // Such a root holds the file's bytes, which must not outlast a later purge.
         if root.manifest.is_embedded() {
             return Ok(());
         }
-        match self.log_file_events(&[FileEvent::Replaced(file, root.clone())]).await {
+        let mut events = vec![FileEvent::Replaced(file, root.clone())];
+        events.extend(tombstone.map(|purged| FileEvent::Revived(file, purged.at)));
+        match self.log_file_events(&events).await {
             Err(ObjectsError::Full) => Ok(()),
             written => Ok(written?),
         }

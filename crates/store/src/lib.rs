@@ -52,7 +52,7 @@ pub use chunked::{
     Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, StatedFile, Term, Upload,
 };
 pub use error::{Error, Result};
-pub use file_log::FileEvent;
+pub use file_log::{FileEvent, Moment};
 pub use hint::{FileId, Hint};
 pub use holders::{Holder, IsPublic};
 pub use manifest::Manifest;

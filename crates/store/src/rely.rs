@@ -424,7 +424,7 @@ impl Store {
             root.locations = self.locate_runs(&root.manifest);
             // The chunks that the file had until now will be swept, although it lives on.
             if earlier.as_ref().map_or(purged.is_some(), |it| it.value.manifest != root.manifest) {
-                self.log_replacement(file, &root).await?;
+                self.log_replacement(file, &root, purged.as_ref().map(|it| &it.value)).await?;
             }
 
             let mut transaction = Transaction::new(repository.partition());

@@ -1,6 +1,7 @@
 //! The two logs that a restore reads: entries that come and go, and events that were undone.
 
 use anyhow::{Context, Result, ensure};
+use lab_cluster::Node;
 use lab_s3::{Fault, Request, S3, Verb};
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
@@ -84,4 +85,58 @@ async fn an_entry_that_is_merged_while_a_restore_reads_the_log_is_not_missed() -
     tokio::try_join!(succeed(&mut restore), merge)?;
     cell.edit(|all| all.remove(&doomed));
     new.start().await?.operator.run(&["check", "--read-data"]).await.map(drop)
+}
+
+/// Has a collection log a removal. It sweeps nothing, because the grace is not over.
+async fn log_removals(node: Node) -> Result<()> {
+    node.operator.run(&["gc", "run"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_removal_that_a_restore_has_undone_excuses_no_file_in_a_later_one() -> Result<()> {
+    let story = async |is_deletion| {
+        let cell = S3::start().await?;
+        let [first, second, third, fourth] = [(); 4].map(|()| Site::new(&[&cell]));
+        let (first, second, third, fourth) = (first?, second?, third?, fourth?);
+        let node = first.start().await?;
+        let sha256 = push(&node, "older.bin", &noise(1, MIB)).await?;
+        let earlier = first.back_up().await?;
+        match is_deletion {
+            true => model_at(&node).delete().await?,
+            false => model_at(&node).purge(&sha256).await?,
+        }
+        log_removals(node).await?;
+        let logged = cell.edit(|all| all.clone());
+        second.run(&["restore", &earlier]).await?;
+        push(&second.start().await?, "newer.bin", &noise(2, MIB)).await?;
+        let (later, packs) = (second.back_up().await?, cell.packs());
+        cell.edit(|all| all.retain(|key, _| !packs.contains_key(key)));
+
+        refused(third.run(&["restore", &earlier]).await, "older.bin")?;
+        // The later backup needs no entry to know that the removal was undone.
+        cell.edit(|all| {
+            all.retain(|key, _| !key.starts_with("markers/files/") || logged.contains_key(key))
+        });
+        let refusal = refused(fourth.run(&["restore", &later]).await, "older.bin")?;
+        ensure!(refusal.contains("newer.bin"), "{refusal}");
+        Ok(())
+    };
+    tokio::try_join!(story(true), story(false)).map(drop)
+}
+
+#[tokio::test]
+async fn a_purge_excuses_a_file_although_an_upload_undid_an_earlier_one() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new, bytes) = (Site::new(&[&cell])?, Site::new(&[&cell])?, noise(1, MIB));
+    let node = old.start().await?;
+    let sha256 = push(&node, "file.bin", &bytes).await?;
+    model_at(&node).purge(&sha256).await?;
+    push(&node, "file.bin", &bytes).await?;
+    let backup = old.back_up().await?;
+    model_at(&node).purge(&sha256).await?;
+    node.operator.run(COLLECT).await?;
+    drop(node);
+
+    new.run(&["restore", &backup]).await?;
+    new.start().await?.operator.run(&["check"]).await.map(drop)
 }

@@ -1,0 +1,110 @@
+//! What the [file log](FileEvent) says became of each file, as a store that takes the cells over reads it.
+//!
+//! Invariant (saved): a purge or a deletion excuses an unreadable file only if it came after the
+//! store's records were made, and nothing has undone it since.
+//!
+//! An upload undoes a purge, and so does a takeover that keeps the file. Each is logged. An entry may
+//! be missing, so each also leaves a sign in the metadata: a root that is newer than the purge, or the
+//! epoch from which the log applies.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Partition, Record};
+use tessera_objects::Error as ObjectsError;
+use tessera_runtime::Timestamp;
+use tessera_store::{FileEvent, FileId, Moment, RepositoryId, Root, Store};
+
+use crate::Result;
+use crate::removals::EVENTS_PER_ENTRY;
+
+/// The epoch at which this store last took the cells over. Whatever earlier epochs removed is
+/// either gone from its records too, or was brought back then.
+#[derive(Serialize, Deserialize)]
+struct SettledBefore(u64);
+
+impl Record for SettledBefore {
+    const TABLE: &'static str = "settled-before";
+}
+
+fn key() -> Key<SettledBefore> {
+    Key::new(Partition(0))
+}
+
+/// The latest event of each kind for each file, and all the roots that uploads gave it.
+#[derive(Default)]
+pub(crate) struct Fates {
+    purged: HashMap<FileId, Moment>,
+    deleted: HashMap<RepositoryId, Moment>,
+    revived: HashMap<FileId, Moment>,
+    replaced: HashMap<FileId, Vec<Root>>,
+    settled_before: u64,
+}
+
+impl Fates {
+    pub(crate) async fn read(store: &Store) -> Result<Self> {
+        let settled_before = store.metadata().get(&key()).await?.map_or(0, |it| it.value.0);
+        let mut fates = Self { settled_before, ..Self::default() };
+        for (logged, event) in store.logged_file_events().await? {
+            fates.add(logged, event);
+        }
+        Ok(fates)
+    }
+
+    fn add(&mut self, logged: Moment, event: FileEvent) {
+        match event {
+            FileEvent::Purged(file, at) => advance(&mut self.purged, file, Moment { at, ..logged }),
+            FileEvent::Deleted(repository) => advance(&mut self.deleted, repository, logged),
+            FileEvent::Revived(file, at) => {
+                advance(&mut self.revived, file, Moment { at, ..logged })
+            }
+            FileEvent::Replaced(file, root) => {
+                advance(&mut self.revived, file, logged);
+                self.replaced.entry(file).or_default().push(root);
+            }
+        }
+    }
+
+    /// The roots that uploads have given a file.
+    pub(crate) fn replacements(&self, file: FileId) -> &[Root] {
+        self.replaced.get(&file).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether the file that has this root in our records was purged or deleted afterwards, for good.
+    pub(crate) fn was_removed(&self, file: FileId, root: &Root) -> bool {
+        let removals = [self.purged.get(&file), self.deleted.get(&file.repository)];
+        removals.into_iter().flatten().any(|removal| {
+            removal.epoch >= self.settled_before
+                && removal.at > root.created
+                && self.revived.get(&file).is_none_or(|revival| removal > revival)
+        })
+    }
+
+    /// Ends a takeover's use of the log. The files that it has `revived` were removed, and stay.
+    pub(crate) async fn settle(store: &Store, revived: &[FileId]) -> Result<()> {
+        for files in revived.chunks(EVENTS_PER_ENTRY) {
+            let events = files.iter().map(|file| FileEvent::Revived(*file, Timestamp::default()));
+            match store.log_file_events(&events.collect::<Vec<_>>()).await {
+                Err(ObjectsError::Full) => break,
+                written => written?,
+            }
+        }
+        let (metadata, epoch) = (store.metadata(), store.objects().owner().epoch);
+        loop {
+            let seen = metadata.get(&key()).await?;
+            if seen.as_ref().is_some_and(|seen| seen.value.0 >= epoch) {
+                return Ok(());
+            }
+            let version = seen.map(|seen| seen.version);
+            if metadata.put_if(&key(), version, &SettledBefore(epoch)).await?.is_committed() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+fn advance<K: Eq + Hash>(latest: &mut HashMap<K, Moment>, key: K, moment: Moment) {
+    let known = latest.entry(key).or_default();
+    *known = moment.max(*known);
+}
