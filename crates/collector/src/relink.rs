@@ -4,7 +4,8 @@
 //!
 //! Invariant (saved): when the store opens, each pack record names an object that was seen to exist
 //! and that is not in the deletion log, or else it is marked as damaged. So no upload reuses chunks
-//! that are gone, or that a node of the replaced store may still delete.
+//! that are gone, or that a node of the replaced store may still delete. An object that a record comes
+//! to name here is also read.
 //!
 //! This is the one place where a record comes to name an object without consuming an intent. That
 //! is safe because no node can open the store yet, and older nodes can announce no more deletions.
@@ -157,14 +158,20 @@ impl Relinking<'_> {
             let front = self.store.objects().get(&object, 0..bytes.min(Table::MAX_BYTES.into()));
             let table = unless_gone(front.await)?.and_then(|front| Table::of_pack(pack, &front));
             let Some(table) = table.filter(|table| table.object_bytes() == bytes) else { break };
-            if self.stands(&record.object).await?
-                && !self.is_fuller(&object, &table, &record).await?
-            {
+            let stands = self.stands(&record.object).await?;
+            if stands && !self.is_fuller(&object, &table, &record).await? {
                 self.progress.done().relinked.doubtful.insert(pack);
                 break;
             }
             let Some(kept) = self.keep(&pack, &object, bytes).await? else { break };
-            let relinked = PackRecord::new(kept, &table);
+            let mut relinked = PackRecord::new(kept, &table);
+            // It may have been replaced because it was rotten. The verdict goes into the record, since
+            // the next attempt will find that in order.
+            relinked.damaged = !self.store.unreadable_chunks(&pack, &relinked).await?.is_empty();
+            if stands && relinked.damaged {
+                self.progress.done().relinked.doubtful.insert(pack);
+                break;
+            }
             if self.metadata().put_if(&key, Some(version), &relinked).await?.is_committed() {
                 let is_new = self.settled.lock().insert(fingerprint(&pack));
                 self.progress.done().relinked.moved += u64::from(is_new);

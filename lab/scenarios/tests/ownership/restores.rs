@@ -296,3 +296,27 @@ async fn a_purge_that_an_upload_has_undone_does_not_excuse_a_lost_file() -> Resu
     cell.edit(|objects| objects.remove(&key));
     refused(new.run(&["restore", &backup]).await, "file.bin").map(drop)
 }
+
+#[tokio::test]
+async fn a_rotten_object_in_the_trash_does_not_pass_for_the_one_that_replaced_it() -> Result<()> {
+    let cell = S3::start().await?;
+    let (site, bytes) = (Site::new(&[&cell])?, noise(1, MIB));
+    let node = site.start().await?;
+    push(&node, "file.bin", &bytes).await?;
+    let (rotten, _) = cell.packs().pop_first().context("no pack")?;
+    cell.rot(&rotten, MIB / 2);
+    refused(node.operator.run(&["check", "--read-data"]).await, "")?;
+    push(&node, "file.bin", &bytes).await?;
+    drop(node);
+    let packs = cell.packs();
+    cell.edit(|all| all.retain(|key, _| *key == rotten || !packs.contains_key(key)));
+    // The log would make the takeover read the file, but it may lie in a cell that was lost.
+    cell.edit(|all| all.retain(|key, _| !key.starts_with("markers/files/")));
+
+    let refusal = refused(site.run(&["take-over"]).await, "file.bin")?;
+    site.run(&["take-over", "--give-up", code_in(&refusal)]).await?;
+    let node = site.start().await?;
+    refused(node.operator.run(&["check"]).await, "")?;
+    push(&node, "file.bin", &bytes).await?;
+    node.operator.run(&["check", "--read-data"]).await.map(drop)
+}
