@@ -53,6 +53,8 @@ pub enum Error {
     Retired,
     #[error("the upload was idle for too long and has been ended: upload again")]
     UploadEnded,
+    #[error("a small file that heals one of chunks must lie in a pack, where a restore finds it")]
+    NeedsPack,
     #[error("chunks of pack {pack} have been deleted, collected or damaged: upload the file again")]
     Gone { pack: Hash },
     #[error("pack {pack} is damaged ({reason}): run `tessera check`, and upload its files again")]
@@ -83,6 +85,7 @@ impl Error {
             // Not `Full`, whose status Xet clients retry for hours.
             Self::OverQuota { .. } => ErrorKind::Denied,
             Self::Damaged { .. } => ErrorKind::Corrupt,
+            Self::NeedsPack => ErrorKind::Internal,
         }
     }
 

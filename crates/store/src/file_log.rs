@@ -95,7 +95,8 @@ impl Store {
         root: &Root,
         tombstone: Option<&Purged>,
     ) -> Result<()> {
-        // Such a root holds the file's bytes, which must not outlast a later purge.
+        // Such a root holds the file's bytes, which must not outlast a later purge. It only ever
+        // replaces a tombstone, so a restore has the purge to excuse the file.
         if root.manifest.is_embedded() {
             return Ok(());
         }

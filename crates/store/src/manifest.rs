@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
-use tessera_formats::{Built, ChunkSet, Index, ManifestBuilder, Pack, Page, Run};
+use tessera_formats::{Built, ChunkSet, Index, ManifestBuilder, Pack, PackBuilder, Page, Run};
 use tessera_runtime::Timestamp;
 
 use crate::{Error, Result, Root, Store};
@@ -42,6 +42,17 @@ pub(crate) struct Draft {
 impl Draft {
     pub(crate) fn of(root: Root) -> Self {
         Self { root, pages: None, last_pack: None }
+    }
+
+    /// The same file, with the bytes that its root holds moved into a pack.
+    pub(crate) fn packed(root: Root) -> Result<Self> {
+        let Manifest::Embedded(bytes) = &root.manifest else { return Ok(Self::of(root)) };
+        let (mut pack, mut runs) = (PackBuilder::new(), ManifestBuilder::new());
+        let number = pack.push(Hash::of_chunk(bytes), bytes);
+        let pack = pack.finish();
+        runs.push(pack.hash, number, bytes.len() as u32);
+        let manifest = Self::new(runs, root.size, root.file_hash, root.inline)?.root.manifest;
+        Ok(Self { last_pack: Some(pack), ..Self::of(Root { manifest, ..root }) })
     }
 
     pub(crate) fn new(

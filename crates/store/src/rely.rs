@@ -353,11 +353,13 @@ impl Store {
                     };
                 }
                 Err(error) => {
-                    let draft = Draft::of(secured.root.clone());
+                    let root = secured.root.clone();
                     self.abandon(secured).await;
-                    if !matches!(error, Error::UploadEnded) || attempt == MAX_SECURINGS {
-                        return Err(error);
-                    }
+                    let draft = match error {
+                        Error::UploadEnded if attempt < MAX_SECURINGS => Draft::of(root),
+                        Error::NeedsPack => Draft::packed(root)?,
+                        error => return Err(error),
+                    };
                     let upload = (repository, UploadId::random());
                     secured = Box::pin(self.secure(upload, draft, &Checked::default())).await?;
                 }
@@ -417,6 +419,8 @@ impl Store {
                     root.manifest = earlier.manifest.clone();
                     root.file_hash = earlier.file_hash;
                     root.is_cut_here = earlier.is_cut_here;
+                } else if root.manifest.is_embedded() {
+                    return Err(Error::NeedsPack);
                 }
                 root.created = earlier.created;
                 root.inline &= earlier.inline;

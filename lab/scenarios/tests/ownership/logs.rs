@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use lab_cluster::Node;
+use lab_driver::Protocol;
 use lab_s3::{Fault, Request, S3, Verb};
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
@@ -139,4 +140,22 @@ async fn a_purge_excuses_a_file_although_an_upload_undid_an_earlier_one() -> Res
 
     new.run(&["restore", &backup]).await?;
     new.start().await?.operator.run(&["check"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_small_file_that_a_whole_upload_healed_after_the_backup_is_restored() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new, bytes) = (Site::new(&[&cell])?, Site::new(&[&cell])?, noise(1, 900));
+    let node = old.start().await?;
+    model_at(&node).create(false).await?;
+    model_at(&node).push(Protocol::Xet, "main", "small.bin", bytes.clone()).await?;
+    let (backup, (key, _)) = (old.back_up().await?, cell.packs().pop_first().context("no pack")?);
+    cell.edit(|all| all.remove(&key));
+    refused(node.operator.run(&["check"]).await, "")?;
+    push(&node, "small.bin", &bytes).await?;
+    node.operator.run(COLLECT).await?;
+    drop(node);
+
+    new.run(&["restore", &backup]).await?;
+    ensure_file(&new.start().await?, "small.bin", &bytes).await
 }
