@@ -21,6 +21,9 @@ pub enum Error {
     /// The path could lead out of its folder, or is not UTF-8.
     #[error("`{0}` cannot be a path in a repository: it must be UTF-8, relative and free of `..`")]
     Path(String),
+    /// Pulling the path would change what Git does in the destination.
+    #[error("`{0}` would be one of Git's own files: name the other paths, and pull only those")]
+    InsideGit(String),
     /// There is nothing to transfer at this path.
     #[error("there are no files at `{0}`")]
     NoFiles(String),
@@ -99,9 +102,11 @@ impl Error {
     /// What the caller should do next.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::Address(_) | Self::Name(_) | Self::Path(_) | Self::Refused(_) => {
-                ErrorKind::Invalid
-            }
+            Self::Address(_)
+            | Self::Name(_)
+            | Self::Path(_)
+            | Self::InsideGit(_)
+            | Self::Refused(_) => ErrorKind::Invalid,
             Self::NoFiles(_) => ErrorKind::NotFound,
             Self::Answer { status, .. } => match status {
                 401 | 403 => ErrorKind::Denied,

@@ -60,6 +60,17 @@ pub(crate) fn check_path(path: &str) -> Result<()> {
     is_plain.then_some(()).ok_or_else(|| Error::Path(path.to_owned()))
 }
 
+/// Refuses a path in Git's own folder, whose files name commands for Git to run. It covers the
+/// spellings that the disks of macOS and Windows take for `.git`, as Git does.
+pub(crate) fn check_outside_git(path: &str) -> Result<()> {
+    let is_unseen = |letter| matches!(letter, '\u{200c}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{206a}'..='\u{206f}' | '\u{feff}');
+    let is_gits = path.replace(is_unseen, "").to_lowercase().split(['/', '\\']).any(|part| {
+        let name = part.split_once(':').map_or(part, |(name, _stream)| name);
+        matches!(name.trim_end_matches(['.', ' ']), ".git" | "git~1")
+    });
+    if is_gits { Err(Error::InsideGit(path.to_owned())) } else { Ok(()) }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -80,5 +91,15 @@ mod tests {
             assert!(check_path(path).is_err(), "{path}");
         }
         assert!(check_path("a/..b/.c").is_ok());
+    }
+
+    #[test]
+    fn no_spelling_of_gits_folder_passes() {
+        for path in [".git", "a/.GIT/b", ".git. /a", "GIT~1/a", ".g\u{200c}it/a", ".git::$X/a"] {
+            assert!(check_outside_git(path).is_err(), "{path}");
+        }
+        for path in [".gitattributes", ".github/a", "a.git/b", "git"] {
+            assert!(check_outside_git(path).is_ok(), "{path}");
+        }
     }
 }

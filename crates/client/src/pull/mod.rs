@@ -25,7 +25,7 @@ pub(crate) use self::destination::PARTIAL_SUFFIX;
 use self::nearby::Nearby;
 use self::source::Source;
 use crate::chunk_api::ChunkApi;
-use crate::repository::check_path;
+use crate::repository::{check_outside_git, check_path};
 use crate::{Client, Entry, Error, Repository, Result, Summary};
 
 /// Below this, asking for a chunk list costs more than it could save.
@@ -86,6 +86,7 @@ impl Client {
             for entry in self.list(repository, &commit, path, true).await? {
                 check_path(&entry.path)?;
                 if entry.is_file() {
+                    check_outside_git(&entry.path)?;
                     files.insert(entry.path.clone(), entry);
                 }
             }

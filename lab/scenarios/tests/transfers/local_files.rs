@@ -155,3 +155,13 @@ async fn a_push_commits_nothing_while_a_writer_has_paused() -> Result<()> {
     desk.fails("ls model.bin", 3, "model.bin").await?;
     desk.run("push model.bin --allow-open").await.map(drop)
 }
+
+#[tokio::test]
+async fn a_pull_writes_none_of_gits_own_files() -> Result<()> {
+    // A gateway refuses `.git` itself, but this is the same folder on a disk of Windows.
+    let desk = Desk::with_files(&[("GIT~1/config", b"hostile"), ("notes.txt", b"honest")]).await?;
+    desk.write("in/GIT~1/config", b"hers")?;
+    desk.fails("pull --to in", 2, "Git's own files").await?;
+    desk.run("pull notes.txt --to in").await?;
+    desk.holds("in/GIT~1/config", b"hers")
+}
