@@ -2,10 +2,12 @@
 //!
 //! Invariant: a commit is sent only if, after all its files were read, each is as it was before any
 //! was read. So the commit holds them as they all stood at one moment. A writer may also have
-//! paused, so a file must not be open for writing, and no file may have appeared beside it.
+//! paused, so a file must not be open or mapped for writing, and no file may have appeared beside it.
 
 use std::collections::HashSet;
-use std::fs;
+use std::ffi::OsStr;
+use std::fs::{self, DirEntry};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -14,13 +16,25 @@ use tessera_runtime::compute;
 use super::selection::{LocalFile, is_left_out};
 use crate::{Error, Push, Result};
 
+/// Call it before the files are read. A write through a mapping need not change a file's stamp, so
+/// one that is gone by the commit would leave no trace.
+pub(super) async fn check_unmapped(push: &Push, large: &[LocalFile]) -> Result<()> {
+    if push.allow_open {
+        return Ok(());
+    }
+    let large = large.to_vec();
+    compute(move || check_not_held(&large, mapped)).await
+}
+
 pub(super) async fn check(push: &Push, large: &[LocalFile], inline: &[LocalFile]) -> Result<()> {
     let (push, files, large_count) = (push.clone(), [large, inline].concat(), large.len());
     compute(move || {
         // A log is small and stays open for days, so only large files are held to this. It comes
         // first, because a writer that has just closed its file has also changed it.
         if !push.allow_open {
-            check_closed(&files[..large_count])?;
+            // In this order, a writer that maps its file and then closes it is seen either way.
+            check_not_held(&files[..large_count], opened)?;
+            check_not_held(&files[..large_count], mapped)?;
         }
         if push.source.is_dir() {
             check_no_new_neighbours(&files)?;
@@ -47,21 +61,37 @@ fn check_no_new_neighbours(files: &[LocalFile]) -> Result<()> {
 }
 
 /// This sees only what `/proc` shows: on Linux, the processes of this user on this machine.
-fn check_closed(files: &[LocalFile]) -> Result<()> {
+fn check_not_held(files: &[LocalFile], held_by: fn(&Path) -> Vec<PathBuf>) -> Result<()> {
     let sources: HashSet<PathBuf> =
         files.iter().filter_map(|file| file.source.canonicalize().ok()).collect();
-    let entries = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten();
-    for process in entries("/proc".into()).take_while(|_| !sources.is_empty()) {
+    for process in entries(Path::new("/proc")).take_while(|_| !sources.is_empty()) {
         let Ok(id) = process.file_name().to_string_lossy().parse() else { continue };
-        for descriptor in entries(process.path().join("fd")) {
-            // The permissions of a descriptor's link say how the file was opened.
-            if let Ok(path) = fs::read_link(descriptor.path())
-                && sources.contains(&path)
-                && descriptor.metadata().is_ok_and(|link| link.permissions().mode() & 0o200 != 0)
-            {
-                return Err(Error::StillOpen { path, process: id });
-            }
+        if let Some(path) = held_by(&process.path()).into_iter().find(|it| sources.contains(it)) {
+            return Err(Error::StillOpen { path, process: id });
         }
     }
     Ok(())
+}
+
+/// The files that a process has opened for writing, which the permissions of a descriptor's link show.
+fn opened(process: &Path) -> Vec<PathBuf> {
+    let is_for_writing =
+        |it: &DirEntry| it.metadata().is_ok_and(|link| link.permissions().mode() & 0o200 != 0);
+    let descriptors = entries(&process.join("fd")).filter(is_for_writing);
+    descriptors.filter_map(|descriptor| fs::read_link(descriptor.path()).ok()).collect()
+}
+
+/// The files that a process can write through its memory, for which it needs no descriptor.
+fn mapped(process: &Path) -> Vec<PathBuf> {
+    let maps = fs::read(process.join("maps")).unwrap_or_default();
+    let shared_file = |line: &[u8]| {
+        let fields: Vec<_> = line.splitn(6, |&byte| byte == b' ').collect();
+        let [_, [_, b'w', _, b's'], _, _, _, path] = fields[..] else { return None };
+        Some(OsStr::from_bytes(path.trim_ascii_start()).into())
+    };
+    maps.split(|&byte| byte == b'\n').filter_map(shared_file).collect()
+}
+
+fn entries(folder: &Path) -> impl Iterator<Item = DirEntry> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten()
 }

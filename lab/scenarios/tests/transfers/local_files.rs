@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use lab_driver::Edit;
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{Direction, Fault, eventually};
+use memmap2::MmapOptions;
 
 use crate::Desk;
 
@@ -164,4 +165,19 @@ async fn a_pull_writes_none_of_gits_own_files() -> Result<()> {
     desk.fails("pull --to in", 2, "Git's own files").await?;
     desk.run("pull notes.txt --to in").await?;
     desk.holds("in/GIT~1/config", b"hers")
+}
+
+#[tokio::test]
+#[allow(unsafe_code, reason = "no safe call maps a file")]
+async fn a_push_commits_nothing_while_a_writer_has_only_a_mapping() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write("model.bin", &noise(1, MIB))?;
+    let file = fs::File::options().read(true).write(true).open(desk.path("model.bin"))?;
+    // SAFETY: nothing changes the file, and nobody looks at the mapped memory.
+    let (writer, _reader) =
+        unsafe { (MmapOptions::new().map_mut(&file)?, MmapOptions::new().map_copy(&file)?) };
+    drop(file);
+    desk.fails("push model.bin", CONFLICT, "open for writing").await?;
+    drop(writer);
+    desk.run("push model.bin").await.map(drop)
 }
