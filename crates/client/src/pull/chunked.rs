@@ -69,7 +69,7 @@ pub(super) async fn pull(
         client.progress().process(source.entry.size);
         return Ok(Outcome::Unchanged);
     }
-    let partial = target.open_partial()?;
+    let partial = target.open_partial_off_thread().await?;
     let is_resumed = partial.length()? > 0;
     let assembly = Arc::new(Assembly::new(layout, partial, client.transport.progress.clone())?);
     if is_resumed {

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tessera_chunking::Sha256;
+use tessera_runtime::compute;
 
 use super::partial::Partial;
 use crate::stamp::Stamp;
@@ -138,13 +139,19 @@ impl Target {
         Partial::open(top.join(&partials[&self.path]), &self.location)
     }
 
+    /// The same for a task, since opening may copy a large file.
+    pub(super) async fn open_partial_off_thread(&self) -> Result<Partial> {
+        let target = self.clone();
+        compute(move || target.open_partial()).await
+    }
+
     /// Gives a verified partial file this name. Whoever has the old file open keeps reading that.
     pub(super) fn finish(&self, partial: &Partial) -> Result<()> {
         let mut verified = self.destination.verified.lock();
         if let Some(other) = self.other_name(&verified) {
             return Err(Error::SameFile(other.to_owned(), self.path.clone()));
         }
-        fs::rename(&partial.path, &self.location).map_err(Error::file(&self.location))?;
+        partial.rename(&self.location)?;
         let metadata = partial.file.metadata().map_err(Error::file(&self.location))?;
         verified.add(&self.path, Stamp::of(&metadata));
         Ok(())

@@ -23,14 +23,15 @@ pub(super) async fn pull(source: &Source<'_>, target: &Target) -> Result<Outcome
     let (entry, progress) = (source.entry, source.client.progress());
     if target.has_file()
         && target.location.metadata().is_ok_and(|found| found.len() == entry.size)
-        && hash_file(Digest::like(entry), target.location.clone()).await?.finish()
+        && let file = File::open(&target.location).map_err(Error::file(&target.location))?
+        && hash_file(Digest::like(entry), file, target.location.clone()).await?.finish()
             == entry.content_id()
     {
         target.keep();
         progress.process(entry.size);
         return Ok(Outcome::Unchanged);
     }
-    let partial = Arc::new(target.open_partial()?);
+    let partial = Arc::new(target.open_partial_off_thread().await?);
     if partial.length()? > entry.size {
         partial.set_length(0)?;
     }
@@ -55,7 +56,8 @@ pub(super) async fn pull(source: &Source<'_>, target: &Target) -> Result<Outcome
 async fn complete(source: &Source<'_>, partial: &Arc<Partial>) -> Result<Digest> {
     let (client, size) = (source.client, source.entry.size);
     let mut offset = partial.length()?;
-    let mut digest = hash_file(Digest::like(source.entry), partial.path.clone()).await?;
+    let mut digest =
+        hash_file(Digest::like(source.entry), partial.reader()?, partial.path.clone()).await?;
     client.progress().process(offset);
     let mut ranges = stream::iter((offset..size).step_by(RANGE_BYTES as usize))
         .map(|start| fetch(source, start..size.min(start + RANGE_BYTES)))
@@ -89,9 +91,8 @@ async fn fetch(source: &Source<'_>, range: Range<u64>) -> Result<Vec<Bytes>> {
     source.client.transport.retry("fetching a range", attempt).await
 }
 
-async fn hash_file(mut digest: Digest, path: PathBuf) -> Result<Digest> {
+async fn hash_file(mut digest: Digest, file: File, path: PathBuf) -> Result<Digest> {
     compute(move || {
-        let file = File::open(&path).map_err(Error::file(&path))?;
         let mut reader = BufReader::with_capacity(1 << 20, file);
         loop {
             let block = reader.fill_buf().map_err(Error::file(&path))?;
