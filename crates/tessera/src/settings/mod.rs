@@ -22,6 +22,12 @@ pub(crate) const DEFAULT_DATA: &str = "tessera-data";
 /// Where, in its data directory, a node keeps the operator's token if it had to make one.
 pub(crate) const ADMIN_TOKEN_FILE: &str = "admin-token";
 
+/// The image asks for other defaults. If it set the settings' own variables, those would override
+/// a configuration file.
+fn default_of(usual: &'static str, in_container: &'static str) -> &'static str {
+    if std::env::var_os("TESSERA_IN_CONTAINER").is_some() { in_container } else { usual }
+}
+
 /// Everything about a node that can be set.
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct Settings {
@@ -29,7 +35,8 @@ pub(crate) struct Settings {
     #[arg(long, env = "TESSERA_CONFIG", value_name = "FILE")]
     pub(crate) config: Option<PathBuf>,
     /// The node's directory. With the embedded engines it holds the whole store
-    #[arg(long, env = "TESSERA_DATA", value_name = "DIR", default_value = DEFAULT_DATA)]
+    #[arg(long, env = "TESSERA_DATA", value_name = "DIR")]
+    #[arg(default_value = default_of(DEFAULT_DATA, "/var/lib/tessera"))]
     pub(crate) data: PathBuf,
     /// What the node does: serve clients, or migrate and collect, or both
     #[arg(long, env = "TESSERA_ROLES", value_delimiter = ',', default_value = "gateway,worker")]
@@ -61,11 +68,12 @@ pub(crate) struct Settings {
 #[command(next_help_heading = "Network")]
 pub(crate) struct Network {
     /// Where clients connect. Port 0 takes any free one
-    #[arg(long, env = "TESSERA_LISTEN", value_name = "ADDR", default_value = "127.0.0.1:8080")]
+    #[arg(long, env = "TESSERA_LISTEN", value_name = "ADDR")]
+    #[arg(default_value = default_of("127.0.0.1:8080", "0.0.0.0:8080"))]
     pub(crate) listen: String,
     /// Where operators, Prometheus and the dashboard connect
     #[arg(long, env = "TESSERA_ADMIN_LISTEN", value_name = "ADDR")]
-    #[arg(default_value = "127.0.0.1:8081")]
+    #[arg(default_value = default_of("127.0.0.1:8081", "0.0.0.0:8081"))]
     pub(crate) admin_listen: String,
     /// The URL that clients are sent back to [default: the one that they used]
     #[arg(long, env = "TESSERA_PUBLIC_URL", value_name = "URL")]

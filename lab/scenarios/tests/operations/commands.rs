@@ -132,3 +132,21 @@ async fn a_flag_beats_a_variable_beats_the_file_and_unknown_keys_are_refused() -
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn the_containers_defaults_give_way_to_a_configuration_file() -> Result<()> {
+    let image = include_str!("../../../../deploy/Containerfile");
+    let variables = image.lines().filter_map(|line| line.strip_prefix("ENV "));
+    let variables = variables.flat_map(str::split_whitespace).filter_map(|it| it.split_once('='));
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, "data = '/mnt/store'\nadmin_listen = '127.0.0.1:9'")?;
+    let mut command = Command::new(binary("tessera")?);
+    command.env_clear().envs(variables).args(["config", "--json", "--config"]).arg(file.path());
+    let settings: Vec<Value> = serde_json::from_slice(&command.output().await?.stdout)?;
+    for (key, value) in
+        [("data", "/mnt/store"), ("admin_listen", "127.0.0.1:9"), ("listen", "0.0.0.0:8080")]
+    {
+        assert!(settings.iter().any(|it| it["key"] == key && it["value"] == value), "{key}");
+    }
+    Ok(())
+}
