@@ -61,6 +61,8 @@ impl Checkpoints {
     /// that lacks the commits made so far can acknowledge an upload from now on.
     pub(super) async fn confirm(&self) -> Result<()> {
         let (witnessed, ()) = future::try_join(self.witnessed(), self.clones.exclude()).await?;
+        // A collection comes here, and should leave none behind however long a checkpoint takes.
+        self.clones.remove_obsolete_notices().await;
         self.look_or_stop(witnessed).await
     }
 

@@ -190,3 +190,20 @@ async fn old_metadata_that_no_checkpoint_shows_deletes_no_newer_object() -> Resu
     ensure!(node.objects()? == objects);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_collection_leaves_one_notice_although_no_checkpoint_can_be_written() -> Result<()> {
+    let cell = S3::start().await?;
+    let site = Site::new(&[&cell])?;
+    let node = site.start().await?;
+    cell.misbehave(|it| {
+        (it.verb == Verb::Put && it.key.starts_with("markers/progress/")).then_some(Fault::Hold)
+    });
+    for seed in 0..8 {
+        push(&node, "file.bin", &noise(seed, MIB)).await?;
+    }
+    node.operator.run(COLLECT).await?;
+    let notices = cell.edit(|all| all.keys().filter(|key| key.contains("/notices/")).count());
+    ensure!(notices == 1, "{notices} notices are left");
+    Ok(())
+}
