@@ -227,3 +227,9 @@ fn every_bug_planted_in_collection_is_caught() {
 fn every_bug_planted_in_migration_is_caught() {
     assert_catch_their_bugs([Story::Migration, Story::SwitchRace]);
 }
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
+fn every_bug_planted_in_healing_or_a_restore_is_caught() {
+    assert_catch_their_bugs([Story::Damage, Story::Mistakes]);
+}
