@@ -724,6 +724,7 @@ components:
         damage: { $ref: "#/components/schemas/Damage" }
         broken_refs: { type: array, items: { type: string } }
         resumed_from: { type: [integer, "null"] }
+        may_lack_writes: { type: boolean }
     ScrubStatus:
       description: The scrub's pace, and all known damage.
       type: object

@@ -77,6 +77,10 @@ pub struct CheckReport {
     /// When the check began that this one resumed. Damage done since then may have been missed.
     #[serde(default)]
     pub resumed_from: Option<Timestamp>,
+    /// Whether the store has taken the cells over and has not been released. It may then have lost
+    /// whole commits, whose files no check can name.
+    #[serde(default)]
+    pub may_lack_writes: bool,
 }
 
 /// Roots that are not whole.
@@ -159,6 +163,8 @@ impl Collector {
         }
         let (files, damage) = check.all_roots().await?;
         report.files = files;
+        let hold = patiently(&self.settings, || async { Ok(check.metadata().hold().await?) });
+        report.may_lack_writes = hold.await?.is_some();
         report.damage.add(damage);
         report.recovered_packs = check.recovered.load(Relaxed);
         check.discard_progress().await;

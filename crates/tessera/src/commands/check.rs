@@ -48,6 +48,9 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     if let Some(began) = report.resumed_from {
         text += &format!("Resumed       the check that began at {}\n", date(began));
     }
+    if report.may_lack_writes {
+        text += "NOT CHECKED   what was written after this store's backup or old disks: no record names it\n";
+    }
     if *recovered_packs > 0 {
         text += &format!("Recovered     {recovered_packs} packs, from the trash or from strays\n");
     }

@@ -320,3 +320,13 @@ async fn a_rotten_object_in_the_trash_does_not_pass_for_the_one_that_replaced_it
     push(&node, "file.bin", &bytes).await?;
     node.operator.run(&["check", "--read-data"]).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_check_after_a_takeover_says_that_it_cannot_see_lost_writes() -> Result<()> {
+    let site = Site::new(&[])?;
+    assert_eq!(site.start().await?.operator.json(&["check"]).await?["may_lack_writes"], false);
+    site.run(&["take-over"]).await?;
+    let said = site.start().await?.operator.run(&["check"]).await?;
+    ensure!(said.contains("NOT CHECKED"), "{said}");
+    Ok(())
+}
