@@ -157,13 +157,11 @@ fn on_time<'a>(outcomes: impl IntoIterator<Item = &'a Outcome>) -> f64 {
     on_time as f64 / all as f64
 }
 
-#[tokio::test(start_paused = true)]
-async fn far_past_saturation_most_of_the_capacity_is_on_time_for_both_protocols() {
-    let unprotected = Gateway::unprotected(200 * MB).offer(2.0, 20, ORDINARY).await;
-    assert!(2.0 * on_time(&outcomes(unprotected).await) < 0.1);
+/// Offers twice the capacity, and judges the pulls that begin after `unjudged_seconds` of that.
+async fn most_of_the_capacity_is_on_time(unjudged_seconds: u64) {
     for (capacity, least) in [(130 * MB, 0.5), (200 * MB, 0.6), (1000 * MB, 0.75)] {
         let gateway = Gateway::new(capacity);
-        let _before_it_is_noticed = gateway.offer(2.0, 5, ORDINARY).await;
+        let _unjudged = gateway.offer(2.0, unjudged_seconds, ORDINARY).await;
         let all = outcomes(gateway.offer(2.0, 30, ORDINARY).await).await;
         assert!(2.0 * on_time(&all) > least, "{} of {capacity}", 2.0 * on_time(&all));
         for by_chunks in [false, true] {
@@ -172,6 +170,20 @@ async fn far_past_saturation_most_of_the_capacity_is_on_time_for_both_protocols(
         let short = all.iter().filter(|it| it.pull.bytes < 4 * MB);
         assert!(on_time(short.clone()) > 0.9, "{} of {capacity}", on_time(short));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn far_past_saturation_most_of_the_capacity_is_on_time_for_both_protocols() {
+    let unprotected = Gateway::unprotected(200 * MB).offer(2.0, 20, ORDINARY).await;
+    assert!(2.0 * on_time(&outcomes(unprotected).await) < 0.1);
+    most_of_the_capacity_is_on_time(5).await;
+}
+
+/// A known issue, and expected to fail: `journal/bugs/overload_is_noticed_late.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = " of 130000000"]
+async fn that_holds_from_the_first_second_of_an_overload() {
+    most_of_the_capacity_is_on_time(0).await;
 }
 
 #[tokio::test(start_paused = true)]
