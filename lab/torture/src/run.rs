@@ -12,6 +12,7 @@ use crate::faults::{Kind, Nemesis, disk};
 use crate::history::{Answer, History, Operation, Recorder};
 use crate::operator::Operators;
 use crate::report::Report;
+use crate::stage::panics::panics_in;
 use crate::stage::{Role, Stage, sandbox};
 use crate::workload::{Load, Shape};
 
@@ -134,6 +135,7 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
     let history = History::read(&[history_path])?;
     let mut report = Report::of(&history);
     report.failures.extend(wound_up.err().map(|error| format!("{error:#}")));
+    report.failures.extend(panics_in(&stage.folder.join("logs"))?);
     report.require("collections", collections);
     report.require("sweeps", sweeps);
     if !stage.fronts.is_empty() {

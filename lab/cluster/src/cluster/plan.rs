@@ -176,6 +176,11 @@ impl Plan {
         Ok(Self { id: rand::random(), ..Self::deal(&machines, LOOPBACK, free_block()?, options)? })
     }
 
+    /// How many cells there are.
+    pub fn cells(&self) -> usize {
+        self.cells
+    }
+
     /// A cluster over `machines`, of which this is `this_machine`.
     pub fn across(machines: &Machines, this_machine: &str, options: Options) -> Result<Self> {
         ensure!(!options.tls, "TLS needs one authority, so it is offered on one machine only");

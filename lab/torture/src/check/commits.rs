@@ -78,10 +78,14 @@ fn check_log(
             _ => started_last = Some(operation),
         }
     }
+    // No deletion came between a commit that the log shows and the log.
+    let shown = logged.keys().map(|title| sent[title].0).filter(|it| it.acknowledged());
+    let stood_since_us = shown.map(|operation| operation.end_us).min().unwrap_or(u64::MAX);
     let owed = |operation: &Operation| {
         operation.acknowledged()
             && operation.end_us < listing.start_us
-            && !overlaps(&repository.deletions, &(operation.start_us..listing.end_us))
+            && (stood_since_us < operation.start_us
+                || !overlaps(&repository.deletions, &(operation.start_us..listing.end_us)))
     };
     match sent.iter().find(|(title, (sent, _))| owed(sent) && !logged.contains_key(title)) {
         Some((_, (lost, _))) => {

@@ -5,10 +5,11 @@
 //! the repository empties all that lie within it.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use super::register::{Access, Action, Value, first_impossible};
 use super::{Promise, Repository, Violation};
-use crate::history::{Answer, Call, Commit, Id, MAIN, Operation, Revision};
+use crate::history::{Answer, Call, Commit, Id, MAIN, Operation, Revision, Survivals};
 
 /// The value of a register that only says whether something exists.
 const PRESENT: Value = Some(Id(1));
@@ -31,7 +32,7 @@ enum Key<'a> {
 #[derive(Default)]
 struct Registers<'a>(BTreeMap<Key<'a>, Vec<(Access, &'a Operation)>>);
 
-pub(super) fn check(repository: &Repository<'_>) -> Vec<Violation> {
+pub(super) fn check(repository: &Repository<'_>, survivals: &Survivals) -> Vec<Violation> {
     let mut registers = Registers::default();
     // A commit whose answer was lost has an id only if a log shows it.
     let logged = repository.operations.iter().flat_map(|operation| match &operation.answer {
@@ -47,7 +48,7 @@ pub(super) fn check(repository: &Repository<'_>) -> Vec<Violation> {
         registers.add_reads(operation);
     }
     for operation in &repository.operations {
-        registers.add_deletion(operation);
+        registers.add_deletion(operation, survivals);
     }
     let judge = |(key, entries)| judge(repository, key, entries);
     registers.0.into_iter().filter_map(judge).collect()
@@ -115,9 +116,25 @@ impl<'a> Registers<'a> {
     fn write(&mut self, operation: &'a Operation, key: Key<'a>, value: Value) {
         if operation.acknowledged() {
             self.push(operation, Action::Write, key, value);
-        } else if operation.effect_us().is_some() {
-            self.push(operation, Action::LostWrite, key, value);
+        } else if let Some(span_us) = operation.effect_us() {
+            self.write_perhaps(operation, key, value, &span_us);
         }
+    }
+
+    fn write_perhaps(
+        &mut self,
+        operation: &'a Operation,
+        key: Key<'a>,
+        value: Value,
+        span_us: &Range<u64>,
+    ) {
+        let access = Access {
+            action: Action::LostWrite,
+            value,
+            start_us: span_us.start,
+            end_us: span_us.end,
+        };
+        self.0.entry(key).or_default().push((access, operation));
     }
 
     fn add_writes(&mut self, operation: &'a Operation, ids: &HashMap<Id, Id>) {
@@ -149,8 +166,15 @@ impl<'a> Registers<'a> {
         }
     }
 
-    fn add_deletion(&mut self, operation: &'a Operation) {
+    fn add_deletion(&mut self, operation: &'a Operation, survivals: &Survivals) {
         let within: Vec<Key<'a>> = match &operation.call {
+            Call::DeleteRepository if !operation.acknowledged() => {
+                let keys: Vec<_> = self.0.keys().copied().collect();
+                for span_us in survivals.deletion_us(operation) {
+                    keys.iter().for_each(|&key| self.write_perhaps(operation, key, None, &span_us));
+                }
+                return;
+            }
             Call::DeleteRepository => self.0.keys().copied().collect(),
             Call::DeleteRef { name } => {
                 let mut keys = vec![Key::Exists(name), Key::Head(name)];

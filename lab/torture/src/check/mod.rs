@@ -1,7 +1,8 @@
 //! Checks a history against the promises of `docs/promises.md`.
 //!
 //! Repositories promise nothing about each other, so each is checked alone. A write whose answer
-//! was lost may have taken effect at any time after it was sent, or never.
+//! was lost may have taken effect at any time after it was sent, or never. For the deletion of a
+//! repository, that leaves out the times in which it is known to have stood.
 
 mod answers;
 mod commits;
@@ -20,7 +21,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use self::excuses::Circumstances;
-use crate::history::{Answer, Call, History, Id, Operation, Switch};
+use crate::history::{Answer, Call, History, Id, Operation, Survivals, Switch};
 
 /// The store's `--upload-timeout` in a run. An upload that lasts this long may be ended.
 pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -84,10 +85,8 @@ pub fn check<'a>(history: &'a History) -> Vec<Violation> {
             .get(&*operation.repository)
             .is_some_and(|it| it.was_switched_for(operation));
         match Circumstances::of(operation, &history.faults, was_switched).excuse_as_hearsay() {
-            true => Cow::Owned(Operation {
-                answer: Answer::Lost("hearsay".into()),
-                ..operation.clone()
-            }),
+            // It says nothing of the repository, but a write that was denied still has no effect.
+            true => Cow::Owned(Operation { answer: Answer::Unsent, ..operation.clone() }),
             false => Cow::Borrowed(operation),
         }
     };
@@ -95,17 +94,16 @@ pub fn check<'a>(history: &'a History) -> Vec<Violation> {
     for operation in &operations {
         let repository = repositories.entry(&operation.repository).or_default();
         repository.operations.push(operation);
-        match operation.call {
-            Call::DeleteRepository => repository.deletions.extend(operation.effect_us()),
-            Call::Purge { content } => {
-                repository.purges.entry(content).or_default().extend(operation.effect_us());
-            }
-            _ => {}
+        if let Call::Purge { content } = operation.call {
+            repository.purges.entry(content).or_default().extend(operation.effect_us());
         }
     }
     let mut violations = Vec::new();
-    for repository in repositories.values() {
-        violations.extend(linearizable::check(repository));
+    for repository in repositories.values_mut() {
+        let survivals = Survivals::shown_by(&repository.operations);
+        let deletions = repository.operations.iter().flat_map(|it| survivals.deletion_us(it));
+        repository.deletions = deletions.collect();
+        violations.extend(linearizable::check(repository, &survivals));
         violations.extend(commits::check(repository));
         violations.extend(answers::check(repository, &history.faults));
     }

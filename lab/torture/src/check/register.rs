@@ -3,7 +3,7 @@
 //! This is just-in-time linearization (Lowe, 2017): walk through time with the set of states that
 //! could hold, and order an open operation only when one has to end. Two things keep that set small
 //! with thousands of lost answers. A read is ordered as soon as the value suits it, which costs
-//! nothing. A lost write is ordered only when a read needs it, since it can always wait.
+//! nothing. A lost write is ordered only when a read needs it, or when its time is up.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -16,7 +16,7 @@ pub(super) type Value = Option<Id>;
 pub(super) enum Action {
     Read,
     Write,
-    /// Takes effect once, at any time after its start, or never.
+    /// Takes effect once between its start and its end, which may be `u64::MAX`, or never.
     LostWrite,
 }
 
@@ -58,7 +58,7 @@ pub(super) fn first_impossible(
     let mut moments = Vec::with_capacity(2 * accesses.len());
     for (index, access) in accesses.iter().enumerate() {
         moments.push((access.start_us, false, index));
-        if access.action != Action::LostWrite {
+        if access.action != Action::LostWrite || access.end_us != u64::MAX {
             moments.push((access.end_us, true, index));
         }
     }
@@ -68,19 +68,24 @@ pub(super) fn first_impossible(
     let mut states = vec![State { value: None, ordered: BTreeSet::new(), spent: BTreeMap::new() }];
     for (_, ends, index) in moments {
         let Access { action, value, .. } = accesses[index];
-        if ends {
+        if action == Action::LostWrite {
+            // Values that are only ever seen as nothing need not be told apart.
+            let is_hidden = value.is_none_or(|id| hidden_from_us.contains_key(&id));
+            let seen_as =
+                if ever_read.contains(&value) { Some(value) } else { is_hidden.then_some(None) };
+            match seen_as {
+                Some(value) if ends => states = search.expire(states, index, value),
+                Some(value) => *search.lost.entry(value).or_default() += 1,
+                None => {}
+            }
+        } else if ends {
             states = search.close(states, index);
             if states.is_empty() {
                 return Some(index);
             }
-        } else if action != Action::LostWrite {
+        } else {
             search.open.push(index);
             states.iter_mut().for_each(|state| search.order_reads(state));
-        } else if ever_read.contains(&value) {
-            *search.lost.entry(value).or_default() += 1;
-        } else if value.is_none_or(|id| hidden_from_us.contains_key(&id)) {
-            // Values that are only ever seen as nothing need not be told apart.
-            *search.lost.entry(None).or_default() += 1;
         }
     }
     None
@@ -119,6 +124,25 @@ impl Search<'_> {
         closed
     }
 
+    /// The states in which a lost write has been ordered by its end, or never will be.
+    fn expire(&mut self, states: Vec<State>, ending: usize, value: Value) -> Vec<State> {
+        self.open.push(ending);
+        let is_unspent = |state: &&State| state.spent.get(&value) < self.lost.get(&value);
+        let unspent = states.iter().filter(is_unspent).cloned().collect();
+        *self.lost.entry(value).or_default() -= 1;
+        let mut expired = self.close(unspent, ending);
+        for mut state in states {
+            // If any was used, it may as well have been this one, which leaves the others.
+            state.spent.entry(value).and_modify(|spent| *spent = spent.saturating_sub(1));
+            state.spent.retain(|_, spent| *spent > 0);
+            if !expired.iter().any(|other| other.covers(&state)) {
+                expired.retain(|other| !state.covers(other));
+                expired.push(state);
+            }
+        }
+        expired
+    }
+
     fn successors(&self, state: &State, successors: &mut Vec<State>) {
         let holding = |value| {
             let mut next = State { value, ..state.clone() };
@@ -127,7 +151,7 @@ impl Search<'_> {
         };
         for &index in self.open.iter().filter(|index| !state.ordered.contains(index)) {
             let access = &self.accesses[index];
-            if access.action == Action::Write {
+            if access.action != Action::Read {
                 let mut next = holding(access.value);
                 next.ordered.insert(index);
                 successors.push(next);
@@ -168,33 +192,53 @@ mod tests {
         let certain = || left.iter().filter(|access| access.action != Action::LostWrite);
         let Some(first_end_us) = certain().map(|access| access.end_us).min() else { return true };
         left.iter().enumerate().any(|(index, next)| {
+            let mut rest = [&left[..index], &left[index + 1..]].concat();
+            rest.retain(|it| it.action != Action::LostWrite || next.start_us <= it.end_us);
             next.start_us <= first_end_us
                 && (next.action != Action::Read || next.value == value)
-                && some_order_exists(next.value, &[&left[..index], &left[index + 1..]].concat())
+                && some_order_exists(next.value, &rest)
         })
     }
 
-    #[test]
-    fn agrees_with_trying_every_order() {
+    /// For random histories, counts by whether an order exists and then by whether one was found.
+    fn verdicts(do_lost_writes_end: bool) -> [[u32; 2]; 2] {
         let mut random = StdRng::seed_from_u64(1);
-        let mut verdicts = [0; 2];
+        let mut verdicts = [[0; 2]; 2];
         for _ in 0..30_000 {
             let mut access = || {
                 let start_us = random.random_range(0..20);
                 let actions = [Action::Read, Action::Read, Action::Write, Action::LostWrite];
+                let action = actions[random.random_range(0..4)];
+                let value = [None, Some(Id(1)), Some(Id(2))][random.random_range(0..3)];
+                let end_us = start_us + random.random_range(0..8);
+                let is_endless =
+                    action == Action::LostWrite && !(do_lost_writes_end && random.random_bool(0.7));
                 Access {
-                    action: actions[random.random_range(0..4)],
-                    value: [None, Some(Id(1)), Some(Id(2))][random.random_range(0..3)],
+                    action,
+                    value,
                     start_us,
-                    end_us: start_us + random.random_range(0..8),
+                    end_us: if is_endless { u64::MAX } else { end_us },
                 }
             };
             let accesses: Vec<Access> = (0..9).map(|_| access()).collect();
-            let possible = some_order_exists(None, &accesses);
-            let found = first_impossible(&accesses, &HashMap::new());
-            assert_eq!(found.is_none(), possible, "{accesses:?}");
-            verdicts[usize::from(possible)] += 1;
+            let is_found = first_impossible(&accesses, &HashMap::new()).is_none();
+            verdicts[usize::from(some_order_exists(None, &accesses))][usize::from(is_found)] += 1;
         }
-        assert!(verdicts.iter().all(|&count| count > 5_000), "{verdicts:?}");
+        verdicts
+    }
+
+    #[test]
+    fn agrees_with_trying_every_order() {
+        let [[caught, missed], [false_alarms, passed]] = verdicts(false);
+        assert_eq!((missed, false_alarms), (0, 0));
+        assert!(caught.min(passed) > 5_000, "{caught} {passed}");
+    }
+
+    /// Lost writes of one value are only counted, so one that ends may stand in for another.
+    #[test]
+    fn with_lost_writes_that_end_it_raises_no_false_alarm_and_misses_few() {
+        let [[caught, missed], [false_alarms, passed]] = verdicts(true);
+        assert_eq!(false_alarms, 0);
+        assert!(caught.min(passed) > 3_000 && missed < caught / 100, "{caught} {missed} {passed}");
     }
 }

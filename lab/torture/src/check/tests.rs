@@ -346,6 +346,8 @@ fn only_a_repository_that_left_the_legacy_hub_under_load_counts_as_a_switch() {
     assert_eq!(switches(None, &[commit(1)]), 0);
     assert_eq!(switches(Some(7), &[]), 0);
     assert_eq!(switches(Some(7), &[lost((Call::DeleteRepository, Answer::Done))]), 0);
+    assert_eq!(switches(Some(17), &[(Call::DeleteRepository, Answer::Done), commit(1)]), 1);
+    assert_eq!(switches(Some(12), &[(Call::DeleteRepository, Answer::Done), commit(1)]), 0);
     let report = crate::report::Report::of(&history_under(None, &[commit(1)]));
     assert!(report.failures.iter().any(|failure| failure == "there were no switches"));
 }
@@ -365,4 +367,25 @@ fn a_lie_of_the_legacy_hub_excuses_a_denial_only_while_it_is_told() {
         (history.operations[2].start_us, history.operations[2].end_us) = (2_000_000, 2_000_001);
     };
     assert_ne!(denied(later), []);
+}
+
+#[test]
+fn a_lost_deletion_excuses_nothing_that_went_while_a_commit_stayed() {
+    let deletion = || lost((Call::DeleteRepository, Answer::Done));
+    let gone = || with(Answer::NoEntry, locate(7));
+    let again = || (Call::CreateRepository, Answer::Done);
+    assert_eq!(broken(&[commit(1), upload(7), deletion(), gone(), log(&[1])]), [Promise::Saved]);
+    assert_eq!(broken(&[commit(1), upload(7), deletion(), log(&[1]), gone()]), []);
+    assert_eq!(broken(&[upload(7), deletion(), again(), commit(1), gone(), log(&[1])]), []);
+    assert_eq!(broken(&[deletion(), commit(1), upload(7), gone(), log(&[1])]), [Promise::Saved]);
+    assert_eq!(broken(&[deletion(), commit(1), commit(2), log(&[1])]), [Promise::Kept]);
+}
+
+#[test]
+fn a_deletion_that_a_lie_denied_has_no_effect() {
+    let denied = with(Answer::NoRepository, (Call::DeleteRepository, Answer::Done));
+    let steps = [upload(7), denied, with(Answer::NoEntry, locate(7))];
+    let mut history = history_under(Some("empty-hub"), &steps);
+    history.faults[0].role = "legacy-hub".into();
+    assert_eq!(Vec::from_iter(check(&history).iter().map(|it| it.promise)), [Promise::Saved]);
 }

@@ -1,4 +1,4 @@
-//! What an operator does by mistake to an embedded store, while clients use it.
+//! What an operator does to a store, mostly by mistake, while clients use it.
 //!
 //! The store may refuse any of it. It must lose nothing, which the history and the audit show.
 
@@ -12,6 +12,7 @@ use lab_cluster::{ADMIN_TOKEN, Operator, Process};
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
+use super::disk;
 use crate::stage::{Member, Role, Stage};
 
 const METADATA: &str = "metadata.sqlite";
@@ -82,6 +83,29 @@ pub(super) async fn restore_around(
     sleep(length).await;
     stage.kill(&[forgotten]).await?;
     stage.revive(&[forgotten]).await
+}
+
+/// Moves a cluster to new etcd groups by a backup and a restore, as the guide says.
+pub(super) async fn restore_cluster(stage: &Stage) -> Result<()> {
+    let cluster = stage.cluster().context("the store is not a cluster")?;
+    let (nodes, members) = (stage.with_role(Role::Node), stage.with_role(Role::Etcd));
+    let [file, config] = ["backup", "toml"].map(|it| stage.control_file(nodes[0], it));
+    let cells = (0..cluster.plan().cells()).map(|cell| cluster.s3_config(cell));
+    fs::write(&config, cluster.node_configuration(cells.collect())?)?;
+    let [file, config] = [file, config].map(|path| path.display().to_string());
+    let operator = Operator { admin_url: String::new(), token: ADMIN_TOKEN.into() };
+
+    stage.kill(&nodes).await?;
+    operator.run(&["backup", "create", &file, "--config", &config]).await?;
+    stage.kill(&members).await?;
+    for member in &members {
+        disk::empty(&member.data).await?;
+    }
+    cluster.found_etcd_groups()?;
+    stage.revive(&members).await?;
+    operator.run(&["backup", "restore", &file, "--config", &config]).await?;
+    operator.run(&["backup", "release", "--config", &config]).await?;
+    stage.revive(&nodes).await
 }
 
 /// A folder on the store's own disk, which a loss of power therefore strikes too.

@@ -42,7 +42,7 @@ pub(crate) struct Nemesis<'a> {
     disks: BTreeMap<PathBuf, Disk>,
     /// When a fault that is in progress on a member finished damaging the only copy of packs.
     damaged_us: Mutex<BTreeMap<String, u64>>,
-    /// A blackout holds this alone.
+    /// A fault that strikes everything holds this alone.
     turn: RwLock<()>,
     /// The storage daemon whose disk was damaged first, in any round.
     bad_osd: OnceLock<String>,
@@ -153,14 +153,14 @@ impl<'a> Nemesis<'a> {
 
     /// Strikes, repairs, and records the fault.
     async fn inflict(&self, kind: Kind, member: &Member, random: &mut StdRng) -> Result<()> {
-        let _turn = match kind {
-            Kind::Blackout => (Some(self.turn.write().await), None),
-            _ => (None, Some(self.turn.read().await)),
+        let _turn = match kind.strikes_everything() {
+            true => (Some(self.turn.write().await), None),
+            false => (None, Some(self.turn.read().await)),
         };
         self.expect_running(member).await?;
-        let (role, target) = match kind {
-            Kind::Blackout => ("all".to_owned(), "everything".to_owned()),
-            _ => (member.role.name().to_owned(), member.name.clone()),
+        let (role, target) = match kind.strikes_everything() {
+            true => ("all".to_owned(), "everything".to_owned()),
+            false => (member.role.name().to_owned(), member.name.clone()),
         };
         eprintln!("  {} of {target}", kind.name());
         let start_us = self.recorder.now_us();
@@ -287,6 +287,7 @@ impl<'a> Nemesis<'a> {
             Kind::EmptyBucket => mistakes::give_an_empty_bucket(stage).await?,
             Kind::CopiedStore => mistakes::collect_from_a_copy(stage, long / 2).await?,
             Kind::FrozenThroughRestore => mistakes::restore_around(stage, member, long / 4).await?,
+            Kind::Restore => mistakes::restore_cluster(stage).await?,
         }
         if matches!(kind, Kind::Kill | Kind::Restart | Kind::OldDisk | Kind::EmptyDisk) {
             stage.revive(&[member]).await?;

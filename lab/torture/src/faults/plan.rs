@@ -55,6 +55,8 @@ pub enum Kind {
     CopiedStore,
     /// The operator restores a backup of it, and one node is frozen instead of stopped.
     FrozenThroughRestore,
+    /// The operator stops a cluster's nodes, and moves it to new etcd groups by a backup and a restore.
+    Restore,
 }
 
 impl Kind {
@@ -86,7 +88,15 @@ impl Kind {
     }
 
     fn is_mistake(self) -> bool {
-        matches!(self, Self::EmptyBucket | Self::CopiedStore | Self::FrozenThroughRestore)
+        matches!(
+            self,
+            Self::EmptyBucket | Self::CopiedStore | Self::FrozenThroughRestore | Self::Restore
+        )
+    }
+
+    /// No other fault is in progress beside one of these.
+    pub(super) fn strikes_everything(self) -> bool {
+        matches!(self, Self::Blackout | Self::Restore)
     }
 
     pub(super) fn needs_own_disks(self) -> bool {
@@ -107,6 +117,7 @@ impl Kind {
             (Self::Kill | Self::Restart | Self::Pause, _) => true,
             (Self::Partition | Self::OneWayPartition, _) => true,
             _ if self.is_lie() => role == Role::Legacy,
+            (Self::Restore, _) => role == Role::Node && !embedded,
             _ if self.is_mistake() => role == Role::Node && embedded,
             (Self::Blackout, _) => role == Role::Node,
             // etcd does not get its time from the C library, where the jumps are made.

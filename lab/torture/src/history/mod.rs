@@ -5,6 +5,7 @@
 //! clock of the machine that recorded them, counted from the Unix epoch. All clients of one
 //! repository run on one machine, so no check compares two clocks.
 
+mod deletions;
 mod file;
 
 use std::fmt;
@@ -12,6 +13,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::deletions::Survivals;
 pub use self::file::Recorder;
 use crate::content::Recipe;
 
@@ -216,24 +218,19 @@ pub struct Switch {
 impl History {
     /// How many repositories passed from the legacy hub to Tessera while clients used them.
     ///
-    /// One that was born switched does not count. Nor does one that may have been deleted before,
-    /// since its next incarnation may have been born switched.
+    /// One that was born switched does not count. Nor does one that may have been deleted since it
+    /// was last seen unswitched, since its next incarnation may have been born switched.
     pub fn real_switches(&self) -> u64 {
         let is_real = |switch: &&Switch| {
             let Some(legacy_us) = switch.legacy_us else { return false };
-            let load = || {
-                let all = self.operations.iter();
-                all.filter(|operation| {
-                    !operation.audit && operation.repository == switch.repository
-                })
-            };
-            let may_have_deleted = |operation: &Operation| {
-                operation.call == Call::DeleteRepository
-                    && operation.effect_us().is_some_and(|span| span.start <= switch.switched_us)
-            };
+            let all = self.operations.iter().filter(|it| it.repository == switch.repository);
+            let all: Vec<_> = all.collect();
+            let survivals = Survivals::shown_by(&all);
+            let mut deletions = all.iter().flat_map(|operation| survivals.deletion_us(operation));
+            let load = || all.iter().filter(|operation| !operation.audit);
             load().any(|operation| operation.acknowledged() && operation.end_us < legacy_us)
                 && load().any(|operation| operation.start_us > legacy_us)
-                && !load().any(may_have_deleted)
+                && !deletions.any(|span| span.start <= switch.switched_us && legacy_us <= span.end)
         };
         self.switches.iter().filter(is_real).count() as u64
     }

@@ -1,5 +1,6 @@
 //! The processes under test: a legacy hub, and a store that is embedded or a whole cluster.
 
+pub(crate) mod panics;
 pub(crate) mod sandbox;
 
 use std::collections::HashMap;
@@ -204,6 +205,10 @@ impl Stage {
             cluster.up().await?;
         }
         Ok(())
+    }
+
+    pub(crate) fn cluster(&self) -> Option<&Cluster> {
+        self.cluster.as_ref()
     }
 
     pub(crate) fn is_embedded(&self) -> bool {
