@@ -10,8 +10,8 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::BoxFuture;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{BoxFuture, ready};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tessera_catalog::{BlobId, CommitId, RepositoryName};
 
 use crate::{Credential, Entry, Error, File, Folder, LegacyHub, Result, all_pages};
@@ -19,6 +19,9 @@ use crate::{Credential, Entry, Error, File, Folder, LegacyHub, Result, all_pages
 /// A folder with no more files than this fits in a page, and is cheapest to list whole.
 pub const LARGE_TREE_FILES: usize = 1000;
 const FOLDERS_AT_ONCE: usize = 8;
+/// Folders are compared and entered by recursion, and a user chooses how deep they lie. Those that
+/// hold anything deeper than this are listed whole instead.
+const MAX_DEPTH: usize = 32;
 /// How often a commit is listed again before the hub is taken to be failing.
 const MAX_REPEATS: usize = 3;
 /// Where two routes differ, a third is asked about this many of the paths.
@@ -133,17 +136,21 @@ impl Lister<'_> {
         similar: &'a [(String, File)],
     ) -> BoxFuture<'a, Result<Listing>> {
         Box::pin(async move {
-            if similar.len() <= LARGE_TREE_FILES {
+            if similar.len() <= LARGE_TREE_FILES || is_too_deep(path) {
                 return self.list_whole(path).await;
             }
             let (mut listing, mut changed) = (Listing::default(), Vec::new());
-            for entry in self.entries(Folder { path, recursive: false }).await? {
+            let entries: Vec<_> =
+                self.entries(Folder { path, recursive: false }).try_collect().await?;
+            for entry in entries {
                 if let Some(file) = entry.file {
                     listing.files.push((entry.path, file));
                     continue;
                 }
                 let before = beneath(similar, &entry.path);
-                if entry.folder_id == Some(git_tree_id(before, entry.path.len() + 1)) {
+                if !before.iter().any(|(path, _)| is_too_deep(path))
+                    && entry.folder_id == Some(git_tree_id(before, entry.path.len() + 1))
+                {
                     listing.files.extend_from_slice(before);
                     listing.spared += before.len();
                 } else {
@@ -167,17 +174,22 @@ impl Lister<'_> {
         })
     }
 
+    /// Folders are dropped as they arrive, since each comes with its whole path, and one file may
+    /// lie in hundreds.
     async fn list_whole(&self, path: &str) -> Result<Listing> {
-        let entries = self.entries(Folder { path, recursive: true }).await?.into_iter();
-        let files = entries.filter_map(|entry| Some((entry.path, entry.file?))).collect();
-        Ok(Listing { files, spared: 0 })
+        let entries = self.entries(Folder { path, recursive: true });
+        let files = entries.try_filter_map(|it| ready(Ok(it.file.map(|file| (it.path, file)))));
+        Ok(Listing { files: files.try_collect().await?, spared: 0 })
     }
 
-    async fn entries(&self, folder: Folder<'_>) -> Result<Vec<Entry>> {
+    fn entries<'a>(&'a self, folder: Folder<'a>) -> impl Stream<Item = Result<Entry>> + Send + 'a {
         let Self { hub, repository, commit } = *self;
-        let pages = all_pages(|at| hub.tree(&Credential::Operator, repository, commit, folder, at));
-        pages.try_collect().await
+        all_pages(move |at| hub.tree(&Credential::Operator, repository, commit, folder, at))
     }
+}
+
+fn is_too_deep(path: &str) -> bool {
+    path.split('/').nth(MAX_DEPTH).is_some()
 }
 
 fn beneath<'a>(files: &'a [(String, File)], folder: &str) -> &'a [(String, File)] {

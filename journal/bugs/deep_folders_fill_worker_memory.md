@@ -1,0 +1,11 @@
+# Deep folders filled a worker's memory
+
+**How it showed.** A commit of 200 paths, each in 500 folders, made a worker take 300 MiB.
+
+**Cause.** The hub lists each folder with its whole path, and the worker gathered every page before it dropped them.
+
+**Fix.** They are dropped page by page. The same import now takes 19 MiB.
+
+**Test.** `a_listing_keeps_no_folder_in_memory`.
+
+**Cost.** None.
