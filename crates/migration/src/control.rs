@@ -39,16 +39,20 @@ pub(crate) struct Control {
     pub(crate) rounds_listed: u64,
     /// Whether the last round that was asked for covers every repository.
     pub(crate) round_is_whole: bool,
-    /// When `verify` found that no repository needs the legacy hub, unless it has failed since.
+    /// When `verify` found that no repository that it saw needs the legacy hub, unless it has failed since.
     pub(crate) verified: Option<Timestamp>,
     /// When any of this last changed. Time that was lost before then is not made up for.
     pub(crate) changed: Timestamp,
     /// Whether the last `verify` had no evidence that the token sees every owner's repositories.
+    /// Only nodes of an earlier release read this.
     pub(crate) is_token_unproved: bool,
     /// Whether every listing that ran to its end was empty, as that of a hub without its disk is.
     pub(crate) listed_nothing: bool,
     /// To the legacy hub's API, for all workers together.
     pub(crate) requests_per_second: Option<u64>,
+    /// Whether the last `verify` said that the legacy hub can be turned off. Earlier releases said
+    /// so on less evidence, and in their records this reads as false.
+    pub(crate) is_released: bool,
 }
 
 impl Record for Control {
@@ -70,10 +74,9 @@ impl Control {
         self.estate_is_known() && !self.listed_nothing || self.verified.is_some()
     }
 
-    /// Whether `verify` has said that the legacy hub can be turned off, with no condition. It is
-    /// then asked no more.
+    /// Whether `verify` has said that the legacy hub can be turned off. It is then asked no more.
     pub(crate) fn hub_is_released(&self) -> bool {
-        self.verified.is_some() && !self.is_token_unproved
+        self.verified.is_some() && self.is_released
     }
 }
 
@@ -263,6 +266,12 @@ impl Migration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_verdict_of_an_earlier_release_does_not_release_the_hub() {
+        let verified = Control { verified: Some(Timestamp(1)), ..Control::default() };
+        assert!(!verified.hub_is_released());
+    }
 
     #[test]
     fn orders_add_up_and_the_newest_wins() {

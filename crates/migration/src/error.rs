@@ -55,6 +55,10 @@ pub enum Error {
         "merge {0} interleaves too many commits for its history to be stored: on the legacy hub, rebase what it merged"
     )]
     MergeTooLarge(tessera_catalog::CommitId),
+    #[error(
+        "{0} selects no repository: spell it as the legacy hub lists it, and name a dataset as datasets/OWNER/NAME"
+    )]
+    SelectsNothing(String),
     #[error("the migration has not started: run `tessera migrate start`")]
     NotStarted,
     #[error("the migration is paused: run `tessera migrate resume`")]
@@ -92,7 +96,9 @@ impl Error {
                 ErrorKind::Retry
             }
             Self::NameSetAside(_) | Self::Incomplete(_) => ErrorKind::Conflict,
-            Self::NotSetAside { .. } | Self::NotShadowed(_) => ErrorKind::NotFound,
+            Self::NotSetAside { .. } | Self::NotShadowed(_) | Self::SelectsNothing(_) => {
+                ErrorKind::NotFound
+            }
             Self::Legacy(error) => error.kind(),
             Self::Catalog(error) => error.kind().if_decided_afresh(),
             Self::Accounts(error) => error.kind().if_decided_afresh(),

@@ -5,7 +5,7 @@
 use std::process::{Child, ExitStatus};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{Launch, Lifetime, Ready, log};
@@ -31,6 +31,13 @@ impl Process {
     /// Its process id, which changes with each restart.
     pub fn pid(&self) -> u32 {
         self.child.id()
+    }
+
+    /// The most memory that it has held since it started.
+    pub fn peak_memory_bytes(&self) -> Result<usize> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid()))?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        Ok(peak.context("Linux does not report it")?.trim().parse::<usize>()? << 10)
     }
 
     /// Whether it has not ended. A paused process is running.

@@ -13,7 +13,7 @@ use tessera_migration::{
     Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Reread, Salvaged, Selection,
     SetAside, Status, Verification,
 };
-use tessera_runtime::ErrorKind;
+use tessera_runtime::{ErrorKind, Timestamp};
 
 use crate::{Admin, Error, Repositories, Result};
 
@@ -209,14 +209,16 @@ impl Admin {
     }
 
     /// The migration knows better than the catalog which repositories there are, and which are begun.
-    pub(super) async fn repositories_by_stage(&self) -> Result<Option<Repositories>> {
+    /// This also gives the time of its count.
+    pub(super) async fn repositories_by_stage(
+        &self,
+        recount: bool,
+    ) -> Result<Option<(Repositories, Timestamp)>> {
         let Some(migration) = &self.migration else { return Ok(None) };
-        let tally = migration.status(None).await?.repositories;
-        Ok(Some(Repositories {
-            legacy: tally.legacy,
-            converting: tally.converting,
-            switched: tally.switched,
-        }))
+        let Status { repositories: tally, counted_at, .. } =
+            migration.status(None, recount).await?;
+        let (legacy, converting, switched) = (tally.legacy, tally.converting, tally.switched);
+        Ok(Some((Repositories { legacy, converting, switched }, counted_at)))
     }
 }
 
@@ -251,7 +253,7 @@ async fn status(
     State(admin): State<Admin>,
     Query(query): Query<StatusQuery>,
 ) -> Result<Json<Status>> {
-    Ok(Json(admin.migrating()?.status(query.account.as_deref()).await?))
+    Ok(Json(admin.migrating()?.status(query.account.as_deref(), false).await?))
 }
 
 async fn repository(

@@ -41,7 +41,7 @@ async fn status(
 ) -> Result<Json<Status>> {
     let (census, by_stage, nodes, problems) = tokio::join!(
         admin.0.census.census(query.recount),
-        admin.repositories_by_stage(),
+        admin.repositories_by_stage(query.recount),
         admin.nodes(),
         admin.problems()
     );
@@ -53,7 +53,10 @@ async fn status(
             return Err(Error::new(error.kind, lines.join("\nPROBLEM       ")));
         }
     };
-    census.repositories = by_stage.unwrap_or(census.repositories);
+    if let Some((repositories, counted_at)) = by_stage {
+        (census.repositories, census.counted_at) =
+            (repositories, census.counted_at.min(counted_at));
+    }
     Ok(Json(Status { census, nodes, problems }))
 }
 

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quick_cache::sync::Cache;
+use reqwest::header::HeaderMap;
 use reqwest::{RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 use tessera_catalog::RepositoryName;
@@ -61,10 +62,15 @@ impl HttpHub {
             base: base.ok_or_else(|| SetupError::Url(url.to_owned()))?.into(),
             operator_token: operator_token.into(),
             deadlines,
-            clients: Clients::new()?,
+            clients: Clients::new(&HeaderMap::new())?,
             urls: Cache::new(CACHED_URLS).into(),
             large_repositories: Cache::new(CACHED_NAMES).into(),
         })
+    }
+
+    /// The same client, with these headers on every request.
+    pub fn sending(self, headers: &HeaderMap) -> Result<Self, SetupError> {
+        Ok(Self { clients: Clients::new(headers)?, ..self })
     }
 
     /// Adds a token, unless the request goes anywhere but to the hub itself.

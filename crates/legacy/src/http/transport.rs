@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use reqwest::header::LINK;
+use reqwest::header::{HeaderMap, LINK};
 use reqwest::redirect::Policy;
 use reqwest::{Client, ClientBuilder, RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
@@ -53,11 +53,13 @@ pub(super) struct Clients {
 }
 
 impl Clients {
-    pub(super) fn new() -> reqwest::Result<Self> {
+    /// Every request carries `headers`.
+    pub(super) fn new(headers: &HeaderMap) -> reqwest::Result<Self> {
         let build = |adjust: fn(ClientBuilder) -> ClientBuilder| {
             let builder = || {
                 adjust(Client::builder())
                     .user_agent(concat!("tessera/", env!("CARGO_PKG_VERSION")))
+                    .default_headers(headers.clone())
                     .connect_timeout(CONNECT_TIMEOUT)
                     .retry(reqwest::retry::never())
                     .no_proxy()

@@ -3,6 +3,9 @@
 //! Nothing keeps totals, since they would be a hot key and could drift. A small estate is counted
 //! whenever someone asks. A large one is counted for at most a tenth of the time, in the background,
 //! and everyone who asks meanwhile gets the last count at once.
+//!
+//! Invariant (kept): while the migration is paused, "none has switched" is never said from an old
+//! count, since operators back out on that word.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -93,9 +96,16 @@ impl Facts {
 }
 
 impl Migration {
-    pub(super) async fn census(&self, remaining: Remaining) -> Result<Census> {
+    /// With `recount`, this is a count that began after the call.
+    pub(super) async fn census(
+        &self,
+        remaining: Remaining,
+        control: &Control,
+        recount: bool,
+    ) -> Result<Census> {
         let asked = Instant::now();
-        let last = self.census.lock().clone();
+        let permits_backing_out = |last: &Census| control.paused && last.total.switched == 0;
+        let last = self.census.lock().clone().filter(|last| !recount && !permits_backing_out(last));
         // A count from before the end must not be shown after `wait` has returned.
         let is_late = |last: &Census| remaining == Remaining::Nothing && last.busy;
         let is_large = |last: &Census| {

@@ -10,7 +10,7 @@ use tessera_catalog::{Repository, RepositoryName, RepositoryRecord};
 use tessera_metadata::{Key, Partition};
 use tessera_runtime::fault;
 
-use super::verdict::{Finding, Verdict};
+use super::verdict::{FINDINGS_KEPT, Finding, Verdict};
 use crate::listing::WholeListing;
 use crate::set_aside::Former;
 use crate::work::{QUEUED_AT_ONCE, Task};
@@ -32,8 +32,18 @@ impl Migration {
         let walks = partitions.map(|each| self.report_unlisted(each, &listing, selection, round));
         walks.buffered(self.partitions_at_once()).boxed().try_collect::<()>().await?;
         let unservable = self.report_unservable(&listing, selection, round).await?;
+        let is_listed = |part: &Selection| {
+            let mut others = listing.misnamed.iter().chain(listing.spaces.iter().flatten());
+            listed.iter().any(|it| part.covers(it)) || others.any(|it| part.covers_text(it))
+        };
+        let unmatched = self.unmatched(selection, is_listed).await?;
 
         self.amend_round(round, |record| {
+            record.unmatched = unmatched
+                .iter()
+                .map(|it| Finding::new("the selection", it))
+                .take(FINDINGS_KEPT)
+                .collect();
             record.basis.listed = listed.len() as u64 + unservable;
             record.basis.listing_was_steady = listing.is_steady;
             record.basis.spaces_were_listed = listing.spaces.is_some();

@@ -38,6 +38,9 @@ impl Migration {
         }
         let is_moving = |job: &Job| is_work(job) && !job.is_blocked() && !job.awaits_strands();
         Ok(if !self.any_job(queues.clone(), is_work).await? {
+            if let Some(error) = self.unmatched(selection, |_| false).await?.pop() {
+                return Err(error);
+            }
             Remaining::Nothing
         } else if !self.any_job(queues.clone(), is_moving).await?
             && self.any_job(queues, |job| is_work(job) && job.is_blocked()).await?
@@ -71,17 +74,18 @@ impl Migration {
     }
 
     /// The whole migration, with the share of one account or of those with the most left to do.
-    pub async fn status(&self, account: Option<&str>) -> Result<Status> {
+    /// A large estate is counted afresh only with `recount`.
+    pub async fn status(&self, account: Option<&str>, recount: bool) -> Result<Status> {
         let (remaining, control) =
             (self.remaining(&Selection::default()).await?, self.current_control().await?);
-        let census = self.census(remaining).await?;
+        let census = self.census(remaining, &control, recount).await?;
         let total = census.total;
         let phase = match remaining {
             Remaining::NotStarted => Phase::NotStarted,
             Remaining::Work | Remaining::Blocked if control.paused => Phase::Paused,
             Remaining::Work | Remaining::Blocked => Phase::Running,
             Remaining::Nothing if total.unswitched() > 0 => Phase::Idle,
-            Remaining::Nothing if control.verified.is_some() => Phase::Verified,
+            Remaining::Nothing if control.hub_is_released() => Phase::Verified,
             Remaining::Nothing => Phase::Switched,
         };
         let (then, copied_then) = census.readings[0];

@@ -9,7 +9,7 @@ use crate::waiver::Judged;
 use crate::{Error, Migration, Result, Selection};
 
 /// How many findings of each kind are kept for one repository, and shown for a whole round.
-const FINDINGS_KEPT: usize = 100;
+pub(super) const FINDINGS_KEPT: usize = 100;
 pub(super) const FINDINGS_SHOWN: usize = 1000;
 
 /// What a round found in one repository.
@@ -65,6 +65,8 @@ pub(super) struct Round {
     pub(super) against_token: Option<Finding>,
     pub(super) basis: Basis,
     pub(super) reread: Reread,
+    /// The names in the selection that stand for no repository.
+    pub(super) unmatched: Vec<Finding>,
 }
 
 impl Record for Round {
@@ -161,8 +163,8 @@ impl Finding {
 pub struct Verification {
     /// Whether there were no problems.
     pub passed: bool,
-    /// Whether there were none, the round covered every repository, and each has switched. Unless
-    /// [`Basis::covers_every_owner`], this assumes that no repository was hidden from the token.
+    /// Whether there were none, the round covered every repository, each has switched, and
+    /// something shows that none was hidden from the token.
     pub legacy_can_be_turned_off: bool,
     /// Whether the round covered every repository, and not a selection.
     pub whole: bool,

@@ -4,9 +4,8 @@
 //! round is shared between all nodes and survives their crashes. `compare.rs` does one repository.
 //!
 //! Invariant (kept): a round says that the legacy hub can be turned off only if it covered every
-//! repository, found no problem, had a steady listing, and at its end the catalog holds no
-//! repository that has not switched. If nothing shows that the token sees every owner's repositories,
-//! the verdict states that as its condition, and gateways go on asking the hub about unknown names.
+//! repository, found no problem, had a steady listing and evidence that the listing is complete,
+//! and at its end the catalog holds no repository that has not switched.
 
 use std::collections::BTreeSet;
 
@@ -61,6 +60,7 @@ impl Migration {
                 against_token: None,
                 basis: basis.clone(),
                 reread,
+                unmatched: Vec::new(),
             };
             transaction.put(&Round::key(), &round);
             let purpose = Purpose::Verify { round: number, selection: selection.clone() };
@@ -91,13 +91,15 @@ impl Migration {
             report.problems = self.last_objections(&report.basis, &set_aside).await?;
         }
         report.passed = report.problems.is_empty();
-        report.legacy_can_be_turned_off = report.passed && is_final;
+        let is_finished = report.passed && is_final;
+        report.legacy_can_be_turned_off = is_finished && report.basis.covers_every_owner();
 
         // A part that passes says nothing of the whole, but a part that fails does.
         let decides = report.whole || !report.passed;
         let control = self.change_control(|control, _| {
             if control.rounds_asked == round && decides {
-                control.verified = report.legacy_can_be_turned_off.then(Timestamp::now);
+                control.verified = is_finished.then(Timestamp::now);
+                control.is_released = report.legacy_can_be_turned_off;
                 control.is_token_unproved = !report.basis.covers_every_owner();
             }
         });
@@ -110,7 +112,8 @@ impl Migration {
 
     async fn add_up(&self, round: u64, set_aside: &[SetAside]) -> Result<Verification> {
         let record = self.round_record(round).await?;
-        let problems = record.against_token.into_iter().chain(record.not_found).collect();
+        let problems =
+            [Vec::from_iter(record.against_token), record.not_found, record.unmatched].concat();
         let mut report = Verification { problems, basis: record.basis, ..Verification::default() };
         let mut owners = BTreeSet::new();
 

@@ -6,6 +6,7 @@ use anyhow::Result;
 use tessera_legacy::{Deadlines, HttpHub, LegacyHub};
 use tessera_runtime::{ErrorKind, background_threads};
 
+use super::own_requests::StoreMark;
 use crate::exit::failure;
 use crate::settings::{Migration, secret};
 
@@ -21,13 +22,14 @@ pub(super) struct Legacy {
 }
 
 impl Legacy {
-    pub(super) fn configured(settings: &Migration) -> Result<Option<Self>> {
+    pub(super) fn configured(settings: &Migration, mark: &StoreMark) -> Result<Option<Self>> {
         let Some(url) = &settings.legacy else { return Ok(None) };
         let token = secret("TESSERA_LEGACY_TOKEN", settings.legacy_token_file.as_deref())?;
         let fix = "--legacy needs that hub's operator token; set TESSERA_LEGACY_TOKEN";
         let token = token.ok_or_else(|| failure(ErrorKind::Invalid, fix))?;
         let deadlines = Deadlines { silence: settings.legacy_timeout, ..Deadlines::default() };
         let hub = HttpHub::new(url.as_str(), &token, deadlines);
+        let hub = hub.and_then(|hub| hub.sending(&mark.headers()));
         let hub = Arc::new(hub.map_err(|error| failure(ErrorKind::Invalid, error))?);
         let settings = tessera_migration::Settings {
             jobs: settings.migration_jobs.map_or(background_threads().max(LEAST_JOBS), usize::from),

@@ -6,6 +6,7 @@ mod engines;
 mod legacy;
 mod listener;
 mod only_gateway;
+mod own_requests;
 mod peers;
 mod process;
 mod replaced;

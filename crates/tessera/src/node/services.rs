@@ -22,6 +22,7 @@ use super::Engines;
 use super::availability::Availability;
 use super::legacy::Legacy;
 use super::only_gateway::GatewayLocks;
+use super::own_requests::StoreMark;
 use crate::settings::{Settings, secret};
 
 pub(super) struct Assembly {
@@ -47,11 +48,12 @@ impl Assembly {
         let (metadata, objects) = engines.open().await?;
         let store =
             Store::new(metadata.clone(), objects.clone(), store_settings(settings, &engines)?);
-        let legacy = Legacy::configured(&settings.migration)?;
+        let signer = Signer::open(&metadata).await.map_err(AdminError::from)?;
+        let mark = StoreMark::of(&signer);
+        let legacy = Legacy::configured(&settings.migration, &mark)?;
         let accounts = Accounts::new(metadata.clone(), [admin_token])
             .with_legacy_operator(legacy.as_ref().map(|legacy| &*legacy.token));
         let audit_log = tessera_accounts::AuditLog::new(metadata.clone(), &node.name);
-        let signer = Signer::open(&metadata).await.map_err(AdminError::from)?;
         let peers = Peers::new(&node.name, signer.clone())?;
         let for_peers = tessera_peers::routes(store.blocks().clone(), signer.clone());
         let mut hub = Hub::new(
@@ -156,7 +158,7 @@ impl Assembly {
                 move |root, until| hub.accept_root(root, until),
             )?;
         }
-        let gateway = admin.observe(gateway).merge(for_peers);
+        let gateway = mark.refuse_own(admin.observe(gateway)).merge(for_peers);
         Ok(Self { gateway, admin, workers, watch })
     }
 }

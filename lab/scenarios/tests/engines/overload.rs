@@ -45,9 +45,7 @@ async fn overload_and_a_stalled_engine_fail_no_client_on_the_cluster() -> Result
     gate.open();
     clients.await?.into_iter().collect::<Result<()>>()?;
 
-    let status = std::fs::read_to_string(format!("/proc/{}/status", node.process.pid()))?;
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-    let peak_bytes = peak.expect("Linux reports it").trim().parse::<usize>()? << 10;
+    let peak_bytes = node.process.peak_memory_bytes()?;
     println!("the node's peak was {} MiB", peak_bytes / MIB);
     assert!(peak_bytes < CLIENTS as usize * FILE_BYTES, "it held all that was offered");
     node.operator.run(&["check", "--read-data"]).await.map(drop)

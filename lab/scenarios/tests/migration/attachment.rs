@@ -1,6 +1,6 @@
 //! Nodes whose `--legacy` disagrees with the store's, and a legacy hub that is unwell.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, LegacyHub, Liar, Node, NodeOptions, Ready};
 use lab_driver::Client;
 use lab_scenarios::eventually;
@@ -166,4 +166,23 @@ async fn a_hub_that_denies_what_it_had_shows_in_health_until_it_has_it_again() -
     world.switch_all().await?;
     ensure_recovers(&world.worker, gauge).await?;
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn a_store_is_never_taken_for_its_own_legacy_hub() -> Result<()> {
+    let mut world = World::start().await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+
+    // The name that the nodes were given for the hub now leads to a gateway.
+    world.legacy.process.kill();
+    let mut successor = in_front_of(&world.legacy).beside(&world.gateway).start().await?;
+    let arguments = &mut successor.process.launch.arguments;
+    let at = arguments.iter().position(|it| it == "--listen").context("no address")?;
+    arguments[at + 1] = world.legacy.url.trim_start_matches("http://").into();
+    successor.process.launch.ready = Ready::Answering(format!("{}/health/live", world.legacy.url));
+    successor.process.restart().await?;
+
+    ensure_refused(world.migrate(&["verify"]).await, &["leads back to this store"])?;
+    ensure_file(&world.direct(ID), "main", WEIGHTS, &weights(0)).await
 }

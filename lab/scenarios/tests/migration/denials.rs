@@ -452,8 +452,7 @@ async fn a_verify_that_passed_on_an_empty_hub_hides_nothing_when_its_disk_is_bac
     let model = world.old_model(ID).await?;
     world.restart_hub_empty().await?;
     world.switch_all().await?;
-    let text = world.gateway.operator.run(&["migrate", "verify"]).await?;
-    ensure!(text.contains("can be turned off if the 0 repositories that it listed"), "{text}");
+    ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == false);
     world.restart_hub_whole().await?;
     ensure!(model.create(false).await.is_err(), "it was shadowed");
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await

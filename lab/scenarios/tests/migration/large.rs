@@ -1,8 +1,11 @@
-//! The switch of a repository with very many paths or tags.
+//! Very many repositories, and the switch of one with very many paths, folders or tags.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lab_cluster::Lie;
+use lab_driver::Edit;
 use lab_legacy_hub::{SeedFile, Seeder};
+use lab_scenarios::eventually;
+use lab_scenarios::files::MIB;
 
 use crate::world::{NO_TIMERS, Setup, World, ensure_head, texts, write_note};
 
@@ -95,5 +98,62 @@ async fn a_tag_that_another_worker_imports_after_hundreds_were_read_stays_delete
     let is_switched = async || Ok(world.stage(ID).await? == "switched");
     lab_scenarios::eventually("the first worker switches it", is_switched).await?;
     ensure!(!texts(&model.refs().await?["tags"], "name").contains(&"brief".to_owned()));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_path_of_thousands_of_folders_kills_no_worker() -> Result<()> {
+    let mut world = World::start().await?;
+    seed(&mut world, 1000, 0).await?;
+    let deep = format!("{}f", "a/".repeat(7000));
+    world.direct(ID).commit("main", &[Edit::Inline(&deep, b"deep")]).await?;
+    write_note(&world.direct(ID), "beside it").await?;
+    world.migrate(&["start"]).await?;
+    eventually("the repository has switched or is blocked", async || {
+        world.worker.operator.run(&["status"]).await.context("the worker has died")?;
+        let repositories = &world.migrate(&["status"]).await?["repositories"];
+        Ok(repositories["switched"] == 1 || repositories["blocked"] == 1)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_listing_keeps_no_folder_in_memory() -> Result<()> {
+    let world = World::start().await?;
+    let direct = world.direct(ID);
+    direct.create(false).await?;
+    let paths = Vec::from_iter((0..200).map(|number| format!("{number}/{}f", "a/".repeat(505))));
+    direct.commit("main", &Vec::from_iter(paths.iter().map(|it| Edit::Inline(it, b"x")))).await?;
+    for note in ["1", "2", "3", "4", "5", "6"] {
+        write_note(&direct, note).await?;
+    }
+    let before_bytes = world.worker.process.peak_memory_bytes()?;
+    world.switch_all().await?;
+    let grown_bytes = world.worker.process.peak_memory_bytes()? - before_bytes;
+    ensure!(grown_bytes < 200 * MIB, "200 files of one byte took {} MiB", grown_bytes / MIB);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_count_that_permits_backing_out_is_never_an_old_one() -> Result<()> {
+    let mut world = World::start().await?;
+    world.legacy.process.kill();
+    let mut seeder = Seeder::open(&world.legacy.data())?;
+    (0..10_100).try_for_each(|number| seeder.create(&format!("ada/{number}"), false))?;
+    seeder.finish()?;
+    world.legacy.process.restart().await?;
+    world.migrate(&["start", "--no-switch", "--repository=ada/0"]).await?;
+    world.migrate(&["wait", "--timeout=5m"]).await?;
+    let switched = async |flags: &[&str]| {
+        let status = world.gateway.operator.json(&[&["status"], flags].concat()).await?;
+        status["repositories"]["switched"].as_u64().context("no count")
+    };
+
+    world.migrate(&["pause"]).await?;
+    ensure!(switched(&[]).await? == 0);
+    world.model("lab/first").create(false).await?;
+    ensure!(switched(&[]).await? == 1, "a repository that only Tessera has was not counted");
+    world.model("lab/second").create(false).await?;
+    ensure!(switched(&["--recount"]).await? == 2, "--recount gave an old count");
     Ok(())
 }

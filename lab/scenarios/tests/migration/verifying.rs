@@ -82,7 +82,7 @@ async fn verify_fails_once_the_token_has_become_an_ordinary_users() -> Result<()
 }
 
 #[tokio::test]
-async fn a_token_that_sees_only_its_own_gets_a_verdict_with_a_condition() -> Result<()> {
+async fn a_token_that_sees_only_its_own_needs_an_inventory_to_end_the_migration() -> Result<()> {
     let legacy = LegacyHub::start_with(&["--user=ada:hf_ada", "--user=bob:hf_bob"]).await?;
     Client::new(&legacy.url).token(ADA).model("ada/secret").create(true).await?;
     Client::new(&legacy.url).token(BOB).model("bob/own").create(false).await?;
@@ -92,16 +92,35 @@ async fn a_token_that_sees_only_its_own_gets_a_verdict_with_a_condition() -> Res
         async |flags: &[&str]| node.operator.run(&[&["migrate", "verify"], flags].concat()).await;
 
     let text = verify(&[]).await?;
-    let condition = "can be turned off if the 1 repositories that it listed are all";
-    ensure!(text.contains(condition) && text.contains("token of bob"), "{text}");
+    ensure!(!text.contains("can be turned off") && text.contains("token of bob"), "{text}");
+    ensure!(node.operator.json(&["migrate", "verify"]).await?["legacy_can_be_turned_off"] == false);
+    ensure!(node.operator.json(&["migrate", "status"]).await?["phase"] == "switched");
     let (_file, too_short) = inventory("")?;
-    ensure!(verify(&[&too_short]).await?.contains(condition));
+    ensure!(!verify(&[&too_short]).await?.contains("can be turned off"));
     let (_file, whole) = inventory("# From the database.\nmodels/bob/own\nada/secret\n")?;
     ensure_refused(verify(&[&whole]).await, &["models/ada/secret: not-found"])?;
 
     node.operator.run(&["migrate", "waive", "ada/secret", "not-found"]).await?;
     ensure!(verify(&[&whole]).await?.contains("The legacy hub can be turned off."));
+    ensure!(node.operator.json(&["migrate", "status"]).await?["phase"] == "verified");
     Ok(())
+}
+
+#[tokio::test]
+async fn neither_wait_nor_verify_passes_for_a_name_that_selects_nothing() -> Result<()> {
+    let world = World::start().await?;
+    world.old_model(ID).await?;
+    world.old_model("lab/llama").await?;
+    for (flag, name) in [("--account", "Lab"), ("--repository", "datasets/lab/llama")] {
+        // The name beside it is right, and must not hide the mistake.
+        let selection = [flag, name, "--account", "ada"];
+        world.migrate(&[&["start"], &selection[..]].concat()).await?;
+        for verb in ["wait", "verify"] {
+            let outcome = world.migrate(&[&[verb], &selection[..]].concat()).await;
+            ensure_refused(outcome, &[name, "no repository"])?;
+        }
+    }
+    world.migrate(&["verify", "--account=ada"]).await.map(drop)
 }
 
 #[tokio::test]

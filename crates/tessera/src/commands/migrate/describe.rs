@@ -196,20 +196,20 @@ pub(super) fn verification(report: &Verification) -> String {
 }
 
 fn conclusion(report: &Verification) -> String {
-    if report.legacy_can_be_turned_off && report.basis.covers_every_owner() {
+    if report.legacy_can_be_turned_off {
         "The legacy hub can be turned off.".to_owned()
-    } else if report.legacy_can_be_turned_off {
-        format!(
-            "The legacy hub can be turned off if the {} repositories that it listed are all that it \
-             has. It showed this token no other owner's, and an ordinary user's token or a hub \
-             without its disk would look the same. If in doubt, run this again with --inventory.",
-            report.basis.listed
-        )
     } else if report.unswitched > 0 {
         format!(
             "All that was copied reads back. The legacy hub must stay on, because {} of these \
              repositories have not switched: `tessera migrate start` switches them.",
             report.unswitched
+        )
+    } else if report.whole {
+        format!(
+            "The {} repositories that this token sees have been moved, but nothing shows that it \
+             sees everything: an ordinary user's token, or a hub without its disk, would look the \
+             same. Before you stop the legacy hub, run this again with --inventory.",
+            report.basis.listed
         )
     } else {
         "These repositories no longer need the legacy hub.".to_owned()
