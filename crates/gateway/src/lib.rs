@@ -12,6 +12,7 @@ mod audit;
 mod body;
 mod bridge;
 mod chunk_api;
+mod client;
 mod cross_site;
 mod error;
 mod lfs;

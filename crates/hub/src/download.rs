@@ -54,6 +54,11 @@ impl ContentTicket {
         }
     }
 
+    /// The SHA-256 of the file's bytes, if it is known.
+    pub fn digest(&self) -> Option<Sha256> {
+        self.unhashed_path.is_none().then_some(self.sha256)
+    }
+
     /// The same as [`FileInfo::etag`].
     pub fn etag(&self) -> String {
         self.blob.map_or_else(|| self.sha256.to_string(), |blob| blob.to_string())

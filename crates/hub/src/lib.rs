@@ -23,6 +23,7 @@ mod forwarded;
 mod hold;
 mod objects;
 mod overtaken;
+mod overwritten;
 mod refs;
 mod repositories;
 mod served;
@@ -73,6 +74,7 @@ pub struct Hub {
     signer: Signer,
     settings: Settings,
     served: Arc<served::Served>,
+    overwrites: Arc<overwritten::Overwrites>,
     /// Present if there is a legacy hub.
     forwarding: Option<forwarded::Forwarding>,
 }
@@ -87,6 +89,7 @@ impl Hub {
             signer,
             settings,
             served: Arc::new(served::Served::new(|| false)),
+            overwrites: Arc::new(overwritten::Overwrites::new()),
             forwarding: None,
         }
     }

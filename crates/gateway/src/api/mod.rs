@@ -3,6 +3,7 @@
 mod browse;
 mod commit;
 mod identity;
+mod jar;
 mod json;
 mod lines;
 mod objects;

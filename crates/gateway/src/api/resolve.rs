@@ -2,37 +2,53 @@
 //!
 //! Invariant (fresh): HEAD and GET alike are redirected, inline files too. A client that resumes or
 //! fetches ranges does so at the signed URL, and so can never mix two versions. `resume.rs` deals
-//! with the clients that come back here instead.
+//! with the clients that come back here instead. wget's HEAD alone is answered in place, since wget
+//! would take a partial file of any version to the signed URL, where nothing is known of its path.
 
 use axum::extract::State;
+use axum::http::header::SET_COOKIE;
 use axum::http::{HeaderMap, Method, StatusCode};
-use axum::response::{IntoResponse, Response};
+use axum::response::{AppendHeaders, IntoResponse, Response};
 use tessera_hub::Resolved;
 
+use super::resume::{Asked, Verdict};
 use crate::Shared;
+use crate::bridge::{self, Steerable};
+use crate::client::Client;
 use crate::error::Result;
-use crate::request::{BaseUrl, Reader, Target};
+use crate::request::{BaseUrl, Path, Reader, Target};
 
 pub(super) async fn resolve(
     State(gateway): State<Shared>,
     reader: Reader,
     base: BaseUrl,
     target: Target,
+    steerable: Steerable,
     method: Method,
     headers: HeaderMap,
 ) -> Result<Response> {
     let Target { name, revision, path } = &target;
     let hub = &gateway.hub;
     let resolve = |caller| async move { hub.resolve(&caller, name, revision, path).await };
-    let (resolved, _) = reader.read(hub, resolve).await?;
-    let cookie =
-        super::resume::check(&gateway.hub, (&method, &headers), &target, &resolved).await?;
-    let cookie = cookie.map(|cookie| [("set-cookie", cookie)]);
+    let (resolved, caller) = reader.read(hub, resolve).await?;
+    let etag = format!("\"{}\"", resolved.file.etag());
+    bridge::refuse_other_version(&headers, &etag)?;
+    let asked = Asked {
+        hub,
+        caller: &caller,
+        method: &method,
+        headers: &headers,
+        target: &target,
+        resolved: &resolved,
+    };
+    let cookies = match asked.judge().await? {
+        Verdict::Serve { cookies } => AppendHeaders(cookies.into_iter().map(|it| (SET_COOKIE, it))),
+        Verdict::Refuse(refusal) => return Ok(refusal),
+    };
     let Resolved { commit, file, ticket, receipt } = resolved;
     let always = [
-        ("location", base.content(&ticket)),
         ("x-repo-commit", commit.to_string()),
-        ("x-linked-etag", format!("\"{}\"", file.etag())),
+        ("x-linked-etag", etag),
         ("x-linked-size", file.size.to_string()),
     ];
     let chunked = file.xet_hash.map(|hash| {
@@ -41,5 +57,10 @@ pub(super) async fn resolve(
         [("x-xet-hash", hash.to_string()), ("link", format!("<{token_url}>; rel=\"xet-auth\""))]
     });
     let fixed = [("cache-control", "no-store"), ("accept-ranges", "bytes")];
-    Ok((StatusCode::FOUND, always, chunked, cookie, fixed, ()).into_response())
+    let response = if method == Method::HEAD && Client::of(&headers) == Some(Client::Wget) {
+        Box::pin(bridge::content(State(gateway), Path(ticket), steerable, method, headers)).await?
+    } else {
+        (StatusCode::FOUND, [("location", base.content(&ticket))]).into_response()
+    };
+    Ok((always, chunked, cookies, fixed, response).into_response())
 }

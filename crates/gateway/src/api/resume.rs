@@ -1,106 +1,184 @@
-//! Keeps a client that resumes a download at `resolve` from joining two versions of a file.
+//! Keeps a client that comes back to `resolve` from joining two versions of a file, or from taking
+//! one version for another.
 //!
-//! Most clients resume at the signed URL, which names the content. Those listed in [`Client`] ask for
-//! the branch's path again, with a `Range` and no `If-Range`. They are served if a cookie shows that
-//! they hold the start of the present content, or if no other content was ever handed out for that
-//! path to a client of their kind. Otherwise they are refused.
+//! Most clients go on at the signed URL, which names the content. Those listed in [`Client`] ask for
+//! the branch's path again, and do not say which version they have the start of.
+//!
+//! Invariant (fresh): such a client is given the rest of a file only if it will check the whole, or
+//! its cookies show that it holds the start of this content, or it can have been given no other.
 
-use axum::http::header::{COOKIE, IF_RANGE, RANGE, USER_AGENT};
+use axum::http::header::{IF_MATCH, IF_RANGE, SET_COOKIE};
 use axum::http::{HeaderMap, Method, StatusCode};
-use tessera_catalog::Download;
-use tessera_chunking::Sha256;
-use tessera_hub::{Hub, Resolved, hold};
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use tessera_catalog::{CommitId, Download};
+use tessera_hub::{Caller, Hub, Resolved, hold};
 use tessera_runtime::ErrorKind;
 
+use super::jar::{Jar, Note};
+use crate::bridge::Extent;
+use crate::client::{Client, only_streams_retry};
 use crate::error::{Error, Result};
 use crate::request::Target;
 
-const COOKIE_NAME: &str = "tessera-download";
+/// A branch is unlikely to be named after so many digits of its own commit.
+const DIGITS_OF_A_COMMIT: usize = 7;
+/// Git accepts no shorter abbreviation.
+const FEWEST_DIGITS: usize = 4;
 
-/// The clients that are known to resume without saying which version they hold.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Client {
-    /// `huggingface_hub` 0.32 and later, with Xet switched off.
-    Library,
-    /// It keeps cookies for as long as it runs, and also resumes with ranges that have an end.
-    Aria2,
-    /// `curl -C -` and `wget -c`. They resume in a new process, which has nothing but the file.
-    CurlOrWget,
+/// One request at `resolve`, and its answer.
+pub(super) struct Asked<'a> {
+    pub(super) hub: &'a Hub,
+    pub(super) caller: &'a Caller,
+    pub(super) method: &'a Method,
+    pub(super) headers: &'a HeaderMap,
+    pub(super) target: &'a Target,
+    pub(super) resolved: &'a Resolved,
 }
 
-impl Client {
-    fn of(agent: &str) -> Option<Self> {
-        match agent.split('/').next()? {
-            "aria2" => Some(Self::Aria2),
-            "curl" | "Wget" => Some(Self::CurlOrWget),
-            _ => agent.contains("hf_hub/").then_some(Self::Library),
+/// What is to be done with a request.
+pub(super) enum Verdict {
+    Serve { cookies: Vec<String> },
+    Refuse(Response),
+}
+
+impl Asked<'_> {
+    pub(super) async fn judge(&self) -> Result<Verdict> {
+        let revision = movable_name(&self.target.revision, self.resolved.commit);
+        match Client::of(self.headers).zip(revision) {
+            Some((Client::Library, revision)) => self.judge_library(&revision).await,
+            Some((tool, revision)) if self.method == Method::GET => {
+                self.judge_tool(tool, &revision).await
+            }
+            _ => Ok(Verdict::Serve { cookies: Vec::new() }),
         }
     }
 
-    /// The tools can continue each other's files. The library keeps its own.
-    fn kind(self) -> &'static str {
-        if self == Self::Library { "library" } else { "tool" }
+    /// If a HEAD's reply has Xet headers, the library names its file after that reply, and ignores
+    /// the signed URL in it. With Xet switched off, it then asks for the path again.
+    async fn judge_library(&self, revision: &str) -> Result<Verdict> {
+        let file = &self.resolved.file;
+        let jar = Jar::new(self.headers, self.target, &file.etag());
+        let (named, given) = (jar.agrees(Note::Named), jar.agrees(Note::Given));
+        if self.method == Method::HEAD {
+            let may_return = file.xet_hash.is_some() || named.is_some();
+            let cookies = if may_return { jar.write(Note::Named, true) } else { Vec::new() };
+            return Ok(Verdict::Serve { cookies });
+        }
+        let extent = Extent::of(self.headers);
+        if extent == Extent::Closed {
+            // It is a read of its own, such as a block of `HfFileSystem`.
+            return Ok(Verdict::Serve { cookies: Vec::new() });
+        }
+        if named == Some(false) {
+            // The GET may be by `HfFileSystem`, which has nothing to do with that HEAD, and is served
+            // when it asks again without the cookie. A download must not ask again.
+            let status = match extent == Extent::Start && only_streams_retry(self.headers) {
+                true => StatusCode::SERVICE_UNAVAILABLE,
+                false => StatusCode::PRECONDITION_FAILED,
+            };
+            let refusal =
+                Error::new(status, "this file has been overwritten: run the download again");
+            let erased = AppendHeaders([(SET_COOKIE, jar.erase(Note::Named))]);
+            return Ok(Verdict::Refuse((erased, refusal).into_response()));
+        }
+        // A HEAD speaks only for a partial file that an earlier run named after the same content.
+        // What this process was given comes first, since any of its threads may have sent the HEAD.
+        let is_in_doubt = extent == Extent::Rest && !self.names_its_version();
+        let is_unknown = is_in_doubt && given.or(named).is_none();
+        if self.record(revision, "library", is_unknown).await?
+            || is_in_doubt && given == Some(false)
+        {
+            return Err(may_mix(Client::Library));
+        }
+        Ok(Verdict::Serve { cookies: jar.write(Note::Given, given != Some(false)) })
     }
 
-    fn way_out(self) -> &'static str {
-        match self {
-            Self::Library | Self::Aria2 => {
-                "run the download again, or name a commit as the revision"
-            }
-            Self::CurlOrWget => {
-                "download it from its start, name a commit as the revision, send If-Range, or give \
-                 the range an end"
-            }
+    /// The tools continue each other's files, and files from anywhere else.
+    async fn judge_tool(&self, tool: Client, revision: &str) -> Result<Verdict> {
+        let Self { hub, caller, target: Target { name, path, .. }, resolved, .. } = *self;
+        let resumes = match (tool, Extent::of(self.headers)) {
+            (_, Extent::Start) => false,
+            // It resumes with either kind of range, and checks the whole if it is sent a digest.
+            (Client::Aria2, _) => hub.content_ticket(&resolved.ticket)?.digest().is_none(),
+            (_, Extent::Rest) => true,
+            (_, Extent::Closed) => return Ok(Verdict::Serve { cookies: Vec::new() }),
+        };
+        let is_in_doubt = resumes && !self.names_its_version();
+        if self.record(revision, "tool", is_in_doubt).await?
+            || is_in_doubt && hub.was_overwritten(caller, name, path, resolved).await?
+        {
+            return Err(may_mix(tool));
+        }
+        Ok(Verdict::Serve { cookies: Vec::new() })
+    }
+
+    /// Such a condition goes on to the signed URL, which compares it with the content.
+    fn names_its_version(&self) -> bool {
+        self.headers.contains_key(IF_RANGE)
+            || self.headers.get(IF_MATCH).is_some_and(|tags| tags != "*")
+    }
+
+    /// Returns whether it resumes, and clients of its kind have been given other content here.
+    async fn record(&self, revision: &str, kind_of_client: &str, resumes: bool) -> Result<bool> {
+        let (Target { name, path, .. }, content) = (self.target, self.resolved.file.blob);
+        let download = Download { name, revision, path, kind_of_client, content, resumes };
+        match hold(|| self.hub.catalog().record_download(download)).await {
+            // Reads go on while metadata is full, but nothing is then known of earlier downloads.
+            Err(error) if error.kind() == ErrorKind::Full => Ok(resumes),
+            recorded => Ok(recorded?),
         }
     }
 }
 
-/// Refuses a request that may join two versions. Otherwise returns the cookie to set, if any.
-pub(super) async fn check(
-    hub: &Hub,
-    (method, headers): (&Method, &HeaderMap),
-    Target { name, revision, path }: &Target,
-    resolved: &Resolved,
-) -> Result<Option<String>> {
-    let text = |name| headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
-    let is_a_commit = revision.len() >= 7 && resolved.commit.to_string().starts_with(revision);
-    let Some(client) = Client::of(text(USER_AGENT)).filter(|_| !is_a_commit) else {
-        return Ok(None);
+/// The name under which downloads at `revision` are recorded, unless it can only mean `commit`.
+///
+/// Anyone may read, so no reader may be able to make up new names. Git accepts an id in any case,
+/// also after `ANYTHING-g`, and endless expressions such as `main~0~0`.
+fn movable_name(revision: &str, commit: CommitId) -> Option<String> {
+    let lower = revision.to_ascii_lowercase();
+    let digits = lower.rsplit("-g").next().unwrap_or_default();
+    if digits.len() >= FEWEST_DIGITS && commit.to_string().starts_with(digits) {
+        (digits.len() < DIGITS_OF_A_COMMIT).then(|| digits.to_owned())
+    } else if lower.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+        Some(lower)
+    } else if revision.contains(['~', '^', ':', '{']) {
+        Some("~".to_owned())
+    } else {
+        Some(revision.to_owned())
+    }
+}
+
+fn may_mix(client: Client) -> Error {
+    let way_out = match client {
+        Client::Library => {
+            "run the download again in a new process, or name a commit as the revision"
+        }
+        Client::Aria2 => "download it from its start, or name a commit as the revision",
+        Client::Curl | Client::Wget => {
+            "download it from its start, name a commit as the revision, send If-Match, or give the \
+             range an end"
+        }
     };
-    let content = resolved.file.blob;
-    let proof = Sha256::of(format!("{name}\0{revision}\0{path}\0{content}").as_bytes());
-    let proof = format!("{COOKIE_NAME}={proof}");
-    if method == Method::HEAD {
-        // The library names its partial file after this reply's ETag, and then sends its GET.
-        return Ok((client == Client::Library).then(|| format!("{proof}; Path=/; Max-Age=60")));
+    let problem = "this file was overwritten, and the part that you have may be of another version";
+    Error::new(StatusCode::PRECONDITION_FAILED, format!("{problem}: {way_out}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::{CommitId, movable_name};
+
+    #[test]
+    fn revisions_that_a_reader_can_make_up_have_few_names() {
+        let names = |revisions: &[&str]| {
+            let names = revisions.iter().filter_map(|it| movable_name(it, CommitId([0xab; 20])));
+            Vec::from_iter(BTreeSet::from_iter(names))
+        };
+        assert!(names(&["abababa", "aBAbabaB", "v1-2-gABababa"]).is_empty());
+        assert_eq!(names(&["abab", "ABab", "x-gabab", "y-gabab"]), ["abab"]);
+        assert_eq!(names(&["cdcdcdcd", "CDcdcdcD"]), ["cdcdcdcd"]);
+        assert_eq!(names(&["main~0", "main^0^0", "main@{0}"]), ["~"]);
+        assert_eq!(names(&["Main", "main", "run-gab"]), ["Main", "main", "run-gab"]);
     }
-    let (first, last) =
-        text(RANGE).strip_prefix("bytes=").and_then(|it| it.split_once('-')).unwrap_or(("0", ""));
-    if client != Client::Aria2 && !last.is_empty() {
-        // A range with an end is a read of its own, such as a block of `HfFileSystem`.
-        return Ok(None);
-    }
-    // An `If-Range` goes on to the signed URL, which compares it with the content.
-    let names_its_version =
-        headers.contains_key(IF_RANGE) || text(COOKIE).split(';').any(|it| it.trim() == proof);
-    let resumes = !matches!(first, "0" | "") && !names_its_version;
-    let download =
-        Download { name, revision, path, kind_of_client: client.kind(), content, resumes };
-    let may_mix = match hold(|| hub.catalog().record_download(download)).await {
-        // Reads go on while metadata is full, but nothing is then known of earlier downloads.
-        Err(error) if error.kind() == ErrorKind::Full => resumes,
-        recorded => recorded?,
-    };
-    if may_mix {
-        let problem =
-            "this file was overwritten, and the part that you have may be of another version";
-        let refusal = format!("{problem}: {}", client.way_out());
-        return Err(Error::new(StatusCode::PRECONDITION_FAILED, refusal));
-    }
-    Ok(match client {
-        // The library's threads share their cookies, so its proof is good for one GET only.
-        Client::Library => Some(format!("{proof}; Path=/; Max-Age=0")),
-        Client::Aria2 => Some(format!("{proof}; Path=/")),
-        Client::CurlOrWget => None,
-    })
 }

@@ -5,6 +5,7 @@
 
 mod admit;
 mod body;
+mod conditions;
 mod frames;
 mod range;
 mod steer;
@@ -15,12 +16,14 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::{
-    ACCEPT_RANGES, CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_RANGE, CONTENT_TYPE, ETAG, IF_RANGE,
+    ACCEPT_RANGES, CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_RANGE, CONTENT_TYPE, ETAG,
     X_CONTENT_TYPE_OPTIONS,
 };
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::response::Response;
 use axum::routing::get;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -30,7 +33,8 @@ use tessera_store::Form;
 
 pub(crate) use self::admit::{mark_for, part_marked_in};
 pub(crate) use self::body::{Source, respond};
-pub(crate) use self::range::{Wanted, content_range, unsatisfiable};
+pub(crate) use self::conditions::refuse_other_version;
+pub(crate) use self::range::{Extent, Wanted, content_range, unsatisfiable};
 pub(crate) use self::steer::{Served, Steerable};
 use crate::error::{Error, Result};
 use crate::request::Path;
@@ -42,7 +46,7 @@ pub(crate) fn routes() -> Router<Shared> {
     Router::new().route("/content/{ticket}", get(content))
 }
 
-async fn content(
+pub(crate) async fn content(
     State(gateway): State<Shared>,
     Path(ticket): Path<String>,
     steerable: Steerable,
@@ -67,7 +71,8 @@ async fn answer(
     request: &HeaderMap,
 ) -> Result<Response> {
     let (size, etag) = (ticket.size, format!("\"{}\"", ticket.etag()));
-    let resumes_another_file = request.get(IF_RANGE).is_some_and(|tag| *tag != etag);
+    refuse_other_version(request, &etag)?;
+    let resumes_another_file = conditions::resumes_another_file(request, &etag);
     let wanted = if resumes_another_file { Wanted::Whole } else { Wanted::of(request, size) };
     let range = match &wanted {
         // HEAD must not wait for the object store, but should notice that a file was deleted.
@@ -108,6 +113,10 @@ async fn answer(
 fn describe(ticket: &ContentTicket, etag: String, headers: &mut HeaderMap) {
     let printable = |text: String| HeaderValue::try_from(text).expect("it is printable ASCII");
     headers.insert(ETAG, printable(etag));
+    // aria2 checks its finished file against this, wherever the parts came from.
+    if let Some(sha256) = ticket.digest() {
+        headers.insert("digest", printable(format!("SHA-256={}", STANDARD.encode(sha256.0))));
+    }
     headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("private, max-age=3600, immutable"));
     // Users' files must never run as pages of this site.

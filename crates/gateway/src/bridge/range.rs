@@ -55,6 +55,28 @@ impl Wanted {
     }
 }
 
+/// What a request's `Range` says of the download that it belongs to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Extent {
+    /// All of the file.
+    Start,
+    /// All that follows some byte, which is how a download is resumed.
+    Rest,
+    /// A range with an end.
+    Closed,
+}
+
+impl Extent {
+    pub(crate) fn of(request: &HeaderMap) -> Self {
+        let text = request.get(RANGE).and_then(|text| text.to_str().ok()?.split_once('='));
+        match text.and_then(|(_, list)| list.trim().split_once('-')) {
+            None | Some(("0", "")) => Self::Start,
+            Some((_, "")) => Self::Rest,
+            Some(_) => Self::Closed,
+        }
+    }
+}
+
 /// Digits only. A number too large to hold lies past the end of any file.
 fn number(text: &str) -> Option<u64> {
     let is_number = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());

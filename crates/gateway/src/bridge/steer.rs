@@ -21,6 +21,7 @@ use tessera_store::Form;
 use super::admit::admit;
 use super::{Source, frames};
 use crate::Gateway;
+use crate::client::Client;
 use crate::error::Result;
 
 /// A repository's files have homes for each part of this size. Successive checkpoints keep a tensor
@@ -45,12 +46,11 @@ impl<S: Sync> FromRequestParts<S> for Steerable {
     type Rejection = std::convert::Infallible;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Self::Rejection> {
-        let agent = parts.headers.get(USER_AGENT);
         // wget retries at the URL that it was redirected to, even if that node has died.
-        let must_stay = agent.is_some_and(|agent| agent.as_bytes().starts_with(b"Wget"));
+        let must_stay = Client::of(&parts.headers) == Some(Client::Wget);
         Ok(Self {
             uri: parts.uri.clone(),
-            names_its_client: agent.is_some(),
+            names_its_client: parts.headers.contains_key(USER_AGENT),
             must_stay,
             part: Part::Whole,
         })

@@ -184,6 +184,15 @@ impl There<'_> {
         self.entries(Some(commit), entries).await
     }
 
+    pub(crate) async fn file_even_if_purged(
+        self,
+        revision: &str,
+        path: &str,
+    ) -> Result<Option<FileInfo>> {
+        let entry = self.paths(revision, &[path.to_owned()]).await?.pop();
+        Ok(entry.and_then(|entry| entry.file).map(|file| describe(file, None)))
+    }
+
     /// The entries at those of `paths` that exist, in the order of `paths`.
     async fn paths(&self, revision: &str, paths: &[String]) -> Result<Vec<legacy::Entry>> {
         let paths: Vec<_> =

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::Result;
 
-use super::{Kind, RealClient};
+use super::{Kind, RealClient, scratch};
 
 impl RealClient {
     pub(super) async fn put_each(
@@ -74,6 +74,25 @@ impl RealClient {
         command.args(["--dir=/", "--out"]).arg(output);
         command.arg(self.user.file_url(repository, path)?.as_str());
         self.run(&command, self.home.path()).await.map(drop)
+    }
+
+    /// Has wget or aria2 finish a file that begins with `start`, under a name of its own choosing.
+    pub async fn resume_with(
+        &self,
+        options: &[&str],
+        (repository, path): (&str, &str),
+        start: &[u8],
+    ) -> Result<Vec<u8>> {
+        let folder = scratch()?;
+        std::fs::write(folder.path().join(path), start)?;
+        let mut command = match self.kind {
+            Kind::Aria2 => lab_tools::aria2()?.command("aria2c"),
+            _ => self.downloader()?,
+        };
+        command.arg(format!("--header=Authorization: Bearer {}", self.user.token));
+        command.arg("--continue").args(options).arg(self.user.file_url(repository, path)?.as_str());
+        self.run(&command, folder.path()).await?;
+        Ok(std::fs::read(folder.path().join(path))?)
     }
 
     fn downloader(&self) -> Result<Command> {

@@ -4,6 +4,7 @@ mod deduplication;
 mod errors;
 mod matrix;
 mod operations;
+mod overwrites;
 mod resuming;
 mod stale;
 

@@ -1,0 +1,96 @@
+//! What the cookies of one `huggingface_hub` process say about the paths that it has asked for.
+//!
+//! A client sends all its cookies with every request, so only the newest of each kind are kept.
+//! They are not signed. A client that forges one can spoil only its own download.
+
+use axum::http::HeaderMap;
+use axum::http::header::COOKIE;
+use tessera_chunking::Sha256;
+
+use crate::request::Target;
+
+/// Of each kind. Both kinds together stay well within the 8 KiB that proxies allow a header.
+const KEPT_COOKIES: usize = 40;
+/// Threads that ask at the same moment may each add a cookie.
+const MOST_DROPPED_AT_ONCE: usize = 8;
+
+/// What a cookie says of its path.
+#[derive(Clone, Copy)]
+pub(super) enum Note {
+    /// The content that the last HEAD named.
+    Named,
+    /// The content that every GET has been given.
+    Given,
+}
+
+impl Note {
+    fn prefix(self) -> &'static str {
+        match self {
+            Self::Named => "tessera-n-",
+            Self::Given => "tessera-g-",
+        }
+    }
+}
+
+/// A request's cookies, as they bear on one path and on what it holds now.
+pub(super) struct Jar<'a> {
+    request: &'a HeaderMap,
+    place: String,
+    content: String,
+}
+
+/// It is written `NAME=CONTENT.TURN`, and a later one has a higher turn.
+struct Cookie<'a> {
+    name: &'a str,
+    content: &'a str,
+    turn: u64,
+}
+
+impl<'a> Jar<'a> {
+    pub(super) fn new(request: &'a HeaderMap, target: &Target, etag: &str) -> Self {
+        let Target { name, revision, path } = target;
+        let shorten = |text: &str| Sha256::of(text.as_bytes()).to_string()[..16].to_owned();
+        let place = shorten(&format!("{name}\0{revision}\0{path}"));
+        Self { request, place, content: shorten(etag) }
+    }
+
+    /// Whether the note is of the present content, if there is such a note.
+    pub(super) fn agrees(&self, note: Note) -> Option<bool> {
+        let name = self.name(note);
+        self.cookies(note).find(|it| it.name == name).map(|it| it.content == self.content)
+    }
+
+    /// The values of `Set-Cookie` that note the present content, or else that no one content agrees.
+    pub(super) fn write(&self, note: Note, agrees: bool) -> Vec<String> {
+        let (name, content) = (self.name(note), if agrees { &self.content } else { "several" });
+        let mut others: Vec<_> = self.cookies(note).filter(|it| it.name != name).collect();
+        others.sort_by_key(|it| it.turn);
+        let turn = others.last().map_or(0, |newest| newest.turn.saturating_add(1));
+        let excess = (others.len() + 1).saturating_sub(KEPT_COOKIES).min(MOST_DROPPED_AT_ONCE);
+        let dropped = others[..excess].iter().map(|oldest| expired(oldest.name));
+        dropped.chain([format!("{name}={content}.{turn}; Path=/")]).collect()
+    }
+
+    /// The value of `Set-Cookie` that removes the note.
+    pub(super) fn erase(&self, note: Note) -> String {
+        expired(&self.name(note))
+    }
+
+    fn name(&self, note: Note) -> String {
+        format!("{}{}", note.prefix(), self.place)
+    }
+
+    fn cookies(&self, note: Note) -> impl Iterator<Item = Cookie<'a>> {
+        let lines = self.request.get_all(COOKIE).into_iter().filter_map(|line| line.to_str().ok());
+        let ours = lines.flat_map(|line| line.split(';')).map(str::trim);
+        ours.filter(move |text| text.starts_with(note.prefix())).filter_map(|text| {
+            let (name, value) = text.split_once('=')?;
+            let (content, turn) = value.split_once('.')?;
+            Some(Cookie { name, content, turn: turn.parse().ok()? })
+        })
+    }
+}
+
+fn expired(name: &str) -> String {
+    format!("{name}=; Path=/; Max-Age=0")
+}

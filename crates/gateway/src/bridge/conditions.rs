@@ -1,0 +1,28 @@
+//! `If-Match` and `If-Range`, by which a client says which version it holds a part of.
+
+use axum::http::header::{IF_MATCH, IF_RANGE, RANGE};
+use axum::http::{HeaderMap, StatusCode};
+
+use crate::client::Client;
+use crate::error::{Error, Result};
+
+/// Refuses a request that is meant for another version than the one with this quoted `etag`.
+pub(crate) fn refuse_other_version(request: &HeaderMap, etag: &str) -> Result<()> {
+    let lines = request.get_all(IF_MATCH).into_iter().filter_map(|line| line.to_str().ok());
+    let mut tags = lines.flat_map(|line| line.split(',')).map(str::trim);
+    let matches = !request.contains_key(IF_MATCH) || tags.any(|tag| tag == etag || tag == "*");
+    // HTTP would send it the whole file. wget then skips as much as it has, and appends the rest.
+    let would_append = Client::of(request) == Some(Client::Wget)
+        && request.contains_key(RANGE)
+        && resumes_another_file(request, etag);
+    if !matches || would_append {
+        let reason =
+            "this file is not the version that the request names: download it from its start";
+        return Err(Error::new(StatusCode::PRECONDITION_FAILED, reason));
+    }
+    Ok(())
+}
+
+pub(super) fn resumes_another_file(request: &HeaderMap, etag: &str) -> bool {
+    request.get(IF_RANGE).is_some_and(|tag| tag != etag)
+}

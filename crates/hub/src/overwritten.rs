@@ -1,0 +1,86 @@
+//! Whether a path has ever held other content than it does now.
+//!
+//! A partial file may have come from anywhere, such as the legacy hub before any gateway ran. Only
+//! the path's history can then show that it is the start of the present content.
+
+use std::future::ready;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use quick_cache::sync::Cache;
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{CommitId, RepositoryName, Snapshot};
+use tessera_chunking::Sha256;
+use tokio::sync::Semaphore;
+
+use crate::forwarded::There;
+use crate::{FileInfo, Hub, Resolved, Result, hold};
+
+const REMEMBERED_PATHS: usize = 10_000;
+const COMMITS_ON_A_PAGE: usize = 100;
+/// Anyone may ask, and a history has no limit. So a node reads only a few commits at a time, and
+/// the walks take turns.
+const COMMITS_AT_ONCE: usize = 8;
+const READS_ON_A_NODE: usize = 16;
+
+pub(crate) struct Overwrites {
+    /// A commit's history never changes.
+    known: Cache<Sha256, bool>,
+    turns: Semaphore,
+}
+
+impl Overwrites {
+    pub(crate) fn new() -> Self {
+        Self { known: Cache::new(REMEMBERED_PATHS), turns: Semaphore::new(READS_ON_A_NODE) }
+    }
+}
+
+impl Hub {
+    /// Whether any ancestor of the resolved commit has another file at `path`, purged or not. If
+    /// none has, that takes a read for each of them.
+    pub async fn was_overwritten(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        path: &str,
+        Resolved { commit, file, .. }: &Resolved,
+    ) -> Result<bool> {
+        let key = Sha256::of(format!("{name}\0{commit}\0{path}").as_bytes());
+        if let Some(known) = self.overwrites.known.get(&key) {
+            return Ok(known);
+        }
+        let (revision, etag, mut cursor) = (commit.to_string(), file.etag(), None);
+        let was_overwritten = loop {
+            let read_page =
+                || self.history(caller, name, &revision, cursor.as_deref(), COMMITS_ON_A_PAGE);
+            let page = hold(read_page).await?;
+            let commits: Vec<_> = page.items.iter().map(|entry| entry.id).collect();
+            let files = stream::iter(commits)
+                .map(|commit| hold(move || self.file_at(caller, name, commit, path)))
+                .buffered(COMMITS_AT_ONCE);
+            let differs = files.try_any(|file| ready(file.is_some_and(|it| it.etag() != etag)));
+            match (differs.await?, page.next) {
+                (false, Some(next)) => cursor = Some(next),
+                (differs, _) => break differs,
+            }
+        };
+        self.overwrites.known.insert(key, was_overwritten);
+        Ok(was_overwritten)
+    }
+
+    async fn file_at(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        commit: CommitId,
+        path: &str,
+    ) -> Result<Option<FileInfo>> {
+        let _turn = self.overwrites.turns.acquire().await;
+        let revision = &*commit.to_string();
+        let there = |there| There::file_even_if_purged(there, revision, path);
+        let here = |_, snapshot: Snapshot| async move {
+            let file = self.catalog.tree(snapshot.repository, snapshot.head.tree).get(path).await?;
+            Ok(file.map(|file| FileInfo::new(file, None)))
+        };
+        self.read_at(caller, (name, revision), Access::Read, there, here).await
+    }
+}

@@ -1,0 +1,221 @@
+//! A path is overwritten between two requests of one download, or between two runs of it.
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use lab_driver::{Protocol, Repository};
+use lab_scenarios::files::{MIB, ensure_same, noise};
+use lab_scenarios::{Deployment, Direction, Fault, Kind, RealClient, Relay, User};
+use lab_tools::python::{RELEASES, XET_1_5, XET_1_8};
+use reqwest::Method;
+use serde_json::json;
+
+const PATH: &str = "weights.bin";
+const SIZE: usize = 4 * MIB;
+
+/// `overwrite()` gives the path other bytes of the same size, and returns them.
+const PRELUDE: &str = "\
+import contextlib, os, huggingface_hub.file_download as downloads
+downloads.is_xet_available = lambda: False
+id, path = arguments['id'], 'weights.bin'
+def overwrite():
+    content = os.urandom(4 << 20)
+    api.upload_file(path_or_fileobj=content, path_in_repo=path, repo_id=id)
+    return content
+";
+
+/// A new user's repository, which holds version 1.
+async fn with_first_version(on: &Deployment) -> Result<(User, Repository)> {
+    let user = on.user().await?;
+    let model = user.model(&user.create_repository("model").await?);
+    push(&model, 1).await?;
+    Ok((user, model))
+}
+
+async fn push(model: &Repository, version: u64) -> Result<String> {
+    Ok(model.push(Protocol::WholeFile, "main", PATH, noise(version, SIZE)).await?.pointer.sha256)
+}
+
+async fn run_in_every_release_without_xet(program: &str) -> Result<()> {
+    let on = Deployment::embedded().await?;
+    let runs = RELEASES.into_iter().filter(|release| release.xet.is_some()).map(async |release| {
+        let (kind, (user, model)) =
+            (Kind::PythonWithoutXet(release), with_first_version(&on).await?);
+        let client = RealClient::new(kind, &user)?;
+        client
+            .python(&format!("{PRELUDE}{program}"), json!({ "id": model.id() }))
+            .await
+            .context(kind)
+    });
+    try_join_all(runs).await.map(drop)
+}
+
+/// The tool finishes version 1 while that is current, and never adds version 2 to its start.
+async fn ensure_never_joins(kind: Kind, options: &[&str]) -> Result<()> {
+    let on = Deployment::embedded().await?;
+    let (user, model) = with_first_version(&on).await?;
+    let (client, old) = (RealClient::new(kind, &user)?, noise(1, SIZE));
+    let finish = |start| client.resume_with(options, (model.id(), PATH), start);
+    ensure_same(&finish(&old[..MIB]).await?, &old)?;
+    push(&model, 2).await?;
+    if let Ok(bytes) = finish(&old[..MIB]).await {
+        ensure_same(&bytes, &noise(2, SIZE)).with_context(|| format!("with {options:?}"))?;
+    }
+    ensure_same(&finish(&[]).await?, &noise(2, SIZE))
+}
+
+#[tokio::test]
+async fn a_second_run_of_aria2_never_joins_two_versions() -> Result<()> {
+    ensure_never_joins(Kind::Aria2, &[]).await?;
+    let split = ["--split=4", "--max-connection-per-server=4", "--min-split-size=1M"];
+    ensure_never_joins(Kind::Aria2, &split).await
+}
+
+#[tokio::test]
+async fn wget_never_joins_two_versions_when_it_begins_with_a_head() -> Result<()> {
+    ensure_never_joins(Kind::Wget, &["--content-disposition"]).await?;
+    ensure_never_joins(Kind::Wget, &["--timestamping"]).await
+}
+
+#[tokio::test]
+async fn wget_never_joins_two_versions_when_it_names_the_one_that_it_has() -> Result<()> {
+    let etag = tessera_chunking::Sha256::of(&noise(1, SIZE));
+    ensure_never_joins(Kind::Wget, &[&format!("--header=If-Range: \"{etag}\"")]).await
+}
+
+#[tokio::test]
+async fn if_match_is_obeyed_by_the_path_and_by_the_signed_url() -> Result<()> {
+    let on = Deployment::embedded().await?;
+    let (user, model) = with_first_version(&on).await?;
+    let (old, new) = (model.resolve("main", PATH).await?.etag, push(&model, 2).await?);
+    let signed = model.resolve("main", PATH).await?.url;
+    for url in [user.file_url(model.id(), PATH)?.as_str(), &signed] {
+        for (tags, status) in [
+            (format!("\"{old}\""), 412),
+            (format!("W/\"{new}\""), 412),
+            (format!("\"{old}\", \"{new}\""), 206),
+            ("*".to_owned(), 206),
+        ] {
+            let http = reqwest::Client::builder().no_proxy().build()?;
+            let request = http.get(url).bearer_auth(&user.token).header("range", "bytes=9-");
+            assert_eq!(request.header("if-match", &tags).send().await?.status(), status, "{tags}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn curl_cannot_continue_an_earlier_version_that_it_got_elsewhere() -> Result<()> {
+    for on in [Deployment::embedded().await?, Deployment::before_migration().await?] {
+        let (user, model) = with_first_version(&on).await?;
+        let (curl, old) = (RealClient::new(Kind::Curl, &user)?, noise(1, SIZE));
+        let purged = model.resolve("main", PATH).await?.etag;
+        model.push(Protocol::WholeFile, "main", "steady.bin", noise(3, SIZE)).await?;
+        push(&model, 2).await?;
+        model.purge(&purged).await?;
+        // The old version is then on the second page of the history.
+        for note in 0..101 {
+            model.push(Protocol::WholeFile, "main", "note.bin", noise(note, 100)).await?;
+        }
+        ensure!(curl.resume(model.id(), PATH, &old[..MIB]).await.is_err(), "it joined them");
+        let steady = noise(3, SIZE);
+        ensure_same(&curl.resume(model.id(), "steady.bin", &steady[..MIB]).await?, &steady)?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_library_never_files_a_newer_version_under_an_older_commit() -> Result<()> {
+    const PROGRAM: &str = "\
+commit, old, get = api.repo_info(id).sha, hub.HfFileSystem().read_bytes(f'{id}/{path}'), downloads.http_get
+def overtaken_get(*args, **options):
+    downloads.http_get = get
+    overwrite()
+    return get(*args, **options)
+downloads.http_get = overtaken_get
+try:
+    hub.hf_hub_download(id, path)
+except Exception as error:
+    assert 'run the download again' in str(error), error
+assert open(hub.hf_hub_download(id, path, revision=commit), 'rb').read() == old
+assert open(hub.hf_hub_download(id, path), 'rb').read() != old
+";
+    run_in_every_release_without_xet(PROGRAM).await
+}
+
+#[tokio::test]
+async fn a_stream_gets_the_newer_version_after_a_download_of_the_older() -> Result<()> {
+    const PROGRAM: &str = "\
+hub.hf_hub_download(id, path)
+new = overwrite()
+read = lambda: hub.HfFileSystem().open(f'{id}/{path}', block_size=0).read()
+if hub.__version__ == '0.36.0':
+    # Its downloads repeat whatever its streams do, so the stream has to fail once.
+    with contextlib.suppress(hub.utils.HfHubHTTPError):
+        read()
+assert read() == new
+";
+    run_in_every_release_without_xet(PROGRAM).await
+}
+
+#[tokio::test]
+async fn another_head_in_the_process_does_not_let_a_stream_resume() -> Result<()> {
+    const PROGRAM: &str = "\
+url, session = hub.hf_hub_url(id, path), hub.utils.get_session()
+headers = hub.utils.build_hf_headers()
+assert session.get(url, headers=headers).status_code == 200
+overwrite()
+hub.get_hf_file_metadata(url)
+assert session.get(url, headers={**headers, 'Range': 'bytes=9-'}).status_code == 412
+";
+    run_in_every_release_without_xet(PROGRAM).await
+}
+
+#[tokio::test]
+async fn a_process_that_asks_for_many_paths_keeps_few_cookies() -> Result<()> {
+    const PROGRAM: &str = "\
+copies = [hub.CommitOperationCopy(path, f'{number}.bin') for number in range(100)]
+api.create_commit(id, copies, commit_message='Copy')
+for number in range(100):
+    hub.get_hf_file_metadata(hub.hf_hub_url(id, f'{number}.bin'))
+assert len(hub.utils.get_session().cookies) <= 40
+";
+    run_in_every_release_without_xet(PROGRAM).await
+}
+
+/// These releases delete their partial file when they fail, so running them again gains nothing.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_newest_releases_resume_on_a_path_that_was_overwritten_long_ago() -> Result<()> {
+    let on = Deployment::embedded().await?;
+    for kind in [XET_1_5, XET_1_8].map(Kind::PythonWithoutXet) {
+        let ((user, model), new) = (with_first_version(&on).await?, noise(2, 24 * MIB));
+        let relay = Relay::to(&user.endpoint).await?;
+        let client = RealClient::new(kind, &user.through(&relay.url))?;
+        client.download(model.id(), PATH).await?;
+        model.push(Protocol::WholeFile, "main", PATH, new.clone()).await?;
+        relay.plan(Fault::Stall, Direction::Received, 14 * MIB);
+        ensure_same(&client.download(model.id(), PATH).await?, &new).context(kind)?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_spelling_of_a_commit_leaves_a_record() -> Result<()> {
+    use tessera_metadata::engine::Engine;
+    use tessera_metadata::{Partition, SqliteEngine};
+
+    let on = Deployment::embedded().await?;
+    let (_, model) = with_first_version(&on).await?;
+    let commit = model.resolve("main", PATH).await?.commit.to_uppercase();
+    for digits in 7..=40 {
+        let path = format!("{}/resolve/{}/{PATH}", model.web(), &commit[..digits]);
+        let request = model.client().request(Method::GET, &path).header("user-agent", "curl/8.5.0");
+        request.send().await?.error_for_status()?;
+    }
+    let data = on.node().expect("it is embedded").data();
+    let metadata = SqliteEngine::open(data.join("metadata.sqlite"))?;
+    for partition in (0..16).map(Partition) {
+        let table = "downloaded/".into().."downloaded0".into();
+        ensure!(metadata.scan(partition, table, 1).await?.is_empty());
+    }
+    Ok(())
+}
