@@ -89,6 +89,8 @@ whole file's hash.
 | Refuse ranges until the file has been copied | Every Xet download and every resumed one is a range. |
 | Relay them, unless a copy or a whole download of that file has failed its hash | **Chosen.** It is never worse than the legacy hub itself, and it stops once we know better. |
 
+Most such files are now [checked first](bugs/library_whole_download_unverified.md), since the clients that fetch whole files as ranges wait much longer than 10 s.
+
 **A grant outlives the right that earned it.** Someone who was offered a file's chunks can name them
 after losing access. Checking the source again at each use would cost a read for each pack of every
 upload, and it would protect nothing: while they had access, one call to `duplicate` would have given

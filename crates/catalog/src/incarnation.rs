@@ -10,7 +10,7 @@ use crate::tree::{Node, is_half_full};
 use crate::{
     Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, ForwardedCommit,
     ImportedRef, PointerLength, ReadBack, Ref, RefChange, RefsWritten, RepositoryName,
-    RepositoryRecord, Result, SentCommit, TagObject,
+    RepositoryRecord, Result, SentCommit, Spoiled, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -68,6 +68,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<Conventions>()).await?;
         self.metadata.delete_all(id.key::<TagObject>()).await?;
         self.metadata.delete_all(id.key::<PointerLength>()).await?;
+        self.metadata.delete_all(id.key::<Spoiled>()).await?;
         self.metadata.delete_all(id.key::<Acknowledged>()).await?;
         self.metadata.delete_all(id.key::<ForwardedCommit>()).await?;
         self.metadata.delete_all(id.key::<SentCommit>()).await?;

@@ -26,6 +26,7 @@ mod pointer;
 mod refs;
 mod repository;
 mod revision;
+mod spoiled;
 mod tree;
 mod turns;
 
@@ -55,6 +56,7 @@ pub use pointer::PointerLength;
 pub use refs::{Head, Ref};
 pub use repository::{Authority, Repository, RepositoryRecord};
 pub use revision::{Conventions, DEFAULT_BRANCH, TagObject};
+pub use spoiled::Spoiled;
 pub use tree::{Edit, Entry, File, Tree, TreeId};
 
 /// How often a read-then-write is tried while others keep getting in between.

@@ -6,8 +6,10 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use tessera_catalog::Spoiled;
 use tessera_chunking::Hash;
+use tessera_migration::FailedHash;
 use tessera_store::{Error as StoreError, FileId, Form, Frame, Manifest};
 
 use crate::served::Standing;
@@ -25,6 +27,16 @@ impl Hub {
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
         let frames = self.read_frames(ticket, range, Form::Plain, None).await?;
         Ok(frames.map_ok(|frame| frame.bytes).boxed())
+    }
+
+    /// Whether anyone can have been sent wrong bytes of a ticket's file, and kept them.
+    pub async fn was_spoiled(&self, ticket: &ContentTicket) -> Result<bool> {
+        let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
+        // Earlier releases wrote only the second mark.
+        let keys = (&Spoiled::key(file), &FailedHash::key(file.repository, file.sha256));
+        let read = || self.store.metadata().get_together(keys).err_into::<StoreError>();
+        let (spoiled, failed) = hold(read).await?;
+        Ok(spoiled.is_some() || failed.is_some())
     }
 
     /// A few of the chunks in `range`, by which to find a gateway that has it cached. There are

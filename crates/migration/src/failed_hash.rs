@@ -1,9 +1,10 @@
 //! Remembers which of the legacy hub's files were seen to have the wrong bytes.
 //!
-//! A range of a file cannot be checked, and a client whose download was cut short asks for the rest
-//! as a range. So gateways relay no range of a file with this mark.
+//! Gateways relay no unchecked range of a file with this mark. It goes when a reading passes, and
+//! leaves [`Spoiled`] behind.
 
 use serde::{Deserialize, Serialize};
+use tessera_catalog::Spoiled;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction};
 use tessera_store::{FileId, RepositoryId};
@@ -26,10 +27,12 @@ impl FailedHash {
 }
 
 impl Migration {
-    /// Marks a file that was read whole from the legacy hub, or unmarks it if its hash was right.
+    /// Marks a file that was read whole from the legacy hub, or unmarks a marked one if its hash
+    /// was right.
     pub async fn note_hash(&self, file: FileId, was_right: bool) -> Result<()> {
         let key = FailedHash::key(file.repository, file.sha256);
         let mut transaction = Transaction::new(key.partition());
+        transaction.put(&Spoiled::key(file), &Spoiled);
         match was_right {
             true => transaction.delete(&key),
             false => transaction.put(&key, &FailedHash),

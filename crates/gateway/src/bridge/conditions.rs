@@ -1,8 +1,10 @@
-//! `If-Match` and `If-Range`, by which a client says which version it holds a part of.
+//! Refuses the rest of a file to a client that holds the start of other bytes.
 
 use axum::http::header::{IF_MATCH, IF_RANGE, RANGE};
 use axum::http::{HeaderMap, StatusCode};
+use tessera_hub::{ContentTicket, Hub};
 
+use super::Extent;
 use crate::client::Client;
 use crate::error::{Error, Result};
 
@@ -18,6 +20,23 @@ pub(crate) fn refuse_other_version(request: &HeaderMap, etag: &str) -> Result<()
     if !matches || would_append {
         let reason =
             "this file is not the version that the request names: download it from its start";
+        return Err(Error::new(StatusCode::PRECONDITION_FAILED, reason));
+    }
+    Ok(())
+}
+
+/// Refuses to resume a file of which wrong bytes were once sent. Only clients that check the whole,
+/// and readers who give their range an end, are served a part of it.
+pub(super) async fn refuse_spoiled_start(
+    hub: &Hub,
+    ticket: &ContentTicket,
+    request: &HeaderMap,
+) -> Result<()> {
+    let trusts_its_start =
+        Extent::of(request) == Extent::Rest && Client::of(request) != Some(Client::Aria2);
+    if trusts_its_start && hub.was_spoiled(ticket).await? {
+        let reason = "damaged bytes of this file were once sent, and the part that you have may hold \
+                      them: download it from its start (force_download=True), or give the range an end";
         return Err(Error::new(StatusCode::PRECONDITION_FAILED, reason));
     }
     Ok(())

@@ -73,6 +73,9 @@ async fn answer(
     let (size, etag) = (ticket.size, format!("\"{}\"", ticket.etag()));
     refuse_other_version(request, &etag)?;
     let resumes_another_file = conditions::resumes_another_file(request, &etag);
+    if !resumes_another_file {
+        conditions::refuse_spoiled_start(&gateway.hub, ticket, request).await?;
+    }
     let wanted = if resumes_another_file { Wanted::Whole } else { Wanted::of(request, size) };
     let range = match &wanted {
         // HEAD must not wait for the object store, but should notice that a file was deleted.

@@ -3,31 +3,29 @@
 //! Content never changes and the legacy hub never loses any, so none of this depends on authority,
 //! and a download that began before the switch ends after it.
 //!
-//! Invariant (exact): a read of a whole file releases its last bytes only once their hash has been
-//! seen to be right. A range has no hash of its own, so a small file is checked whole, and
-//! its ranges are cut from those very bytes. For a large one that would outlast the client: its range
-//! is as good as the legacy hub's, and is refused
-//! once that file has been seen to fail its hash.
+//! Invariant (exact): a whole file is checked as it passes (`relay.rs`). A range has no hash of its
+//! own, so a small file is checked whole, and its ranges are cut from those very bytes. A larger one
+//! is checked first too, unless that would outlast the client (`checks.rs`). No unchecked range is
+//! sent of a file whose last reading failed its hash.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
-use tessera_chunking::{Sha256, Sha256Hasher};
+use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Object};
-use tessera_runtime::phase::{Phase, timed};
 use tessera_store::{FileId, RepositoryId};
 use tokio::sync::SemaphorePermit;
 
 use super::Forwarding;
 use super::cached::get_or_read;
+use super::relay::{Body, Origin};
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
-/// Download clients split no file of this size, so only true readers of ranges pay for the check.
+/// A file of this size is kept in memory once it has been checked.
 const SMALL_FILE_BYTES: u64 = 10 << 20;
 
 const CHECKED_BYTES: u64 = 128 << 20;
@@ -55,8 +53,6 @@ impl<K> Weighter<K, Bytes> for ByLength {
         content.len() as u64 + 256
     }
 }
-
-type Body = BoxStream<'static, Result<Bytes>>;
 
 impl Forwarding {
     async fn memory_for(&self, file_bytes: u64) -> SemaphorePermit<'_> {
@@ -93,27 +89,18 @@ impl Hub {
             });
         }
         let is_whole = range == (0..object.size);
-        if failed_hash && !is_whole && !range.is_empty() {
-            return Err(Error::DamagedOnLegacy(object.sha256.to_string()));
-        }
         let file = FileId { repository, sha256: object.sha256 };
         if let Some(url) = self.signer.unseal_text(&ticket.legacy_url) {
             forwarding.migration.legacy().suggest_url(&name, object.sha256, &url);
         }
-        let relay = |range: Range<u64>| Relay {
-            hub: self.clone(),
-            file,
-            source: forwarding.migration.relay(&name, object, range.clone()).err_into().boxed(),
-            hasher: (range == (0..object.size)).then(Sha256Hasher::new),
-            failed_hash,
-            left: range,
-        };
+        let origin = Origin { hub: self.clone(), name, file, size: object.size, failed_hash };
         // The size that the bytes have is believed if their hash is going to be checked. Otherwise
         // the file may just as well have been cut short.
         let is_small = object.size <= SMALL_FILE_BYTES;
-        let explain = |error| match error {
+        let sizes = forwarding.sizes.clone();
+        let explain = move |error| match error {
             Error::Legacy(legacy::Error::WrongSize { actual, .. }) if is_whole || is_small => {
-                forwarding.sizes.remove(&file);
+                sizes.remove(&file);
                 Error::WrongObjectSize {
                     sha256: object.sha256,
                     stored: actual,
@@ -121,7 +108,7 @@ impl Hub {
                 }
             }
             Error::Legacy(legacy::Error::WrongSize { .. }) => {
-                forwarding.sizes.remove(&file);
+                sizes.remove(&file);
                 Error::DamagedOnLegacy(object.sha256.to_string())
             }
             error => error,
@@ -130,7 +117,7 @@ impl Hub {
             let check = async {
                 let _memory = forwarding.memory_for(object.size).await;
                 let (mut whole, mut content) =
-                    (relay(0..object.size), Vec::with_capacity(object.size as usize));
+                    (origin.relay(0..object.size), Vec::with_capacity(object.size as usize));
                 while let Some(piece) = whole.next().await? {
                     content.extend_from_slice(&piece);
                 }
@@ -140,13 +127,15 @@ impl Hub {
                 forwarding.checked.get_or_insert_async(&file, check).await.map_err(explain)?;
             return cut(ticket, &content, range);
         }
-        let mut relay = relay(range);
+        if !is_whole && !range.is_empty() {
+            // The wait is part of the body, since clients wait longer for that than for headers.
+            let body = forwarding.checks.clone().read(origin, range);
+            return Ok(body.try_flatten_stream().map_err(explain).boxed());
+        }
+        let mut relay = origin.relay(range);
         // A failure to begin can still be given a status.
         let first = relay.next().await.map_err(explain)?;
-        let rest = stream::try_unfold(relay, |mut relay| async move {
-            Ok(relay.next().await?.map(|piece| (piece, relay)))
-        });
-        Ok(stream::iter(first.map(Ok)).chain(rest).boxed())
+        Ok(stream::iter(first.map(Ok)).chain(relay.into_body()).boxed())
     }
 
     async fn read_inline(
@@ -231,57 +220,4 @@ fn cut(ticket: &ContentTicket, content: &Bytes, range: Range<u64>) -> Result<Bod
     // A slice would keep the whole file in memory for as long as its client likes.
     let part = Bytes::copy_from_slice(&content[range.start as usize..range.end as usize]);
     Ok(stream::iter([Ok(part)]).boxed())
-}
-
-/// Passes on a download from the legacy hub.
-struct Relay {
-    hub: Hub,
-    file: FileId,
-    source: Body,
-    left: Range<u64>,
-    /// Present if the whole file is being read.
-    hasher: Option<Sha256Hasher>,
-    /// Whether an earlier read of it had the wrong hash.
-    failed_hash: bool,
-}
-
-impl Relay {
-    async fn next(&mut self) -> Result<Option<Bytes>> {
-        let piece = match timed(Phase::Legacy, self.source.try_next()).await {
-            // The legacy hub may have been turned off by now, in which case the store has the rest.
-            Err(error @ Error::Legacy(legacy::Error::WrongSize { .. })) => return Err(error),
-            Err(error @ Error::Legacy(_)) => {
-                let root = self.hub.served_root(self.file.repository, self.file.sha256).await?;
-                let root = root.filter(|root| self.left.end <= root.size).ok_or(error)?;
-                self.source = self.hub.store.read(&root, self.left.clone()).err_into().boxed();
-                self.source.try_next().await?
-            }
-            piece => piece?,
-        };
-        let Some(piece) = piece else { return Ok(None) };
-        self.left.start += piece.len() as u64;
-        if let Some(hasher) = &mut self.hasher {
-            hasher.update(&piece);
-        }
-        if let Some(hasher) = self.hasher.take_if(|_| self.left.is_empty()) {
-            self.judge(hasher.finish()).await?;
-        }
-        Ok(Some(piece))
-    }
-
-    /// Fails if the whole file had the wrong hash, but first sees to it that a retry fails too.
-    async fn judge(&mut self, actual: Sha256) -> Result<()> {
-        let FileId { repository, sha256 } = self.file;
-        if self.failed_hash != (actual != sha256)
-            && let Some(migration) = self.hub.migration()
-        {
-            migration.note_hash(self.file, actual == sha256).await.ok();
-            self.hub.served.forget(repository);
-        }
-        if actual != sha256 {
-            tracing::error!(%sha256, "a file on the legacy hub fails its hash");
-            return Err(Error::DamagedOnLegacy(sha256.to_string()));
-        }
-        Ok(())
-    }
 }

@@ -12,6 +12,7 @@
 mod allowance;
 mod bytes;
 mod cached;
+mod checks;
 mod downloads;
 mod early_copy;
 mod full_names;
@@ -19,6 +20,7 @@ mod inline_purges;
 mod listing;
 mod reads;
 mod receipts;
+mod relay;
 mod trees;
 mod uploads;
 mod writes;
@@ -55,9 +57,11 @@ pub(crate) struct Forwarding {
     sizes: Arc<Cache<FileId, u64>>,
     /// The bytes of small ones that this node has read whole from the legacy hub, and found sound.
     checked: Arc<bytes::CheckedFiles>,
+    /// What it knows of larger ones.
+    checks: Arc<checks::Checks>,
     /// The bytes of inline files that it has read there, by the repository that had them.
     inline_files: Arc<bytes::InlineFiles>,
-    /// A permit for each byte that is being read into one of those two caches.
+    /// A permit for each byte that is being read into `checked` or `inline_files`.
     arriving: Arc<Semaphore>,
     receipts: Arc<receipts::Receipts>,
     full_names: Arc<full_names::FullNames>,
@@ -110,6 +114,7 @@ impl Hub {
             migration,
             sizes: Cache::new(CACHED_FILES).into(),
             checked: bytes::checked_files().into(),
+            checks: checks::Checks::new().into(),
             inline_files: bytes::inline_files().into(),
             arriving: Semaphore::new(bytes::ARRIVING_BYTES as usize).into(),
             receipts: receipts::receipts().into(),

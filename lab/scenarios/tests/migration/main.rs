@@ -13,6 +13,7 @@ mod oddities;
 mod old_paths;
 mod operating;
 mod purges;
+mod ranges;
 mod real_hub;
 mod remade;
 mod requests;

@@ -1,0 +1,24 @@
+//! The files of which a client may hold a start with wrong bytes in it.
+//!
+//! A download from the legacy hub is checked at its end, when nearly all of it has been sent. The
+//! client keeps that part, and may resume it at any time, also after the file has been healed. So
+//! this mark lasts as long as its repository.
+
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Record};
+use tessera_store::FileId;
+
+/// Says that the legacy hub has at some time sent wrong bytes for a file.
+#[derive(Serialize, Deserialize)]
+pub struct Spoiled;
+
+impl Record for Spoiled {
+    const TABLE: &'static str = "spoiled";
+}
+
+impl Spoiled {
+    /// The key of a file's mark.
+    pub fn key(file: FileId) -> Key<Self> {
+        file.repository.key().with(file.sha256.as_bytes())
+    }
+}

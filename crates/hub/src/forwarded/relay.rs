@@ -1,0 +1,105 @@
+//! One download of a large file from the legacy hub.
+//!
+//! Invariant (exact): a read of a whole file releases its last bytes only once their hash has been
+//! seen to be right.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tessera_catalog::RepositoryName;
+use tessera_chunking::{Sha256, Sha256Hasher};
+use tessera_legacy::{self as legacy, Object};
+use tessera_runtime::phase::{Phase, timed};
+use tessera_store::FileId;
+
+use crate::{Error, Hub, Result};
+
+pub(super) type Body = BoxStream<'static, Result<Bytes>>;
+
+/// A file that has no root, and where the legacy hub has it.
+#[derive(Clone)]
+pub(super) struct Origin {
+    pub(super) hub: Hub,
+    pub(super) name: RepositoryName,
+    pub(super) file: FileId,
+    /// What its pointer states.
+    pub(super) size: u64,
+    /// Whether the last read of all of it had the wrong hash.
+    pub(super) failed_hash: bool,
+}
+
+impl Origin {
+    pub(super) fn relay(&self, range: Range<u64>) -> Relay {
+        let Self { ref hub, ref name, file, size, failed_hash } = *self;
+        let migration = hub.migration().expect("only a hub that forwards has such files");
+        let source = migration.relay(name, Object { sha256: file.sha256, size }, range.clone());
+        Relay {
+            hub: hub.clone(),
+            file,
+            source: source.err_into().boxed(),
+            hasher: (range == (0..size)).then(Sha256Hasher::new),
+            failed_hash,
+            left: range,
+        }
+    }
+}
+
+/// Passes on a download from the legacy hub.
+pub(super) struct Relay {
+    hub: Hub,
+    file: FileId,
+    source: Body,
+    left: Range<u64>,
+    /// Present if the whole file is being read.
+    hasher: Option<Sha256Hasher>,
+    /// Whether an earlier read of it had the wrong hash.
+    failed_hash: bool,
+}
+
+impl Relay {
+    pub(super) fn into_body(self) -> Body {
+        let next = |mut relay: Self| async move { Ok(relay.next().await?.map(|it| (it, relay))) };
+        stream::try_unfold(self, next).boxed()
+    }
+
+    pub(super) async fn next(&mut self) -> Result<Option<Bytes>> {
+        let piece = match timed(Phase::Legacy, self.source.try_next()).await {
+            // The legacy hub may have been turned off by now, in which case the store has the rest.
+            Err(error @ Error::Legacy(legacy::Error::WrongSize { .. })) => return Err(error),
+            Err(error @ Error::Legacy(_)) => {
+                let root = self.hub.served_root(self.file.repository, self.file.sha256).await?;
+                let root = root.filter(|root| self.left.end <= root.size).ok_or(error)?;
+                self.source = self.hub.store.read(&root, self.left.clone()).err_into().boxed();
+                self.source.try_next().await?
+            }
+            piece => piece?,
+        };
+        let Some(piece) = piece else { return Ok(None) };
+        self.left.start += piece.len() as u64;
+        if let Some(hasher) = &mut self.hasher {
+            hasher.update(&piece);
+        }
+        if let Some(hasher) = self.hasher.take_if(|_| self.left.is_empty()) {
+            self.judge(hasher.finish()).await?;
+        }
+        Ok(Some(piece))
+    }
+
+    /// Fails if the whole file had the wrong hash, but first sees to it that a retry fails too.
+    async fn judge(&mut self, actual: Sha256) -> Result<()> {
+        let FileId { repository, sha256 } = self.file;
+        if self.failed_hash != (actual != sha256)
+            && let Some(migration) = self.hub.migration()
+        {
+            migration.note_hash(self.file, actual == sha256).await.ok();
+            self.hub.served.forget(repository);
+        }
+        if actual != sha256 {
+            tracing::error!(%sha256, "a file on the legacy hub fails its hash");
+            return Err(Error::DamagedOnLegacy(sha256.to_string()));
+        }
+        Ok(())
+    }
+}
