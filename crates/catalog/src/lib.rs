@@ -33,7 +33,7 @@ mod turns;
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
-use tessera_chunking::{Hash, Sha256};
+use tessera_chunking::Sha256;
 use tessera_metadata::{Metadata, Transaction, Version};
 use tessera_store::{RepositoryId, Store};
 
@@ -48,7 +48,7 @@ pub use imported::{
     Acknowledged, AppliedAnew, EarlyPurge, ForwardedCommit, ImportedRef, ReadBack, ReadProgress,
     RefChange, RefsWritten, SentCommit,
 };
-pub use locate::{Located, Snapshot};
+pub use locate::{Located, Snapshot, XetFile};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};
 pub use paths::IndexedFromStart;
 pub use pending::Pending;
@@ -84,7 +84,7 @@ struct Memory {
     /// The id that a name had when last read. Only ever a guess, checked by the read that uses it.
     likely_ids: Cache<RepositoryName, RepositoryId>,
     /// Roots seen while their repository's record of purges had that version.
-    file_hashes: Cache<(RepositoryId, Option<Version>, Sha256), Hash>,
+    file_hashes: Cache<(RepositoryId, Option<Version>, Sha256), XetFile>,
     /// What has been handed out for a path, as last read or written.
     downloaded: Cache<Sha256, downloaded::Downloaded>,
     turns: turns::Turns,

@@ -5,7 +5,7 @@
 
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::Version;
-use tessera_store::{Purges, RepositoryId};
+use tessera_store::{Purges, RepositoryId, Root};
 
 use crate::{
     Catalog, CommitId, DEFAULT_BRANCH, Error, Head, MAX_ATTEMPTS, RefName, Repository,
@@ -35,6 +35,28 @@ impl Snapshot {
     /// Whether any file in its tree can have lost its root.
     pub fn may_hide_files(&self) -> bool {
         self.purges.is_some()
+    }
+}
+
+/// A file as the chunk API serves it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct XetFile {
+    /// The name by which it is asked for.
+    pub hash: Hash,
+    /// Its length in bytes.
+    pub size: u64,
+}
+
+impl XetFile {
+    /// The file that has this root.
+    pub fn of(root: &Root, sha256: Sha256) -> Self {
+        Self { hash: root.xet_hash(sha256), size: root.size }
+    }
+
+    /// Its hash, unless that would be given beside a wrong size. A pointer from the legacy hub may
+    /// have one, and hf_xet fetches as many bytes as it is told of, and checks nothing.
+    pub fn hash_beside(self, size: u64) -> Option<Hash> {
+        (size == self.size).then_some(self.hash)
     }
 }
 
@@ -113,7 +135,7 @@ impl Catalog {
         &self,
         snapshot: &Snapshot,
         files: &[Sha256],
-    ) -> Result<Vec<Option<Hash>>> {
+    ) -> Result<Vec<Option<XetFile>>> {
         let cache = &self.memory.file_hashes;
         let key = |sha256: Sha256| (snapshot.repository, snapshot.purges, sha256);
         let mut hashes: Vec<_> = files.iter().map(|sha256| cache.get(&key(*sha256))).collect();
@@ -124,7 +146,7 @@ impl Catalog {
             for (index, root) in
                 batch.iter().zip(self.store.roots(snapshot.repository, &wanted).await?)
             {
-                hashes[*index] = root.map(|root| root.xet_hash(files[*index]));
+                hashes[*index] = root.map(|root| XetFile::of(&root, files[*index]));
                 hashes[*index].inspect(|hash| cache.insert(key(files[*index]), *hash));
             }
         }
@@ -132,12 +154,12 @@ impl Catalog {
     }
 
     /// What [`Self::file_hashes`] would say of a file that is not purged, if that needs no read.
-    pub fn cached_file_hash(&self, snapshot: &Snapshot, file: Sha256) -> Option<Hash> {
+    pub fn cached_file_hash(&self, snapshot: &Snapshot, file: Sha256) -> Option<XetFile> {
         self.memory.file_hashes.get(&(snapshot.repository, snapshot.purges, file))
     }
 
     /// Notes the file hash of a root that was read after the snapshot was taken.
-    pub fn cache_file_hash(&self, snapshot: &Snapshot, file: Sha256, hash: Hash) {
+    pub fn cache_file_hash(&self, snapshot: &Snapshot, file: Sha256, hash: XetFile) {
         self.memory.file_hashes.insert((snapshot.repository, snapshot.purges, file), hash);
     }
 

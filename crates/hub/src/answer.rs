@@ -1,6 +1,6 @@
 //! What operations answer with. Nothing here depends on who has authority.
 
-use tessera_catalog::{BlobId, CommitId, File, RefName, RepositoryName};
+use tessera_catalog::{BlobId, CommitId, File, RefName, RepositoryName, XetFile};
 use tessera_chunking::{Hash, Sha256};
 use tessera_runtime::Timestamp;
 
@@ -48,20 +48,20 @@ pub struct FileInfo {
     pub blob: BlobId,
     /// Its SHA-256, unless it is inline.
     pub lfs: Option<Sha256>,
-    /// The name by which the chunk API knows it, unless it is inline.
+    /// The name by which the chunk API knows it, unless it is inline or its size is wrong.
     pub xet_hash: Option<Hash>,
     /// The length of its pointer, if that may not be the usual one. Only listings give it.
     pub pointer_bytes: Option<u64>,
 }
 
 impl FileInfo {
-    pub(crate) fn new(file: File, file_hash: Option<Hash>) -> Self {
+    pub(crate) fn new(file: File, chunked: Option<XetFile>) -> Self {
         let File { size, blob, sha256, lfs } = file;
         Self {
             size,
             blob,
             lfs: lfs.then_some(sha256),
-            xet_hash: file_hash.filter(|_| lfs),
+            xet_hash: chunked.filter(|_| lfs).and_then(|it| it.hash_beside(size)),
             pointer_bytes: None,
         }
     }

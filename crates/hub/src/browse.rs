@@ -5,9 +5,8 @@ use std::collections::BTreeMap;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
     BlobId, CommitId, DEFAULT_BRANCH, Entry, Error as CatalogError, File, MAX_PATH_BYTES,
-    Repository, RepositoryName, Snapshot,
+    Repository, RepositoryName, Snapshot, XetFile,
 };
-use tessera_chunking::Hash;
 use tessera_runtime::charge;
 
 use crate::forwarded::There;
@@ -174,6 +173,6 @@ impl Hub {
     }
 }
 
-fn as_listed(file: File, file_hash: Option<Hash>, pointers: &BTreeMap<BlobId, u64>) -> FileInfo {
-    FileInfo { pointer_bytes: pointers.get(&file.blob).copied(), ..FileInfo::new(file, file_hash) }
+fn as_listed(file: File, chunked: Option<XetFile>, pointers: &BTreeMap<BlobId, u64>) -> FileInfo {
+    FileInfo { pointer_bytes: pointers.get(&file.blob).copied(), ..FileInfo::new(file, chunked) }
 }

@@ -159,6 +159,12 @@ impl Hub {
 
     /// A ticket for the file that has this file hash, or this SHA-256, in the pass's repository.
     pub async fn locate(&self, pass: &Pass, hash: &Hash) -> Result<ContentTicket> {
+        let ticket = self.find_by_hash(pass, hash).await?;
+        pass.receipt.as_ref().map_or(Ok(()), |receipt| receipt.check_size(&ticket))?;
+        Ok(ticket)
+    }
+
+    async fn find_by_hash(&self, pass: &Pass, hash: &Hash) -> Result<ContentTicket> {
         let repository = pass.repository;
         if let Some(receipt) = &pass.receipt {
             self.honour(receipt);

@@ -101,8 +101,9 @@ impl Hub {
                     // A hub may show a gated repository's README to everyone, so only a large file counts.
                     let file =
                         answer.file.lfs.map(|sha256| FileId { repository: repository.id, sha256 });
+                    let size = answer.file.xet_hash.map(|_| answer.file.size);
                     let receipt =
-                        file.and_then(|file| self.issue_receipt(caller, file, legacy_url));
+                        file.and_then(|file| self.issue_receipt(caller, (file, size), legacy_url));
                     return Ok(Resolved { receipt, ..answer });
                 }
                 Side::Here(opened) => opened,

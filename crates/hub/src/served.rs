@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::TokenId;
-use tessera_catalog::{CommitId, Repository, Snapshot};
+use tessera_catalog::{CommitId, Repository, Snapshot, XetFile};
 use tessera_chunking::{Hash, Sha256};
 use tessera_migration::FailedHash;
 use tessera_runtime::fault;
@@ -166,33 +166,33 @@ impl Hub {
     }
 
     /// Makes sure that the root of a file which has just been resolved is at hand for its download.
-    /// Returns the hash by which Xet clients are to ask for it, unless it has been purged.
+    /// Returns what Xet clients would be served, unless it has been purged.
     pub(crate) async fn expect_download(
         &self,
         snapshot: &Snapshot,
         sha256: Sha256,
         sighting: Sighting,
-    ) -> Result<Option<Hash>> {
+    ) -> Result<Option<XetFile>> {
         let file = FileId { repository: snapshot.repository, sha256 };
         let cached =
             self.catalog.cached_file_hash(snapshot, sha256).zip(self.served.roots.get(&file));
-        let hash = match cached {
+        let root = match cached {
             // The snapshot shows that nothing has been purged since the hash was cached.
-            Some((hash, (root, _))) => {
-                self.served.roots.insert(file, (root, sighting));
+            Some((_, (root, _))) => {
+                self.served.roots.insert(file, (root.clone(), sighting));
                 self.served.rootless.remove(&file);
-                hash
+                root
             }
             None => {
                 let Some(root) = self.check(file).await?.root() else { return Ok(None) };
-                self.catalog.cache_file_hash(snapshot, sha256, root.xet_hash(sha256));
+                self.catalog.cache_file_hash(snapshot, sha256, XetFile::of(&root, sha256));
                 let (store, expected) = (self.store.clone(), root.clone());
                 tokio::spawn(async move { store.expect_read(&expected, 0..expected.size).await });
-                root.xet_hash(sha256)
+                root
             }
         };
-        self.served.aliases.insert((file.repository, hash), sha256);
-        Ok(Some(hash))
+        self.served.aliases.insert((file.repository, root.xet_hash(sha256)), sha256);
+        Ok(Some(XetFile::of(&root, sha256)))
     }
 
     /// The SHA-256 of the file that a Xet client knows by this hash, which may be that SHA-256.
@@ -211,22 +211,24 @@ impl Hub {
     }
 
     /// Notes that the legacy hub has just resolved a path to a file, whose download will follow.
-    /// Returns the hash by which Xet clients are to ask for it, unless it has been deleted.
+    /// Returns what Xet clients would be served, unless it has been deleted. `size` is the best that
+    /// is known without a root.
     pub(crate) async fn expect_legacy_download(
         &self,
         file: FileId,
+        size: u64,
         sighting: Sighting,
-    ) -> Result<Option<Hash>> {
-        let hash = match self.check(file).await? {
-            Standing::Rooted(root) => root.xet_hash(file.sha256),
+    ) -> Result<Option<XetFile>> {
+        let chunked = match self.check(file).await? {
+            Standing::Rooted(root) => XetFile::of(&root, file.sha256),
             Standing::Rootless { failed_hash } => {
                 self.served.rootless.insert(file, (failed_hash, sighting));
-                file.sha256.into()
+                XetFile { hash: file.sha256.into(), size }
             }
             Standing::Deleted => return Ok(None),
         };
-        self.served.aliases.insert((file.repository, hash), file.sha256);
-        Ok(Some(hash))
+        self.served.aliases.insert((file.repository, chunked.hash), file.sha256);
+        Ok(Some(chunked))
     }
 
     /// Where to get a file's bytes. One that the legacy hub has may have got a root in the last second.

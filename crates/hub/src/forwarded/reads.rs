@@ -12,7 +12,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use tessera_accounts::SealedText;
-use tessera_catalog::{BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository};
+use tessera_catalog::{
+    BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository, XetFile,
+};
 use tessera_chunking::{Hash, Sha256};
 use tessera_legacy::{self as legacy, Content, Folder, all_commits, all_pages};
 use tessera_runtime::charge;
@@ -54,7 +56,11 @@ impl Hub {
             }
             Content::Large(legacy::Object { sha256, size }) => {
                 let file = FileId { repository: repository.id, sha256 };
-                let (files, xet_hash) = ([sha256], self.expect_legacy_download(file, sighting));
+                let known = self.forwarding.as_ref().and_then(|it| it.sizes.get(&file));
+                // Only one hash is of no bytes, so with any other a size of zero is wrong.
+                let known = known.unwrap_or(size).max(u64::from(sha256 != Sha256::of(b"")));
+                let (files, xet_hash) =
+                    ([sha256], self.expect_legacy_download(file, known, sighting));
                 let (xet_hash, ()) =
                     futures::try_join!(xet_hash, self.confirm_if_purged(&repository, &files))?;
                 let xet_hash = xet_hash.ok_or_else(missing);
@@ -350,7 +356,8 @@ impl There<'_> {
             let item = match file {
                 None => Item::Folder(BlobId::of(format!("{}:{path}", commit?).as_bytes())),
                 Some(file @ legacy::File { sha256: Some(sha256), .. }) => {
-                    let xet_hash = roots.next().flatten().map(|root| root.xet_hash(sha256));
+                    let chunked = roots.next().flatten().map(|root| XetFile::of(&root, sha256));
+                    let xet_hash = chunked.and_then(|it| it.hash_beside(file.size));
                     (!purged.contains(&sha256)).then(|| Item::File(describe(file, xet_hash)))?
                 }
                 Some(file) if purged_inline.contains(&file.blob) => return None,

@@ -19,7 +19,7 @@ use tessera_runtime::Timestamp;
 use tessera_store::FileId;
 
 use super::{CACHED_FILES, Forwarding};
-use crate::{Hub, Result, hold};
+use crate::{ContentTicket, Error, Hub, Result, hold};
 
 const PURPOSE: &str = "receipt";
 /// A longer URL is left out, since proxies limit a reply's headers to a few kilobytes.
@@ -35,9 +35,21 @@ const ANONYMOUS_MEMORY: Duration = Duration::from_secs(1);
 pub(crate) struct Receipt {
     token: TokenId,
     file: FileId,
+    /// The size that the client was told, unless that is known to be wrong.
     size: Option<u64>,
     legacy_url: SealedText,
     at: Timestamp,
+}
+
+impl Receipt {
+    /// Fails if its holder was told another size for this file, and would fetch only so many bytes.
+    pub(crate) fn check_size(&self, ticket: &ContentTicket) -> Result<()> {
+        let (sha256, stored) = (ticket.sha256, ticket.size);
+        match self.size.filter(|size| self.file.sha256 == sha256 && *size != stored) {
+            Some(claimed) => Err(Error::WrongObjectSize { sha256, stored, claimed }),
+            None => Ok(()),
+        }
+    }
 }
 
 /// The receipts that this node has made, for clients that do not bring theirs back.
@@ -52,13 +64,13 @@ impl Hub {
     pub(crate) fn issue_receipt(
         &self,
         caller: &Caller,
-        file: FileId,
+        (file, size): (FileId, Option<u64>),
         legacy_url: SealedText,
     ) -> Option<String> {
-        let Forwarding { migration, sizes, receipts, .. } = self.forwarding.as_ref()?;
+        let Forwarding { migration, receipts, .. } = self.forwarding.as_ref()?;
         let (token, at) = (caller.token_id(), Timestamp::now());
         migration.note_download(token, file.repository, Duration::ZERO);
-        let receipt = Receipt { token, file, size: sizes.get(&file), legacy_url, at };
+        let receipt = Receipt { token, file, size, legacy_url, at };
         receipts.insert((token, file), receipt.clone());
         Some(self.signer.sign(PURPOSE, &receipt, at + self.settings.url_lifetime))
     }

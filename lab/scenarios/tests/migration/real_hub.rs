@@ -346,6 +346,33 @@ async fn a_pointer_with_a_wrong_size_harms_neither_its_file_nor_the_migration() 
 }
 
 #[tokio::test]
+async fn a_pointer_with_too_small_a_size_gives_no_truncated_file() -> Result<()> {
+    const DOWNLOADS: &str = "\
+import tempfile
+for download in (
+    lambda **cache: hub.hf_hub_download('ada/model', 'short.bin', **cache),
+    lambda **cache: hub.snapshot_download('ada/model', **cache) + '/short.bin',
+):
+    try:
+        path = download(cache_dir=tempfile.mkdtemp(dir='.'))
+    except Exception:
+        continue
+    assert len(open(path, 'rb').read()) == arguments
+";
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    let (bytes, sha256) = (weights(0), git.upload(&weights(0))?);
+    let size = bytes.len() as u64;
+    git.commit("main").large(WEIGHTS, &bytes).pointer("short.bin", &sha256, size / 2).make()?;
+    let user = User { endpoint: site.node.url.clone(), name: "ada".into(), token: ADA.into() };
+    let client = RealClient::new(Kind::NEW, &user)?;
+    site.before_and_after(async |Site { model, .. }| {
+        ensure!(model.pull(Protocol::Xet, "main", WEIGHTS).await? == bytes);
+        client.python(DOWNLOADS, json!(size)).await.map(drop)
+    })
+    .await
+}
+
+#[tokio::test]
 async fn old_names_and_names_in_the_wrong_case_outlive_the_hub() -> Result<()> {
     let (mut site, git) = Site::start(Quirks::real_hub()).await?;
     git.commit("main").text("a", "hi").make()?;
