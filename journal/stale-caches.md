@@ -45,3 +45,8 @@ the reason. It is ugly, it rests on behaviour that nobody promised, and so the t
 
 A node that is frozen, dead or out of the client's reach sends nothing, and the client falls back as before.
 `force_download=True` turns that off.
+
+## Where the guard goes
+
+It was first put around two handlers, and [old names](bugs/stale_cache_under_old_name.md), [`/tree/`](bugs/stale_folder_from_tree.md) and
+[a starting node](bugs/starting_gateway_stale_cache.md) all passed it by. It now goes around all that the clients' address serves.

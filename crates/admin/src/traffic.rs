@@ -140,10 +140,7 @@ impl Admin {
         let observe = |State(admin): State<Admin>, request, next: middleware::Next| {
             with_id(async move |id| {
                 let answer = async |request| match admin.attachment.objection() {
-                    Some(objection) => {
-                        let guard = tessera_gateway::guard_refusal(&request);
-                        guard(Error::new(ErrorKind::Retry, objection).into_response())
-                    }
+                    Some(objection) => Error::new(ErrorKind::Retry, objection).into_response(),
                     None => next.run(request).await,
                 };
                 count(&admin.0.traffic, id, request, answer).await

@@ -31,7 +31,8 @@ use tessera_admission::Admission;
 use tessera_hub::Hub;
 use tessera_peers::Steering;
 
-pub use crate::api::stale::guard_refusal;
+use crate::api::stale;
+pub use crate::api::stale::guard_caches;
 use crate::error::Error;
 use crate::limits::Limits;
 pub use crate::request::shown_token;
@@ -77,7 +78,7 @@ pub fn router(hub: Hub, settings: Settings) -> Router {
     let limits = Limits::new(settings.request_memory_bytes);
     let gateway = Arc::new(Gateway { hub, settings, limits });
     Router::new()
-        .merge(api::routes(&gateway))
+        .merge(api::routes())
         .merge(lfs::routes())
         .merge(bridge::routes())
         .merge(chunk_api::routes())
@@ -104,5 +105,7 @@ async fn around_routes(
     let answer = |request| async move {
         renamed::redirect(state, route, request, next).await.into_response()
     };
-    gateway.limits.apply(request, answer).await
+    let is_last_round = stale::is_last_round(&request);
+    let answer = gateway.limits.apply(request, answer);
+    if is_last_round { Box::pin(stale::in_last_round(answer)).await } else { answer.await }
 }

@@ -15,17 +15,15 @@ mod resume;
 pub(crate) mod stale;
 
 use axum::Router;
-use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{delete, get, post, put};
 use tessera_hub::Kind;
 
 use crate::Shared;
 use crate::request::{api_paths, web_paths};
 
-pub(crate) fn routes(gateway: &Shared) -> Router<Shared> {
+pub(crate) fn routes() -> Router<Shared> {
     let file_paths = web_paths("/resolve/{revision}/{*path}");
-    let file = get(resolve::resolve).layer(from_fn_with_state(gateway.clone(), stale::guard_file));
-    let snapshot = get(browse::info).layer(from_fn(stale::guard_snapshot));
+    let file = get(resolve::resolve);
     let mut router = Router::new()
         .route("/api/whoami-v2", get(identity::whoami))
         .route("/api/validate-yaml", post(commit::validate_yaml))
@@ -37,7 +35,7 @@ pub(crate) fn routes(gateway: &Shared) -> Router<Shared> {
         (file_paths.clone().map(|path| format!("{}{path}", stale::AGAIN)), file.clone()),
         (file_paths, file),
         (api_paths(""), get(browse::info)),
-        (api_paths("/revision/{*revision}"), snapshot),
+        (api_paths("/revision/{*revision}"), get(browse::info)),
         (api_paths("/tree/{revision}"), get(browse::tree)),
         (api_paths("/tree/{revision}/"), get(browse::tree)),
         (api_paths("/tree/{revision}/{*path}"), get(browse::tree)),

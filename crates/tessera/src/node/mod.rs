@@ -11,18 +11,21 @@ mod peers;
 mod process;
 mod replaced;
 mod services;
+mod starting;
 mod tls;
 mod witness;
 
 use std::io::Write;
 use std::net::UdpSocket;
 use std::os::unix::fs::DirBuilderExt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tessera_admin::{Error as AdminError, Node, Role};
 use tessera_runtime::{ErrorKind, Reserve};
+use tokio::sync::SetOnce;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -75,6 +78,16 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
         network.drain_delay.max(probes.as_ref().map_or(Duration::ZERO, |_| REDIRECT_TIME));
     let node =
         Node { direct_url, ..Node::starting(name.clone(), settings.roles.clone(), gateway_url) };
+    let stop = CancellationToken::new();
+    let limits = connections::Limits {
+        count: process::possible_connections(settings.limits.max_connections),
+        bytes: settings.limits.connection_memory,
+    };
+    let (ready, public_url) =
+        (Arc::new(SetOnce::new()), network.public_url.as_ref().map(|url| url.as_str()));
+    let guarded = tessera_gateway::guard_caches(starting::hold_until(ready.clone()), public_url);
+    let serving = tokio::spawn(clients.serve(guarded, limits, stop.clone()));
+
     // A node must start on a full disk too, so that it can serve reads and be collected.
     let Assembly { gateway, admin, mut workers, watch } =
         Reserve::open_to(Assembly::new(settings, node, &admin_token, probes)).await?;
@@ -83,18 +96,13 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let for_operators = refuse_once_replaced(admin.router(), &watch);
 
     let mut signals = StopSignals::new()?;
-    let stop = CancellationToken::new();
-    let limits = connections::Limits {
-        count: process::possible_connections(settings.limits.max_connections),
-        bytes: settings.limits.connection_memory,
-    };
     let mut background = JoinSet::new();
     let beating = background.spawn(admin.clone().beat());
     // It is a task of its own, because it must go on while the node drains.
     let taken_over = tokio::spawn(async move { watch.until_taken_over().await });
     // Operators can watch a node until it has drained, so their address is not told to stop.
     background.spawn(operators.serve(for_operators, limits, CancellationToken::new()));
-    let serving = tokio::spawn(clients.serve(gateway, limits, stop.clone()));
+    ready.set(gateway).expect("a node starts once");
 
     tracing::info!(name, url, admin_url, "ready");
     let text = format!("listening on {url}\noperators and the dashboard on {admin_url}");

@@ -23,7 +23,6 @@ async fn answer(State(watch): State<Watch>, request: Request, next: Next) -> Res
     if ALWAYS_ANSWERED.contains(&request.uri().path()) {
         return next.run(request).await;
     }
-    let guard = tessera_gateway::guard_refusal(&request);
     let checked = async {
         watch.check().await?;
         if request.uri().path() == "/health/ready" {
@@ -36,9 +35,7 @@ async fn answer(State(watch): State<Watch>, request: Request, next: Next) -> Res
         }
         watch.check().await.map(|()| response)
     };
-    checked
-        .await
-        .unwrap_or_else(|error| guard(AdminError::new(ErrorKind::Retry, error).into_response()))
+    checked.await.unwrap_or_else(|error| AdminError::new(ErrorKind::Retry, error).into_response())
 }
 
 /// A streamed answer sends its status before the write is made, and acknowledges it in its body.

@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use lab_cluster::{LegacyHub, Node};
-use lab_scenarios::{Kind, RealClient, User};
+use lab_cluster::{ADMIN_TOKEN, LegacyHub, Node};
+use lab_s3::{Config, Fault, S3};
+use lab_scenarios::{Kind, RealClient, User, eventually};
 use lab_tools::python::RELEASES;
+use reqwest::redirect::Policy;
+use reqwest::{Method, StatusCode};
 use serde_json::json;
+use tokio::net::{TcpListener, TcpStream};
 
 const FILE: &str = "print(open(hub.hf_hub_download('ada/model', 'note')).read(), end='')";
 const SNAPSHOT: &str = "print(open(hub.snapshot_download('ada/model') + '/note').read(), end='')";
@@ -75,4 +79,73 @@ async fn no_release_hides_a_gateways_error_behind_its_cache() -> Result<()> {
     }
     ensure_all_fail(&clients, FILE, "Invalid IPv6 URL").await?;
     ensure_all_fail(&clients, SNAPSHOT, "JSONDecodeError").await
+}
+
+#[tokio::test]
+async fn no_release_hides_a_failed_listing_behind_a_folder_of_an_older_commit() -> Result<()> {
+    const INTO_FOLDER: &str =
+        "hub.snapshot_download('ada/model', revision=arguments, local_dir='model')";
+    let (_legacy, node, _) = overtaken().await?;
+    let user = User { endpoint: node.url.clone(), name: "ada".into(), token: "hf_ada".into() };
+    let mut client = RealClient::new(Kind::NEW, &user)?;
+    let commits = user.model("ada/model").commits("main").await?;
+    client.python(INTO_FOLDER, commits[1]["id"].clone()).await?;
+    let without_legacy = Node::options().beside(&node).unready().start().await?;
+    client.user.endpoint.clone_from(&without_legacy.url);
+    ensure!(client.python(INTO_FOLDER, commits[0]["id"].clone()).await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_failure_that_is_disguised_is_counted_as_a_failure() -> Result<()> {
+    let (_legacy, node, _) = overtaken().await?;
+    let without_legacy = Node::options().beside(&node).unready().start().await?;
+    assert_eq!(head(&without_legacy.url, "ada/model").await?, "http://[");
+    let operator = lab_driver::Client::new(&without_legacy.operator.admin_url).token(ADMIN_TOKEN);
+    let metrics = operator.request(Method::GET, "/metrics").send().await?.text().await?;
+    let is_counted = |line: &str| line.contains("/resolve/") && line.contains("status=\"503\"");
+    ensure!(metrics.lines().any(is_counted), "{metrics}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_head_is_answered_in_time_while_an_old_name_is_looked_up() -> Result<()> {
+    let mut legacy = LegacyHub::start_with(&[]).await?;
+    let node = Node::options().legacy(&legacy.url).start().await?;
+    legacy.process.kill();
+    // The hub denies the name within one round, but a second request makes more than ten seconds.
+    let slow = axum::Router::new().fallback(async || {
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        (StatusCode::NOT_FOUND, [("x-error-code", "RepoNotFound")])
+    });
+    tokio::spawn(axum::serve(TcpListener::bind(legacy.address).await?, slow).into_future());
+    assert_eq!(head(&node.url, "ada/old").await?, "/~/1/ada/old/resolve/main/note");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_head_is_answered_in_time_while_a_node_starts() -> Result<()> {
+    let cell = S3::start().await?;
+    let config = Config::new("", &[&cell])?;
+    let mut node = Node::options().args(&config.arguments()).start().await?;
+    cell.misbehave(|_| Some(Fault::Unavailable));
+    node.process.kill();
+    let url = node.url.clone();
+    let ask = async {
+        let is_listening = async || Ok(TcpStream::connect(node.address).await.is_ok());
+        eventually("it has taken its port", is_listening).await?;
+        assert_eq!(head(&url, "ada/model").await?, "/~/1/ada/model/resolve/main/note");
+        cell.behave();
+        anyhow::Ok(())
+    };
+    tokio::try_join!(node.process.restart(), ask).map(drop)
+}
+
+/// Where the library's HEAD is sent, within the ten seconds that it waits.
+async fn head(url: &str, id: &str) -> Result<String> {
+    let http = reqwest::Client::builder().no_proxy().redirect(Policy::none()).build()?;
+    let request = http.head(format!("{url}/{id}/resolve/main/note"));
+    let request = request.header("user-agent", "hf_hub/1.8.0").timeout(Duration::from_secs(10));
+    let reply = request.send().await?;
+    Ok(reply.headers().get("location").context("it is no redirect")?.to_str()?.to_owned())
 }
