@@ -33,6 +33,7 @@ use tessera_peers::Steering;
 
 use crate::api::stale;
 pub use crate::api::stale::guard_caches;
+use crate::chunk_api::damage::Suspects;
 use crate::error::Error;
 use crate::limits::Limits;
 pub use crate::request::shown_token;
@@ -69,6 +70,7 @@ struct Gateway {
     hub: Hub,
     settings: Settings,
     limits: Limits,
+    suspects: Suspects,
 }
 
 type Shared = Arc<Gateway>;
@@ -76,7 +78,7 @@ type Shared = Arc<Gateway>;
 /// Every route that clients use.
 pub fn router(hub: Hub, settings: Settings) -> Router {
     let limits = Limits::new(settings.request_memory_bytes);
-    let gateway = Arc::new(Gateway { hub, settings, limits });
+    let gateway = Arc::new(Gateway { hub, settings, limits, suspects: Suspects::new() });
     Router::new()
         .merge(api::routes())
         .merge(lfs::routes())
