@@ -18,6 +18,7 @@ use tessera_legacy::{
     Absent, Credential, Deadlines, Error, HttpHub, LegacyHub, Object, Role, Write, all_pages,
 };
 use tokio::net::TcpListener;
+use tokio::sync::Barrier;
 
 const CONTENT: &[u8] = b"0123456789abcdefghij";
 
@@ -261,4 +262,29 @@ async fn a_few_false_denials_do_not_make_a_token_limited() {
     })
     .await;
     assert_eq!(role(flaky).await, None);
+}
+
+#[tokio::test]
+async fn a_resolve_that_is_sent_twice_takes_whichever_answer_comes() {
+    for answered in [0, 1] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (both, requests) = (Arc::new(Barrier::new(2)), Arc::new(AtomicUsize::new(0)));
+        let serve = async move || {
+            let number = requests.fetch_add(1, SeqCst);
+            both.wait().await;
+            if number != answered {
+                std::future::pending::<()>().await;
+            }
+            let absent =
+                [("x-error-code", "EntryNotFound".into()), ("x-repo-commit", "a".repeat(40))];
+            (StatusCode::NOT_FOUND, absent)
+        };
+        tokio::spawn(axum::serve(listener, Router::new().fallback(serve)).into_future());
+        let silence = Duration::from_secs(30);
+        let deadlines = Deadlines { silence, retry: silence, write: silence };
+        let hub = HttpHub::new(&url, "operator", deadlines).unwrap();
+        let resolved = hub.resolve(&Credential::Operator, &name(), "main", "file").await;
+        assert!(resolved.unwrap().content.is_none());
+    }
 }

@@ -24,6 +24,7 @@ const PAGE_ITEMS: &str = "1000";
 /// Most who list history want only its newest few commits.
 const COMMIT_PAGE_ITEMS: usize = 100;
 /// A client gives its HEAD 10 s, so a first attempt that hangs must leave time for a second.
+/// The first goes on beside it, since the hub may only be slow.
 const FIRST_RESOLVE_SILENCE: Duration = Duration::from_secs(3);
 
 #[async_trait]
@@ -214,10 +215,21 @@ impl LegacyHub for HttpHub {
         path: &str,
     ) -> Result<Resolved> {
         let url = self.file_url(repository, revision, path)?;
-        let mut silence = FIRST_RESOLVE_SILENCE.min(self.deadlines.silence);
+        let ask = || self.resolve_once(credential, repository, url.clone(), self.deadlines.silence);
+        let mut is_first = true;
         transport::repeat(self.deadlines, || {
-            let silence = std::mem::replace(&mut silence, self.deadlines.silence);
-            self.resolve_once(credential, repository, url.clone(), silence)
+            let has_second = std::mem::take(&mut is_first);
+            let second = async move {
+                tokio::time::sleep(FIRST_RESOLVE_SILENCE).await;
+                Box::pin(ask()).await
+            };
+            async move {
+                tokio::select! {
+                    biased;
+                    answer = ask() => answer,
+                    answer = second, if has_second => answer,
+                }
+            }
         })
         .await
     }
