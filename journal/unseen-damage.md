@@ -23,8 +23,8 @@ Every way of being acknowledged without storing bytes needed its own case (`stor
   was being computed from our own chunks already, but from the cache, which hid the damage.
 - **"Already exists"** reads the file back. If that takes over 20 s, the client is asked for the bytes.
 
-Imports are exempt. The legacy hub keeps its copy until `verify` has read ours, and copied it again if need be.
-A fork is exempt too, as it has no bytes to offer. And a client that sees its file's hash on the branch sends nothing.
+Imports were exempt at first, [which was a bug](bugs/import_inherits_unseen_damage.md).
+A fork is exempt, as it has no bytes to offer. And a client that sees its file's hash on the branch sends nothing.
 
 ## What it costs
 
@@ -41,6 +41,6 @@ memory and caches, and the packs were probably in the page cache.
 A push takes about 15% more processor time in the two worse pairs. Pushes are a tenth of the reads, so that
 should be 2 or 3% of the main job. We measured 2, 10 and 12%, and cannot say how much of the rest is noise.
 
-The embedded store pays it, because it has one copy and nothing beneath it that repairs. On S3 it is off by
-default. The object store has replicas and checksums of its own there, and reading back would add about a
-twentieth of the bytes that are pulled to its load. That figure is arithmetic; we did not run it on Ceph.
+The embedded store pays it, because it has one copy and nothing beneath it that repairs. On S3 it was off by
+default at first, since the object store has replicas and checksums of its own there. That
+[broke the promise too](bugs/s3_acknowledges_unreadable_reuse.md), so now it is on everywhere.

@@ -278,12 +278,18 @@ impl Hub {
             Err(Error::Store(
                 error @ (StoreError::NotGranted { .. }
                 | StoreError::Gone { .. }
+                | StoreError::Silent { .. }
                 | StoreError::Damaged { .. }),
             )) => {
                 hold(|| self.begin_epoch(pass.token)).await?;
                 // Under its new epoch the client will start again from nothing.
                 self.store.end_upload(&upload, files).await.ok();
                 Err(Error::StaleChunks(error))
+            }
+            // The client may remember chunks in a cell that stays down, and must ask again next time.
+            Err(error @ Error::Store(StoreError::Objects(_))) => {
+                self.begin_epoch(pass.token).await.ok();
+                Err(error)
             }
             Err(error) => Err(error),
             Ok(_) if repository.authority.is_switched() => Ok(()),

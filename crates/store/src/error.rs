@@ -57,6 +57,8 @@ pub enum Error {
     NeedsPack,
     #[error("chunks of pack {pack} have been deleted, collected or damaged: upload the file again")]
     Gone { pack: Hash },
+    #[error("cell {cell} does not answer, and holds chunks that this upload did not send")]
+    Silent { cell: u16 },
     #[error("pack {pack} is damaged ({reason}): run `tessera check`, and upload its files again")]
     Damaged { pack: Hash, reason: Arc<str> },
 }
@@ -79,9 +81,11 @@ impl Error {
             | Self::TooFragmented(_) => ErrorKind::Invalid,
             Self::NoRoot { .. } | Self::Purged { .. } | Self::Retired => ErrorKind::NotFound,
             Self::Spool(error) if error.kind() == io::ErrorKind::StorageFull => ErrorKind::Full,
-            Self::Spool(_) | Self::SpoolFull | Self::UploadEnded | Self::Gone { .. } => {
-                ErrorKind::Retry
-            }
+            Self::Spool(_)
+            | Self::SpoolFull
+            | Self::UploadEnded
+            | Self::Gone { .. }
+            | Self::Silent { .. } => ErrorKind::Retry,
             // Not `Full`, whose status Xet clients retry for hours.
             Self::OverQuota { .. } => ErrorKind::Denied,
             Self::Damaged { .. } => ErrorKind::Corrupt,

@@ -68,10 +68,8 @@ impl Store {
 
     /// The packs that fail a file, or `None` if even its manifest cannot be read.
     async fn unsound_packs(&self, root: &Root) -> Result<Option<Vec<Hash>>> {
-        let needed =
-            futures::try_join!(self.own_chunks(&root.manifest), self.listed_chunks(&root.manifest));
-        let needed: BTreeMap<_, _> = match needed {
-            Ok((own, listed)) => own.into_iter().chain(listed).collect(),
+        let needed = match self.needed_chunks(&root.manifest).await {
+            Ok(needed) => needed,
             Err(error) if error.is_engine() => return Err(error),
             Err(_) => return Ok(None),
         };

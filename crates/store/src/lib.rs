@@ -39,6 +39,7 @@ mod repair;
 mod repository;
 mod root;
 mod settings;
+mod silence;
 mod trash;
 mod write;
 
@@ -91,6 +92,7 @@ struct Shared {
     checked_uploads: chunked::CheckedUploads,
     leads: write::Leads,
     ledgers: quota::Ledgers,
+    silences: silence::Silences,
     is_public: OnceLock<IsPublic>,
     /// Each whole file that is being cut holds a clone.
     bodies: Arc<()>,
@@ -122,6 +124,7 @@ impl Store {
             checked_uploads: chunked::CheckedUploads::default(),
             leads: write::Leads::default(),
             ledgers: quota::Ledgers::default(),
+            silences: silence::Silences::default(),
             is_public: OnceLock::new(),
             bodies: Arc::default(),
             metrics: metrics::Metrics::default(),

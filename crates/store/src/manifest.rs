@@ -10,6 +10,7 @@ use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
 use tessera_formats::{Built, ChunkSet, Index, ManifestBuilder, Pack, PackBuilder, Page, Run};
 use tessera_runtime::Timestamp;
 
+use crate::silence::Waiting;
 use crate::{Error, Result, Root, Store};
 
 const RUNS_AT_ONCE: usize = 4096;
@@ -29,6 +30,11 @@ impl Manifest {
     pub(crate) fn is_embedded(&self) -> bool {
         matches!(self, Self::Embedded(_))
     }
+
+    /// The pack in which it is itself stored.
+    pub(crate) fn pages(&self) -> Option<&Hash> {
+        if let Self::Paged(pack) = self { Some(pack) } else { None }
+    }
 }
 
 /// A root that is not written yet, with those of its packs that are not stored yet.
@@ -37,11 +43,13 @@ pub(crate) struct Draft {
     pub(crate) pages: Option<Pack>,
     /// The manifest's pin covers this pack too, which for most files saves a pin of its own.
     pub(crate) last_pack: Option<Pack>,
+    /// Whether it is another root's manifest, whose bytes nobody has sent or read back.
+    pub(crate) is_a_copy: bool,
 }
 
 impl Draft {
     pub(crate) fn of(root: Root) -> Self {
-        Self { root, pages: None, last_pack: None }
+        Self { root, pages: None, last_pack: None, is_a_copy: false }
     }
 
     /// The same file, with the bytes that its root holds moved into a pack.
@@ -155,6 +163,17 @@ impl Store {
         let mut chunks = BTreeMap::new();
         self.visit_runs(manifest, |runs| chunks_of(runs, &mut chunks)).await?;
         Ok(chunks)
+    }
+
+    /// Both of those: all that a file needs.
+    pub(crate) async fn needed_chunks(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<BTreeMap<Hash, ChunkSet>> {
+        let both =
+            async { futures::try_join!(self.own_chunks(manifest), self.listed_chunks(manifest)) };
+        let (own, listed) = self.unless_silent(manifest.pages(), Waiting::ForNone, both).await?;
+        Ok(own.into_iter().chain(listed).collect())
     }
 
     /// Shows `visit` all the runs of a manifest in order, a few thousand at a time. A client may cut

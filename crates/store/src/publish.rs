@@ -4,8 +4,8 @@
 //! - Every object has a key of its own, announced by an intent before the PUT.
 //! - A record comes to name an object only in the transaction that consumes its intent.
 //! - So once its intent is gone and no record names it, none ever will, and it may be deleted.
-//! - An object replaces another only after it has been read back, and the other goes to the trash
-//!   in the same transaction.
+//! - A record names an object only after that has been read back. The object that it named before
+//!   goes to the trash in the same transaction.
 //!
 //! A PUT or a DELETE may therefore land at any later time, and harm nothing.
 
@@ -64,6 +64,8 @@ pub struct Staged {
     pub(crate) intent: Version,
     /// Chunks that a repair could not find. Publishing keeps them on the record, as damage.
     pub(crate) lost: ChunkSet,
+    /// Whether it read back as it was written.
+    was_kept: bool,
     /// The record of the object as it was written.
     pub record: PackRecord,
 }
@@ -77,7 +79,7 @@ pub enum Published {
     RecordChanged,
     /// The intent was cancelled, so the object can never be published.
     Cancelled,
-    /// The object was to replace another, and did not read back as it was written.
+    /// The object did not read back as it was written.
     Unreadable,
 }
 
@@ -89,7 +91,7 @@ pub(crate) struct Announced {
 }
 
 impl Store {
-    /// Announces a new object for `pack`, and then writes it. If its cell stalls or fails, that
+    /// Announces a new object for `pack`, writes it, and reads it back. If its cell stalls or fails, that
     /// object is left to become a stray, and another is tried in another cell.
     pub async fn stage(&self, pack: &Pack) -> Result<Staged> {
         self.stage_announced(pack, self.announce_anyway(pack, Provenance::NONE).await?).await
@@ -156,8 +158,10 @@ impl Store {
         self.0.metrics.stored_bytes.inc_by(pack.table.object_bytes());
         fault::gate("after-put").await;
 
+        let was_kept = fault::planted("BUG_NO_READ_BACK")
+            || timed(Phase::ObjectStore, self.was_kept(&object, pack)).await?;
         let record = PackRecord::new(object, &pack.table);
-        Ok(Staged { pack: pack.hash, intent, lost: ChunkSet::new(), record })
+        Ok(Staged { pack: pack.hash, intent, lost: ChunkSet::new(), was_kept, record })
     }
 
     /// Points the pack's record at a staged object, if the record is still `replaced`.
@@ -167,12 +171,9 @@ impl Store {
         staged: &Staged,
         replaced: Option<&Versioned<PackRecord>>,
     ) -> Result<Published> {
-        if replaced.is_some() && !fault::planted("BUG_NO_READ_BACK") {
-            let unread = self.unreadable_chunks(&staged.pack, &staged.record).await?;
-            if !unread.is_empty() {
-                tracing::warn!(object = %staged.record.object, "a new object does not read back");
-                return Ok(Published::Unreadable);
-            }
+        if !staged.was_kept {
+            tracing::warn!(object = %staged.record.object, "a new object does not read back");
+            return Ok(Published::Unreadable);
         }
         let published = PackRecord {
             present: staged.record.present.union(&staged.lost),

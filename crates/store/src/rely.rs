@@ -10,6 +10,7 @@
 //! [`Store::secure`] makes a [`Secured`], and only a `Secured` becomes a root.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -17,12 +18,13 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_formats::{ChunkSet, Pack};
 use tessera_metadata::{Key, Keys, Transaction, Version, Versioned};
 use tessera_runtime::{ErrorKind, Timestamp, fault, random};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::checked::{Checked, CheckedPin, RECENT};
 use crate::manifest::Draft;
 use crate::provenance::Provenance;
 use crate::publish::Announced;
+use crate::silence::Waiting;
 use crate::{
     Error, FileHashAlias, FileId, Manifest, PackRecord, Pin, Pinned, Published, Purged, Purges,
     Recent, RepositoryId, Result, Retired, Root, Store, UploadId,
@@ -32,6 +34,8 @@ use crate::{
 const RESCUES_AT_ONCE: usize = 16;
 /// How often a file is secured if a timer keeps ending its upload.
 const MAX_SECURINGS: usize = 3;
+/// git-lfs waits 30 s after its last byte, so an earlier copy of its file is read for no longer.
+const LONGEST_INSPECTION: Duration = Duration::from_secs(10);
 /// An upload that has more pins drops the rest afterwards.
 pub(crate) const PINS_DROPPED_WITH_A_ROOT: usize = 256;
 
@@ -56,9 +60,23 @@ pub(crate) struct Secured {
     pins: Vec<(Key<Pin>, Version)>,
     /// The one of them that was written for this file alone, if any was needed.
     own_pin: Option<Key<Pin>>,
+    is_a_copy: bool,
 }
 
 impl Secured {
+    fn unpinned(repository: RepositoryId, draft: &Draft) -> Self {
+        let (root, is_a_copy) = (draft.root.clone(), draft.is_a_copy);
+        Self { repository, root, pins: Vec::new(), own_pin: None, is_a_copy }
+    }
+
+    /// Makes the transaction that writes its root require its pins and drop its own, which is returned.
+    pub(crate) fn consume_pins_in(&self, transaction: &mut Transaction) -> Option<Key<Pin>> {
+        if !fault::planted("BUG_COMMIT_UNFENCED") {
+            self.pins.iter().for_each(|(pin, version)| transaction.require(pin, Some(*version)));
+        }
+        self.own_pin.clone().inspect(|pin| transaction.delete(pin))
+    }
+
     /// Whether these records of its pins, in order, are the ones that it wrote.
     fn is_pinned_by(&self, now: &[Option<Versioned<Pin>>]) -> bool {
         self.pins.iter().zip(now).all(|((_, version), now)| version_of(now) == Some(*version))
@@ -98,8 +116,7 @@ impl Store {
         draft: Draft,
         checked: &Checked,
     ) -> Result<Secured> {
-        let root = draft.root.clone();
-        let mut secured = Secured { repository, root, pins: Vec::new(), own_pin: None };
+        let mut secured = Secured::unpinned(repository, &draft);
         if draft.root.manifest.is_embedded() {
             return Ok(secured);
         }
@@ -148,14 +165,14 @@ impl Store {
         // A mark skips a pin whose manifest has no record, so the manifest must come first.
         match &draft.pages {
             Some(pages) => self.store_pinned(pages, None, provenance).await?,
-            None => self.check(&self.own_chunks(&draft.root.manifest).await?).await?,
+            None => self.check(draft, &self.own_chunks(&draft.root.manifest).await?).await?,
         }
         if let Some(pack) = &draft.last_pack {
             self.store_pinned(pack, announced, provenance).await?;
         }
         match unchecked {
-            Some(unchecked) => self.check(&unchecked).await,
-            None => self.check(&self.stored_chunks(draft).await?).await,
+            Some(unchecked) => self.check(draft, &unchecked).await,
+            None => self.check(draft, &self.stored_chunks(draft).await?).await,
         }
     }
 
@@ -194,8 +211,8 @@ impl Store {
     }
 
     /// Steps 1 and 2 for packs that a write could do without: those of the first of `pins`. Returns
-    /// the record of each that is sound. Its condemned chunks are not rescued and may not be used,
-    /// so that a mere candidate does not revive garbage.
+    /// the record of each that is sound, and whose cell answers. Its condemned chunks are not rescued
+    /// and may not be used, so that a mere candidate does not revive garbage.
     pub(crate) async fn pin_and_check(
         &self,
         pins: &[(&Key<Pin>, &Pin)],
@@ -205,23 +222,33 @@ impl Store {
         };
         let version = self.pin_all(pins).await?;
         let records = packs.iter().zip(self.pack_records(packs).await?);
-        let sound: BTreeMap<_, _> = records
+        let mut sound: BTreeMap<_, _> = records
             .filter_map(|(pack, record)| Some((*pack, record.filter(|record| !record.damaged)?)))
             .collect();
+        self.leave_out_silent(&mut sound).await;
         let usable = sound.iter().map(|(pack, record)| (*pack, record.usable())).collect();
         Ok((CheckedPin::new(key.clone(), version, usable), sound))
     }
 
     /// Checks that chunks of pinned packs are present, and rescues those that are condemned.
-    async fn check(&self, needed: &BTreeMap<Hash, ChunkSet>) -> Result<()> {
+    ///
+    /// An upload can send again what lies in a damaged pack. A copy cannot, so it is refused only
+    /// if the damage is to chunks of its own.
+    async fn check(&self, draft: &Draft, needed: &BTreeMap<Hash, ChunkSet>) -> Result<()> {
         let records = self.pack_records(needed.keys()).await?;
         let mut rescues = Vec::new();
         for ((pack, chunks), record) in needed.iter().zip(records) {
-            if !record.is_some_and(|record| record.usable().contains_all(chunks)) {
+            if !record.as_ref().is_some_and(|record| record.usable().contains_all(chunks)) {
+                let despite_damage = draft.is_a_copy && record.is_some_and(|it| it.damaged);
                 rescues.push(async move {
-                    match self.patiently(|| self.rescue(pack, chunks)).await? {
-                        Rescue::Safe => Ok(()),
-                        Rescue::TooLate(_) => Err(Error::Gone { pack: *pack }),
+                    let rescue = self.patiently(|| self.rescue(pack, chunks, despite_damage));
+                    if let Rescue::TooLate(_) = rescue.await? {
+                        return Err(Error::Gone { pack: *pack });
+                    }
+                    let inspection = self.inspect_pack(pack, chunks, Waiting::ForWritableCells);
+                    match despite_damage && !Box::pin(inspection).await? {
+                        true => Err(Error::damaged(pack, "it does not read back")),
+                        false => Ok(()),
                     }
                 });
             }
@@ -229,16 +256,17 @@ impl Store {
         stream::iter(rescues).buffer_unordered(RESCUES_AT_ONCE).try_collect().await
     }
 
-    async fn rescue(&self, pack: &Hash, chunks: &ChunkSet) -> Result<Rescue> {
+    async fn rescue(&self, pack: &Hash, chunks: &ChunkSet, despite_damage: bool) -> Result<Rescue> {
         let key = PackRecord::key(self.metadata(), pack);
+        let has_them =
+            |it: &PackRecord| (despite_damage || !it.damaged) && it.present.contains_all(chunks);
         loop {
             let mut record = match self.metadata().get(&key).await? {
-                Some(found) if !found.value.damaged && found.value.present.contains_all(chunks) => {
-                    found
-                }
+                Some(found) if has_them(&found.value) => found,
                 other => return Ok(Rescue::TooLate(other)),
             };
-            if record.value.usable().contains_all(chunks) || fault::planted("BUG_NO_RESCUE") {
+            let is_condemned = !record.value.condemned.intersection(chunks).is_empty();
+            if !is_condemned || fault::planted("BUG_NO_RESCUE") {
                 return Ok(Rescue::Safe);
             }
             record.value.condemned = record.value.condemned.difference(chunks);
@@ -252,7 +280,7 @@ impl Store {
     }
 
     async fn rescue_inspected(&self, pack: &Hash, chunks: &ChunkSet) -> Result<Rescue> {
-        match self.rescue(pack, chunks).await? {
+        match self.rescue(pack, chunks, false).await? {
             Rescue::Safe if !self.inspect(&[(*pack, chunks.clone())].into()).await? => {
                 let key = PackRecord::key(self.metadata(), pack);
                 Ok(Rescue::TooLate(self.metadata().get(&key).await?))
@@ -353,15 +381,18 @@ impl Store {
                     };
                 }
                 Err(error) => {
-                    let root = secured.root.clone();
-                    self.abandon(secured).await;
-                    let draft = match error {
-                        Error::UploadEnded if attempt < MAX_SECURINGS => Draft::of(root),
-                        Error::NeedsPack => Draft::packed(root)?,
-                        error => return Err(error),
+                    let (root, is_a_copy) = (secured.root.clone(), secured.is_a_copy);
+                    let again = async {
+                        let draft = match error {
+                            Error::UploadEnded if attempt < MAX_SECURINGS => Draft::of(root),
+                            Error::NeedsPack => Draft::packed(root)?,
+                            error => return Err(error),
+                        };
+                        let upload = (repository, UploadId::random());
+                        self.secure(upload, Draft { is_a_copy, ..draft }, &Checked::default()).await
                     };
-                    let upload = (repository, UploadId::random());
-                    secured = Box::pin(self.secure(upload, draft, &Checked::default())).await?;
+                    self.abandon(secured).await;
+                    secured = Box::pin(again).await?;
                 }
             }
         }
@@ -412,10 +443,7 @@ impl Store {
             }
             let mut root = secured.root.clone();
             if let Some(Versioned { value: earlier, .. }) = &earlier {
-                if origin != Origin::Import && earlier.manifest != root.manifest {
-                    self.inspect_file(earlier).await?;
-                }
-                if self.heal(earlier, &secured.root).await? {
+                if self.may_keep(earlier, secured).await? {
                     root.manifest = earlier.manifest.clone();
                     root.file_hash = earlier.file_hash;
                     root.is_cut_here = earlier.is_cut_here;
@@ -436,13 +464,7 @@ impl Store {
             transaction.require(&key, seen.0);
             transaction.require(&tombstone, seen.1);
             transaction.put(&key, &root);
-            if !fault::planted("BUG_COMMIT_UNFENCED") {
-                secured
-                    .pins
-                    .iter()
-                    .for_each(|(pin, version)| transaction.require(pin, Some(*version)));
-            }
-            secured.own_pin.iter().for_each(|pin| transaction.delete(pin));
+            secured.consume_pins_in(&mut transaction);
             ending.lock().tidying.iter().for_each(|tidying| transaction.include(tidying));
             Recent::note(&mut transaction, recent, (file, root.size), origin, attempt);
             if purged.is_some() {
@@ -486,6 +508,20 @@ impl Store {
         unreachable!("the attempts never run out")
     }
 
+    /// Whether a file's `earlier` root is known to be as good as the new one. It is healed if need be.
+    async fn may_keep(&self, earlier: &Root, new: &Secured) -> Result<bool> {
+        let is_whole = self.heal(earlier, &new.root).await?;
+        if !is_whole || earlier.manifest == new.root.manifest {
+            return Ok(is_whole);
+        }
+        let inspection = timeout(LONGEST_INSPECTION, self.inspect_file(earlier));
+        if inspection.await.unwrap_or(Ok(false))? {
+            return Ok(true);
+        }
+        // A copy has not been read back either, so it replaces only what is known to be damaged.
+        Ok(self.heal(earlier, &new.root).await? && new.is_a_copy)
+    }
+
     /// Gives up a file that will not become a root.
     pub(crate) async fn abandon(&self, secured: Secured) {
         self.unpin(secured.own_pin.as_slice()).await;
@@ -502,11 +538,12 @@ impl Store {
         let source = self.patiently(|| self.root(from, sha256)).await?.ok_or(missing)?;
         fault::gate("copy-after-source").await;
         let root = Root { created: Timestamp::now(), ..source };
+        let draft = Draft { is_a_copy: true, ..Draft::of(root) };
         // The source's root protects nothing: it may be purged at any moment.
         let secured = if fault::planted("BUG_COPY_UNCHECKED") {
-            Secured { repository: to, root, pins: Vec::new(), own_pin: None }
+            Secured::unpinned(to, &draft)
         } else {
-            self.secure((to, UploadId::random()), Draft::of(root), &Checked::default()).await?
+            self.secure((to, UploadId::random()), draft, &Checked::default()).await?
         };
         self.make_root(secured, (sha256, Origin::User), Ending::default()).await
     }

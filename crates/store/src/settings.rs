@@ -1,4 +1,4 @@
-//! What can be tuned. No promise depends on any of it.
+//! What can be tuned. No promise depends on any of it, except on `inspect_reused`.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -34,7 +34,7 @@ pub struct Settings {
     pub resume_bytes: u64,
     /// The fragmentation cap may store chunks again, up to this share of a whole file's new bytes.
     pub rewrite_percent: u8,
-    /// Whether a user's upload reads back the stored chunks that it reuses.
+    /// Whether an upload or an import reads back the stored chunks that it reuses.
     pub inspect_reused: bool,
     /// How much of its predecessors one dedup answer describes to a client that sends chunks.
     pub instalment_bytes: u64,
@@ -57,7 +57,7 @@ impl Default for Settings {
             pack_bytes: 64 * MIB,
             resume_bytes: 256 * MIB,
             rewrite_percent: 0,
-            inspect_reused: false,
+            inspect_reused: true,
             instalment_bytes: 4096 * MIB,
             patience: Duration::from_secs(120),
         }

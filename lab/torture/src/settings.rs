@@ -7,8 +7,7 @@ use lab_cluster::{ADMIN_TOKEN, LEGACY_TOKEN};
 use crate::check::UPLOAD_TIMEOUT;
 
 /// Every node's variables. Caches are small, so that they hide no lost pack, and every lease is
-/// shorter than the longer pauses. Two seeds in three give each node a disk cache, and odd
-/// ones have uploads to S3 read back the chunks that they reuse, as those to a directory always do.
+/// shorter than the longer pauses. Two seeds in three give each node a disk cache.
 pub fn settings(seed: u64) -> BTreeMap<String, String> {
     let upload_timeout = humantime::format_duration(UPLOAD_TIMEOUT).to_string();
     let settings = [
@@ -22,7 +21,5 @@ pub fn settings(seed: u64) -> BTreeMap<String, String> {
         ("TESSERA_ADMIN_TOKEN", ADMIN_TOKEN),
         ("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN),
     ];
-    let inspection = (seed % 2 == 1).then_some(("TESSERA_INSPECT_REUSED", "true"));
-    let settings = settings.into_iter().chain(inspection);
-    settings.map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
+    settings.map(|(name, value)| (name.to_owned(), value.to_owned())).into()
 }

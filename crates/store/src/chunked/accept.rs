@@ -9,14 +9,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_chunking::{
-    Hash, MAX_CHUNK_BYTES, Sha256, Sha256Hasher, TreeHasher, verification_hash,
-};
+use tessera_chunking::{Hash, Sha256, Sha256Hasher, TreeHasher, verification_hash};
 use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS, ManifestBuilder};
 use tessera_metadata::{Key, Transaction};
 use tessera_runtime::{background, charge, fault};
 
 use super::excerpt::{Excerpt, Sources};
+use super::inspection::Inspection;
 use super::{FileHashAlias, Upload};
 use crate::advertise::Novelty;
 use crate::checked::Checked;
@@ -31,7 +30,7 @@ const CHUNKS_PER_DIGEST_STEP: usize = 32;
 /// Hashing gives its memory to a waiting file only after so many steps, since it must then restart its read.
 const LEAST_DIGEST_STEPS: u32 = 16;
 /// The most that hashing a file, or inspecting a pack, has read and not yet used.
-const READ_BYTES: u64 = 9 << 20;
+pub(super) const READ_BYTES: u64 = 9 << 20;
 /// Each chunk of an excerpt may lie in a run of its own, and finding one run takes this much memory.
 const PART_BYTES: u64 = 192;
 /// The terms that are looked up together reach no further into their packs than this, all told.
@@ -41,6 +40,7 @@ const COPIES_OF_MANIFEST: usize = 3;
 
 /// How far the SHA-256 of a file has got, by its repository and file hash. Hashing stops when its
 /// client hangs up, as some do after two minutes, so their next attempt must not start from nothing.
+/// A finished one is kept too, since the rest of its shard may take longer.
 pub(crate) type PartialDigests =
     quick_cache::sync::Cache<(RepositoryId, Hash), (u64, Sha256Hasher)>;
 
@@ -83,7 +83,8 @@ struct Shard<'a> {
     sources: Sources,
     checked: Checked,
     /// The keys of the upload's pins. Each pack that it has sent has one.
-    pins: BTreeSet<Key<Pin>>,
+    pins: &'a BTreeSet<Key<Pin>>,
+    inspection: Inspection<'a>,
 }
 
 impl Shard<'_> {
@@ -135,11 +136,13 @@ impl Store {
         let sizes: Vec<_> = files.iter().map(|file| (size(file), file.sha256)).collect();
         self.require_room(upload.repository, &sizes).await?;
         let pins = self.pins_of(upload).await?;
+        let keys = &pins.iter().map(|(key, _)| key.clone()).collect();
         let shard = &Shard {
             upload,
             sources: self.sources((upload, &pins), files, may_read).await?,
             checked: self.0.checked_uploads.of(upload, &pins),
-            pins: pins.iter().map(|(key, _)| key.clone()).collect(),
+            pins: keys,
+            inspection: Inspection::new(self, upload, keys),
         };
         let mut spent = upload.spent_pins(&pins, files);
         drop(pins);
@@ -167,6 +170,7 @@ impl Store {
             return failure.map_or(Ok(None), Err);
         }
         fault::gate("shard-before-roots").await;
+        spent.extend(shard.inspection.take_marks());
         // A shard of one file drops its pins with its root. In another, later files still need them.
         let mut tidying = None;
         if files.len() == 1 && spent.len() <= PINS_DROPPED_WITH_A_ROOT {
@@ -242,7 +246,7 @@ impl Store {
                 (outset, None) => Ok((self.digest(upload, root, repeats).await?, outset)),
             }
         };
-        let digest = futures::try_join!(digest, self.inspect_unsent(shard, &secured.root));
+        let digest = futures::try_join!(digest, shard.inspection.of(&secured.root));
         match digest.and_then(|(found, ())| claim.check_sha256(found.0).map(|()| found)) {
             Ok((sha256, outset)) => {
                 Ok(Verified { secured, sha256, samples, outset: file.sha256.and(Some(outset)) })
@@ -252,24 +256,6 @@ impl Store {
                 Err(error)
             }
         }
-    }
-
-    /// The digest may come from caches. If a pack fails, the client's next attempt sends its bytes.
-    async fn inspect_unsent(&self, shard: &Shard<'_>, root: &Root) -> Result<()> {
-        if !self.0.settings.inspect_reused {
-            return Ok(());
-        }
-        for (pack, chunks) in self.listed_chunks(&root.manifest).await? {
-            if shard.source_of(&pack) == Source::New {
-                continue;
-            }
-            let bytes = READ_BYTES.min((chunks.len() * MAX_CHUNK_BYTES) as u64);
-            let _memory = self.0.verifying.memory(shard.upload.repository, bytes).await;
-            if !self.inspect(&[(pack, chunks)].into()).await? {
-                return Err(Error::damaged(&pack, "it does not read back"));
-            }
-        }
-        Ok(())
     }
 
     /// Checks the terms and the file hash against our own tables, and builds the manifest.
@@ -288,7 +274,7 @@ impl Store {
             let memory = self.0.verifying.memory(upload.repository, reach * PART_BYTES).await;
             let parts = self.parts_of(terms, sources).await?;
             let opening: Vec<_> = parts.iter().flatten().map(|(pack, _)| *pack).collect();
-            let open = async |pack| self.open_pack(&pack).await;
+            let open = |pack| self.open_named(pack);
             let mut opened = stream::iter(opening).map(open).buffered(TABLES_AT_ONCE).boxed();
             for (term, parts) in terms.iter().zip(parts) {
                 let (mut hashes, start, source) = (Vec::new(), size, shard.source_of(&term.pack));
@@ -361,7 +347,6 @@ impl Store {
                 }
             }
         }
-        self.0.partial_digests.remove(&key);
         Ok(hasher.finish())
     }
 }

@@ -10,6 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,8 @@ use tessera_chunking::Hash;
 use tessera_formats::{MAX_PACK_CHUNKS, Run};
 
 use super::{Grantee, StatedFile, StoredPin, Upload};
+use crate::read::OpenPack;
+use crate::silence::Waiting;
 use crate::{Error, FileId, Manifest, RepositoryId, Result, Root, Store};
 
 /// Few real packs have a name that decodes to this. Those that do are told apart by their grants.
@@ -183,13 +186,19 @@ impl Store {
         Ok(terms.iter().map(|term| select(&parts[&term.pack], &term.chunks)).collect())
     }
 
+    /// The table of a pack whose chunks a shard names.
+    pub(super) async fn open_named(&self, pack: Hash) -> Result<Arc<OpenPack>> {
+        self.unless_silent(Some(&pack), Waiting::ForWritableCells, self.open_pack(&pack)).await
+    }
+
     /// Where at least `count` chunks of a file lie, starting with the one that holds `offset`.
     async fn walk(&self, manifest: &Manifest, mut offset: u64, count: u32) -> Result<Vec<Part>> {
         let (mut parts, mut found) = (Vec::new(), 0);
         loop {
-            let runs = self
-                .first_runs(manifest, offset..offset + WALK_BYTES, (count - found) as usize)
-                .await?;
+            let runs =
+                self.first_runs(manifest, offset..offset + WALK_BYTES, (count - found) as usize);
+            let runs =
+                self.unless_silent(manifest.pages(), Waiting::ForWritableCells, runs).await?;
             if runs.is_empty() {
                 return Ok(parts);
             }
@@ -199,7 +208,7 @@ impl Store {
                     let within = ((offset - placed.start) % u64::from(bytes)) as u32;
                     let mut chunks = placed.chunks();
                     if within > 0 {
-                        let open = self.open_pack(&pack).await?;
+                        let open = self.open_named(pack).await?;
                         let span = open.plain_span(chunks.clone());
                         let span = span.filter(|span| span.end - span.start == bytes);
                         let span = span.ok_or_else(|| Error::damaged(&pack, "a run misfits it"))?;

@@ -9,6 +9,7 @@ mod excerpt;
 mod expected;
 mod grant;
 mod guess;
+mod inspection;
 mod offer;
 mod receive;
 mod turns;

@@ -20,6 +20,7 @@ use super::excerpt::{Excerpt, Offer, Source};
 use super::guess::{Guess, Stretch};
 use crate::manifest::PlacedRun;
 use crate::read::OpenPack;
+use crate::silence::Waiting;
 use crate::{FileId, Manifest, PackRecord, Pin, Pinned, RepositoryId, Result, Root, Store};
 
 /// Each takes 48 bytes of the answer.
@@ -150,7 +151,9 @@ impl Store {
         while runs.len() == most && most < MAX_RUNS {
             charge(2 * most * size_of::<PlacedRun>()).await;
             let rest = runs[most - 1].end().min(range.end)..range.end;
-            let Ok(further) = self.first_runs(manifest, rest, most).await else { return false };
+            let Some(further) = self.offerable_runs(manifest, rest, most).await else {
+                return false;
+            };
             runs.extend(further);
             most *= 2;
         }
@@ -171,8 +174,18 @@ impl Store {
         };
         let root = root.filter(|(found, _)| *found == file);
         let Some((_, root)) = root else { return Ok(None) };
-        let runs = self.first_runs(&root.manifest, range.clone(), FEW_RUNS).await.ok();
+        let runs = self.offerable_runs(&root.manifest, range.clone(), FEW_RUNS).await;
         Ok(runs.map(|runs| Candidate { source, manifest: root.manifest, range, runs }))
+    }
+
+    async fn offerable_runs(
+        &self,
+        manifest: &Manifest,
+        range: Range<u64>,
+        most: usize,
+    ) -> Option<Vec<PlacedRun>> {
+        let runs = self.first_runs(manifest, range, most);
+        self.unless_silent(manifest.pages(), Waiting::ForNone, runs).await.ok()
     }
 
     /// Pins the packs of the runs and of their manifests, and then reads the records of those that are sound.

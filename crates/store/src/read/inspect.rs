@@ -1,60 +1,76 @@
-//! Reads back the stored chunks that an upload is about to rely on.
+//! Reads back the chunks that an upload is about to rely on.
 //!
-//! Invariant (saved): with [`Settings::inspect_reused`](crate::Settings), a user's upload is
-//! acknowledged only if each chunk that it reuses was read from its object, past every cache and
-//! since the upload began, and had its checksum. So it cannot inherit damage that nobody has found.
+//! Invariant (saved): a pack gets a record only after its object was read back as it was written.
+//!
+//! Invariant (saved): unless [`Settings::inspect_reused`](crate::Settings) is off, an upload or an
+//! import makes a root only if each chunk that it reuses was read from its object, past every cache
+//! and since it began, and had its checksum. So it cannot inherit damage that nobody has found.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
-use tessera_formats::{ChunkSet, Table};
+use tessera_formats::{ChunkSet, Pack, Table};
+use tessera_objects::ObjectKey;
 use tessera_runtime::{ErrorKind, background};
 use tokio::time::Instant;
 
 use super::OpenPack;
+use super::whole::ATTEMPTS;
+use crate::silence::Waiting;
 use crate::{Error, Result, Root, Store};
 
 /// About a megabyte, which is decoded while it is still in the processor's cache.
 const CHUNKS_PER_READ: usize = 16;
+/// About two megabytes of a new pack, which are only compared.
+const PARTS_PER_READ: usize = 32;
 const READS_AT_ONCE: usize = 4;
 /// How far these reads give way to those of short downloads.
 const DEFERENCE: Duration = Duration::from_millis(400);
 
 impl Store {
-    /// Inspects chunks, and records any damage that it finds. Returns whether there was none.
+    /// Inspects chunks, and records any damage that it finds. Returns whether all could be read.
     pub(crate) async fn inspect(&self, needed: &BTreeMap<Hash, ChunkSet>) -> Result<bool> {
         let mut is_sound = true;
         for (pack, chunks) in needed.iter().filter(|_| self.0.settings.inspect_reused) {
-            let read = |pack, _| self.read_back(pack, chunks);
-            match async {
-                self.with_pack(self.open_current(pack).await?, super::Route::Cached, read).await
-            }
-            .await
-            {
-                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
-                    is_sound = false;
-                }
-                read => read?,
-            }
+            is_sound &= match self.inspect_pack(pack, chunks, Waiting::ForNone).await {
+                Err(Error::Silent { .. }) => false,
+                outcome => outcome?,
+            };
         }
         Ok(is_sound)
     }
 
-    /// The same for a whole file, and its manifest.
+    /// The same for one pack, whatever the settings say. A silent cell is an error.
+    pub(crate) async fn inspect_pack(
+        &self,
+        pack: &Hash,
+        chunks: &ChunkSet,
+        waiting: Waiting,
+    ) -> Result<bool> {
+        let read = async {
+            let read = |pack, _| self.read_back(pack, chunks);
+            self.with_pack(self.open_current(pack).await?, super::Route::Cached, read).await
+        };
+        match self.unless_silent(Some(pack), waiting, Box::pin(read)).await {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
+                Ok(false)
+            }
+            read => read.map(|()| true),
+        }
+    }
+
+    /// Inspects a whole file, and its manifest.
     pub(crate) async fn inspect_file(&self, root: &Root) -> Result<bool> {
         if !self.0.settings.inspect_reused {
             return Ok(true);
         }
-        let manifest = &root.manifest;
-        let inspect = async {
-            let (own, listed) =
-                futures::try_join!(self.own_chunks(manifest), self.listed_chunks(manifest))?;
-            self.inspect(&own.into_iter().chain(listed).collect()).await
-        };
+        let inspect = async { self.inspect(&self.needed_chunks(&root.manifest).await?).await };
         // Nothing pins this file, so it may be purged and swept while it is being inspected.
         inspect.await.or_else(|error| if error.is_engine() { Err(error) } else { Ok(false) })
     }
@@ -62,10 +78,51 @@ impl Store {
     /// Records no damage to chunks. The second try is for a pack that has moved.
     pub(crate) async fn reads_back(&self, pack: &Hash, chunks: &ChunkSet) -> bool {
         let read = || async { self.read_back(self.open_current(pack).await?, chunks).await };
-        read().await.is_ok() || {
+        let twice = read().or_else(|_| {
             self.forget_table(pack);
-            read().await.is_ok()
+            read()
+        });
+        self.unless_silent(Some(pack), Waiting::ForNone, Box::pin(twice)).await.is_ok()
+    }
+
+    /// Whether a new object has the very bytes of `pack`.
+    pub(crate) async fn was_kept(&self, object: &ObjectKey, pack: &Pack) -> Result<bool> {
+        let mut end = 0;
+        let reads: Vec<_> = (pack.parts.chunks(PARTS_PER_READ))
+            .map(|parts| {
+                let start = end;
+                end += parts.iter().map(|part| part.len() as u64).sum::<u64>();
+                self.has_parts(object, start..end, parts)
+            })
+            .collect();
+        stream::iter(reads).buffered(READS_AT_ONCE).try_all(ready).await
+    }
+
+    /// One bad answer proves nothing, so a range that differs is asked for again.
+    async fn has_parts(
+        &self,
+        object: &ObjectKey,
+        span: Range<u64>,
+        parts: &[Bytes],
+    ) -> Result<bool> {
+        for _ in 0..ATTEMPTS {
+            let mut stored = match self.get_in_turn(object, span.clone()).await {
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
+                    continue;
+                }
+                stored => stored?,
+            };
+            if parts.iter().all(|part| stored.split_to(part.len()) == part) {
+                return Ok(true);
+            }
         }
+        Ok(false)
+    }
+
+    async fn get_in_turn(&self, object: &ObjectKey, span: Range<u64>) -> Result<Bytes> {
+        let (depth, due) = (&self.0.reading.fetching.depth, Instant::now() + DEFERENCE);
+        let _turn = depth.enter(span.end - span.start, due).await;
+        Ok(self.objects().get(object, span).await?)
     }
 
     async fn read_back(&self, pack: Arc<OpenPack>, chunks: &ChunkSet) -> Result<()> {
@@ -87,10 +144,7 @@ impl Store {
     async fn read_run(&self, pack: Arc<OpenPack>, run: Range<usize>) -> Result<()> {
         let entries = pack.table.entries();
         let span = entries[run.start].stored.start..entries[run.end - 1].stored.end;
-        let (depth, due) = (&self.0.reading.fetching.depth, Instant::now() + DEFERENCE);
-        let turn = depth.enter(span.end - span.start, due).await;
-        let mut stored = self.objects().get(&pack.object, span).await?;
-        drop(turn);
+        let mut stored = self.get_in_turn(&pack.object, span).await?;
         background(move || {
             let mut plain = vec![0; MAX_CHUNK_BYTES];
             pack.table.entries()[run].iter().try_for_each(|entry| {

@@ -19,6 +19,7 @@ use crate::hint::SeenHint;
 use crate::manifest::chunks_of;
 use crate::pin::Pins;
 use crate::recent::SMALLEST_FILE_BYTES;
+use crate::silence::Waiting;
 use crate::{Error, FileId, Pin, Pinned, Recent, RepositoryId, Result, Root, Store};
 
 pub(super) const MAX_SOURCES: usize = 6;
@@ -202,7 +203,8 @@ impl<'a> Finder<'a> {
             }
             source.learned = there.saturating_sub(reach)..there + reach;
             let (manifest, range) = (&source.root.manifest, source.learned.clone());
-            match self.store.first_runs(manifest, range, MOST_RUNS_LEARNED).await {
+            let runs = self.store.first_runs(manifest, range, MOST_RUNS_LEARNED);
+            match self.store.unless_silent(manifest.pages(), Waiting::ForNone, runs).await {
                 Ok(runs) => {
                     let is_inherited = source.file.repository == self.pins.repository;
                     let stretch =

@@ -1,7 +1,7 @@
 //! The write path for a whole file, from an old client or a migration worker.
 //!
 //! Invariant (saved): a write returns only after its bytes were seen to have the stated size and
-//! SHA-256, every new pack is durable, and the root is committed.
+//! SHA-256, every new pack is durable and has been read back, and the root is committed.
 //!
 //! The stages run at once, joined by short queues, so memory is bounded whatever the file's size:
 //!
@@ -155,12 +155,10 @@ impl Store {
         resumable: Option<&mut Resumable>,
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<(Sha256, Root)> {
-        // An import needs none: the legacy hub keeps its copy until `verify` has read ours back.
-        let inspects = self.0.settings.inspect_reused && options.origin != Origin::Import;
         let stored = Stored::default();
         let mut writer = Writer {
             store: self,
-            inspector: inspects.then(Inspector::default),
+            inspector: self.0.settings.inspect_reused.then(Inspector::default),
             convoy: (options.origin != Origin::Import).then(|| Convoy::new(&self.0.leads, &stored)),
             known: Known::default(),
             finder: Finder::new(self, pins, claim.size, rivals),

@@ -28,7 +28,7 @@ pub(crate) fn chunks(file: &[u8]) -> Vec<Bytes> {
     chunks
 }
 
-fn tree(chunks: &[Bytes]) -> TreeHasher {
+pub(crate) fn tree(chunks: &[Bytes]) -> TreeHasher {
     chunks.iter().map(|chunk| (Hash::of_chunk(chunk), chunk.len() as u64)).collect()
 }
 

@@ -1,5 +1,6 @@
 //! Damage gives an error and never wrong bytes, and an upload heals it.
 
+use tessera_chunking::Sha256;
 use tessera_metadata::Key;
 use tessera_store::{Error, PackRecord, Root, Settings, Store};
 
@@ -8,7 +9,7 @@ use crate::fixture::{
     write,
 };
 
-async fn flip(store: &Store, pack: &PackRecord, offsets: &[usize]) {
+pub(crate) async fn flip(store: &Store, pack: &PackRecord, offsets: &[usize]) {
     let mut object = store.objects().get_whole(&pack.object).await.unwrap().to_vec();
     for &offset in offsets {
         object[offset] ^= 4;
@@ -117,4 +118,18 @@ async fn an_upload_is_not_refused_because_the_packs_of_its_earlier_root_have_gon
     write(&store, owner, &file[..2 * MIB]).await;
     let root = write(&store, owner, &file).await;
     assert_reads(&store, &root, &file).await;
+}
+
+#[tokio::test]
+async fn a_file_can_be_copied_out_of_a_damaged_pack_if_its_own_chunks_are_sound() {
+    let (store, owner, first) = (store(), repository("a"), noise(1, 4 * MIB));
+    let first_root = write(&store, owner, &first).await;
+    write(&store, owner, &first[..2 * MIB]).await;
+    let packs = records::<PackRecord>(&store).await;
+    flip(&store, packs.iter().max_by_key(|pack| pack.plain_bytes).unwrap(), &[3 * MIB]).await;
+    assert_damaged(&store, &first_root).await;
+
+    let copy = async |file| store.copy(owner, repository("b"), &Sha256::of(file)).await;
+    assert_reads(&store, &copy(&first[..2 * MIB]).await.unwrap(), &first[..2 * MIB]).await;
+    assert!(copy(&first).await.is_err());
 }

@@ -9,10 +9,20 @@ use futures::{StreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Transaction};
-use tessera_store::{Error, Intent, PackRecord, Pin, RepositoryId, Root, Store, WriteOptions};
+use tessera_store::{
+    Error, Intent, PackRecord, Pin, RepositoryId, Root, Settings, Store, WriteOptions,
+};
 
 use crate::chunked::{chunks, stated, upload};
-use crate::fixture::{MIB, assert_reads, claim, edited, noise, records, repository, store, write};
+use crate::fixture::{
+    MIB, assert_reads, claim, edited, noise, records, repository, store_with, write,
+};
+use crate::lost_replies::LosesAReply;
+
+/// Only an upload that does not read back what it reuses relies on its earlier checks.
+fn settings() -> Settings {
+    Settings { inspect_reused: false, ..Settings::default() }
+}
 
 /// Changes the record of the store's only pack, or with `None` removes it.
 async fn change_pack(store: &Store, change: impl FnOnce(PackRecord) -> Option<PackRecord>) {
@@ -47,7 +57,7 @@ async fn write_next(
 #[tokio::test]
 async fn a_write_whose_pin_has_gone_succeeds_only_if_its_chunks_have_not() {
     for is_swept in [false, true] {
-        let (store, owner) = (store(), repository("a"));
+        let (store, owner) = (store_with(settings()), repository("a"));
         let collect = async {
             assert_eq!(records::<Pin>(&store).await.len(), 1);
             drop_pins(&store, owner).await;
@@ -70,7 +80,7 @@ async fn a_write_whose_pin_has_gone_succeeds_only_if_its_chunks_have_not() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_write_notices_damage_that_was_found_after_its_check() {
-    let (store, owner) = (store(), repository("a"));
+    let (store, owner) = (store_with(settings()), repository("a"));
     let find_damage = async {
         change_pack(&store, |record| Some(PackRecord { damaged: true, ..record })).await;
         tokio::time::sleep(Duration::from_secs(11)).await;
@@ -81,7 +91,7 @@ async fn a_long_write_notices_damage_that_was_found_after_its_check() {
 
 #[tokio::test]
 async fn a_shard_that_names_a_chunk_which_its_offer_left_out_rescues_it() {
-    let (store, owner, file) = (store(), repository("a"), noise(1, 2 * MIB));
+    let (store, owner, file) = (store_with(settings()), repository("a"), noise(1, 2 * MIB));
     write(&store, owner, &file).await;
     let condemned = ChunkSet::from_iter([3]);
     change_pack(&store, |record| Some(PackRecord { condemned, ..record })).await;

@@ -11,6 +11,7 @@ mod glances;
 mod lost_replies;
 mod quotas;
 mod ranges;
+mod read_back;
 mod refusals;
 mod resuming;
 mod steered;

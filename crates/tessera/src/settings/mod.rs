@@ -190,10 +190,11 @@ pub(crate) struct Limits {
     /// that it is read in fewer requests
     #[arg(long, env = "TESSERA_REWRITE_PERCENT", value_name = "PERCENT", default_value = "0")]
     pub(crate) rewrite_percent: u8,
-    /// Whether an upload reads back the stored chunks that it reuses, so as not to inherit unseen
-    /// damage [default: true for a directory, false for S3]
-    #[arg(long, env = "TESSERA_INSPECT_REUSED", value_name = "BOOL")]
-    pub(crate) inspect_reused: Option<bool>,
+    /// Whether uploads and imports read back the stored chunks that they reuse. Without that, one can
+    /// be acknowledged on damage that nobody has found yet
+    #[arg(long, env = "TESSERA_INSPECT_REUSED", value_name = "BOOL", default_value_t = true)]
+    #[arg(action = clap::ArgAction::Set)]
+    pub(crate) inspect_reused: bool,
     /// How far the work of uploads and migration gives way to pulls, from 0 to 19 as for `nice`
     #[arg(long, env = "TESSERA_UPLOAD_NICENESS", value_name = "N", default_value_t = 5)]
     #[arg(value_parser = clap::value_parser!(u8).range(..=19))]

@@ -1,0 +1,117 @@
+//! Keeps uploads from waiting for a cell that does not answer, when another could take their bytes.
+//!
+//! An upload can do without any stored chunk, by storing it anew. So nothing rests on this: to take
+//! a sound cell for a silent one costs only space.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tessera_chunking::Hash;
+use tessera_objects::{Cell, ObjectKey};
+use tessera_runtime::ErrorKind;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Error, PackRecord, Result, Store};
+
+/// After this long, and then as often, work that is not done asks whether its cell still answers.
+const SUSPICION: Duration = Duration::from_secs(2);
+/// Longer than Ceph takes to route around a frozen node, and well inside a client's 30 s.
+const LONGEST_ANSWER: Duration = Duration::from_secs(8);
+/// A silent cell is not asked again for this long.
+const REMEMBERED_FOR: Duration = Duration::from_secs(30);
+
+/// When each cell was last found silent.
+#[derive(Default)]
+pub(crate) struct Silences(Mutex<BTreeMap<Cell, Instant>>);
+
+impl Silences {
+    fn recent(&self) -> Vec<Cell> {
+        let all = self.0.lock();
+        all.iter().filter(|(_, at)| at.elapsed() < REMEMBERED_FOR).map(|(cell, _)| *cell).collect()
+    }
+}
+
+/// Which silent cells are waited for all the same.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Waiting {
+    /// The bytes are at hand, or the client has yet to be told what to send.
+    ForNone,
+    /// To give up is to make the client start again, so only a cell that the operator has left out
+    /// of `write_cells` is given up at once.
+    ForWritableCells,
+}
+
+impl Store {
+    /// Runs `work`, which reads `pack` if there is one, unless that pack's cell is silent.
+    pub(crate) async fn unless_silent<T>(
+        &self,
+        pack: Option<&Hash>,
+        waiting: Waiting,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Some(pack) = pack.filter(|_| self.objects().cells().len() > 1) else {
+            return work.await;
+        };
+        let until_silent = async {
+            if self.0.silences.recent().is_empty() {
+                sleep(SUSPICION).await;
+            }
+            loop {
+                match Box::pin(self.silent_cell_of(pack)).await {
+                    None => sleep(SUSPICION).await,
+                    Some(cell) if waiting == Waiting::ForNone => return cell,
+                    Some(cell) if self.objects().is_writable(cell) => pending().await,
+                    Some(cell) => return cell,
+                }
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = work => outcome,
+            cell = until_silent => Err(Error::Silent { cell: cell.0 }),
+        };
+        if let Err(Error::Objects(_)) = outcome
+            && let Some(cell) = Box::pin(self.silent_cell_of(pack)).await
+        {
+            return Err(Error::Silent { cell: cell.0 });
+        }
+        outcome
+    }
+
+    /// Leaves out the packs that lie in silent cells. Each cell is asked for one of them.
+    pub(crate) async fn leave_out_silent(&self, records: &mut BTreeMap<Hash, PackRecord>) {
+        let samples: BTreeMap<_, _> =
+            records.values().map(|record| (record.object.cell, record.object.clone())).collect();
+        let answers = join_all(samples.values().map(|object| self.is_silent(object))).await;
+        let is_silent: BTreeMap<_, _> = samples.into_keys().zip(answers).collect();
+        records.retain(|_, record| !is_silent[&record.object.cell]);
+    }
+
+    async fn silent_cell_of(&self, pack: &Hash) -> Option<Cell> {
+        let record = self.pack_records([pack]).await.ok()?.pop()??;
+        self.is_silent(&record.object).await.then_some(record.object.cell)
+    }
+
+    /// Whether an object's cell does not answer, while new packs could go to another.
+    async fn is_silent(&self, object: &ObjectKey) -> bool {
+        let (objects, cell) = (self.objects(), object.cell);
+        if !objects.cells().any(|other| other != cell && objects.is_writable(other)) {
+            return false;
+        }
+        if self.0.silences.recent().contains(&cell) {
+            return true;
+        }
+        let has_answered = match timeout(LONGEST_ANSWER, objects.exists(object)).await {
+            Ok(Err(error)) => error.kind() == ErrorKind::Corrupt,
+            answer => answer.is_ok(),
+        };
+        if !has_answered {
+            tracing::warn!(cell = cell.0, "a cell does not answer, so uploads reuse nothing in it");
+            self.0.silences.0.lock().insert(cell, Instant::now());
+        }
+        !has_answered
+    }
+}

@@ -1,0 +1,214 @@
+//! Nothing is acknowledged on chunks that were not read back, and reading back holds no upload up.
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use parking_lot::Mutex;
+use tessera_chunking::Hash;
+use tessera_metadata::Metadata;
+use tessera_objects::{Bucket, Cell, MemoryBucket, Objects, Owner, Payload, Result};
+use tessera_runtime::simulation::{self, Simulation};
+use tessera_store::{
+    Origin, PackRecord, Pin, Pinned, RepositoryId, Root, Settings, StatedFile, Store, Upload,
+    UploadId, WriteOptions,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::chunked::{chunks, stated, tree, upload};
+use crate::damage::flip;
+use crate::fixture::{
+    MIB, assert_reads, claim, cold, edited, noise, records, repository, store, write, write_as,
+};
+
+/// Less than git-lfs waits for an answer.
+const CLIENTS_PATIENCE: Duration = Duration::from_secs(25);
+
+/// What a bucket keeps of an object that it has acknowledged.
+type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
+
+#[derive(Default)]
+struct Faulty {
+    bucket: MemoryBucket,
+    next_put: Mutex<Option<Harm>>,
+    each_get_takes: Mutex<Duration>,
+}
+
+#[async_trait]
+impl Bucket for Faulty {
+    async fn put(&self, name: &str, payload: Payload) -> Result<()> {
+        let harm = self.next_put.lock().take().unwrap_or(Some);
+        match harm(Bytes::from(payload).into()) {
+            Some(kept) => self.bucket.put(name, kept.into()).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let delay = *self.each_get_takes.lock();
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        self.bucket.get(name, range).await
+    }
+
+    async fn stamp(&self, name: &str) -> Result<String> {
+        self.bucket.stamp(name).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        self.bucket.delete(name).await
+    }
+
+    fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
+        self.bucket.list(prefix)
+    }
+}
+
+fn on_one_cell(settings: Settings) -> (Arc<Faulty>, Store) {
+    let bucket = Arc::new(Faulty::default());
+    let objects = Objects::new(Owner::default(), vec![bucket.clone()]);
+    (bucket, Store::new(Metadata::in_memory(4), objects, settings))
+}
+
+/// A node that writes to a sound cell and has read `file`, which lies in one that it can freeze.
+async fn beside_an_old_cell(owner: RepositoryId, file: &[u8]) -> (Store, impl Fn() + use<>) {
+    let (metadata, old) = (Metadata::in_memory(4), Arc::new(Faulty::default()));
+    let objects = Objects::new(Owner::default(), vec![old.clone(), Arc::new(Faulty::default())]);
+    let [before, after] = [0, 1].map(|cell| {
+        let objects = objects.clone().writing_to(vec![Cell(cell)]).unwrap();
+        Store::new(metadata.clone(), objects, inspecting())
+    });
+    let root = write(&before, owner, file).await;
+    after.list_chunks(&root, 0..root.size).await.unwrap();
+    (after, move || *old.each_get_takes.lock() = Duration::from_secs(86_400))
+}
+
+/// A paused clock would leap ahead whenever work is on another thread.
+fn on_this_thread() -> Simulation {
+    simulation::enter(0, None)
+}
+
+fn inspecting() -> Settings {
+    Settings { inspect_reused: true, ..Settings::default() }
+}
+
+/// Sends all of a file as one pack.
+async fn write_as_chunks(store: &Store, owner: RepositoryId, file: &[u8]) -> Root {
+    let (upload, chunks) = (upload(owner, 1), chunks(file));
+    let (pack, body) = (tree(&chunks).pack_hash(), [Ok::<_, Infallible>(chunks.clone())]);
+    store.receive_pack(&upload, pack, stream::iter(body)).await.unwrap();
+    store.accept(&upload, &[stated(pack, 0, &chunks)], async |_| false).await.unwrap().remove(0).1
+}
+
+/// A shard that names all but the first chunk of `file`, as they were offered.
+async fn shard_of_offered(store: &Store, upload: &Upload, file: &[u8]) -> [StatedFile; 1] {
+    let chunks = chunks(file);
+    let offered = store.offer(upload, &Hash::of_chunk(&chunks[0]), async |_| false).await.unwrap();
+    [stated(offered[0].hash, 1, &chunks[1..])]
+}
+
+#[tokio::test]
+async fn a_new_pack_that_its_cell_did_not_keep_is_stored_again() {
+    let harms: [Harm; 3] = [
+        |_| None,
+        |object| Some(object[..MIB].to_vec()),
+        |object| Some(edited(&object, 3 * MIB..3 * MIB + 8, 2)),
+    ];
+    let (owner, file) = (repository("a"), noise(1, 4 * MIB));
+    for (harm, is_whole) in harms.into_iter().flat_map(|harm| [(harm, true), (harm, false)]) {
+        let (bucket, store) = on_one_cell(Settings::default());
+        *bucket.next_put.lock() = Some(harm);
+        let root = match is_whole {
+            true => write(&store, owner, &file).await,
+            false => write_as_chunks(&store, owner, &file).await,
+        };
+        assert_reads(&store, &root, &file).await;
+    }
+}
+
+#[tokio::test]
+async fn by_default_neither_an_upload_nor_an_import_inherits_unseen_damage() {
+    let base = noise(1, 4 * MIB);
+    for origin in [Origin::Import, Origin::User] {
+        let (store, tuned) = (store(), edited(&base, 3 * MIB..4 * MIB, 2));
+        write(&store, repository("ada"), &base).await;
+        flip(&store, &records::<PackRecord>(&store).await[0], &[2 * MIB]).await;
+        let options = WriteOptions { origin, ..WriteOptions::default() };
+        let root = write_as(&store, repository("bob"), claim(&tuned), options, &tuned).await;
+        assert_reads(&store, &root.unwrap(), &tuned).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_is_sent_again_goes_on_reading_back_where_any_node_stopped() {
+    let _threads = on_this_thread();
+    let (bucket, store) = on_one_cell(Settings { pack_bytes: MIB as u64 / 4, ..inspecting() });
+    let (upload, file) = (upload(repository("a"), 1), noise(1, 12 * MIB));
+    write(&store, upload.repository, &file).await;
+    let shard = shard_of_offered(&store, &upload, &file).await;
+    // With this the file's SHA-256 is known, so that only the reading back is left.
+    let earlier = Upload { id: UploadId::random(), ..upload };
+    store.accept(&earlier, &shard, async |_| false).await.unwrap();
+
+    *bucket.each_get_takes.lock() = Duration::from_millis(500);
+    for attempt in 0.. {
+        assert!(attempt < 12, "it never ends");
+        let node = store.reopen(inspecting());
+        let accept = node.accept(&upload, &shard, async |_| false);
+        if let Ok(accepted) = timeout(Duration::from_secs(10), accept).await {
+            assert!(accepted.is_ok() && attempt > 0);
+            break;
+        }
+    }
+    let is_of_packs = |pin: &Pin| matches!(pin.pinned, Pinned::Packs(_));
+    assert!(!records::<Pin>(&store).await.iter().any(is_of_packs));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_lies_in_a_silent_cell_is_stored_anew_without_a_long_wait() {
+    let _threads = on_this_thread();
+    let (owner, first) = (repository("a"), noise(1, 2 * MIB));
+    let next = edited(&first, 0..MIB / 2, 2);
+    for (file, is_whole, is_cached) in [
+        (&next, true, true),
+        (&next, true, false),
+        (&first, true, true),
+        (&first, true, false),
+        (&first, false, false),
+    ] {
+        let (store, freeze) = beside_an_old_cell(owner, &first).await;
+        let node = if is_cached { store } else { store.reopen(inspecting()) };
+        freeze();
+        let written = async {
+            match is_whole {
+                true => write(&node, owner, file).await,
+                false => write_as_chunks(&node, owner, file).await,
+            }
+        };
+        let root = timeout(CLIENTS_PATIENCE, written).await.expect("it waits for the cell");
+        assert_reads(&node, &root, file).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_cells_chunks_are_not_offered_and_a_shard_that_names_them_is_told_so() {
+    let _threads = on_this_thread();
+    let (upload, file) = (upload(repository("a"), 1), noise(1, 2 * MIB));
+    let (store, freeze) = beside_an_old_cell(upload.repository, &file).await;
+    let shard = shard_of_offered(&store, &upload, &file).await;
+    freeze();
+    for node in [cold(&store), store.clone()] {
+        let offer = node.offer(&upload, &Hash([0; 32]), async |_| false);
+        assert!(timeout(CLIENTS_PATIENCE, offer).await.unwrap().unwrap().is_empty());
+    }
+    for node in [cold(&store), store] {
+        let accept = node.accept(&upload, &shard, async |_| false);
+        let refusal = timeout(CLIENTS_PATIENCE, accept).await.unwrap().unwrap_err();
+        assert!(refusal.to_string().contains("cell 0 does not answer"), "{refusal}");
+    }
+}
