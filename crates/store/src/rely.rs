@@ -391,8 +391,10 @@ impl Store {
                         let upload = (repository, UploadId::random());
                         self.secure(upload, Draft { is_a_copy, ..draft }, &Checked::default()).await
                     };
+                    // The pin that has gone may be another, so its own must stand until the next does.
+                    let again = Box::pin(again).await;
                     self.abandon(secured).await;
-                    secured = Box::pin(again).await?;
+                    secured = again?;
                 }
             }
         }

@@ -78,6 +78,20 @@ async fn a_write_whose_pin_has_gone_succeeds_only_if_its_chunks_have_not() {
     }
 }
 
+#[tokio::test]
+async fn a_write_that_has_lost_one_pin_keeps_the_other_until_it_has_pinned_again() {
+    let ((engine, store), owner) = (LosesAReply::store(), repository("a"));
+    let store = store.reopen(settings());
+    let end_the_first_pin = async {
+        drop_pins(&store, owner).await;
+        engine.pin_counts.lock().clear();
+    };
+    write_next((&store, owner), &noise(1, 4 * MIB), end_the_first_pin).await.1.unwrap();
+    let counts = engine.pin_counts.lock();
+    let before_the_root = &counts[..counts.iter().rposition(|pins| *pins > 0).unwrap()];
+    assert!(!before_the_root.is_empty() && !before_the_root.contains(&0), "{counts:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_long_write_notices_damage_that_was_found_after_its_check() {
     let (store, owner) = (store_with(settings()), repository("a"));

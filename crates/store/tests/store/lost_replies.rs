@@ -22,6 +22,8 @@ use crate::fixture::{MIB, claim, cold, noise, repository, write, write_as};
 pub(crate) struct LosesAReply {
     engine: MemoryEngine,
     meanwhile: Mutex<Option<BoxFuture<'static, ()>>>,
+    /// How many pins there were after each commit that wrote or removed one.
+    pub(crate) pin_counts: Mutex<Vec<usize>>,
 }
 
 #[async_trait]
@@ -41,7 +43,10 @@ impl Engine for LosesAReply {
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
         let changes_a_root = change.writes.iter().any(|(key, _)| key.starts_with(b"root/"));
+        let changes_a_pin = change.writes.iter().any(|(key, _)| key.starts_with(b"pin/"));
         let verdict = self.engine.commit(partition, change).await?;
+        let pins = self.engine.scan(partition, "pin/".into().."pin0".into(), 100).await?;
+        self.pin_counts.lock().extend(changes_a_pin.then_some(pins.len()));
         let meanwhile = self.meanwhile.lock().take_if(|_| changes_a_root);
         let Some(meanwhile) = meanwhile else { return Ok(verdict) };
         meanwhile.await;
