@@ -539,6 +539,10 @@ impl Store {
         let missing = Error::NoRoot { sha256: *sha256 };
         let source = self.patiently(|| self.root(from, sha256)).await?.ok_or(missing)?;
         fault::gate("copy-after-source").await;
+        // To write the root again would undo a purge that has come since it was read.
+        if from == to {
+            return self.exclude_clones().await.map(|()| source);
+        }
         let root = Root { created: Timestamp::now(), ..source };
         let draft = Draft { is_a_copy: true, ..Draft::of(root) };
         // The source's root protects nothing: it may be purged at any moment.

@@ -246,3 +246,18 @@ async fn a_real_client_whose_cache_names_a_swept_pack_succeeds_at_its_next_attem
     client.upload(model.id(), &files).await?;
     ensure_file(&model, "main", PATH, &base[..8 * MIB]).await
 }
+
+#[tokio::test]
+async fn a_copy_within_a_repository_does_not_undo_a_purge() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, pointer) = site.model_with("model", &noise(1, MIB)).await?;
+    let on_its_way = site.node.gates.close("copy-after-source")?;
+    let target = json!({ "type": "model", "name": model.id() });
+    let files = json!([{ "sha256": pointer.sha256, "filename": "copy" }]);
+    let copy = model.client().request(Method::POST, &model.api("lfs-files/duplicate"));
+    let copy = copy.json(&json!({ "target": target, "files": files })).send();
+    let purge = async { Ok(model.purge(&pointer.sha256).await?) };
+    overtake(on_its_way, copy, purge).await?.0?;
+    ensure!(model.resolve("main", PATH).await.is_err(), "it came back");
+    Ok(())
+}
