@@ -58,11 +58,7 @@ struct Source {
 }
 
 /// The chunks that a part of a source uses, by pack.
-pub(super) struct Stretch {
-    pub(super) in_use: BTreeMap<Hash, ChunkSet>,
-    /// Whether the source is in the repository that is being written to.
-    pub(super) is_inherited: bool,
-}
+pub(super) type Stretch = BTreeMap<Hash, ChunkSet>;
 
 impl<'a> Finder<'a> {
     pub(super) fn new(
@@ -129,6 +125,12 @@ impl<'a> Finder<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Its sources in the repository that is being written to.
+    pub(super) fn own_sources(&self) -> Vec<Root> {
+        let own = self.sources.iter().filter(|it| it.file.repository == self.pins.repository);
+        own.map(|source| source.root.clone()).collect()
     }
 
     /// Other repositories' roots of this very file that were seen to be damaged.
@@ -206,10 +208,7 @@ impl<'a> Finder<'a> {
             let runs = self.store.first_runs(manifest, range, MOST_RUNS_LEARNED);
             match self.store.unless_silent(manifest.pages(), Waiting::ForNone, runs).await {
                 Ok(runs) => {
-                    let is_inherited = source.file.repository == self.pins.repository;
-                    let stretch =
-                        stretches.push_mut(Stretch { in_use: BTreeMap::new(), is_inherited });
-                    chunks_of(&runs, &mut stretch.in_use);
+                    chunks_of(&runs, stretches.push_mut(Stretch::new()));
                     followed.push(at);
                 }
                 Err(error) if error.is_engine() => return Err(error),
@@ -218,8 +217,7 @@ impl<'a> Finder<'a> {
         }
         let unsound = self.learn(&stretches, known).await?;
         for (at, stretch) in followed.into_iter().zip(&stretches) {
-            damaged
-                .extend(unsound.iter().any(|pack| stretch.in_use.contains_key(pack)).then_some(at));
+            damaged.extend(unsound.iter().any(|pack| stretch.contains_key(pack)).then_some(at));
         }
         for at in damaged {
             let Source { file, root, .. } = &self.sources[at];
@@ -240,10 +238,8 @@ impl<'a> Finder<'a> {
         // A pack that several stretches use is learned from the first.
         let (mut chosen, mut distinct) = (Vec::new(), BTreeSet::new());
         for stretch in stretches {
-            let new = stretch
-                .in_use
-                .keys()
-                .filter(|pack| !known.has_pack(pack) && distinct.insert(**pack));
+            let new =
+                stretch.keys().filter(|pack| !known.has_pack(pack) && distinct.insert(**pack));
             chosen.extend(new.take(MAX_PACKS_PER_STEP).map(|pack| (*pack, stretch)));
         }
         if chosen.is_empty() {
@@ -267,7 +263,7 @@ impl<'a> Finder<'a> {
             let Ok(pack) = pack else { continue };
             let entries = pack.table.entries();
             let chunks = usable.iter().map(|number| (entries[number as usize].hash, number));
-            known.learn(pack.hash, chunks, &stretch.in_use[&pack.hash], stretch.is_inherited);
+            known.learn(pack.hash, chunks, &stretch[&pack.hash]);
         }
         Ok(unsound)
     }

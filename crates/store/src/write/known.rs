@@ -5,8 +5,6 @@ use std::collections::{HashMap, HashSet};
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
 
-use crate::hint::Source;
-
 /// Chunks to a generation: 16 GiB of file, in some 20 MiB.
 const GENERATION_CHUNKS: usize = 256 << 10;
 
@@ -26,8 +24,6 @@ pub(super) struct Known {
     packs: Vec<Option<Hash>>,
     /// Those that earlier writes made.
     learned: HashSet<Slot>,
-    /// Those of them that were learned from a file of the same repository.
-    inherited: HashSet<Slot>,
     young: Generation,
     old: Generation,
 }
@@ -50,15 +46,6 @@ impl Known {
         Some((self.hash_of(place.pack)?, place.number))
     }
 
-    /// Where a chunk that is about to be listed comes from.
-    pub(super) fn source_of(&self, chunk: &Hash) -> Source {
-        match self.place_of(chunk) {
-            Some(place) if self.inherited.contains(&place.pack) => Source::Inherited,
-            Some(place) if self.learned.contains(&place.pack) => Source::Foreign,
-            _ => Source::New,
-        }
-    }
-
     pub(super) fn forget(&mut self, chunk: &Hash) {
         self.young.chunks.remove(chunk);
         self.old.chunks.remove(chunk);
@@ -76,13 +63,11 @@ impl Known {
         pack: Hash,
         chunks: impl Iterator<Item = (Hash, u32)>,
         in_use: &ChunkSet,
-        is_inherited: bool,
     ) {
         self.make_room();
         let slot = self.old.packs.get(&pack).copied().unwrap_or_else(|| self.new_slot());
         self.name(slot, pack);
         self.learned.insert(slot);
-        self.inherited.extend(is_inherited.then_some(slot));
         for (chunk, number) in chunks {
             let copy = (Place { pack: slot, number }, in_use.contains(number));
             let known = self.young.chunks.entry(chunk).or_insert(copy);

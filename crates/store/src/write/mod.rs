@@ -17,6 +17,7 @@ mod convoy;
 mod cut;
 mod filling;
 mod finder;
+mod heritage;
 mod inspector;
 mod known;
 mod memory;
@@ -39,7 +40,8 @@ use self::convoy::{Convoy, Stored};
 pub(crate) use self::cut::Chunk;
 use self::cut::Cut;
 pub(crate) use self::filling::Filling;
-use self::finder::{Finder, Stretch};
+use self::finder::Finder;
+use self::heritage::Heritage;
 use self::inspector::Inspector;
 use self::known::Known;
 pub(crate) use self::memory::Memory;
@@ -49,7 +51,7 @@ pub use self::rivals::Importing;
 use self::rivals::Rivals;
 use crate::advertise::Novelty;
 use crate::checked::Checked;
-use crate::hint::Samples;
+use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
 use crate::pin::Pins;
 use crate::rely::{Ending, Outset, PINS_DROPPED_WITH_A_ROOT, Secured};
@@ -165,6 +167,8 @@ impl Store {
             packer: Packer::new(self, pins, &stored),
             tree: TreeHasher::new(),
             samples: Samples::default(),
+            heritage: None,
+            size: claim.size,
             offset: 0,
         };
         let (outset, like) = self.read_for_a_write(pins.repository, claim, &options.like).await?;
@@ -296,6 +300,9 @@ struct Writer<'a> {
     packer: Packer<'a>,
     tree: TreeHasher,
     samples: Samples,
+    /// From the first window on.
+    heritage: Option<Heritage>,
+    size: u64,
     offset: u64,
 }
 
@@ -327,6 +334,9 @@ impl Writer<'_> {
         if window.is_empty() {
             return Ok(());
         }
+        // Before any search has added to the sources, they depend on no other tenant.
+        let mut heritage =
+            self.heritage.take().unwrap_or_else(|| Heritage::new(self.finder.own_sources()));
         self.finder
             .look_for((&window, self.offset), &mut self.known, &mut self.samples.seen)
             .await?;
@@ -334,11 +344,18 @@ impl Writer<'_> {
         if let Some(inspector) = &mut self.inspector {
             inspector.look_at(self.store, &window, &mut self.known).await;
         }
+        heritage.move_to(self.store, self.offset, self.size).await;
         for chunk in &window {
-            self.samples.consider(&chunk.hash, self.offset, self.known.source_of(&chunk.hash));
+            let source = match self.known.earlier_place_of(&chunk.hash) {
+                _ if heritage.has(&chunk.hash) => Source::Inherited,
+                Some(_) => Source::Foreign,
+                None => Source::New,
+            };
+            self.samples.consider(&chunk.hash, self.offset, source);
             self.tree.push(chunk.hash, chunk.plain.len() as u64);
             self.offset += chunk.plain.len() as u64;
         }
+        self.heritage = Some(heritage);
         self.packer.place(window, &mut self.known).await
     }
 
@@ -358,8 +375,7 @@ impl Writer<'_> {
                 if known.place_of(&chunk).is_none()
                     && let Some(pack) = convoy.next_pack(&mut lead, self.offset).await
                 {
-                    let in_use = [(pack, ChunkSet::new())].into();
-                    self.finder.learn(&[Stretch { in_use, is_inherited: false }], known).await.ok();
+                    self.finder.learn(&[[(pack, ChunkSet::new())].into()], known).await.ok();
                 }
             }
             if known.place_of(&chunk).is_none() {

@@ -220,6 +220,25 @@ async fn an_answer_is_the_same_whether_or_not_a_stranger_holds_the_same_bytes() 
 }
 
 #[tokio::test]
+async fn which_of_its_own_chunks_are_offered_does_not_show_what_a_stranger_holds() {
+    let (den, guess, mut answers) = (repository("thief"), noise(1, 8 * MIB), Vec::new());
+    for held in [guess.clone(), noise(2, 8 * MIB)] {
+        let (store, mut offered) = (store(), Vec::new());
+        write(&store, repository("victim"), &held).await;
+        for half in guess.chunks(4 * MIB) {
+            write(&store, den, half).await;
+        }
+        for chunk in chunks(&guess[4 * MIB..]) {
+            let (asker, chunk) = (upload(den, 1), Hash::of_chunk(&chunk));
+            let answer = store.offer_within(Reach::Holders, &asker, &chunk, async |_| false);
+            offered.push(answer.await.unwrap().len());
+        }
+        answers.push(offered);
+    }
+    assert!(answers[0] == answers[1] && answers[0].contains(&1), "{answers:?}");
+}
+
+#[tokio::test]
 async fn a_full_hint_offers_the_same_whether_or_not_a_stranger_held_its_chunk_first() {
     let (guess, dens) = (noise(1, MIB), ["a", "b", "c", "d", "e", "f"].map(repository));
     let (first_chunk, mut answers) = (Hash::of_chunk(&chunks(&guess)[0]), Vec::new());
