@@ -38,6 +38,10 @@ pub enum Error {
         "this upload names chunks that are not here: run it again, and they will be sent ({0})"
     )]
     StaleChunks(tessera_store::Error),
+    #[error(
+        "{0:?} is the text of a Git LFS pointer, and the legacy hub would serve another file in its place: upload it with Git LFS or Xet, as preupload advises"
+    )]
+    ResemblesAPointer(String),
     #[error("parentCommit must be 5 to 40 hex digits of a commit's id")]
     InvalidParent,
     #[error("{what} is limited to {limit}: {advice}")]
@@ -81,7 +85,7 @@ impl Error {
                 ErrorKind::Invalid
             }
             Self::PassOnlyReads | Self::CopyAllowanceSpent(_) => ErrorKind::Denied,
-            Self::StaleChunks(_) => ErrorKind::Invalid,
+            Self::StaleChunks(_) | Self::ResemblesAPointer(_) => ErrorKind::Invalid,
             Self::NotYetSwitched(_) => ErrorKind::Conflict,
             Self::NoLegacyHub => ErrorKind::Internal,
             Self::DamagedOnLegacy(_) => ErrorKind::Corrupt,

@@ -54,7 +54,10 @@ pub struct Announced {
 
 impl Announced {
     /// Whether it should be uploaded by itself. Only short text goes inline.
-    fn suits_lfs(&self) -> bool {
+    ///
+    /// What is at its path now decides too. If a large file came back inline, its object would look
+    /// unused, and to purge that would take the inline file with it.
+    fn suits_lfs(&self, current: Option<FileInfo>) -> bool {
         let extension = self.path.rsplit_once('.').map(|(_, extension)| extension);
         // The sample may end in the middle of a character.
         let is_text = !self.sample.contains(&0)
@@ -62,8 +65,20 @@ impl Announced {
         self.size > 0
             && (self.size > LARGEST_ADVISED_INLINE_BYTES
                 || !is_text
+                || current.is_some_and(|current| current.lfs.is_some())
+                || resembles_a_pointer(&self.sample, self.size)
                 || LFS_EXTENSIONS.split(' ').any(|known| extension == Some(known)))
     }
+}
+
+/// Whether a hub that is built on git might take an inline file of this `size`, which begins with
+/// `start`, for a pointer, and serve another file's bytes in its place.
+pub(crate) fn resembles_a_pointer(start: &[u8], size: u64) -> bool {
+    const LONGEST_POINTER_BYTES: u64 = 1024;
+    const VERSIONS: [&str; 3] =
+        ["https://git-lfs.github.com/", "https://hawser.github.com/", "http://git-media.io/"];
+    let version = start.trim_ascii_start().strip_prefix(b"version ").unwrap_or_default();
+    size <= LONGEST_POINTER_BYTES && VERSIONS.iter().any(|it| version.starts_with(it.as_bytes()))
 }
 
 /// How to send an announced file.
@@ -131,7 +146,7 @@ impl Hub {
         };
         let (mut placements, mut expected) = (Vec::new(), Vec::new());
         for (file, current) in files.iter().zip(current) {
-            let placement = Placement { lfs: file.suits_lfs(), current };
+            let placement = Placement { lfs: file.suits_lfs(current), current };
             expected.extend(
                 placement.lfs.then(|| (file.size, placement.current.and_then(|info| info.lfs))),
             );

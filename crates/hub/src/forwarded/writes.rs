@@ -12,6 +12,7 @@ use tessera_runtime::{ErrorKind, random};
 use tokio::time::{Instant, sleep};
 
 use super::{Forwarding, conceal, not_the_users_fault, not_uploaded};
+use crate::upload::resembles_a_pointer;
 use crate::{Draft, Error, Hub, Result, hold};
 
 /// The legacy hub takes a commit as one request, so it has to be in memory as a whole.
@@ -271,6 +272,9 @@ impl Hub {
                 }
                 Change::Put(_, file) => {
                     let content = hold(|| self.inline_content(draft, &path, file)).await?;
+                    if resembles_a_pointer(&content, file.size) {
+                        return Err(Error::ResemblesAPointer(path));
+                    }
                     legacy::Change::Inline { path, content }
                 }
                 Change::DeleteFile(_) => legacy::Change::DeleteFile { path },

@@ -7,6 +7,7 @@ mod damage;
 mod denials;
 mod exhaustion;
 mod healthy;
+mod inline;
 mod large;
 mod moments;
 mod oddities;
