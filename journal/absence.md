@@ -91,8 +91,8 @@ beside other changes, leaves no trace on the hub, so [any direct commit that hol
 
 At first every later commit was a suspect, and that blocked healthy repositories: see [the review](legacy-review.md).
 
-A commit that carries a purged file inline used to lift the tombstone first, and could then be refused. Now the commit
-is made first. If the gateway dies in between, the commit stands unacknowledged and the file stays purged.
+A commit that carries a purged file inline used to lift the tombstone first, and could then be refused. Then the commit
+was made first, and [could stay half applied](bugs/commit_of_purged_inline_is_half_applied.md). Now the two go together where they can.
 
 ## Writes that go by name
 

@@ -1,14 +1,15 @@
 //! Making a commit: the one write that changes what a path names.
 //!
 //! Invariant (saved): the branch moves only if every file that the commit adds had a root, and
-//! nothing has been purged since. The exception is [`Proposal::stored_afterwards`].
+//! nothing has been purged since. Or else it gets one in the same transaction: [`Proposal::returning`].
 //!
 //! Invariant (fresh): a proposal takes effect at most once. Its id is stored in the transaction
 //! that moves the branch, and every attempt first looks for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tessera_chunking::Sha256;
 use tessera_metadata::Version;
 use tessera_runtime::{Timestamp, fault, random};
@@ -58,9 +59,9 @@ pub struct Proposal {
     pub author: String,
     /// What to change.
     pub changes: Vec<Change>,
-    /// Inline files that have been purged, and that the caller will store again once the commit is
-    /// made. They need no roots yet. Until then the commit hides them, as it would any purged file.
-    pub stored_afterwards: BTreeSet<Sha256>,
+    /// Inline files that have been purged, and come back with the commit. There may be at most
+    /// [`Returning::MAX_FILES`](tessera_store::Returning::MAX_FILES).
+    pub returning: BTreeMap<Sha256, Bytes>,
 }
 
 impl Catalog {
@@ -84,9 +85,10 @@ impl Catalog {
                     self.draft_tree(repository.id, parent, &proposal.changes).await?;
                 let seen = first_files.iter().copied().zip(&first.roots).collect();
                 let adds_files = self.require_roots(repository.id, &edit, proposal, &seen).await?;
-                Ok((tree, edit, adds_files))
+                let returning = self.store.prepare_return(repository.id, &proposal.returning);
+                Ok((tree, edit, adds_files, Box::pin(returning).await?))
             };
-            let (tree, edit, adds_files) = match drafted.await {
+            let (tree, edit, adds_files, returning) = match drafted.await {
                 Ok(drafted) => drafted,
                 // What is missing may have been cleared away with the whole repository.
                 Err(error) => match self.standing(repository, proposal).await? {
@@ -115,9 +117,12 @@ impl Catalog {
             transaction.require(&branch.key(repository.id), version);
             let head = commit.put(&mut transaction, repository.id, proposal.id);
             branch.put(&mut transaction, repository.id, Some(head));
+            transaction.include(returning.transaction());
 
             fault::gate("commit-before-ref").await;
-            if self.metadata.commit(transaction).await?.is_committed() {
+            let is_committed = self.metadata.commit(transaction).await?.is_committed();
+            self.store.end_return(returning, is_committed).await;
+            if is_committed {
                 return Ok(head);
             }
             // Another node won. A random pause keeps the same one from winning every time.
@@ -239,9 +244,8 @@ impl Catalog {
         proposal: &Proposal,
         seen: &BTreeMap<Sha256, &Option<Root>>,
     ) -> Result<bool> {
-        let needs_root = |(_, file): &(&str, File)| {
-            file.lfs || !proposal.stored_afterwards.contains(&file.sha256)
-        };
+        let needs_root =
+            |(_, file): &(&str, File)| file.lfs || !proposal.returning.contains_key(&file.sha256);
         let added: Vec<(&str, File)> = edit.puts("").filter(needs_root).collect();
         for batch in added.chunks(ROOTS_AT_ONCE) {
             let files = batch.iter().map(|(_, file)| file.sha256);

@@ -3,7 +3,7 @@
 //! Inline files wait in memory until the commit is known to be sound, so a refused commit leaves
 //! nothing behind. Only one with more than [`BUFFER_BYTES`] of them must store some earlier.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -16,7 +16,7 @@ use tessera_catalog::{
 use tessera_chunking::Sha256;
 use tessera_metadata::Error::Unsettled;
 use tessera_runtime::{background, charge};
-use tessera_store::{Claim, Error as StoreError, Origin, RepositoryId, WriteOptions};
+use tessera_store::{Claim, Error as StoreError, Origin, RepositoryId, Returning, WriteOptions};
 
 use crate::{Error, Hub, Result, hold};
 
@@ -65,8 +65,8 @@ pub struct Draft {
     /// The changes whose size the client left out. It is 0 until it has been looked up.
     pub(crate) copies: Vec<usize>,
     pub(crate) unstored: BTreeMap<Sha256, Bytes>,
-    /// Inline files that have been purged. Each is stored only once the commit has been made, so
-    /// that a commit which is refused brings none of them back.
+    /// Inline files that have been purged. They come back with the commit if they can, and else
+    /// just before it, once it has been rehearsed. They never come after it.
     pub(crate) purged: BTreeMap<Sha256, Bytes>,
     unstored_bytes: usize,
     purged_bytes: usize,
@@ -104,7 +104,7 @@ impl Hub {
             message,
             author: caller.name().to_owned(),
             changes: Vec::new(),
-            stored_afterwards: BTreeSet::new(),
+            returning: BTreeMap::new(),
         };
         Ok(Draft {
             caller: caller.clone(),
@@ -161,14 +161,18 @@ impl Hub {
     }
 
     pub(crate) async fn commit_here(&self, mut draft: Draft) -> Result<CommitId> {
-        if !draft.copies.is_empty() || !draft.unstored.is_empty() {
+        let has_inline_files = !draft.unstored.is_empty() || !draft.purged.is_empty();
+        if !draft.copies.is_empty() || has_inline_files {
             self.settle_sizes(&mut draft).await?;
         }
-        if !draft.unstored.is_empty() {
+        if has_inline_files {
             hold(|| self.catalog.rehearse(&draft.repository, &draft.proposal)).await?;
             self.store_inline(&mut draft).await?;
         }
-        draft.proposal.stored_afterwards = draft.purged.keys().copied().collect();
+        self.require_room_for_purged(&draft).await?;
+        let fitting = std::iter::from_fn(|| draft.purged.pop_first()).take(Returning::MAX_FILES);
+        draft.proposal.returning = fitting.collect();
+        self.bring_back_purged(&mut draft).await?;
         let is_in_doubt = AtomicBool::new(false);
         let attempt = || async {
             match self.catalog.commit(&draft.repository, &draft.proposal).await {
@@ -185,7 +189,10 @@ impl Hub {
             }
         };
         let commit = hold(attempt).await?.commit;
-        self.bring_back_purged(&draft).await?;
+        if !draft.proposal.returning.is_empty() {
+            // The commit stands, so a failure must not look as if it could be repeated.
+            self.store.exclude_clones().await.map_err(|_| CatalogError::from(Unsettled))?;
+        }
         Ok(commit)
     }
 
@@ -220,10 +227,18 @@ impl Hub {
         Ok(())
     }
 
-    /// To commit a purged file inline is to upload it again. Call this once the commit is made.
-    pub(crate) async fn bring_back_purged(&self, draft: &Draft) -> Result<()> {
-        match self.write_inline(draft.repository.id, draft.purged.clone(), Origin::User).await {
-            // The repository has been deleted since the commit, which still took effect.
+    /// Refuses a commit before any of its purged files is back, if they would not all fit.
+    pub(crate) async fn require_room_for_purged(&self, draft: &Draft) -> Result<()> {
+        let files = draft.purged.iter();
+        let sizes: Vec<_> = files.map(|(hash, bytes)| (bytes.len() as u64, Some(*hash))).collect();
+        hold(|| self.store.require_room(draft.repository.id, &sizes)).await
+    }
+
+    /// To commit a purged file inline is to upload it again.
+    pub(crate) async fn bring_back_purged(&self, draft: &mut Draft) -> Result<()> {
+        let files = std::mem::take(&mut draft.purged);
+        match self.write_inline(draft.repository.id, files, Origin::User).await {
+            // The repository has been deleted, and it is for the commit to say whether it came first.
             Ok(_) | Err(Error::Store(StoreError::Retired)) => Ok(()),
             Err(error) => Err(error),
         }

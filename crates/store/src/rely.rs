@@ -6,7 +6,7 @@
 //!
 //! Making a pack's first record counts as its check, since a new record has nothing condemned.
 //!
-//! Every root is made here, whoever sends the file. The types carry the order: only
+//! Every root is made here or in `returning.rs`. The types carry the order: only
 //! [`Store::secure`] makes a [`Secured`], and only a `Secured` becomes a root.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -433,11 +433,8 @@ impl Store {
                 },
             };
             let (seen, Outset { earlier, purged, recent, .. }) = (outset.versions(), outset);
-            // A purged inline file comes back only after its commit, whose draft was refused if
-            // there was no room.
-            let is_committed = purged.is_some() && secured.root.inline && origin == Origin::User;
             let mut room = None;
-            if earlier.is_none() && origin != Origin::Import && !is_committed {
+            if earlier.is_none() && origin != Origin::Import {
                 room = Some(self.reserve(repository, secured.root.size).await?);
             }
             if purged.is_some() && origin != Origin::User {

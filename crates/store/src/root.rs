@@ -1,9 +1,10 @@
 //! Roots: the files that the store has promised to keep.
 
+use bytes::Bytes;
 use futures::Stream;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_chunking::{Hash, Sha256};
+use tessera_chunking::{Hash, Sha256, TreeHasher};
 use tessera_metadata::{Key, Record, Versioned};
 use tessera_runtime::Timestamp;
 
@@ -36,6 +37,21 @@ impl Record for Root {
 }
 
 impl Root {
+    /// The root of a tiny file, which holds its bytes.
+    pub(crate) fn embedding(bytes: Bytes, inline: bool) -> Self {
+        let size = bytes.len() as u64;
+        let only_chunk = (size > 0).then(|| (Hash::of_chunk(&bytes), size));
+        Self {
+            size,
+            file_hash: TreeHasher::from_iter(only_chunk).file_hash(),
+            is_cut_here: true,
+            locations: Default::default(),
+            manifest: Manifest::Embedded(bytes),
+            inline,
+            created: Timestamp::now(),
+        }
+    }
+
     /// The key of a file's root.
     pub fn key(repository: RepositoryId, sha256: &Sha256) -> Key<Self> {
         repository.key().with(sha256.as_bytes())

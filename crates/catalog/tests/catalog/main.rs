@@ -72,7 +72,7 @@ fn put(path: &str, file: File) -> Change {
 
 fn proposal(changes: impl IntoIterator<Item = Change>) -> Proposal {
     Proposal {
-        stored_afterwards: Default::default(),
+        returning: Default::default(),
         id: CommitId::random(),
         branch: "main".to_owned(),
         parent: None,

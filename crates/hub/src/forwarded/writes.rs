@@ -101,6 +101,26 @@ impl Forwarding {
         }
     }
 
+    /// Whether the legacy hub seems ready to make a commit. It alone can refuse one, so this only
+    /// decides whether the commit's purged files are brought back before it is sent.
+    async fn would_take(&self, draft: &Draft) -> Result<bool> {
+        let Draft { caller, repository, proposal, .. } = draft;
+        let head = match self.branch_there(caller, repository, &proposal.branch).await {
+            Ok(Some(theirs)) => theirs.commit.map(|head| head.to_string()),
+            Err(error) if error.kind() == ErrorKind::Retry => return Err(error),
+            Ok(None) | Err(_) => return Ok(false),
+        };
+        let is_head = |digits: &String| {
+            head.as_ref().is_some_and(|head| head.starts_with(&digits.to_ascii_lowercase()))
+        };
+        if !proposal.parent.as_ref().is_none_or(is_head) {
+            return Ok(false);
+        }
+        let large: Vec<_> = puts(draft).filter(|it| it.1.lfs).map(|it| it.1.sha256).collect();
+        let legacy = self.migration.legacy();
+        Ok(large.is_empty() || !legacy.sizes(&repository.name, &large).await?.contains(&None))
+    }
+
     /// The incarnation with the branch's head, or with no commit if it is empty. `None` if it has switched.
     async fn branch_there(
         &self,
@@ -202,6 +222,12 @@ impl Hub {
         let (caller, name, id) =
             (draft.caller.clone(), draft.repository.name.clone(), draft.repository.id);
         let mut write = Write::Commit(self.spell_commit(&mut draft).await?);
+        if !draft.purged.is_empty() {
+            self.require_room_for_purged(&draft).await?;
+            if hold(|| forwarding.would_take(&draft)).await? {
+                self.bring_back_purged(&mut draft).await?;
+            }
+        }
         let mut outcome = forwarding.commit(&caller, &draft.repository, &mut write).await;
         let large: Vec<_> =
             puts(&draft).filter(|(_, file)| file.lfs).map(|(_, file)| file.sha256).collect();
@@ -220,7 +246,8 @@ impl Hub {
         }
         let missed = match outcome? {
             Forwarded::Done(commit) => {
-                self.bring_back_purged(&draft).await?;
+                // Some are left only if the hub has taken a commit that it seemed about to refuse.
+                self.bring_back_purged(&mut draft).await?;
                 return Ok(commit.expect("a commit that landed has an id"));
             }
             Forwarded::Missed(commit) => Some(commit),

@@ -29,10 +29,9 @@ mod spool;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use tessera_chunking::{Hash, Sha256, TreeHasher};
+use tessera_chunking::{Sha256, TreeHasher};
 use tessera_formats::ChunkSet;
 use tessera_metadata::Transaction;
-use tessera_runtime::Timestamp;
 use tokio::sync::mpsc;
 
 pub(crate) use self::convoy::Leads;
@@ -55,10 +54,10 @@ use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
 use crate::pin::Pins;
 use crate::rely::{Ending, Outset, PINS_DROPPED_WITH_A_ROOT, Secured};
-use crate::{Error, FileId, Manifest, Origin, Recent, RepositoryId, Result, Root, Store};
+use crate::{Error, FileId, Origin, Recent, RepositoryId, Result, Root, Store};
 
 /// Files up to this size lie in their roots: a pack would cost more than they do.
-const EMBEDDED_BYTES: u64 = 2 << 10;
+pub(crate) const EMBEDDED_BYTES: u64 = 2 << 10;
 /// A smaller import is over sooner than it could tell the others of itself.
 const CLAIMING_BYTES: u64 = 512 << 10;
 /// Chunks are placed this much at a time, so a hint also helps the chunks just before it.
@@ -273,16 +272,7 @@ impl Store {
         let bytes = body::collect(body, claim.size).await?;
         let sha256 = Sha256::of(&bytes);
         claim.check_sha256(sha256)?;
-        let only_chunk = (!bytes.is_empty()).then(|| (Hash::of_chunk(&bytes), claim.size));
-        let root = Root {
-            size: claim.size,
-            file_hash: TreeHasher::from_iter(only_chunk).file_hash(),
-            is_cut_here: true,
-            locations: Default::default(),
-            manifest: Manifest::Embedded(bytes),
-            inline: options.inline,
-            created: Timestamp::now(),
-        };
+        let root = Root::embedding(bytes, options.inline);
         let upload = (pins.repository, pins.upload);
         let secured = self.secure(upload, Draft::of(root), &Checked::default()).await?;
         let file = (&sha256, options.origin);

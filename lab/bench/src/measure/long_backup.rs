@@ -96,7 +96,7 @@ async fn commit(
         message: String::new(),
         author: "ada".into(),
         changes: futures::future::try_join_all((0..folders).map(add)).await?,
-        stored_afterwards: Default::default(),
+        returning: Default::default(),
     };
     Ok(catalog.commit(repository, &proposal).await.map(drop)?)
 }

@@ -2,10 +2,57 @@
 
 use anyhow::{Result, ensure};
 use lab_driver::{Content, Edit, Protocol};
+use lab_scenarios::overtake;
 
 use crate::world::{Setup, WEIGHTS, World, ensure_file, weights};
 
 const ID: &str = "ada/model";
+
+#[tokio::test]
+async fn a_purged_file_is_back_by_the_time_that_the_legacy_hub_has_its_commit() -> Result<()> {
+    let world = World::start().await?;
+    let (model, secret) = (world.old_model(ID).await?, weights(0));
+    model.purge(&Content::from(secret.clone()).pointer().await.sha256).await?;
+    let (landed, edits) =
+        (world.gateway.gates.close("write-after-forward")?, [Edit::Inline("copy", &secret)]);
+    let read = ensure_file(&model, "main", "copy", &secret);
+    overtake(landed, model.commit("main", &edits), read).await?.0?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn purged_files_are_back_by_the_time_that_their_branch_moves() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.switch_all().await?;
+    // The second commit has more of them than one transaction holds.
+    for count in [1, 300] {
+        let mut files = vec![(format!("large-{count}"), weights(0))];
+        files.extend((0..count).map(|n| (format!("{count}/{n}"), format!("text {n}").into())));
+        let mut hashes = Vec::new();
+        for (_, bytes) in &files {
+            hashes.push(Content::from(bytes.clone()).pointer().await.sha256);
+        }
+        futures::future::try_join_all(hashes.iter().map(|sha256| model.purge(sha256))).await?;
+
+        let edits: Vec<_> = files.iter().map(|(path, bytes)| Edit::Inline(path, bytes)).collect();
+        let last_step = world.gateway.gates.close("commit-before-ref")?;
+        let stop_storing = async {
+            last_step.reached().await?;
+            let storing = world.gateway.gates.close("after-pin")?;
+            last_step.open();
+            storing.reached().await
+        };
+        tokio::select! {
+            made = model.commit("main", &edits) => drop(made?),
+            stopped = stop_storing => stopped.and_then(|()| anyhow::bail!("a file came too late"))?,
+        }
+        for (path, bytes) in &files {
+            ensure!(model.pull(Protocol::WholeFile, "main", path).await? == *bytes);
+        }
+    }
+    Ok(())
+}
 
 #[tokio::test]
 async fn text_that_git_would_take_for_a_pointer_is_saved_as_it_was_sent() -> Result<()> {

@@ -30,7 +30,7 @@ pub fn list_large_files(commits: u32) -> Reads {
                 message: String::new(),
                 author: "ada".into(),
                 changes: vec![Change::Put(path, file)],
-                stored_afterwards: Default::default(),
+                returning: Default::default(),
             };
             catalog.commit(&repository, &proposal).await.expect("no faults");
         }
