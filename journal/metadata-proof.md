@@ -56,8 +56,8 @@ were not unanimous pay it. While a member is down, that is every read.
 The verdict on a commit's conditions still comes from one member. Confirming it would add a round trip to every commit. A writer has nearly always just read the
 same keys, which exposes a damaged member, and such a member is given no more commits.
 
-The guard now compares hashes of the databases after every start, once the member has caught up. etcd's own check comes before
-that, and is skipped whenever the others have compacted. Our first version skipped it too in an idle group, because etcd refuses to hash the very revision that it has
+The guard now compares hashes of the databases after every start, once the member has caught up. etcd's own check is
+skipped whenever the others have compacted, and [has since been turned off](bugs/healthy_member_is_wiped.md). Our first version skipped it too in an idle group, because etcd refuses to hash the very revision that it has
 compacted to. We have not timed the hash on a full group, where each member applies no writes while it computes one.
 
 ## A fourth member

@@ -18,7 +18,7 @@ use futures::stream::BoxStream;
 use prometheus_client::registry::Registry;
 
 use crate::engine::{Change, Engine, Entry, Page, Verdict};
-use crate::{Error, MAX_OPERATIONS, Partition, Position, ProgressWitness, Result, Version};
+use crate::{Error, MAX_OPERATIONS, Partition, Position, ProgressWitness, Result, Version, record};
 
 /// Of a hash's second byte. With 4,096 partitions, 100 million records then lie twelve to a bucket.
 const SECOND_BYTE_MASK: u8 = 0b1110_0000;
@@ -225,6 +225,19 @@ impl Engine for BucketedEngine {
     fn register_metrics(&self, registry: &mut Registry) {
         self.inner.register_metrics(registry);
     }
+}
+
+/// Whether `value` is a bucket whose records are sound, and belong under this stored key.
+pub(crate) fn is_sound(partition: Partition, stored_key: &[u8], value: &[u8]) -> bool {
+    let Some((last, front)) = stored_key.split_last() else { return false };
+    let belongs = |key: &[u8]| {
+        let second = key.strip_prefix(front).and_then(<[u8]>::first);
+        key == stored_key || second.is_some_and(|second| second & SECOND_BYTE_MASK == *last)
+    };
+    decode(value).is_ok_and(|records| {
+        let mut records = records.iter();
+        records.all(|(key, it)| belongs(key) && record::verified(partition, key, &it.value).is_ok())
+    })
 }
 
 /// `None` deletes a bucket that has become empty.

@@ -29,6 +29,9 @@ const MAX_SCANS: usize = 16;
 /// A long scan should not be mistaken for a frozen member, and repeated on the others.
 pub(super) const SCAN_GRACE: Duration = Duration::from_millis(750);
 
+/// The first byte of every record's key.
+pub(super) const RECORD_MARK: &[u8] = b"p";
+
 const KEY_PREFIX_BYTES: usize = 3;
 const VALUE_PREFIX_BYTES: usize = 17;
 
@@ -188,7 +191,14 @@ fn transaction(partition: Partition, change: &Change) -> TxnRequest {
 }
 
 pub(super) fn stored_key(partition: Partition, key: &[u8]) -> Bytes {
-    [b"p", &partition.0.to_be_bytes()[..], key].concat().into()
+    [RECORD_MARK, &partition.0.to_be_bytes(), key].concat().into()
+}
+
+/// The partition, key and value of the record that `found` would be, whatever its first byte.
+pub(super) fn unpack(found: &KeyValue) -> Option<(Partition, &[u8], &[u8])> {
+    let (&[_, high, low], key) = found.key.split_first_chunk::<KEY_PREFIX_BYTES>()?;
+    let (prefix, value) = found.value.split_first_chunk::<VALUE_PREFIX_BYTES>()?;
+    prefix.ends_with(&[1]).then_some((Partition(u16::from_be_bytes([high, low])), key, value))
 }
 
 pub(super) fn entries(response: ResponseOp) -> Result<Vec<(Bytes, Entry)>> {

@@ -4,21 +4,22 @@
 //! flipped bit can hide a record or bring an old one back.
 //!
 //! Invariant (saved, reachable): a read through the log is returned only if another member has the
-//! same results at the same revision. Members that differ at one revision are recorded as a
-//! [`Dispute`]. Their results are never returned on the strength of a vote, because a damaged
-//! member's revision may be wrong too: the read is made again through another member instead.
+//! same results at the same revision, or if both others are known to be damaged. Members that differ
+//! at one revision are recorded in the group's [`Disputes`]. The others' results are never returned
+//! on the strength of a vote, because a damaged member's revision may be wrong too: the read is made
+//! again through another member instead.
 
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::answer::Answer;
+use super::checksums::holds_more;
+use super::disputes::{Disputes, Wrong};
 use super::joined::Joined;
 use super::member::{Failure, Member};
-use super::roster::Roster;
 use super::wire::RequestOp;
 
 /// How often a member that has not yet reached the revision is asked again.
@@ -29,45 +30,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub(super) enum Opinion {
     Confirmed,
     Contradicted,
-    /// None of them answered in time.
+    /// None of them answered in time, or it is not yet known who is right.
     Missing,
-}
-
-/// Members that differed at one revision, each as its place in the node's list and its id. There is
-/// one if the other two agreed with each other, and there are two if no third member answered.
-pub(super) type Dispute = Vec<(usize, u64)>;
-
-/// The disputes that this node has seen in one group.
-#[derive(Default)]
-pub(super) struct Disputes(Mutex<Vec<Dispute>>);
-
-impl Disputes {
-    pub(super) fn all(&self) -> Vec<Dispute> {
-        self.0.lock().clone()
-    }
-
-    /// Whether the member at this place was outvoted, and should therefore be given no work.
-    pub(super) fn is_outvoted(&self, place: usize) -> bool {
-        self.0.lock().iter().any(|dispute| matches!(dispute[..], [(only, _)] if only == place))
-    }
-
-    /// A dispute ends when a member in it has been replaced.
-    pub(super) fn keep_among(&self, members: &Roster) {
-        self.0.lock().retain(|dispute| dispute.iter().all(|(_, id)| members.0.contains(id)));
-    }
-
-    /// A dispute that names one member takes the place of any that names it and another.
-    fn add(&self, parties: &[&Answer]) {
-        let mut dispute: Dispute = parties.iter().map(|it| (it.place, it.member_id)).collect();
-        dispute.sort_unstable();
-        let mut disputes = self.0.lock();
-        let is_settled = |known: &Dispute| known.iter().all(|party| dispute.contains(party));
-        if !disputes.iter().any(is_settled) {
-            disputes.retain(|known| !dispute.iter().all(|party| known.contains(party)));
-            tracing::error!(?dispute, "etcd members hold different records at one revision");
-            disputes.push(dispute);
-        }
-    }
 }
 
 /// One read that needs to be confirmed.
@@ -92,29 +56,46 @@ impl Confirmation<'_> {
             .collect();
         let mut calls: FuturesUnordered<_> =
             unknown.into_iter().map(|place| self.ask(place, answer.revision)).collect();
-        let agrees =
-            |other: &Answer| other.member_id != answer.member_id && other.results == answer.results;
-        // The last member is waited for only if there is a culprit to be found.
+        let agrees = |other: &Answer| {
+            other.member_id != answer.member_id
+                && other.results == answer.results
+                && !(self.disputes.names(answer) && self.disputes.names(other))
+        };
+        // The last member is waited for only if there is a culprit to be found, or if it has shown a
+        // record that the first two may both have lost.
         let is_culprit_unknown =
             self.has_heard_a_dispute() && self.disputes.all().iter().all(|it| it.len() > 1);
+        let needs_everyone = is_culprit_unknown
+            || self.heard.iter().any(|it| holds_more(it, answer) && !self.disputes.names(it));
         let deadline = Instant::now() + patience;
-        while (is_culprit_unknown || !opinions.iter().any(agrees))
+        while (needs_everyone || !opinions.iter().any(agrees))
             && let Ok(Some(opinion)) = timeout_at(deadline, calls.next()).await
         {
             opinions.extend(opinion);
         }
+        let others = opinions.iter().filter(|other| other.member_id != answer.member_id);
+        let seconded = others.map(|other| other.state.progress.min(answer.state.progress)).max();
+        self.joined.raise_floor(seconded.unwrap_or(0));
 
         let differing: Vec<_> = opinions.iter().filter(|it| it.results != answer.results).collect();
-        match (opinions.iter().any(agrees), &differing[..]) {
-            (true, _) => {
-                differing.iter().for_each(|outvoted| self.disputes.add(&[outvoted]));
-                return Opinion::Confirmed;
+        match (opinions.iter().find(|other| agrees(other)), &differing[..]) {
+            (None, []) => Opinion::Missing,
+            (Some(_), []) => Opinion::Confirmed,
+            (Some(second), [third, ..]) => match self.disputes.judge(third, [answer, second]) {
+                Some(Wrong::TheOne) => Opinion::Confirmed,
+                Some(Wrong::TheTwo) => Opinion::Contradicted,
+                None => Opinion::Missing,
+            },
+            (None, [one, other]) => match self.disputes.judge(answer, [one, other]) {
+                Some(Wrong::TheOne) => Opinion::Contradicted,
+                Some(Wrong::TheTwo) => Opinion::Confirmed,
+                None => Opinion::Missing,
+            },
+            (None, [other, ..]) => {
+                self.disputes.note(answer, other);
+                Opinion::Contradicted
             }
-            (false, []) => return Opinion::Missing,
-            (false, [one, other]) if one.results == other.results => self.disputes.add(&[answer]),
-            (false, [other, ..]) => self.disputes.add(&[answer, other]),
         }
-        Opinion::Contradicted
     }
 
     fn heard_at(&self, place: usize, revision: i64) -> Option<&Answer> {

@@ -23,7 +23,8 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::answer::{Answer, State};
-use super::confirm::{Confirmation, Disputes, Opinion};
+use super::confirm::{Confirmation, Opinion};
+use super::disputes::Disputes;
 use super::inspection::disagreement;
 use super::joined::Joined;
 use super::member::{Failure, Member};

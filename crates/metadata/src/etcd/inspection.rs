@@ -11,7 +11,7 @@ use futures::future;
 use tokio::time::{sleep, timeout};
 
 use super::answer::{Answer, ROSTER_KEY};
-use super::confirm::Dispute;
+use super::disputes::Dispute;
 use super::group::{Freshness, Group};
 use super::member::Failure;
 use super::roster::{GROUP_SIZE, Roster};

@@ -6,13 +6,16 @@
 //!
 //! No [`answer`] is believed as it stands. It must be from the group that the node has [`joined`],
 //! and from a member on its [`roster`], and a second member must [`confirm`] what one has read.
+//! Where they differ, [`checksums`] decide the [`disputes`] that counting cannot.
 //! [`checkpoints`] keep each group's progress outside it, [`runs`] count each process's writes, and
 //! [`inspection`] tells the operator.
 
 mod answer;
 pub(crate) mod batches;
 mod checkpoints;
+pub(crate) mod checksums;
 mod confirm;
+mod disputes;
 mod group;
 mod inspection;
 mod joined;
@@ -95,7 +98,7 @@ pub struct EtcdEngine {
     freshness: Freshness,
     metrics: Metrics,
     witness: Arc<OnceLock<Arc<dyn ProgressWitness>>>,
-    /// The inspection and the checkpoints of each group. They end when the engine is dropped.
+    /// The inspection, the disputes and the checkpoints of each group. They end when the engine is dropped.
     background: Arc<Mutex<JoinSet<Infallible>>>,
 }
 
@@ -138,8 +141,10 @@ impl EtcdEngine {
         let groups = future::try_join_all((1..=settings.groups.len()).map(join)).await?;
         let inspections =
             groups.iter().map(|lanes| inspection::keep_inspecting(lanes.group.clone()));
+        let mut background: JoinSet<_> = inspections.collect();
+        background.extend(groups.iter().map(|lanes| disputes::keep_deciding(lanes.group.clone())));
         let engine = Self {
-            background: Arc::new(Mutex::new(inspections.collect())),
+            background: Arc::new(Mutex::new(background)),
             groups: groups.into(),
             freshness: Freshness::Linearizable,
             metrics,

@@ -15,7 +15,7 @@ use futures::stream::{self, BoxStream};
 
 use super::batches::{SCAN_GRACE, entries, stored_key};
 use super::group::{Freshness, Group};
-use super::wire::RequestOp;
+use super::wire::{KeyValue, RequestOp};
 use crate::engine::Page;
 use crate::{Partition, Result};
 
@@ -27,13 +27,37 @@ const MOST_PAGE_KEYS: usize = 2048;
 /// A request's range is about this many times as wide as the page before it.
 const WIDTH_MARGIN: u64 = 8;
 
-struct Cursor {
-    start: Bytes,
+/// What is left to read of a range of stored keys.
+pub(super) struct Cursor {
+    rest: Range<Bytes>,
     /// Where the next request's range ends, which may be before the end of the whole range.
     end: Bytes,
     limit: usize,
-    /// Zero until the first page has been read, which to etcd means the latest.
-    revision: i64,
+}
+
+impl Cursor {
+    pub(super) fn new(range: Range<Bytes>) -> Self {
+        Self { end: range.end.clone(), rest: range, limit: FIRST_PAGE_KEYS }
+    }
+
+    pub(super) fn read(&self) -> RequestOp {
+        RequestOp::range(self.rest.start.clone(), self.end.clone(), self.limit as i64)
+    }
+
+    /// What is left once [`Self::read`] has given `page`.
+    pub(super) fn after(self, page: &[KeyValue]) -> Option<Self> {
+        let Self { rest: Range { end: last_end, .. }, end, limit } = self;
+        let Some(last) = page.get(limit - 1) else {
+            return (end < last_end).then(|| Self { limit, ..Self::new(end..last_end) });
+        };
+        let bytes: usize = page.iter().map(|found| found.key.len() + found.value.len()).sum();
+        let guess = guess_end(&page[0].key, &last.key).filter(|guess| *guess < last_end);
+        Some(Self {
+            end: guess.unwrap_or_else(|| last_end.clone()),
+            rest: [&last.key, &[0][..]].concat().into()..last_end,
+            limit: (limit * PAGE_BYTES / bytes.max(1)).clamp(1, MOST_PAGE_KEYS.min(4 * limit)),
+        })
+    }
 }
 
 pub(super) fn pages(
@@ -41,36 +65,16 @@ pub(super) fn pages(
     partition: Partition,
     range: Range<Bytes>,
 ) -> BoxStream<'_, Result<Page>> {
-    let Range { start, end: last_end } = range;
-    let first = Cursor { start, end: last_end.clone(), limit: FIRST_PAGE_KEYS, revision: 0 };
-    let pages = stream::try_unfold(Some(first), move |cursor| {
-        let last_end = last_end.clone();
-        async move {
-            let Some(Cursor { start, end, limit, revision }) = cursor else { return Ok(None) };
-            let (from, to) = (stored_key(partition, &start), stored_key(partition, &end));
-            let read = RequestOp::range(from, to, limit as i64).at_revision(revision);
-            let mut answer = group.read(vec![read], Freshness::Linearizable, SCAN_GRACE).await?;
-            let page = entries(answer.results.pop().expect("each read has a result"))?;
-            let revision = if revision == 0 { answer.revision } else { revision };
-            let bytes: usize = page.iter().map(|(key, entry)| key.len() + entry.value.len()).sum();
-            let next = match page.get(limit - 1) {
-                Some((last, _)) => Some(Cursor {
-                    start: [last, &[0][..]].concat().into(),
-                    end: guess_end(&page[0].0, last)
-                        .map_or(last_end.clone(), |it| it.min(last_end)),
-                    limit: (limit * PAGE_BYTES / bytes.max(1))
-                        .clamp(1, MOST_PAGE_KEYS.min(4 * limit)),
-                    revision,
-                }),
-                None => (end < last_end).then_some(Cursor {
-                    start: end,
-                    end: last_end,
-                    limit,
-                    revision,
-                }),
-            };
-            Ok(Some((page, next)))
-        }
+    let first = Cursor::new(stored_key(partition, &range.start)..stored_key(partition, &range.end));
+    // The revision is zero until the first page has been read, which to etcd means the latest.
+    let pages = stream::try_unfold((Some(first), 0), move |(cursor, revision)| async move {
+        let Some(cursor) = cursor else { return Ok(None) };
+        let read = cursor.read().at_revision(revision);
+        let mut answer = group.read(vec![read], Freshness::Linearizable, SCAN_GRACE).await?;
+        let result = answer.results.pop().expect("each read has a result");
+        let revision = if revision == 0 { answer.revision } else { revision };
+        let next = cursor.after(result.found());
+        Ok(Some((entries(result)?, (next, revision))))
     });
     pages.boxed()
 }

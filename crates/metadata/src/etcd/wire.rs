@@ -185,6 +185,13 @@ pub(crate) struct ResponseOp {
     pub(crate) txn: Option<TxnResponse>,
 }
 
+impl ResponseOp {
+    /// What a read has found.
+    pub(crate) fn found(&self) -> &[KeyValue] {
+        self.range.as_ref().map_or(&[], |range| &range.kvs)
+    }
+}
+
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct RangeResponse {
     #[prost(message, repeated, tag = "2")]
@@ -208,6 +215,15 @@ pub(crate) struct Empty {}
 
 #[derive(Message)]
 pub(crate) struct StatusResponse {
+    #[prost(message, optional, tag = "1")]
+    pub(crate) header: Option<ResponseHeader>,
+    #[prost(uint64, tag = "4")]
+    pub(crate) leader: u64,
+    /// How much of the log the member knows to be committed.
+    #[prost(uint64, tag = "5")]
+    pub(crate) raft_index: u64,
+    #[prost(uint64, tag = "7")]
+    pub(crate) raft_applied_index: u64,
     #[prost(string, repeated, tag = "8")]
     pub(crate) errors: Vec<String>,
     #[prost(int64, tag = "9")]

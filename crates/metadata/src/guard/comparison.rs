@@ -1,11 +1,12 @@
-//! Compares a member's database with those of the other two, after each start.
+//! Compares the databases of a group's members: after each start, and before a replacement.
 //!
 //! etcd has no checksums in its database. Its own comparison at a start is skipped whenever the
-//! others have compacted in the meantime, which they do every five minutes. Ours waits until the
-//! member has caught up, and so has made the same compactions.
+//! others have compacted in the meantime, and otherwise cannot tell which side is damaged. Ours waits
+//! until the member has caught up, and so has made the same compactions.
 //!
-//! No promise rests on this, because a node has every read confirmed by a second member. It repairs
-//! the damage before a second member can be damaged too.
+//! Invariant (saved): two members outvote the third only if they agree, and hold no record that
+//! fails its checksum. Agreement alone is not enough, because a leader sends its whole database,
+//! with any damage in it, to a member that is far behind.
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use prost::Message;
 use tokio::time::timeout;
 
 use super::membership::write;
+use crate::etcd::checksums::count_failures;
 use crate::etcd::member::Member;
 use crate::etcd::wire::ResponseHeader;
 
@@ -36,23 +38,47 @@ struct HashResponse {
     compact_revision: i64,
 }
 
-/// Whether the other two agree with each other and not with us. `None` if that cannot be told yet.
-pub(super) async fn is_outvoted(own: &Member, others: &[Member; 2]) -> Option<bool> {
-    let ours = hash(own, 0).await?;
-    let (revision, mut differing) = (ours.header?.revision, Vec::new());
+/// How a member's database compares with those of the other two.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// Another member has the same records.
+    Seconded,
+    /// The other two have the same records as each other, and those are sound.
+    Outvoted,
+    /// The other two have the same damage, so this may be the only good copy.
+    Alone,
+}
+
+/// `None` if it cannot be told yet.
+pub(super) async fn standing(own: &Member, others: &[Member; 2]) -> Option<Standing> {
+    let (ours, mut differing) = (hash(own, 0).await?, Vec::new());
     // One at a time, because a member applies no writes while it computes a hash.
     for other in others {
-        // etcd refuses to hash the revision that it has compacted to, except as the latest.
-        let asked = if revision == ours.compact_revision { 0 } else { revision };
-        match hash(other, asked).await {
-            Some(HashResponse { header: Some(at), .. })
-                if asked == 0 && at.revision != revision => {}
-            Some(theirs) if theirs.compact_revision != ours.compact_revision => {}
-            Some(theirs) if theirs.hash == ours.hash => return Some(false),
-            theirs => differing.extend(theirs.map(|theirs| theirs.hash)),
+        match hash_beside(&ours, other).await {
+            Some(theirs) if theirs == ours.hash => return Some(Standing::Seconded),
+            theirs => differing.extend(theirs),
         }
     }
-    matches!(differing[..], [one, other] if one == other).then_some(true)
+    if !matches!(differing[..], [one, other] if one == other) {
+        return None;
+    }
+    Some(if count_failures(&others[0]).await? == 0 { Standing::Outvoted } else { Standing::Alone })
+}
+
+/// Whether two members have the same records. `None` if that cannot be told yet.
+pub(super) async fn agree([one, other]: &[Member; 2]) -> Option<bool> {
+    let first = hash(one, 0).await?;
+    Some(hash_beside(&first, other).await? == first.hash)
+}
+
+/// A member's hash of the same revisions that `first` is of.
+async fn hash_beside(first: &HashResponse, member: &Member) -> Option<u32> {
+    let revision = first.header.as_ref()?.revision;
+    // etcd refuses to hash the revision that it has compacted to, except as the latest.
+    let asked = if revision == first.compact_revision { 0 } else { revision };
+    let second = hash(member, asked).await?;
+    let is_same_moment = asked != 0 || second.header?.revision == revision;
+    (is_same_moment && second.compact_revision == first.compact_revision).then_some(second.hash)
 }
 
 async fn hash(member: &Member, revision: i64) -> Option<HashResponse> {

@@ -2,16 +2,19 @@
 
 use std::io::Write;
 use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
+use tokio::time::timeout;
 
 use super::{Error, Guard, Peer, Result};
 use crate::MAX_BYTES;
 use crate::etcd::batches::MAX_TXN_OPERATIONS;
 
-/// `journal/engines.md` gives the reasons.
+/// `journal/engines.md` gives the reasons. etcd's own check for corruption stays off, because it
+/// ends a healthy member that differs from one damaged peer.
 const TUNING: &[&str] = &[
     "--pre-vote",
     "--heartbeat-interval=50",
@@ -22,20 +25,27 @@ const TUNING: &[&str] = &[
     "--auto-compaction-retention=5m",
     "--backend-batch-limit=1000",
     "--backend-batch-interval=20ms",
-    "--experimental-initial-corrupt-check",
     "--grpc-keepalive-min-time=1s",
     "--logger=zap",
     "--log-level=warn",
 ];
 
-/// What etcd says when it dies of its data.
-const SIGNS_OF_A_BAD_DISK: &[&str] = &[
-    "panic:",
-    "fatal error:",
-    "\"level\":\"panic\"",
-    "must be removed",
-    "permanently removed",
-    "data inconsistency",
+const STOP_PATIENCE: Duration = Duration::from_secs(20);
+
+/// How etcd begins its last words.
+const LAST_WORDS: &[&str] =
+    &["panic:", "fatal error:", "\"level\":\"panic\"", "\"level\":\"fatal\""];
+
+/// What etcd says when it dies of something that an empty disk might cure. A bug says the same.
+const SIGNS_OF_A_CRASH: &[&str] =
+    &["panic:", "fatal error:", "\"level\":\"panic\"", "must be removed", "permanently removed"];
+
+/// What its last words hold when it could not make sense of one of its files.
+const SIGNS_OF_A_BAD_FILE: &[&str] = &[
+    "bbolt",
+    "failed to open database",
+    "failed to recover v3 backend",
+    "failed to unmarshal",
     "failed to read WAL",
     "failed to repair WAL",
     "failed to open WAL",
@@ -63,7 +73,18 @@ pub(super) struct Daemon {
 
 pub(super) struct Ending {
     pub(super) status: ExitStatus,
-    pub(super) blames_disk: bool,
+    pub(super) cause: Cause,
+}
+
+/// What etcd's log gives as the reason for its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Cause {
+    /// It could not make sense of one of its files.
+    BadFile,
+    /// It panicked, or the others turned it away.
+    Crash,
+    /// A signal, a wrong flag, or a fault of the machine.
+    Other,
 }
 
 impl Daemon {
@@ -89,26 +110,38 @@ impl Daemon {
 
     /// Passes etcd's log on until it ends.
     pub(super) async fn ending(&mut self) -> Result<Ending> {
-        let (mut line, mut bad_disk, mut bad_machine) = (Vec::new(), false, false);
+        let (mut line, mut is_dying) = (Vec::new(), false);
+        let (mut crash, mut bad_file, mut bad_machine) = (false, false, false);
         while self.log.read_until(b'\n', &mut line).await.is_ok_and(|bytes| bytes > 0) {
             // A full disk under the log must not take the member down.
             let _ = std::io::stderr().write_all(&line);
             let text = String::from_utf8_lossy(&line);
-            bad_disk |= SIGNS_OF_A_BAD_DISK.iter().any(|sign| text.contains(sign));
-            bad_machine |= SIGNS_OF_A_BAD_MACHINE.iter().any(|sign| text.contains(sign));
+            let shows = |signs: &[&str]| signs.iter().any(|sign| text.contains(sign));
+            is_dying |= shows(LAST_WORDS);
+            crash |= shows(SIGNS_OF_A_CRASH);
+            bad_file |= is_dying && shows(SIGNS_OF_A_BAD_FILE);
+            bad_machine |= shows(SIGNS_OF_A_BAD_MACHINE);
             line.clear();
         }
         let status = self.child.wait().await.map_err(Error::io("wait for etcd"))?;
-        Ok(Ending { status, blames_disk: bad_disk && !bad_machine && status.code().is_some() })
+        let cause = match (bad_machine || status.code().is_none(), bad_file, crash) {
+            (false, true, _) => Cause::BadFile,
+            (false, false, true) => Cause::Crash,
+            _ => Cause::Other,
+        };
+        Ok(Ending { status, cause })
     }
 
-    /// Lets a leader hand over before it ends.
+    /// Lets a leader hand over before it ends, but does not wait for ever for one that is stuck.
     pub(super) async fn stop(mut self) -> Result<()> {
         if let Some(pid) = self.child.id().and_then(|pid| Pid::from_raw(pid as i32)) {
             // It fails only if etcd has just ended.
             let _ = kill_process(pid, Signal::TERM);
         }
-        self.ending().await.map(drop)
+        match timeout(STOP_PATIENCE, self.ending()).await {
+            Ok(ending) => ending.map(drop),
+            Err(_) => self.child.kill().await.map_err(Error::io("end etcd")),
+        }
     }
 }
 

@@ -7,7 +7,10 @@ use std::path::PathBuf;
 use super::wal::{self, LogEnd};
 use super::{Error, Result};
 
-/// Present from before the data is wiped until the member has its vote again.
+/// The data of the member that was replaced, until its successor has caught up.
+const REPLACED: &str = "etcd.replaced";
+
+/// Present from before a learner first runs here until it has its vote.
 const JOINING: &str = "joining";
 
 /// An operator has said that the group has never run. An old image of the disk says so too.
@@ -42,7 +45,7 @@ impl Disk {
 
     /// Whether etcd has ever run here.
     pub fn holds_a_member(&self) -> bool {
-        self.etcd_data().exists() || self.is_joining()
+        self.etcd_data().exists() || self.is_joining() || self.0.join(REPLACED).exists()
     }
 
     pub(super) fn etcd_data(&self) -> PathBuf {
@@ -77,12 +80,24 @@ impl Disk {
         self.0.join(JOINING).exists()
     }
 
+    /// Whether there is data here that has had a vote, and so might be needed.
+    pub(super) fn holds_a_voter(&self) -> bool {
+        self.etcd_data().exists() && !self.is_joining()
+    }
+
+    /// Makes room for a learner. A voter's data is set aside, and an earlier learner's is deleted.
     pub(super) fn begin_joining(&self) -> Result<()> {
-        self.mark(JOINING, None)?;
-        match fs::remove_dir_all(self.etcd_data()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed.map_err(self.cannot("empty")),
+        if self.holds_a_voter() {
+            self.discard_replaced()?;
+            let renamed = fs::rename(self.etcd_data(), self.0.join(REPLACED));
+            renamed.and_then(|()| self.sync()).map_err(self.cannot("set aside the data in"))?;
         }
+        self.mark(JOINING, None)?;
+        self.remove(self.etcd_data())
+    }
+
+    pub(super) fn discard_replaced(&self) -> Result<()> {
+        self.remove(self.0.join(REPLACED))
     }
 
     pub(super) fn end_joining(&self) -> Result<()> {
@@ -98,6 +113,13 @@ impl Disk {
         let made =
             builder.create(&member).and_then(|()| member.ancestors().take(3).try_for_each(sync));
         made.map_err(self.cannot("prepare"))
+    }
+
+    fn remove(&self, folder: PathBuf) -> Result<()> {
+        match fs::remove_dir_all(folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.map_err(self.cannot("delete from")),
+        }
     }
 
     fn mark(&self, name: &str, about: Option<LogEnd>) -> Result<()> {
@@ -122,5 +144,23 @@ impl Disk {
 
     fn cannot(&self, action: &str) -> impl FnOnce(io::Error) -> Error + use<> {
         Error::io(format!("{action} {}", self.0.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_voters_data_outlasts_every_attempt_to_join() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk(folder.path().into());
+        for data in ["voter", "first learner", "second learner"] {
+            disk.prepare().unwrap();
+            fs::write(disk.etcd_data().join("db"), data).unwrap();
+            disk.begin_joining().unwrap();
+        }
+        assert_eq!(fs::read(folder.path().join(REPLACED).join("db")).unwrap(), b"voter");
+        assert!(!disk.etcd_data().exists());
     }
 }

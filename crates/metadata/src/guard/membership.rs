@@ -1,16 +1,23 @@
 //! What the guard asks of the other two members. Each step is repeated until it succeeds.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
+use futures::future;
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Error, Guard, Peer, RETRY_INTERVAL, Result, comparison};
+use super::comparison::{self, Standing};
+use super::{Error, Guard, Peer, RETRY_INTERVAL, Result};
+use crate::etcd::checksums::count_failures;
 use crate::etcd::member::Member;
-use crate::etcd::wire::{Empty, ListResponse, Listed};
+use crate::etcd::wire::{Empty, ListResponse, Listed, StatusResponse};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// For how many steps in a row a member may keep up with the log and yet answer no write.
+const MAX_IDLE_STEPS: usize = 5;
 
 /// Why a step failed, for the log.
 type Setback = String;
@@ -103,9 +110,56 @@ impl Membership {
         .await;
     }
 
-    /// Whether the other two hold the same records, and we hold others. `None` if it cannot tell.
-    pub(super) async fn is_outvoted(&self) -> Option<bool> {
-        comparison::is_outvoted(&self.own_client, &self.other_clients).await
+    /// Returns once the member has long kept up with the log, as one that answers writes would need
+    /// no time to. A damaged member can take every entry for one that it has already applied.
+    pub(super) async fn wait_until_long_caught_up(&self) {
+        let committed = async |via| {
+            write(via).await?;
+            Ok::<_, Setback>(status(via).await?.raft_index)
+        };
+        let mut steps = 0;
+        while steps < MAX_IDLE_STEPS {
+            let theirs = self.other_clients.iter().map(|via| Box::pin(committed(via)));
+            let theirs = future::select_ok(theirs).await.map(|(index, _)| index);
+            sleep(STEP_TIMEOUT).await;
+            steps = match (theirs, status(&self.own_client).await) {
+                (Ok(committed), Ok(ours)) if ours.raft_applied_index >= committed => steps + 1,
+                _ => 0,
+            };
+        }
+    }
+
+    /// `None` if it cannot be told yet.
+    pub(super) async fn standing(&self) -> Option<Standing> {
+        comparison::standing(&self.own_client, &self.other_clients).await
+    }
+
+    /// Whether the other two have the same records, all sound. `None` if that cannot be told yet.
+    pub(super) async fn are_others_sound(&self) -> Option<bool> {
+        let others = &self.other_clients;
+        Some(comparison::agree(others).await? && count_failures(&others[0]).await? == 0)
+    }
+
+    /// A learner is filled from the leader's database, so if the other two differ, the one with
+    /// less damage is made the leader. `None` if that could not be done yet.
+    pub(super) async fn let_the_sounder_lead(&self) -> Option<()> {
+        if comparison::agree(&self.other_clients).await? {
+            return Some(());
+        }
+        let [one, other] = &self.other_clients;
+        let (sounder, damaged) = match count_failures(one).await?.cmp(&count_failures(other).await?)
+        {
+            Ordering::Less => (one, other),
+            Ordering::Greater => (other, one),
+            Ordering::Equal => return Some(()),
+        };
+        let StatusResponse { header, leader, .. } = status(sounder).await.ok()?;
+        let id = header?.member_id;
+        if leader != id {
+            let method = "/etcdserverpb.Maintenance/MoveLeader";
+            call::<Empty>(damaged, method, ById { id }).await.ok()?;
+        }
+        Some(())
     }
 
     async fn find_me(&self, via: &Member) -> Result<Option<Listed>, Setback> {
@@ -123,6 +177,10 @@ impl Membership {
 pub(super) async fn write(via: &Member) -> Result<Empty, Setback> {
     let request = RangeKey { key: "never".into() };
     call(via, "/etcdserverpb.KV/DeleteRange", request).await
+}
+
+async fn status(of: &Member) -> Result<StatusResponse, Setback> {
+    call(of, "/etcdserverpb.Maintenance/Status", Empty {}).await
 }
 
 #[derive(Message)]

@@ -8,14 +8,20 @@
 //! hold every acknowledged write between them. So a member starts only on one of these grounds:
 //!
 //! 1. **Barrier.** While it was stopped, the other two committed a write. Each of them then holds
-//!    everything, and its own disk no longer matters. If that disk is empty or damaged, it leaves
-//!    the group and joins again as a learner, which has no vote until it has caught up.
+//!    everything, and its own disk no longer matters.
 //! 2. **Ahead.** Another member is stopped, and its log ends no later than ours. Whatever we have
 //!    forgotten, that member does not have either: only the third does. The member that is
 //!    furthest behind never has this ground, so it waits for the barrier, and the other two
 //!    cannot be the two that lack a write. This is how a group returns from a loss of power.
 //! 3. **Founding.** An operator has marked all three disks as new, and none has run since.
 //! 4. **An operator's word**, given for one start, that this disk is good.
+//!
+//! A member whose disk is empty, or fails again and again, is replaced after a barrier:
+//! it leaves the group and joins as a learner, which has no vote until it has caught up.
+//!
+//! Invariant (saved): a member's data is set aside only once the other two are
+//! shown to be sound, and is deleted only once its successor has the same records as
+//! one of them. `models/guard.pml` checks both invariants.
 
 mod comparison;
 mod daemon;
@@ -25,17 +31,21 @@ mod founding;
 mod membership;
 mod peer;
 mod report;
+mod suspicion;
 mod wal;
 
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::future;
 use tessera_runtime::fault;
-use tracing::{info, warn};
+use tokio::time::sleep;
+use tracing::{error, info, warn};
 
-use self::daemon::{Daemon, Ending};
+use self::comparison::Standing;
+use self::daemon::{Cause, Daemon, Ending};
 pub use self::disk::Disk;
 pub use self::error::Error;
 use self::error::Result;
@@ -43,14 +53,20 @@ use self::membership::Membership;
 pub use self::peer::Peer;
 use self::peer::Url;
 use self::report::{Report, Reporter, Stage};
+use self::suspicion::Suspicion;
 use crate::EtcdTls;
 
-/// How often a member is started in one run before the fault is taken to lie elsewhere.
-const MAX_STARTS: usize = 5;
+/// How many starts in a row may fail before the fault is taken to lie elsewhere.
+const MAX_FAILED_STARTS: usize = 8;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
+/// How often a learner's guard looks whether another member is waiting to start.
+const LOOKOUT_INTERVAL: Duration = Duration::from_secs(1);
+
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
+
+const SEE_THE_RUNBOOK: &str = "see \"Members hold different records\" in the runbooks";
 
 /// Everything needed to run one member.
 #[derive(Clone, Debug)]
@@ -77,9 +93,20 @@ pub struct Guard {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Ground {
     Barrier,
+    /// A barrier, after which it starts as a new member with an empty disk.
+    Replacement,
     Ahead,
     Founding,
     Vouched,
+}
+
+/// Why the guard ends a member that is running.
+enum Trouble {
+    /// Its records differ from the other two's, or it applies no writes.
+    Broken,
+    /// It is still a learner, and one of the two voters has stopped. That one has no barrier to wait
+    /// for, and can start only when it hears that we are stopped too, and have no log.
+    InTheWay,
 }
 
 impl Guard {
@@ -87,49 +114,52 @@ impl Guard {
     /// this on the main thread: etcd dies with the thread that started it.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
         let membership = Membership::new(self)?;
-        let (mut stop, mut damaged, mut starts) = (pin!(stop), false, 0);
+        let (mut stop, mut suspicion, mut failed_starts) = (pin!(stop), Suspicion::default(), 0);
         loop {
             let mut daemon = tokio::select! {
-                daemon = self.start(&membership, damaged) => daemon?,
+                daemon = self.start(&membership, &mut suspicion) => daemon?,
                 () = &mut stop => return Ok(()),
             };
-            starts += 1;
-            let pid = daemon.pid();
-            let ending = tokio::select! {
+            let (pid, is_sound) = (daemon.pid(), Cell::new(false));
+            let Ending { status, cause } = tokio::select! {
                 ending = daemon.ending() => ending?,
-                outvoted = self.attend(&membership, pid) => {
-                    outvoted?;
-                    warn!("this member's records differ from the other two's; it will be replaced");
+                trouble = self.attend(&membership, pid, &is_sound) => {
+                    match trouble? {
+                        Trouble::Broken => {
+                            warn!("this member has other records than its group; it is stopped");
+                            suspicion = Suspicion::broken();
+                        }
+                        Trouble::InTheWay => {
+                            warn!("another member has stopped; this one will join again after it");
+                        }
+                    }
                     daemon.stop().await?;
-                    damaged = true;
                     continue;
                 }
                 () = &mut stop => return daemon.stop().await,
             };
-            match ending {
-                Ending { blames_disk: true, .. } if starts < MAX_STARTS => {
-                    warn!("this disk is damaged or out of date; the member will be replaced");
-                    damaged = true;
-                }
-                // A newcomer is turned away by a member that has not yet heard of it.
-                Ending { status, .. }
-                    if starts < MAX_STARTS && status.code().is_some() && self.disk.is_joining() => {
-                }
-                Ending { status, .. } => return Err(Error::Ended { status }),
+            failed_starts = if is_sound.get() { 0 } else { failed_starts + 1 };
+            // A newcomer is turned away by a member that has not yet heard of it.
+            let is_turned_away = status.code().is_some() && self.disk.is_joining();
+            if failed_starts == MAX_FAILED_STARTS || (cause == Cause::Other && !is_turned_away) {
+                return Err(Error::Ended { status });
             }
+            warn!(?cause, "etcd has ended, and will be started again");
+            suspicion.note(cause, is_sound.get());
         }
     }
 
-    async fn start(&self, membership: &Membership, damaged: bool) -> Result<Daemon> {
+    async fn start(&self, membership: &Membership, suspicion: &mut Suspicion) -> Result<Daemon> {
         // Holding the member's own port also proves that it is stopped.
         let reporter = Reporter::bind(&membership.me.peer).await?;
-        let log_end = if damaged { None } else { self.disk.log_end()? };
+        let log_end = self.disk.log_end()?.filter(|_| !suspicion.is_disk_unreadable());
+        let is_useless = log_end.is_none() || suspicion.calls_for_replacement();
         let is_marked = self.disk.is_marked_new() && !self.disk.holds_a_member();
         let stage = if is_marked { Stage::Marked } else { Stage::Unmarked };
         let mut report =
             Report { group: self.group.clone(), log_end, name: self.name.clone(), stage };
         let ground = tokio::select! {
-            ground = self.wait_for_ground(membership, &report) => ground?,
+            ground = self.wait_for_ground(membership, &report, is_useless) => ground?,
             never = reporter.serve(&report) => match never {},
         };
         if ground == Ground::Founding {
@@ -140,8 +170,9 @@ impl Guard {
             }
         }
         self.disk.unmark_new()?;
-        if ground == Ground::Barrier && log_end.is_none() {
+        if ground == Ground::Replacement {
             self.disk.begin_joining()?;
+            (report.log_end, *suspicion) = (None, Suspicion::default());
             tokio::select! {
                 () = membership.rejoin_as_learner() => {}
                 never = reporter.serve(&report) => match never {},
@@ -152,11 +183,24 @@ impl Guard {
         Daemon::start(self, &membership.me, ground == Ground::Founding)
     }
 
-    async fn wait_for_ground(&self, membership: &Membership, ours: &Report) -> Result<Ground> {
+    async fn wait_for_ground(
+        &self,
+        membership: &Membership,
+        ours: &Report,
+        is_useless: bool,
+    ) -> Result<Ground> {
         info!(log_end = ?ours.log_end, "waiting for the other members, or for an operator's word");
         let barrier = async {
-            membership.barrier().await;
-            Ok(Ground::Barrier)
+            loop {
+                membership.barrier().await;
+                if !is_useless {
+                    return Ok(Ground::Barrier);
+                }
+                if let Some(ground) = self.consider_replacement(membership).await {
+                    return Ok(ground);
+                }
+                sleep(RETRY_INTERVAL).await;
+            }
         };
         let otherwise = async {
             loop {
@@ -164,13 +208,10 @@ impl Guard {
                 if self.disk.take_vouching(ours.log_end)? || skips_guard {
                     return Ok(Ground::Vouched);
                 }
-                let reports =
-                    membership.others.iter().map(|other| Report::fetch(&self.group, other));
-                let reports = future::join_all(reports).await;
-                if reports.iter().flatten().any(|theirs| ours.is_ahead_of(theirs)) {
+                if self.reports(membership).await.iter().any(|theirs| ours.is_ahead_of(theirs)) {
                     return Ok(Ground::Ahead);
                 }
-                tokio::time::sleep(RETRY_INTERVAL).await;
+                sleep(RETRY_INTERVAL).await;
             }
         };
         tokio::select! {
@@ -182,32 +223,67 @@ impl Guard {
         }
     }
 
-    /// Sees a started member into service. It returns only if the member proves to be damaged.
-    async fn attend(&self, membership: &Membership, pid: u32) -> Result<()> {
-        if self.disk.is_joining() {
-            membership.promote().await;
-            self.disk.end_joining()?;
+    /// What the other members that are stopped say of themselves.
+    async fn reports(&self, membership: &Membership) -> Vec<Report> {
+        let reports = membership.others.iter().map(|other| Report::fetch(&self.group, other));
+        future::join_all(reports).await.into_iter().flatten().collect()
+    }
+
+    /// `None` if the other two could not be compared yet.
+    async fn consider_replacement(&self, membership: &Membership) -> Option<Ground> {
+        if !self.disk.holds_a_voter() {
+            membership.let_the_sounder_lead().await?;
+        } else if !membership.are_others_sound().await? {
+            error!("another member is damaged, so this disk is kept; {SEE_THE_RUNBOOK}");
+            return Some(Ground::Barrier);
         }
-        membership.wait_until_serving().await;
+        Some(Ground::Replacement)
+    }
+
+    /// Sees a started member into service, and says when it has been found sound.
+    async fn attend(
+        &self,
+        members: &Membership,
+        pid: u32,
+        is_sound: &Cell<bool>,
+    ) -> Result<Trouble> {
+        if self.disk.is_joining() {
+            let another_stops = async {
+                while self.reports(members).await.is_empty() {
+                    sleep(LOOKOUT_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                () = members.promote() => self.disk.end_joining()?,
+                () = another_stops => return Ok(Trouble::InTheWay),
+            }
+        }
+        tokio::select! {
+            () = members.wait_until_serving() => {}
+            () = members.wait_until_long_caught_up() => return Ok(Trouble::Broken),
+        }
         let compare = async || match fault::planted("BUG_SKIP_COMPARISON") {
-            true => Some(false),
-            false => membership.is_outvoted().await,
+            true => Some(Standing::Seconded),
+            false => members.standing().await,
         };
-        let mut is_outvoted = compare().await;
-        if is_outvoted != Some(true) {
+        let mut standing = compare().await;
+        if standing != Some(Standing::Outvoted) {
             info!(pid, "the member votes and answers");
             if let Some(file) = &self.pid_file {
                 let written = std::fs::write(file, format!("{pid}\n"));
                 written.map_err(Error::io("write the pid file"))?;
             }
         }
-        loop {
-            match is_outvoted {
-                Some(true) => return Ok(()),
-                Some(false) => future::pending().await,
-                None => tokio::time::sleep(COMPARISON_INTERVAL).await,
-            }
-            is_outvoted = compare().await;
+        while standing.is_none() {
+            sleep(COMPARISON_INTERVAL).await;
+            standing = compare().await;
         }
+        match standing {
+            Some(Standing::Outvoted) => return Ok(Trouble::Broken),
+            Some(Standing::Seconded) => self.disk.discard_replaced()?,
+            _ => error!("the other two members have the same damage; {SEE_THE_RUNBOOK}"),
+        }
+        is_sound.set(true);
+        future::pending().await
     }
 }

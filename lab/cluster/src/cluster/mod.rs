@@ -244,7 +244,8 @@ impl Cluster {
         self.folder.join("run").join(name)
     }
 
-    fn log_file(&self, name: &str) -> PathBuf {
+    /// Where a daemon writes its log.
+    pub fn log_file(&self, name: &str) -> PathBuf {
         self.folder.join(format!("logs/{name}.log"))
     }
 }

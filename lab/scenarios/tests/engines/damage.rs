@@ -1,8 +1,10 @@
 //! One etcd member whose database has a flipped bit.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use lab_cluster::{Cluster, Options};
 use lab_scenarios::eventually;
 use tessera_metadata::{Error, EtcdEngine, Key, Metadata, Partition};
@@ -10,6 +12,18 @@ use tessera_metadata::{Error, EtcdEngine, Key, Metadata, Partition};
 use crate::{MEMBERS, Note, Notebook, ONE_ETCD_GROUP, etcdctl};
 
 const NAME: &str = "precious";
+
+/// A text in a database, and a distance from its start.
+type Spot = (&'static str, usize);
+
+const IN_THE_KEY: Spot = ("note/", 1);
+const IN_THE_VALUE: Spot = ("note/", 39);
+
+/// etcd takes every entry up to this index for one that it has already applied.
+const IN_THE_APPLIED_INDEX: Spot = ("consistent_index", 19);
+
+/// More than etcd keeps behind a snapshot, so a member that misses them is sent a whole database.
+const ENTRIES_BEYOND_THE_LOG: usize = 5500;
 
 /// Enough that the damaged member is all but certain to be some client's first choice.
 const CLIENTS: usize = 30;
@@ -19,19 +33,65 @@ async fn group_with_a_damaged_member(options: Options) -> Result<(Cluster, Vec<S
     let cluster = Cluster::temporary(ONE_ETCD_GROUP, options).await?;
     Notebook::open(&cluster).await?.write(NAME).await?;
     let urls = cluster.etcd_config().groups.remove(0);
-    // The read makes the member apply the note, and the snapshot makes it write its database.
-    etcdctl(&urls[..1], &["get", "label"])?;
-    etcdctl(&urls[..1], &["snapshot", "save", &cluster.data("snapshot").to_string_lossy()])?;
+    flush(&cluster, 0)?;
     cluster.kill(MEMBERS[0]).await?;
-
-    let file = cluster.data(MEMBERS[0]).join("etcd/member/snap/db");
-    let mut bytes = fs::read(&file)?;
-    let places: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"note/")).collect();
-    ensure!(!places.is_empty());
-    places.into_iter().for_each(|place| bytes[place + 1] ^= 1);
-    fs::write(file, bytes)?;
+    flip(&cluster, 0, IN_THE_KEY)?;
     cluster.start(MEMBERS[0]).await?;
     Ok((cluster, urls))
+}
+
+/// The read makes a member apply all writes, and the snapshot makes it write its database.
+fn flush(cluster: &Cluster, member: usize) -> Result<()> {
+    let url = &cluster.etcd_config().groups[0][member..=member];
+    etcdctl(url, &["get", "label"])?;
+    etcdctl(url, &["snapshot", "save", &cluster.data("snapshot").to_string_lossy()]).map(drop)
+}
+
+/// Flips a bit in a member's database, this far after the start of each copy of the text.
+fn flip(cluster: &Cluster, member: usize, spot: Spot) -> Result<()> {
+    flip_bits(cluster, member, spot, 1)
+}
+
+fn flip_bits(cluster: &Cluster, member: usize, (text, offset): Spot, bits: u8) -> Result<()> {
+    let path = cluster.data(MEMBERS[member]).join("etcd/member/snap/db");
+    let (bytes, file) = (fs::read(&path)?, fs::File::options().write(true).open(path)?);
+    let starts = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(text.as_bytes()));
+    let places: Vec<_> = starts.map(|start| start + offset).collect();
+    ensure!(!places.is_empty());
+    Ok(places.into_iter().try_for_each(|at| file.write_all_at(&[bytes[at] ^ bits], at as u64))?)
+}
+
+/// A group that takes snapshots often, and whose leader has been damaged while it runs. The places
+/// of its members are returned too, the leader's first.
+async fn group_with_a_damaged_leader(spot: Spot) -> Result<(Cluster, [usize; 3])> {
+    let options = Options { etcd_flags: vec!["--snapshot-count=10".into()], ..Options::default() };
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, options).await?;
+    Notebook::open(&cluster).await?.write(NAME).await?;
+    lengthen_log(&cluster.etcd_config().groups[0][0], 50).await?;
+    let name = cluster.etcd_leader(0).await?;
+    let leader = MEMBERS.iter().position(|member| *member == name).expect("it is a member");
+    flush(&cluster, leader)?;
+    flip(&cluster, leader, spot)?;
+    Ok((cluster, [0, 1, 2].map(|step| (leader + step) % 3)))
+}
+
+async fn lengthen_log(url: &str, entries: usize) -> Result<()> {
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let delete = |_| http.post(format!("{url}/v3/kv/deleterange")).body(r#"{"key":"AA=="}"#).send();
+    let replies = stream::iter(0..entries).map(delete).buffer_unordered(50);
+    Ok(replies.try_for_each(async |reply| reply.error_for_status().map(drop)).await?)
+}
+
+/// Whether the note is in this member's own copy.
+fn holds_the_note(cluster: &Cluster, member: usize) -> bool {
+    let url = &cluster.etcd_config().groups[0][member..=member];
+    let own_keys = etcdctl(url, &["get", "p", "q", "--keys-only", "--consistency=s"]);
+    own_keys.is_ok_and(|keys| keys.contains("note/"))
+}
+
+async fn restart(cluster: &Cluster, member: usize) -> Result<()> {
+    cluster.kill(MEMBERS[member]).await?;
+    cluster.start(MEMBERS[member]).await
 }
 
 /// The same as if the bit had flipped after the guard's comparison.
@@ -115,4 +175,69 @@ async fn the_guard_replaces_a_member_whose_records_differ_from_the_other_twos() 
     let is_mended =
         async || Ok(etcdctl(&urls[..1], &own_keys).is_ok_and(|it| it.contains("note/")));
     eventually("the member has the note again", is_mended).await
+}
+
+#[tokio::test]
+async fn a_rolling_restart_beside_a_damaged_leader_replaces_only_that_leader() -> Result<()> {
+    let (cluster, [damaged, one, other]) = group_with_a_damaged_leader(IN_THE_KEY).await?;
+    let urls = cluster.etcd_config().groups.remove(0);
+    let members = etcdctl(&urls, &["member", "list"])?;
+    for healthy in [one, other] {
+        restart(&cluster, healthy).await?;
+        assert_eq!(etcdctl(&urls, &["member", "list"])?, members, "a healthy member was replaced");
+    }
+    restart(&cluster, damaged).await?;
+    eventually("it has the note again", async || Ok(holds_the_note(&cluster, damaged))).await
+}
+
+/// The first two members that are returned have the same damage.
+async fn group_whose_leader_has_passed_damage_on(spot: Spot) -> Result<(Cluster, [usize; 3])> {
+    let (cluster, places @ [leader, follower, _]) = group_with_a_damaged_leader(spot).await?;
+    cluster.kill(MEMBERS[follower]).await?;
+    lengthen_log(&cluster.etcd_config().groups[0][leader], ENTRIES_BEYOND_THE_LOG).await?;
+    cluster.start(MEMBERS[follower]).await?;
+    Ok((cluster, places))
+}
+
+/// It ends by following "Members hold different records" in `docs/runbooks.md`.
+#[tokio::test]
+async fn two_members_with_the_same_damage_do_not_outvote_the_good_copy() -> Result<()> {
+    for spot in [IN_THE_KEY, IN_THE_VALUE] {
+        let (cluster, [leader, follower, good]) =
+            group_whose_leader_has_passed_damage_on(spot).await?;
+        let (client, urls) = (Notebook::open(&cluster).await?, &cluster.etcd_config().groups[0]);
+        ensure!(client.has(NAME).await?);
+        let problems = client.0.problems().await.concat();
+        ensure!(!problems.contains(&format!("{},", urls[good])), "{problems}");
+
+        for damaged in [follower, leader] {
+            cluster.kill(MEMBERS[damaged]).await?;
+            cluster.empty_disk(MEMBERS[damaged])?;
+            cluster.start(MEMBERS[damaged]).await?;
+        }
+        let client = Notebook::open(&cluster).await?;
+        ensure!(client.has(NAME).await? && client.0.problems().await.is_empty());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_guard_keeps_the_good_copy_although_the_other_two_agree() -> Result<()> {
+    let (cluster, [.., good]) = group_whose_leader_has_passed_damage_on(IN_THE_KEY).await?;
+    restart(&cluster, good).await?;
+    ensure!(holds_the_note(&cluster, good));
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_guard_replaces_a_member_that_votes_and_applies_nothing() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    flush(&cluster, 0)?;
+    cluster.kill(MEMBERS[0]).await?;
+    flip(&cluster, 0, IN_THE_APPLIED_INDEX)?;
+    notebook.write(NAME).await?;
+    cluster.start(MEMBERS[0]).await?;
+    ensure!(holds_the_note(&cluster, 0));
+    Ok(())
 }

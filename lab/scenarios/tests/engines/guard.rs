@@ -190,3 +190,55 @@ async fn with_one_member_gone_for_good_a_second_needs_an_operators_word() -> Res
     assert!(notebook.has("acknowledged").await?);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_member_that_has_panicked_still_counts_as_a_witness() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let old = keep_copy(&cluster, A).await?;
+    cluster.kill(C).await?;
+    Notebook::open(&cluster).await?.write("acknowledged").await?;
+
+    // etcd 3.4 panics when it is asked to sort by something that it does not know.
+    let url = format!("{}/v3/kv/range", cluster.etcd_config().groups[0][1]);
+    let read = r#"{"key":"AA==","range_end":"AA==","sort_order":1,"sort_target":99}"#;
+    reqwest::Client::builder().no_proxy().build()?.post(url).body(read).send().await.ok();
+    let log = cluster.log_file(B);
+    eventually("B panics", async || Ok(fs::read_to_string(&log)?.contains("panic:"))).await?;
+
+    swap_disk(&cluster, A, Some(&old)).await?;
+    cluster.up().await?;
+    assert!(Notebook::open(&cluster).await?.has("acknowledged").await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_group_returns_from_a_blackout_that_ruined_the_database_with_the_longest_log()
+-> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    cluster.kill(A).await?;
+    notebook.write("acknowledged").await?;
+    cluster.down().await?;
+    fs::write(cluster.data(C).join("etcd/member/snap/db"), [0x5a; 1 << 16])?;
+    cluster.up().await?;
+    assert!(notebook.has("acknowledged").await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_member_can_restart_while_another_is_being_filled() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    notebook.write("acknowledged").await?;
+    swap_disk(&cluster, C, None).await?;
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let list = format!("{}/v3/cluster/member/list", cluster.etcd_config().groups[0][0]);
+    let restart = async {
+        while !http.post(&list).body("{}").send().await?.text().await?.contains("isLearner") {}
+        cluster.kill(B).await?;
+        cluster.start(B).await
+    };
+    tokio::try_join!(cluster.start(C), restart)?;
+    assert!(notebook.has("acknowledged").await?);
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! Tells a damaged copy from a sound one, by the checksums in its records.
+//!
+//! Counting members cannot do that alone. A leader sends its whole database to a member that is far
+//! behind, so one flipped bit can come to be in two copies of three.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::timeout;
+
+use super::answer::Answer;
+use super::batches::{RECORD_MARK, unpack};
+use super::member::Member;
+use super::pages::Cursor;
+use super::wire::{KeyValue, ResponseOp, TxnRequest};
+use crate::{bucketed, record};
+
+const PAGE_PATIENCE: Duration = Duration::from_secs(20);
+
+/// How many records in a member's own copy fail their checksums. `None` if it stops answering.
+///
+/// It reads the whole database, since a record whose key is damaged can be anywhere in it.
+pub(crate) async fn count_failures(member: &Member) -> Option<usize> {
+    let everything = Bytes::from_static(&[0])..Bytes::from_static(&[u8::MAX; 2]);
+    let (mut next, mut failures) = (Some(Cursor::new(everything)), 0);
+    while let Some(cursor) = next {
+        let success = vec![cursor.read().of_own_copy()];
+        let read = member.txn(TxnRequest { success, ..TxnRequest::default() });
+        let page = timeout(PAGE_PATIENCE, read).await.ok()?.ok()?.responses.pop()?;
+        failures += page.found().iter().filter(|found| is_damaged(found)).count();
+        next = cursor.after(page.found());
+    }
+    Some(failures)
+}
+
+/// Whether any record in an answer fails its checksum.
+pub(super) fn shows_damage(answer: &Answer) -> bool {
+    answer.results.iter().flat_map(ResponseOp::found).any(is_damaged)
+}
+
+/// Whether `one` has a sound record of which `other` has no sound copy, or only an earlier version.
+pub(super) fn holds_more(one: &Answer, other: &Answer) -> bool {
+    let mut differing = one.results.iter().zip(&other.results).filter(|(one, other)| one != other);
+    differing.any(|(one, other)| {
+        let sound = |result| ResponseOp::found(result).iter().filter(|it| passes_checksum(it));
+        let versions: HashMap<_, _> = sound(other).map(|it| (&it.key, it.version)).collect();
+        sound(one).any(|found| versions.get(&found.key) < Some(&found.version))
+    })
+}
+
+/// The group's own keys have no checksum. So any other that passes is a record which has lost its mark.
+fn is_damaged(found: &KeyValue) -> bool {
+    passes_checksum(found) != found.key.starts_with(RECORD_MARK)
+}
+
+fn passes_checksum(found: &KeyValue) -> bool {
+    unpack(found).is_some_and(|(partition, key, value)| {
+        record::verified(partition, key, value).is_ok() || bucketed::is_sound(partition, key, value)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use serde::{Deserialize, Serialize};
+
+    use super::super::batches::stored_key;
+    use super::*;
+    use crate::engine::Engine;
+    use crate::{BucketedEngine, Key, MemoryEngine, Metadata, Partition, Record};
+
+    #[derive(Serialize, Deserialize)]
+    struct Note(u8);
+
+    impl Record for Note {
+        const TABLE: &'static str = "note";
+    }
+
+    #[tokio::test]
+    async fn every_flipped_bit_of_a_key_or_a_record_is_seen_in_a_bucket_or_outside_one() {
+        for tables in [&[][..], &["note"]] {
+            let (engine, at) = (Arc::new(MemoryEngine::default()), Partition(1));
+            let metadata = Metadata::new(Arc::new(BucketedEngine::new(engine.clone(), tables)), 2);
+            metadata.put(&Key::new(at).with("hash"), &Note(7)).await.unwrap();
+            let (key, entry) = engine.scan(at, "a".into().."z".into(), 1).await.unwrap().remove(0);
+            let value = [&entry.version.0, &[1][..], &entry.value].concat();
+            let sound = KeyValue { key: stored_key(at, &key).into(), version: 1, value };
+            assert!(!is_damaged(&sound));
+            for place in 0..sound.key.len() + entry.value.len() {
+                for bit in 0..8 {
+                    let mut flipped = sound.clone();
+                    let mut bytes = flipped.key.iter_mut().chain(flipped.value.iter_mut().rev());
+                    *bytes.nth(place).unwrap() ^= 1 << bit;
+                    assert!(is_damaged(&flipped), "{tables:?} {place} {bit}");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+/* Starting and replacing the members of a group (crates/metadata/src/guard/mod.rs).
+ * One disk goes bad, once: it is rolled back, becomes unreadable, or gets a flipped bit, which a
+ * leader passes on to a member that is behind. Besides, any member may crash at any time. A log is
+ * a count of writes, and `acknowledged` is the longest that two members have shared. */
+#define WRITES 2
+#define NEXT(m) ((m + 1) % 3)
+#define LAST(m) ((m + 2) % 3)
+
+byte length[3];
+byte acknowledged;
+bool running[3] = true;
+bool flipped[3];          /* a record in it fails its checksum */
+bool unreadable[3];       /* etcd fails on its files at every start */
+bool crashed[3];          /* etcd has panicked, perhaps many times, for a reason of its own */
+bool has_gone_bad;
+
+#ifdef BUG_A_CRASH_HIDES_THE_LOG
+#define HAS_LOG(m) (!unreadable[m] && !crashed[m])
+#else
+#define HAS_LOG(m) (!unreadable[m])
+#endif
+#define IS_AHEAD(m, of) (!running[of] && HAS_LOG(m) && \
+  (!HAS_LOG(of) || length[m] > length[of] || (length[m] == length[of] && m > of)))
+
+#if defined(BUG_A_CRASH_IS_PROOF)
+#define ARE_SOUND(one, other) true
+#elif defined(BUG_TWO_THAT_AGREE_ARE_SOUND)
+#define ARE_SOUND(one, other) (flipped[one] == flipped[other])
+#else
+#define ARE_SOUND(one, other) (!flipped[one] && !flipped[other])
+#endif
+
+/* The one with the longer log leads, and may send the other its whole database. */
+inline elect(one, other) {
+  assert(length[one] >= acknowledged || length[other] >= acknowledged);
+  if
+  :: length[one] > length[other] -> length[other] = length[one]; if :: flipped[other] = flipped[one] :: skip fi
+  :: length[other] > length[one] -> length[one] = length[other]; if :: flipped[one] = flipped[other] :: skip fi
+  :: else
+  fi
+}
+
+active [3] proctype guard() {
+  end: do
+  :: atomic { running[_pid] -> running[_pid] = false; if :: crashed[_pid] = true :: skip fi }
+  :: atomic { !running[_pid] && !unreadable[_pid] && (IS_AHEAD(_pid, NEXT(_pid)) || IS_AHEAD(_pid, LAST(_pid))) ->
+       running[_pid] = true; crashed[_pid] = false }
+  /* The barrier. After it, the member starts on its own disk or is replaced. */
+  :: atomic { !running[_pid] && running[NEXT(_pid)] && running[LAST(_pid)] ->
+       elect(NEXT(_pid), LAST(_pid));
+       if
+       :: (crashed[_pid] || unreadable[_pid] || flipped[_pid] != flipped[NEXT(_pid)]) && ARE_SOUND(NEXT(_pid), LAST(_pid)) ->
+          assert(flipped[_pid] || !flipped[NEXT(_pid)] && !flipped[LAST(_pid)]);
+          length[_pid] = length[NEXT(_pid)]; flipped[_pid] = flipped[NEXT(_pid)]; unreadable[_pid] = false
+       :: else
+       fi;
+       running[_pid] = !unreadable[_pid]; crashed[_pid] = false }
+  :: atomic { running[_pid] && running[NEXT(_pid)] ->
+       elect(_pid, NEXT(_pid));
+       if
+       :: length[_pid] < WRITES -> length[_pid]++; length[NEXT(_pid)]++; acknowledged = length[_pid]
+       :: skip
+       fi }
+  :: atomic { !has_gone_bad && running[_pid] -> has_gone_bad = true; flipped[_pid] = true }
+  :: atomic { !has_gone_bad && !running[_pid] -> has_gone_bad = true;
+       if :: unreadable[_pid] = true :: length[_pid] > 0 -> length[_pid]-- :: length[_pid] = 0 fi }
+  od
+}
