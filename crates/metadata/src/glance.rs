@@ -3,25 +3,31 @@
 //! Invariant (fresh): no promise rests on a glance. It may show the store as it was at any earlier
 //! time, even before a write that the same node has seen acknowledged.
 
+use tessera_runtime::ErrorKind;
+
 use crate::{Key, Keys, Metadata, Record, Result, Versioned};
 
 /// The store as it was at some time, usually a moment ago. It cannot be written.
-pub struct Glance(pub(crate) Metadata);
+pub struct Glance {
+    pub(crate) quick: Metadata,
+    /// Asked when the quick answer is damaged, since the other members may hold a sound copy.
+    pub(crate) sure: Metadata,
+}
 
 impl Glance {
     /// Like [`Metadata::get`].
     pub async fn get<R: Record>(&self, key: &Key<R>) -> Result<Option<Versioned<R>>> {
-        self.0.get(key).await
+        self.get_together(key).await
     }
 
     /// Like [`Metadata::get_together`].
     pub async fn get_together<K: Keys>(&self, keys: K) -> Result<K::Records> {
-        self.0.get_together(keys).await
+        self.read(|metadata| metadata.get_together(&keys)).await
     }
 
     /// Like [`Metadata::get_many`].
     pub async fn get_many<R: Record>(&self, keys: &[Key<R>]) -> Result<Vec<Option<Versioned<R>>>> {
-        self.0.get_many(keys).await
+        self.read(|metadata| metadata.get_many(keys)).await
     }
 
     /// Like [`Metadata::scan`].
@@ -31,7 +37,18 @@ impl Glance {
         after: Option<&Key<R>>,
         limit: usize,
     ) -> Result<Vec<(Key<R>, Versioned<R>)>> {
-        self.0.scan(prefix, after, limit).await
+        self.read(|metadata| metadata.scan(prefix, after, limit)).await
+    }
+
+    async fn read<'a, T, F>(&'a self, read: impl Fn(&'a Metadata) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        match read(&self.quick).await {
+            Err(error) if error.kind() == ErrorKind::Corrupt => {}
+            answer => return answer,
+        }
+        read(&self.sure).await
     }
 }
 

@@ -148,7 +148,7 @@ impl Metadata {
 
     /// Cheaper reads, which are not linearizable.
     pub fn glance(&self) -> Glance {
-        Glance(Self { engine: self.glancing.clone(), ..self.clone() })
+        Glance { quick: Self { engine: self.glancing.clone(), ..self.clone() }, sure: self.clone() }
     }
 
     /// Adds whatever the engine counts, under `metadata_`.

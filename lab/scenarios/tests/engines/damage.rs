@@ -241,3 +241,13 @@ async fn the_guard_replaces_a_member_that_votes_and_applies_nothing() -> Result<
     ensure!(holds_the_note(&cluster, 0));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_glance_at_a_damaged_copy_is_answered_by_the_other_two() -> Result<()> {
+    let (cluster, _) = group_with_a_damaged_leader(IN_THE_VALUE).await?;
+    let key = Key::<Note>::new(Partition(0)).with(NAME);
+    for client in clients(&cluster).await? {
+        client.0.glance().get(&key).await?;
+    }
+    Ok(())
+}
