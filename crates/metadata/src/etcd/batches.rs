@@ -150,13 +150,15 @@ impl Batch for Commits {
         operations.extend(self.has_puts.then(|| RequestOp::put(PROGRESS_KEY, Bytes::new())));
         operations
             .extend(self.has_puts.then(|| group.joined.run.count_batch()).into_iter().flatten());
+        let floor = group.joined.floor();
         let Some(answer) = group.write(operations).await? else {
             return Ok(vec![Verdict::Unknown; count]);
         };
         if self.has_puts {
+            group.joined.raise_floor(floor + 1);
             group.joined.run.note_count(answer.results.last());
+            group.note_written(&answer);
         }
-        group.note_written(&answer);
         let verdict = |response: ResponseOp| match response.txn {
             Some(txn) if txn.succeeded => Verdict::Committed,
             Some(_) => Verdict::Conflict,

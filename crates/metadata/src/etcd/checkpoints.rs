@@ -7,6 +7,8 @@
 //! the group once had, so a group that is behind it, or that has another token at that point, has
 //! lost writes. Such a group is stopped. `models/witness.pml` checks this.
 //!
+//! No checkpoint rests on one member's count, since a count that is too high would stop a sound group.
+//!
 //! No commit waits for the witness. The first write after a quiet time is witnessed at once, and any
 //! other within about a second. The node that made it claims the next checkpoint in the group, and
 //! that one checkpoint covers the writes of all nodes. So a group has about two checkpoints a second
@@ -20,9 +22,9 @@ use bytes::Bytes;
 use tessera_runtime::{Timestamp, random};
 use tokio::time::{sleep, timeout};
 
-use super::answer::{STOPPED_KEY, WITNESSED_KEY};
+use super::answer::{PROGRESS_KEY, STOPPED_KEY, State, WITNESSED_KEY};
 use super::group::{Freshness, Group};
-use super::runs::RunFile;
+use super::runs::{RunFile, count_in};
 use super::wire::{Compare, Relation, RequestOp, TxnRequest};
 use crate::witness::Checkpoint;
 use crate::{Error, ProgressWitness, Result};
@@ -30,7 +32,8 @@ use crate::{Error, ProgressWitness, Result};
 /// The least time between two checkpoints of a group.
 const INTERVAL: Duration = Duration::from_millis(500);
 
-/// A group that takes longer may be about to lose its disks, so the witness is told without it.
+/// A group that takes longer may be about to lose its disks, so the witness is told meanwhile
+/// of the progress that this node is sure of.
 const CLAIM_PATIENCE: Duration = Duration::from_millis(400);
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -58,6 +61,22 @@ impl Claim {
     }
 }
 
+/// What this node has written to a group, and so owes to the witness.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Written {
+    batches: u64,
+    /// The most progress that was reported after a batch, by one member alone.
+    progress: u64,
+    claim: Claim,
+}
+
+impl Written {
+    pub(super) fn add(&mut self, after: &State) {
+        let progress = self.progress.max(after.progress);
+        *self = Self { batches: self.batches + 1, progress, claim: after.claim };
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Checkpoints {
     pub(super) group: Arc<Group>,
@@ -82,7 +101,7 @@ impl Checkpoints {
     pub(super) async fn keep_publishing(self) -> Infallible {
         // The node that made the last writes may have stopped before they were witnessed.
         let mut unpublished = Some(Checkpoint { progress: self.group.joined.floor(), token: 0 });
-        let (mut written, mut covered) = (self.group.written.subscribe(), 0);
+        let (mut written, mut covered, mut failed_at) = (self.group.written.subscribe(), 0, 0);
         loop {
             if let Some(checkpoint) = unpublished {
                 match self.check_and_publish(checkpoint).await {
@@ -94,21 +113,26 @@ impl Checkpoints {
                 }
             }
             if unpublished.is_none() {
-                let _ = written.wait_for(|state| state.progress > covered).await;
+                let _ = written.wait_for(|written| written.batches > covered).await;
             }
-            let (owed, earlier) = (written.borrow().progress, written.borrow().claim);
-            if owed <= covered {
+            let Written { batches, progress: owed, claim: earlier } = *written.borrow();
+            if batches == covered {
                 continue;
             }
-            if let Some(rest) = INTERVAL.checked_sub(Timestamp(earlier.at).age()) {
+            if let Some(rest) = INTERVAL.checked_sub(Timestamp(earlier.at.max(failed_at)).age()) {
                 // Other nodes are waiting for the same moment, and one of them is enough.
                 sleep(rest + INTERVAL * u32::from(random::<u8>()) / 512).await;
             }
             let claimed = match timeout(CLAIM_PATIENCE, self.claim(owed)).await {
-                Ok(Some(claimed)) => claimed,
-                _ => Some(Checkpoint { progress: written.borrow().progress, token: 0 }),
+                Ok(Some(claimed)) => {
+                    covered = batches;
+                    claimed
+                }
+                _ => {
+                    failed_at = Timestamp::now().0;
+                    Some(Checkpoint { progress: self.group.joined.floor(), token: 0 })
+                }
             };
-            covered = claimed.map_or(owed, |checkpoint| checkpoint.progress);
             unpublished = unpublished.max(claimed);
         }
     }
@@ -121,9 +145,12 @@ impl Checkpoints {
         if state.claim.progress >= owed {
             return Some(None);
         }
-        let progress = state.progress.max(owed);
+        let count = vec![RequestOp::get(PROGRESS_KEY)];
+        let count = self.group.read(count, Freshness::Linearizable, Duration::ZERO).await.ok()?;
+        let progress = count_in(count.results.first());
+        self.group.joined.raise_floor(progress);
         let checkpoint = Checkpoint { progress, token: random::<u64>().max(1) };
-        let least = Claim { progress: owed, at: 0 }.encode();
+        let least = Claim { progress: owed.min(progress), at: 0 }.encode();
         let claim = TxnRequest {
             compare: vec![Compare::value(WITNESSED_KEY, Relation::Greater, least)],
             success: Vec::new(),

@@ -22,7 +22,8 @@ use tessera_runtime::fault;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::answer::{Answer, State};
+use super::answer::Answer;
+use super::checkpoints::Written;
 use super::confirm::{Confirmation, Opinion};
 use super::disputes::Disputes;
 use super::inspection::disagreement;
@@ -67,8 +68,7 @@ pub(super) struct Group {
     pub(super) members: Vec<Member>,
     pub(super) joined: Joined,
     pub(super) disputes: Disputes,
-    /// The group's state just after this node's latest commit.
-    pub(super) written: watch::Sender<State>,
+    pub(super) written: watch::Sender<Written>,
     /// Wakes the [inspection](super::inspection) when an answer has shown something amiss.
     pub(super) attention: Notify,
     pub(super) metrics: Metrics,
@@ -161,10 +161,8 @@ impl Group {
         let (began, mut patience, mut contradictions) = (Instant::now(), CONFIRMATION_PATIENCE, 0);
         loop {
             let answer = self.insist(reads, grace).await?;
-            if members.len() == 1
-                || reads.is_empty()
-                || fault::planted("BUG_ONE_MEMBER_IS_BELIEVED")
-            {
+            if members.len() == 1 || fault::planted("BUG_ONE_MEMBER_IS_BELIEVED") {
+                joined.raise_floor(answer.state.progress);
                 return Ok(answer);
             }
             let opinion = confirmation.of(&answer, patience + grace).await;
@@ -231,13 +229,7 @@ impl Group {
 
     /// Notes a batch of commits that is about to be acknowledged, so that it will be witnessed.
     pub(super) fn note_written(&self, answer: &Answer) {
-        self.written.send_if_modified(|written| {
-            let is_later = answer.state.progress > written.progress;
-            if is_later {
-                written.clone_from(&answer.state);
-            }
-            is_later
-        });
+        self.written.send_modify(|written| written.add(&answer.state));
     }
 
     /// Sends reads again whenever they fail or are overtaken, without giving up on earlier tries.

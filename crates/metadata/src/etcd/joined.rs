@@ -76,7 +76,8 @@ impl Joined {
         self.floor.load(Relaxed)
     }
 
-    /// Notes that the group has once made this much progress.
+    /// Notes that the group has once made this much progress. One member's word is not enough for
+    /// that, because a count that is too high would stop a sound group.
     pub(super) fn raise_floor(&self, progress: u64) {
         self.floor.fetch_max(progress, Relaxed);
     }
@@ -140,7 +141,6 @@ impl Joined {
         {
             return Err(Failure::InDoubt(format!("{url} is not one of the group's three members")));
         }
-        self.raise_floor(answer.state.progress);
         Ok(())
     }
 

@@ -17,6 +17,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,13 +33,15 @@ use crate::{Position, Result};
 pub(super) struct Run {
     id: u64,
     batches: watch::Sender<u64>,
+    /// How many it has sent. A member that counts more than these is damaged.
+    sent: AtomicU64,
 }
 
 impl Run {
     /// The id ends with the group's number, so that a position says which group can confirm it.
     pub(super) fn new(group: usize) -> Self {
         let id = random::<u64>() << u16::BITS | group as u64;
-        Self { id, batches: watch::Sender::new(0) }
+        Self { id, batches: watch::Sender::new(0), sent: AtomicU64::new(0) }
     }
 
     pub(super) fn position(&self) -> Position {
@@ -47,11 +50,13 @@ impl Run {
 
     /// What a batch of commits ends with. The result of the last goes to [`Self::note_count`].
     pub(super) fn count_batch(&self) -> [RequestOp; 2] {
+        self.sent.fetch_add(1, Relaxed);
         [RequestOp::put(key(self.id), Bytes::new()), RequestOp::get(key(self.id))]
     }
 
     pub(super) fn note_count(&self, result: Option<&ResponseOp>) {
-        self.batches.send_modify(|batches| *batches = (*batches).max(count_in(result)));
+        let count = count_in(result).min(self.sent.load(Relaxed));
+        self.batches.send_modify(|batches| *batches = (*batches).max(count));
     }
 
     /// The condition that the group has lost none of this run's batches.
@@ -117,7 +122,8 @@ fn key(run: u64) -> Bytes {
     format!("batches/{run:016x}").into()
 }
 
-fn count_in(result: Option<&ResponseOp>) -> u64 {
+/// How many times the key that was read has been put.
+pub(super) fn count_in(result: Option<&ResponseOp>) -> u64 {
     let found = result.and_then(|result| result.range.as_ref()?.kvs.first());
     found.map_or(0, |found| found.version.unsigned_abs())
 }

@@ -251,3 +251,18 @@ async fn a_glance_at_a_damaged_copy_is_answered_by_the_other_two() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn one_members_false_count_of_progress_does_not_stop_the_group() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    Notebook::open(&cluster).await?.write(NAME).await?;
+    cluster.kill(MEMBERS[2]).await?;
+    flush(&cluster, 0)?;
+    // After the key come two revisions and the count, each of one byte behind its tag.
+    flip_bits(&cluster, 0, ("\x05quota", 11), 0x40)?;
+    for (number, client) in clients(&cluster).await?.iter().enumerate() {
+        client.write(&number.to_string()).await?;
+        ensure!(client.has(NAME).await?);
+    }
+    Ok(())
+}
