@@ -53,7 +53,7 @@ groups:
           max by (group) (tessera_metadata_problems) > 0
         labels: { severity: page }
         annotations:
-          summary: "etcd group {{ $labels.group }} has lost writes, is damaged, is full or is misconfigured."
+          summary: "etcd group {{ $labels.group }} has lost writes or a member, is damaged, is full or is misconfigured."
           runbook_url: docs/runbooks.md#tesserametadataunsound
 
       # The guard gives each group a quota of 8 GiB. Change both figures if you have raised it.

@@ -59,6 +59,11 @@ pub enum Error {
          must be given an empty disk while the other two run"
     )]
     MembersDisagree { group: usize, suspects: String },
+    #[error(
+        "{url} does not answer, so etcd group {group} has no member to spare; bring it back before \
+         you restart another"
+    )]
+    MemberDown { group: usize, url: String },
     #[error("etcd group {group} has reached its quota and refuses writes; raise the quota")]
     OverQuota { group: usize },
     #[error("the backup file cannot be used: {cause}")]
@@ -80,7 +85,9 @@ impl Error {
     /// What the caller should do next.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::Unavailable { .. } | Self::Overloaded => ErrorKind::Retry,
+            Self::Unavailable { .. } | Self::MemberDown { .. } | Self::Overloaded => {
+                ErrorKind::Retry
+            }
             Self::Unsettled => ErrorKind::OutcomeUnknown,
             Self::Full | Self::OverQuota { .. } => ErrorKind::Full,
             Self::TooLarge { .. } => ErrorKind::Invalid,

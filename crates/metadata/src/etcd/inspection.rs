@@ -22,8 +22,11 @@ const INTERVAL: Duration = Duration::from_secs(60);
 const INTERVAL_WHILE_UNSOUND: Duration = Duration::from_secs(5);
 const LEAST_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A member that takes longer is left out. That one member is down is not a problem of the group.
+/// A member that takes longer is left out.
 const PATIENCE: Duration = Duration::from_millis(750);
+
+/// A member that is silent for longer than a restart takes is reported: its group has none to spare.
+const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 
 /// Renewing the roster takes several writes to the log.
 const ROSTER_PATIENCE: Duration = Duration::from_secs(5);
@@ -55,7 +58,13 @@ pub(super) async fn inspect(group: &Group) -> Vec<Error> {
     let (mut problems, mut ids) = (Vec::new(), Vec::new());
     let sound = looks.iter().filter(|look| matches!(look, Ok(Some(Ok(_))))).count();
     for (member, look) in group.members.iter().zip(looks) {
-        let Ok(Some(look)) = look else { continue };
+        let Ok(Some(look)) = look else {
+            if member.silence() >= LONGEST_SILENCE {
+                problems
+                    .push(Error::MemberDown { group: group.number(), url: member.url().into() });
+            }
+            continue;
+        };
         match look {
             // The group has lost nothing if the other two have come far enough.
             Err(Error::WentBack { group }) if sound >= 2 => {

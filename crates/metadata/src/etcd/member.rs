@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::error::Error as _;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use http::uri::PathAndQuery;
+use parking_lot::Mutex;
 use prost::Message;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use tonic::metadata::MetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Status};
@@ -68,6 +71,8 @@ pub(crate) enum Failure {
 pub(crate) struct Member {
     url: String,
     channel: Channel,
+    /// When the first call was made that has not been followed by any answer.
+    silent_since: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Member {
@@ -87,11 +92,20 @@ impl Member {
             }
             _ => return Err(misconfigured(url, "use https:// with `tls`, and http:// without")),
         }
-        Ok(Self { url: url.to_owned(), channel: endpoint.connect_lazy() })
+        Ok(Self {
+            url: url.to_owned(),
+            channel: endpoint.connect_lazy(),
+            silent_since: Arc::default(),
+        })
     }
 
     pub(crate) fn url(&self) -> &str {
         &self.url
+    }
+
+    /// For how long it has been asked, and has not answered.
+    pub(super) fn silence(&self) -> Duration {
+        self.silent_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// The ids of the group's members, as far as this one has applied the log.
@@ -118,6 +132,7 @@ impl Member {
         Q: Message + 'static,
         A: Message + Default + 'static,
     {
+        self.silent_since.lock().get_or_insert_with(Instant::now);
         let mut client =
             tonic::client::Grpc::new(self.channel.clone()).max_decoding_message_size(usize::MAX);
         client
@@ -130,7 +145,10 @@ impl Member {
         let (method, codec) =
             (PathAndQuery::from_static(method), tonic_prost::ProstCodec::default());
         match client.unary(request, method, codec).await {
-            Ok(response) => Ok(response.into_inner()),
+            Ok(response) => {
+                *self.silent_since.lock() = None;
+                Ok(response.into_inner())
+            }
             Err(status) => Err(self.classify(&status)),
         }
     }

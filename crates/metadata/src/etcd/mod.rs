@@ -126,7 +126,12 @@ impl EtcdEngine {
             group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO).await?;
             let mut problems = inspection::inspect(&group).await.into_iter();
             let is_bearable = |problem: &Error| {
-                matches!(problem, Error::OverQuota { .. } | Error::MembersDisagree { .. })
+                matches!(
+                    problem,
+                    Error::OverQuota { .. }
+                        | Error::MembersDisagree { .. }
+                        | Error::MemberDown { .. }
+                )
             };
             if let Some(problem) = problems.find(|problem| !is_bearable(problem)) {
                 return Err(problem);

@@ -153,3 +153,15 @@ async fn health_reports_a_group_at_its_quota_until_the_quota_is_raised() -> Resu
     cluster.up().await?;
     until_health_says(&node, "healthy").await
 }
+
+/// It follows "A member does not answer" in `docs/runbooks.md`.
+#[tokio::test]
+async fn a_dead_member_is_reported_until_it_is_back() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let (notebook, urls) = (Notebook::open(&cluster).await?, &cluster.etcd_config().groups[0]);
+    cluster.kill(MEMBERS[1]).await?;
+    until_problem(&notebook, &format!("{} does not answer", urls[1])).await?;
+    Notebook::open(&cluster).await?.write("a node can still start").await?;
+    cluster.start(MEMBERS[1]).await?;
+    eventually("the alarm ends", async || Ok(notebook.0.problems().await.is_empty())).await
+}
