@@ -29,8 +29,19 @@ pub struct Identity {
 }
 
 /// The identity, as every partition holds it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Stamp(pub(crate) Identity);
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub(crate) identity: Identity,
+    /// Zero, except during a restore, which draws it at random. It tells the partitions that are
+    /// being filled from those of the store that was backed up, whose identity is the same.
+    pub(crate) restore: u64,
+}
+
+impl From<Identity> for Stamp {
+    fn from(identity: Identity) -> Self {
+        Self { identity, restore: 0 }
+    }
+}
 
 impl Record for Stamp {
     const TABLE: &'static str = "stamp";
@@ -42,6 +53,9 @@ impl Record for Stamp {
 pub(crate) struct Origin {
     pub(crate) identity: Identity,
     pub(crate) phase: Phase,
+    /// During a restore or a takeover, the stamp of each partition that the takeover has not yet
+    /// reached. Earlier releases did not record it.
+    pub(crate) earlier_stamp: Option<Stamp>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +82,20 @@ impl Origin {
     pub(crate) fn key() -> Key<Self> {
         Key::new(Partition(0))
     }
+
+    /// The stamp that a restore gives the partitions before it fills them.
+    pub(crate) fn stamp_of_restore(&self) -> Stamp {
+        self.earlier_stamp.unwrap_or(self.identity.into())
+    }
+
+    /// Whether a partition with this stamp is one of this store's own.
+    fn owns(&self, stamp: Stamp) -> bool {
+        match (self.phase, self.earlier_stamp) {
+            (Phase::TakingOver(_), None) => stamp.identity.store == self.identity.store,
+            (Phase::TakingOver(_), Some(earlier)) if stamp == earlier => true,
+            _ => stamp == self.identity.into(),
+        }
+    }
 }
 
 impl Metadata {
@@ -79,7 +107,7 @@ impl Metadata {
             match metadata.get(&Origin::key()).await? {
                 None => metadata.begin_creation().await?,
                 Some(origin) => {
-                    let Origin { identity, phase } = origin.value;
+                    let Origin { identity, phase, .. } = origin.value;
                     if identity.partitions != partitions {
                         let stored = identity.partitions;
                         return Err(Error::PartitionCount { stored, configured: partitions });
@@ -96,7 +124,7 @@ impl Metadata {
                             return Err(Error::Misconfigured { cause: cause.into() });
                         }
                         Phase::Open | Phase::Held(_) => {
-                            metadata.check_stamps(Some(identity)).await?;
+                            metadata.check_stamps(Some(origin.value)).await?;
                             return Ok((metadata, identity));
                         }
                     }
@@ -133,23 +161,29 @@ impl Metadata {
         }
         let (store, partitions) = (tessera_runtime::random(), self.partition_count());
         let identity = Identity { store, epoch: 0, partitions };
-        self.put_if_absent(Origin::key(), Origin { identity, phase: Phase::Creating }).await
+        let origin = Origin { identity, phase: Phase::Creating, earlier_stamp: None };
+        self.put_if_absent(Origin::key(), origin).await
     }
 
     async fn finish_creation(&self, origin: Versioned<Origin>) -> Result<()> {
-        self.stamp_partitions(origin.value.identity).await?;
+        self.stamp_partitions(origin.value.identity.into()).await?;
         self.advance(origin, Phase::Open).await
     }
 
-    pub(crate) async fn stamp_partitions(&self, identity: Identity) -> Result<()> {
-        let stamp = |partition| self.put_if_absent(Key::new(partition), Stamp(identity));
+    pub(crate) async fn stamp_partitions(&self, stamp: Stamp) -> Result<()> {
+        let stamp = |partition| self.put_if_absent(Key::new(partition), stamp);
         future::try_join_all(self.partitions().map(stamp)).await.map(drop)
     }
 
-    pub(crate) async fn check_stamps(&self, expected: Option<Identity>) -> Result<()> {
+    /// Fails unless every partition belongs with `origin`, or, if there is none, has no stamp.
+    pub(crate) async fn check_stamps(&self, origin: Option<Origin>) -> Result<()> {
         let keys: Vec<Key<Stamp>> = self.partitions().map(Key::new).collect();
         for (key, stamp) in keys.iter().zip(self.get_many(&keys).await?) {
-            if stamp.map(|stamp| stamp.value.0) != expected {
+            let belongs = match (origin, stamp) {
+                (Some(origin), Some(stamp)) => origin.owns(stamp.value),
+                (origin, stamp) => origin.is_none() && stamp.is_none(),
+            };
+            if !belongs {
                 return Err(Error::ForeignPartition { partition: key.partition().0 });
             }
         }

@@ -42,11 +42,9 @@ impl Candidate {
         match origin.value.phase {
             Phase::Creating => return refuse("it is empty"),
             Phase::Restoring(_) => return refuse("a restore into it has not finished"),
-            Phase::Open | Phase::Held(_) => {
-                metadata.check_stamps(Some(origin.value.identity)).await?
-            }
-            Phase::TakingOver(_) => {}
+            Phase::Open | Phase::Held(_) | Phase::TakingOver(_) => {}
         }
+        metadata.check_stamps(Some(origin.value)).await?;
         Ok(Self { metadata, origin })
     }
 
@@ -64,13 +62,20 @@ impl Candidate {
         };
         let was_interrupted = matches!(self.origin.value.phase, Phase::TakingOver(_));
         let interrupted_epoch = was_interrupted.then_some(self.identity().epoch);
+        if was_interrupted {
+            // Finishing that attempt's stamps leaves just one earlier stamp to remember.
+            raise_stamps(&self.metadata, self.identity()).await?;
+        }
+        let earlier_stamp = Some(match self.origin.value.phase {
+            Phase::Restoring(_) => self.origin.value.stamp_of_restore(),
+            _ => self.identity().into(),
+        });
         let identity = Identity { epoch, ..self.identity() };
         let (metadata, value) =
-            (self.metadata, Origin { identity, phase: Phase::TakingOver(date) });
+            (self.metadata, Origin { identity, phase: Phase::TakingOver(date), earlier_stamp });
         let outcome = metadata.put_if(&Origin::key(), Some(self.origin.version), &value).await?;
         let version = outcome.version().ok_or_else(overtaken)?;
-        let stamps = metadata.partitions().map(|each| raise_stamp(&metadata, each, identity));
-        future::try_join_all(stamps).await?;
+        raise_stamps(&metadata, identity).await?;
         Ok(TakingOver { interrupted_epoch, metadata, origin: Versioned { value, version } })
     }
 }
@@ -80,21 +85,27 @@ impl TakingOver {
     pub async fn finish(self) -> Result<()> {
         let Versioned { value, version } = self.origin;
         let Phase::TakingOver(date) = value.phase else { unreachable!("set by enter_epoch") };
-        let held = Origin { phase: Phase::Held(date), ..value };
+        let held = Origin { phase: Phase::Held(date), earlier_stamp: None, ..value };
         let outcome = self.metadata.put_if(&Origin::key(), Some(version), &held).await?;
         outcome.version().map(drop).ok_or_else(overtaken)
     }
 }
 
+async fn raise_stamps(metadata: &Metadata, identity: Identity) -> Result<()> {
+    let stamps = metadata.partitions().map(|each| raise_stamp(metadata, each, identity));
+    future::try_join_all(stamps).await.map(drop)
+}
+
 async fn raise_stamp(metadata: &Metadata, partition: Partition, identity: Identity) -> Result<()> {
     let key = Key::<Stamp>::new(partition);
     loop {
-        let seen = metadata.get(&key).await?.filter(|seen| seen.value.0.store == identity.store);
+        let seen =
+            metadata.get(&key).await?.filter(|seen| seen.value.identity.store == identity.store);
         let seen = seen.ok_or(Error::ForeignPartition { partition: partition.0 })?;
-        if seen.value.0.epoch > identity.epoch {
+        if seen.value.identity.epoch > identity.epoch {
             return Err(overtaken());
         }
-        if metadata.put_if(&key, Some(seen.version), &Stamp(identity)).await?.is_committed() {
+        if metadata.put_if(&key, Some(seen.version), &identity.into()).await?.is_committed() {
             return Ok(());
         }
     }

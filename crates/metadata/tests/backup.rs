@@ -8,9 +8,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
+use tessera_metadata::engine::{Change, Engine, Entry, Page, Verdict};
 use tessera_metadata::{
-    Error, Key, MemoryEngine, Metadata, Partition, Record, Result, Transaction, backup,
+    Candidate, Error, Key, MemoryEngine, Metadata, Partition, Record, Result, Transaction, backup,
 };
 
 const PARTITIONS: u16 = 4;
@@ -168,5 +168,58 @@ async fn no_write_of_a_restore_can_land_once_the_store_is_open() {
     restored.delete_all(Key::<Reference>::new(Partition(1))).await.unwrap();
     for (partition, change) in attempts {
         assert_eq!(engine.0.commit(partition, change).await.unwrap(), Verdict::Conflict);
+    }
+}
+
+/// Two engines that share the partitions, as two etcd groups do.
+struct Groups([Arc<MemoryEngine>; 2]);
+
+fn groups(first: &Arc<MemoryEngine>, second: &Arc<MemoryEngine>) -> Arc<dyn Engine> {
+    Arc::new(Groups([first.clone(), second.clone()]))
+}
+
+#[async_trait]
+impl Engine for Groups {
+    async fn get_many(&self, at: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
+        self.0[usize::from(at.0 % 2)].get_many(at, keys).await
+    }
+
+    async fn scan(&self, at: Partition, range: Range<Bytes>, limit: usize) -> Result<Page> {
+        self.0[usize::from(at.0 % 2)].scan(at, range, limit).await
+    }
+
+    async fn commit(&self, at: Partition, change: Change) -> Result<Verdict> {
+        self.0[usize::from(at.0 % 2)].commit(at, change).await
+    }
+}
+
+/// The two groups of a store, a backup of it, and two empty groups.
+async fn old_and_new_groups() -> ([Arc<MemoryEngine>; 2], Vec<u8>, [Arc<MemoryEngine>; 2]) {
+    let (old, mut file): ([Arc<MemoryEngine>; 2], _) = Default::default();
+    Metadata::open(groups(&old[0], &old[1]), PARTITIONS).await.unwrap();
+    backup::create(groups(&old[0], &old[1]), &[], &mut file).await.unwrap();
+    (old, file, Default::default())
+}
+
+#[tokio::test]
+async fn a_takeover_that_is_run_again_refuses_a_group_of_the_restored_store() {
+    let (old, file, new) = old_and_new_groups().await;
+    restore(groups(&new[0], &new[1]), &file).await;
+    for epoch in [2, 3] {
+        let candidate = Candidate::existing(groups(&old[0], &old[1])).await.unwrap();
+        let _interrupted = candidate.enter_epoch(epoch).await.unwrap();
+        let mixed = Candidate::existing(groups(&old[0], &new[1])).await;
+        assert!(matches!(mixed, Err(Error::ForeignPartition { .. })));
+    }
+}
+
+#[tokio::test]
+async fn a_restore_that_is_run_again_refuses_a_group_of_the_old_store() {
+    let (old, file, new) = old_and_new_groups().await;
+    for epoch in [1, 2] {
+        let candidate = backup::restore(groups(&new[0], &new[1]), &file[..]).await.unwrap();
+        assert!(backup::restore(groups(&new[0], &old[1]), &file[..]).await.is_err());
+        assert!(Candidate::existing(groups(&old[0], &new[1])).await.is_err());
+        let _interrupted = candidate.enter_epoch(epoch).await.unwrap();
     }
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_runtime::{Timestamp, fault};
+use tessera_runtime::{Timestamp, fault, random};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use self::frames::{Frame, FrameReader, FrameWriter};
@@ -129,8 +129,8 @@ pub async fn restore(engine: Arc<dyn Engine>, file: impl AsyncRead + Unpin) -> R
     let origin = begin(&metadata, label).await?;
     // Once the takeover has begun, the records are all there and some may have been corrected.
     if let Phase::Restoring(_) = origin.value.phase {
-        metadata.stamp_partitions(origin.value.identity).await?;
-        let stamps = &stamp_versions(&metadata, origin.value.identity).await?;
+        metadata.stamp_partitions(origin.value.stamp_of_restore()).await?;
+        let stamps = &stamp_versions(&metadata, origin.value.stamp_of_restore()).await?;
         let frames = stream::try_unfold(reader, |mut reader| async {
             Ok(reader.next_entries().await?.map(|entries| (entries, reader)))
         });
@@ -143,6 +143,8 @@ pub async fn restore(engine: Arc<dyn Engine>, file: impl AsyncRead + Unpin) -> R
             Ok(())
         };
         frames.try_for_each_concurrent(WRITES_AT_ONCE, write).await?;
+    } else {
+        metadata.check_stamps(Some(origin.value)).await?;
     }
     Ok(Candidate { metadata, origin })
 }
@@ -150,7 +152,8 @@ pub async fn restore(engine: Arc<dyn Engine>, file: impl AsyncRead + Unpin) -> R
 async fn begin(metadata: &Metadata, Label { identity, date }: Label) -> Result<Versioned<Origin>> {
     if metadata.get(&Origin::key()).await?.is_none() {
         metadata.check_stamps(None).await?;
-        let origin = Origin { identity, phase: Phase::Restoring(date) };
+        let earlier_stamp = Some(Stamp { identity, restore: random::<u64>().max(1) });
+        let origin = Origin { identity, phase: Phase::Restoring(date), earlier_stamp };
         metadata.put_if_absent(Origin::key(), origin).await?;
     }
     let is_of_this_backup = |origin: &Versioned<Origin>| {
@@ -162,10 +165,10 @@ async fn begin(metadata: &Metadata, Label { identity, date }: Label) -> Result<V
 }
 
 /// The version of each partition's stamp, which still has the epoch of the backup.
-async fn stamp_versions(metadata: &Metadata, identity: Identity) -> Result<Vec<Version>> {
+async fn stamp_versions(metadata: &Metadata, expected: Stamp) -> Result<Vec<Version>> {
     let keys: Vec<Key<Stamp>> = metadata.partitions().map(Key::new).collect();
     let version = |(key, stamp): (&Key<Stamp>, Option<Versioned<Stamp>>)| {
-        let stamp = stamp.filter(|stamp| stamp.value.0 == identity);
+        let stamp = stamp.filter(|stamp| stamp.value == expected);
         Ok(stamp.ok_or(Error::ForeignPartition { partition: key.partition().0 })?.version)
     };
     keys.iter().zip(metadata.get_many(&keys).await?).map(version).collect()
