@@ -151,6 +151,11 @@ impl Metadata {
         Glance { quick: Self { engine: self.glancing.clone(), ..self.clone() }, sure: self.clone() }
     }
 
+    /// The engine beneath, with all that it has learned of the store's progress.
+    pub fn into_engine(self) -> Arc<dyn Engine> {
+        self.engine
+    }
+
     /// Adds whatever the engine counts, under `metadata_`.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.engine.register_metrics(registry.sub_registry_with_prefix("metadata"));

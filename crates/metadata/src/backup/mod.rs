@@ -47,7 +47,8 @@ pub struct Contents {
     pub records: u64,
 }
 
-/// Writes a backup of the store in `engine`, which may be in use.
+/// Writes a backup of the store in `engine`, which may be in use. It is for the caller to prove that
+/// the store owns its cells and has lost no writes.
 ///
 /// Partitions are copied at different instants. `targets` are the tables whose records are written
 /// before records in other partitions come to rely on them. They are copied after all the rest, in
@@ -95,6 +96,11 @@ pub async fn create(
     }
     writer.finish().await?;
     Ok(Contents { label, records })
+}
+
+/// What a backup is of. It reads only the start of the file.
+pub async fn label(file: impl AsyncRead + Unpin) -> Result<Label> {
+    Ok(FrameReader::new(file).await?.1)
 }
 
 /// Reads a backup to its end, and fails unless it is whole and every record in it is sound.

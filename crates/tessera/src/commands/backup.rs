@@ -1,6 +1,9 @@
 //! `tessera backup`. It reaches the engines itself, so it works while no node does.
 
+use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -8,11 +11,13 @@ use tessera_accounts::Account;
 use tessera_admin::Error as AdminError;
 use tessera_catalog::{Alias, Catalog};
 use tessera_metadata::backup::{self, Contents};
-use tessera_metadata::{Candidate, Record};
+use tessera_metadata::engine::Engine;
+use tessera_metadata::{Candidate, Identity, Record};
 use tessera_migration::OldCopies;
 use tessera_runtime::ErrorKind;
 use tessera_store::PackRecord;
 use tokio::fs::File;
+use tokio::time::timeout;
 
 use super::take_over;
 use crate::exit::failure;
@@ -26,6 +31,9 @@ use crate::units;
 /// an old name before the switch, and a user before a token.
 const WRITTEN_FIRST: [&str; 5] =
     [PackRecord::TABLE, Catalog::NAME_INDEX, Alias::TABLE, OldCopies::NAME_INDEX, Account::TABLE];
+
+/// A node waits for ever for its cells, but a backup that hung would hold up the next one.
+const PROOF_PATIENCE: Duration = Duration::from_secs(60);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -46,6 +54,8 @@ pub(crate) struct Args {
 #[derive(clap::Subcommand)]
 enum Verb {
     /// Copy the metadata to a file. The file holds secrets, and none of the stored bytes
+    ///
+    /// It refuses a store that a node would refuse, and moves a backup of another store aside.
     #[command(after_help = EXAMPLES)]
     Create {
         /// The file to write. It appears whole or not at all
@@ -109,7 +119,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let mut value = json!({});
     let (done, Contents { label, records }) = match args.verb {
         Verb::Create { file, store } => {
-            ("Saved", create(&file, &Engines::configured(&store.settings)?).await?)
+            ("Saved", create(&file, Engines::configured(&store.settings)?, output).await?)
         }
         Verb::Verify { file } => ("It holds", verify(&file).await?),
         Verb::Restore { file, options, store } => {
@@ -146,19 +156,52 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     Ok(())
 }
 
-async fn create(path: &Path, engines: &Engines) -> Result<Contents> {
+async fn create(path: &Path, mut engines: Engines, output: Output) -> Result<Contents> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().context("name a file")?;
     let cannot_write = || format!("cannot write to {}", folder.display());
     // The temporary file is private to this user, as the backup must be.
     let draft = tempfile::NamedTempFile::new_in(folder).with_context(cannot_write)?;
-    let (engine, mut file) = (engines.metadata_engine().await?, File::from_std(draft.reopen()?));
+    let mut file = File::from_std(draft.reopen()?);
+    let (engine, store) = prove(&mut engines).await?;
     let contents =
         backup::create(engine, &WRITTEN_FIRST, &mut file).await.map_err(AdminError::from)?;
     file.sync_all().await.with_context(cannot_write)?;
+    if let Some(kept) = keep_if_of_another_store(&path, store).await? {
+        output
+            .note(format!("The earlier backup is of another store. It is now {}.", kept.display()));
+    }
     draft.persist(&path).with_context(cannot_write)?;
     File::open(folder).await?.sync_all().await?;
     Ok(contents)
+}
+
+/// Opens the store as a node does. One that no node would serve from must not be given today's date.
+async fn prove(engines: &mut Engines) -> Result<(Arc<dyn Engine>, Identity)> {
+    // Opening would make a new store in an empty engine, so that is refused first.
+    let found = Candidate::existing(engines.metadata_engine().await?).await;
+    let identity = found.map_err(AdminError::from)?.identity();
+    engines.partitions = identity.partitions;
+    let unproved = "the cells did not confirm in time that this store is current; try again";
+    let opened = timeout(PROOF_PATIENCE, engines.open()).await;
+    let (metadata, _) = opened.map_err(|_| failure(ErrorKind::Retry, unproved))??;
+    Ok((metadata.into_engine(), identity))
+}
+
+/// A node whose disk was not mounted makes a new store, which passes every proof. So a backup of
+/// another store is moved aside, and not replaced. Returns its new path.
+async fn keep_if_of_another_store(path: &Path, ours: Identity) -> Result<Option<PathBuf>> {
+    let cannot_keep = || format!("cannot keep the earlier {}", path.display());
+    let earlier = match File::open(path).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => backup::label(file.with_context(cannot_keep)?).await.ok(),
+    };
+    let Some(other) = earlier.filter(|label| label.identity.store != ours.store) else {
+        return Ok(None);
+    };
+    let kept = path.with_added_extension(format!("{:032x}", other.identity.store));
+    tokio::fs::rename(path, &kept).await.with_context(cannot_keep)?;
+    Ok(Some(kept))
 }
 
 async fn verify(path: &Path) -> Result<Contents> {

@@ -133,7 +133,7 @@ async fn two_clones_that_upload_nothing_stop_each_other_through_their_checkpoint
 }
 
 /// The file in which a directory of objects keeps the store's latest checkpoint.
-fn checkpoint_file(site: &Site) -> std::path::PathBuf {
+pub(crate) fn checkpoint_file(site: &Site) -> std::path::PathBuf {
     site.path(&format!("objects/markers/progress/{:020}/sqlite", 0))
 }
 

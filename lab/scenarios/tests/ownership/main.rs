@@ -1,5 +1,6 @@
 //! Who owns the cells: restores, takeovers, copies, wrong buckets, and nodes that were not stopped.
 
+mod backups;
 mod clones;
 mod guide;
 mod logs;
