@@ -3,6 +3,7 @@
 //! This rests on timers, so no object depends on it: the deletion log keeps those safe. It only
 //! shortens the time for which a node that the operator forgot to stop answers from old metadata.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future;
@@ -10,13 +11,18 @@ use tessera_metadata::Metadata;
 use tessera_objects::{Cell, Objects};
 use tessera_runtime::ErrorKind;
 use tokio::sync::watch::Sender;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{
+    Instant, MissedTickBehavior, interval_at, sleep, sleep_until, timeout, timeout_at,
+};
 
 use crate::register::Register;
 use crate::{Error, Result};
 
 /// A node asks one cell this often, and each in turn. A takeover shows in all of them.
 const INTERVAL: Duration = Duration::from_secs(2);
+
+/// How long after its turn a cell may answer, before the others are asked in its place.
+const LATENESS: Duration = Duration::from_millis(500);
 
 /// Most turns only read our own claims. A listing also shows a takeover that stopped halfway.
 const TURNS_PER_LISTING: u64 = 150;
@@ -55,6 +61,7 @@ impl Watch {
         let asking = future::join_all(self.objects.cells().map(|cell| self.keep_asking(cell)));
         tokio::select! {
             _ = asking => unreachable!("it asks for ever"),
+            never = self.keep_covering() => match never {},
             error = self.keep_ticking() => error,
         }
     }
@@ -111,10 +118,33 @@ impl Watch {
         }
     }
 
+    /// Asks all cells whenever the one whose turn it was has not answered, since a takeover waits for
+    /// little more than one turn.
+    async fn keep_covering(&self) -> Infallible {
+        loop {
+            let confirmed_at = *self.confirmed_at.borrow();
+            sleep_until(confirmed_at + INTERVAL + LATENESS).await;
+            if *self.confirmed_at.borrow() > confirmed_at {
+                continue;
+            }
+            let next_try = Instant::now() + INTERVAL;
+            let answers =
+                self.objects.cells().map(|cell| Box::pin(self.objects.recheck_cell(cell)));
+            match timeout_at(next_try, future::select_ok(answers)).await {
+                Ok(Ok(_)) => drop(self.confirmed_at.send_replace(Instant::now())),
+                _ => sleep_until(next_try).await,
+            }
+        }
+    }
+
     /// Each cell has a loop of its own, so one that hangs does not keep the others from being asked.
     async fn keep_asking(&self, cell: Cell) {
-        sleep(INTERVAL * (u32::from(cell.0) + 1)).await;
+        let first = Instant::now() + INTERVAL * (u32::from(cell.0) + 1);
+        let mut turns = interval_at(first, self.round());
+        // The cells stay spread over the round, although a pause makes them all fall due at once.
+        turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
         for turn in 1_u64.. {
+            turns.tick().await;
             let answer = match turn % TURNS_PER_LISTING {
                 0 => self.objects.confirm_cell(cell).await,
                 _ => self.objects.recheck_cell(cell).await,
@@ -129,7 +159,6 @@ impl Watch {
                 Err(error) if error.kind() == ErrorKind::Retry => {}
                 Err(error) => tracing::error!(%error, "a cell cannot be used"),
             }
-            sleep(self.round()).await;
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Which buckets a store may claim, with nodes that race and stores that version 0.1 wrote.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use tessera_metadata::{Candidate, MemoryEngine, Metadata};
@@ -152,7 +153,7 @@ async fn the_deletion_log_keeps_an_entry_while_its_object_remains() {
         objects.announce(&[deletion(name)]).await.unwrap();
     }
     let after_tidying = async |seconds| {
-        objects.tidy_deletion_log(Cell(0), std::time::Duration::from_secs(seconds)).await.unwrap();
+        objects.tidy_deletion_log(Cell(0), Duration::from_secs(seconds)).await.unwrap();
         objects.logged_deletions().try_collect::<Vec<_>>().await.unwrap()
     };
     assert_eq!(after_tidying(3600).await.len(), 3);
@@ -164,7 +165,7 @@ async fn the_deletion_log_keeps_an_entry_while_its_object_remains() {
 async fn a_running_node_is_in_doubt_while_no_cell_confirms_it_and_recovers_by_itself() {
     let (site, cell) = (Site::default(), bucket());
     let watch = Watch::new(site.open().await.0, site.join(&[&cell]).await.unwrap());
-    let a_minute = || tokio::time::sleep(std::time::Duration::from_secs(60));
+    let a_minute = || tokio::time::sleep(Duration::from_secs(60));
     let story = async {
         a_minute().await;
         assert!(watch.check_confirmed().is_ok());
@@ -210,4 +211,21 @@ async fn a_recheck_notices_a_takeover_and_a_bucket_that_was_emptied() {
         emptied.delete(&name).await.unwrap();
     }
     assert!(objects.recheck_cell(Cell(0)).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_once_paused_sees_a_takeover_at_any_moment_of_its_round() {
+    for seconds in 30..46 {
+        let (site, cells) = (Site::default(), [(); 8].map(|()| bucket()));
+        let objects = site.join(&cells.each_ref()).await.unwrap();
+        let watch = Watch::new(site.open().await.0, objects);
+        let story = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            tokio::time::advance(Duration::from_secs(20)).await;
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            site.take_over(&cells.each_ref()).await.unwrap();
+            assert!(watch.check().await.is_err(), "the takeover at {seconds} s was missed");
+        };
+        tokio::join!(watch.until_taken_over(), story);
+    }
 }
