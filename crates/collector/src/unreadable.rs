@@ -78,7 +78,8 @@ impl Collector {
                 let (repository, sha256) = Root::identify(&key);
                 let file = FileId { repository, sha256 };
                 let Some(root) = root else { return Ok((file, false, Verdict::DamagedRoot)) };
-                let was_removed = search.fates.was_removed(file, &root.value);
+                let was_removed =
+                    search.fates.was_removed(file, &root.value) && !search.is_retired(file).await?;
                 Ok::<_, crate::Error>((file, was_removed, search.judge(file, root).await?))
             });
             let mut verdicts = verdicts.try_buffer_unordered(RECORDS_AT_ONCE).boxed();
@@ -171,7 +172,7 @@ impl Search<'_> {
         let Some((pack, _)) = self.first_lacking(manifest, is_suspect).await? else {
             return Ok(Verdict::Whole);
         };
-        if self.store.metadata().get(&file.repository.key::<Retired>()).await?.is_some() {
+        if self.is_retired(file).await? {
             return Ok(Verdict::Whole);
         }
         if self.make_whole(manifest, is_suspect).await? {
@@ -184,6 +185,11 @@ impl Search<'_> {
             }
         }
         Ok(Verdict::Lost(pack))
+    }
+
+    /// Whether our own records have the deletion of a file's repository, which then stays deleted.
+    async fn is_retired(&self, file: FileId) -> Result<bool> {
+        Ok(self.store.metadata().get(&file.repository.key::<Retired>()).await?.is_some())
     }
 
     /// Copies the chunks that a manifest lacks out of whichever objects have them.

@@ -159,3 +159,19 @@ async fn a_small_file_that_a_whole_upload_healed_after_the_backup_is_restored() 
     new.run(&["restore", &backup]).await?;
     ensure_file(&new.start().await?, "small.bin", &bytes).await
 }
+
+#[tokio::test]
+async fn a_restore_does_not_undo_a_deletion_that_its_backup_knows_of() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, first, second) = (Site::new(&[&cell])?, Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let node = old.start().await?;
+    push(&node, "file.bin", &noise(1, MIB)).await?;
+    let (before, after) = (old.back_up().await?, old.path("tuesday.backup").display().to_string());
+    model_at(&node).delete().await?;
+    old.run(&["create", &after]).await?;
+    node.operator.run(COLLECT).await?;
+    drop(node);
+
+    first.run(&["restore", &after]).await?;
+    second.run(&["restore", &before]).await
+}
