@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""Records what clients send and get back while nodes fail under load, and judges the record against docs/promises.md.
+
+    TESSERA_TOOLS=DIR python3 check.py BIN_DIR --seed N [--embedded] [--acts NAME...] [--out DIR]
+
+It needs root, `unshare` and `nft`. It exits with 0 only if every promise held, each act did enough, and the judges caught each
+wrong answer that was then planted in a copy of the record. README.md says more.
+"""
+import argparse
+import os
+import subprocess
+import sys
+import tempfile
+
+import programs
+import stage
+import verdict
+from acts import attacks, cuts, damage, full, lies, load, mistakes, names, oddities, restores, rights, upgrade
+
+SHORT_ACTS = {act.__name__.removeprefix("acts."): act.play for act in (names, oddities, lies, rights, damage, cuts, restores, mistakes, full, attacks, upgrade)}
+ACTS = ["load", *SHORT_ACTS]
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("binaries", type=os.path.abspath, help="the folder with tessera and tessera-lab")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--embedded", action="store_true", help="three nodes on SQLite and a directory, and not on etcd and Ceph")
+    parser.add_argument("--acts", nargs="+", choices=ACTS, default=ACTS, metavar="NAME", help=f"some of: {', '.join(ACTS)} [default: all]")
+    parser.add_argument("--older", type=os.path.abspath, help="the binaries that `upgrade` begins with [default: the same]")
+    parser.add_argument("--out", type=os.path.abspath, help="where to keep the records and the logs [default: a new temporary folder]")
+    parser.add_argument("--inside", help=argparse.SUPPRESS)
+    long_act = parser.add_argument_group("for the act `load`")
+    long_act.add_argument("--seconds", type=int, default=150, help="how long the load lasts; under about 120 there may be too few faults")
+    long_act.add_argument("--stint", type=float, default=2, help="seconds between the end of one switch and the order for the next")
+    long_act.add_argument("--calm", type=float, default=.15, help="the share of the load that comes before the first fault, in which no failure is excused")
+    long_act.add_argument("--git", action="store_true", help="the legacy hub keeps its repositories in real git")
+    options = parser.parse_args()
+    if not os.path.isdir(programs.TOOLS):
+        parser.error("TESSERA_TOOLS must name the folder of tools that `cargo xtask setup` fetches")
+    if options.out and not options.inside and os.path.exists(options.out) and os.listdir(options.out):
+        parser.error(f"{options.out} is not empty")
+    return options
+
+
+def record(act, out):
+    """In namespaces of its own, the firewall touches nobody else, and no process or mount outlives the act. The shell reaps orphans."""
+    os.makedirs(out)
+    with tempfile.TemporaryDirectory(prefix="estate-") as folder:
+        return subprocess.run(["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh",
+                               sys.executable, *sys.argv, "--acts", act, "--out", out, "--inside", folder]).returncode
+
+
+def main():
+    options = parse_options()
+    if options.inside:
+        (act,) = options.acts
+        return load.run(options, options.inside) if act == "load" else stage.run(act, SHORT_ACTS[act], options, options.inside)
+    out, summary, failed = options.out or tempfile.mkdtemp(prefix="promises-"), [], False
+    for act in options.acts:
+        if act == "full" and not options.embedded:
+            summary.append("full: left out, since only the embedded store has one disk to fill")
+            continue
+        print(f"\n== {act}", flush=True)
+        crashed = record(act, f"{out}/{act}")
+        passed, line = verdict.pronounce(f"{out}/{act}/record.jsonl")
+        failed |= bool(crashed) or not passed
+        summary.append(f"{act}: {line}" + "; THE RECORDER BROKE OFF" * bool(crashed))
+    print(f"\n== The records and the logs are in {out}", *summary, sep="\n")
+    return int(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

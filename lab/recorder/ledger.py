@@ -1,0 +1,175 @@
+"""Judges what a short act did. It keeps, for each repository, commit and file, whether that may be there and whether it may be gone."""
+import collections
+import json
+
+from judge import Judge, digest_of, may_have_acted, ok, original
+
+THERE, GONE = "there", "gone"
+
+# What each act must have done for its verdict to mean anything, besides the load beside it.
+LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 answers compared": 30, "P5 saved files read": 100},
+         "oddities": {"P34 answers compared": 30, "P33 repositories that were blocked and named": 2, "P1 saved files read": 10},
+         "lies": {"P32 lies told": 10, "P32 saved files read": 30},
+         "rights": {"P45 forbidden requests judged": 10},
+         "damage": {"P38 objects damaged": 6, "P38 saved files read": 10},
+         "cuts": {"P12 saved files read": 10},
+         "restores": {"P39 restores": 3, "acknowledged purge": 10, "acknowledged delete": 3, "P39 saved files read": 100},
+         "mistakes": {"P39 restores": 1, "P41 saved files read": 10, "P40 saved files read": 10},
+         "full": {"refusals that were fair": 3, "P42 saved files read": 10},
+         "attacks": {"P47 forbidden requests judged": 10, "P48 modes of secrets": 1},
+         "upgrade": {"P53 saved files read": 30}}
+
+
+def effects(e):
+    """What a write changes if it acts: pairs of a thing, and its new state."""
+    op, identity = e["op"], e.get("identity")
+    if op in ("create", "delete"):
+        return [((identity, None), THERE if op == "create" else GONE)]
+    if op in ("put", "purge") or (op == "offer" and e.get("has")):
+        return [((identity, e["etag"]), GONE if op == "purge" else THERE)]
+    if op == "commit":
+        inline = [etag for etag in e["changes"].values() if len(etag or "") == 40]
+        return [((identity, thing), THERE) for thing in inline + [e.get("commit", "unanswered")]]
+    return []
+
+
+class Ledger(Judge):
+    def checks(self):
+        return self.presence, self.contents, self.answers, self.attempts, self.commands, self.outcomes, self.modes, self.tolerances, self.failures
+
+    def faults_during(self, e, before=0):
+        """A full disk excuses the load beside the act, and nothing of the act's own."""
+        return [f for f in super().faults_during(e, before) if f["kind"] != "full-disk"]
+
+    # P1, P5, P20, P21, P32, P39 to P42: a file is served exactly when it, its commit and its repository are there.
+
+    def presence(self):
+        states, late = collections.defaultdict(lambda: {GONE}), collections.defaultdict(set)  # `late` is what an unanswered write may yet do
+        writes = [e for e in self.requests if effects(e) and may_have_acted(e)]
+        backups = [e for e in self.by_op["command"] if e["words"][:2] == ["backup", "create"] and not e["exit"] and "forbidden" not in e]
+        restores = [e for e in self.by_op["command"] if e["words"][:2] == ["backup", "restore"] and not e["exit"]]
+        moments = [(e["t0"], e) for e in backups] + [(e["t1"], e) for e in writes + restores + self.by_op["read"]]
+        for _, e in sorted(moments, key=lambda moment: moment[0]):
+            if e["op"] == "read":
+                self.judge_read(e, states, late)
+            elif e in backups:
+                backup, copied = e, {thing: set(state) for thing, state in states.items()}
+            elif e in restores:
+                self.counts["P39 restores"] += 1
+                states.clear()
+                states.update(restored(copied, backup, [w for w in writes if backup["t0"] < w["t1"] < e["t0"]]))
+            else:
+                for thing, state in effects(e):
+                    if ok(e):
+                        states[thing] = {state}
+                    else:
+                        late[thing].add(state)
+
+    def judge_read(self, e, states, late):
+        things = [(e["identity"], thing) for thing in (None, e["etag"], *filter(None, [e["commit"]]))]
+        if ok(e):
+            self.counts[f"{e['promise']} saved files read"] += e["whole"]
+            if gone := [thing for thing in things if THERE not in states[thing] | late[thing]]:
+                self.breach("P20" if gone[0][1] else "P21", e, "this was served, though it had been removed")
+            else:
+                states.update({thing: {THERE} for thing in things})
+        elif e["status"] == 404:
+            self.allow(e)
+            self.counts["P20 removed files refused"] += (may_be_gone := any(GONE in states[thing] | late[thing] for thing in things))
+            if not may_be_gone:
+                self.breach(e["promise"], e, "this file was acknowledged, nobody has removed it, and it is gone")
+
+    # P1, P38: whatever bytes came are the right ones. Damage excuses an error, until that file is uploaded again.
+
+    def contents(self):
+        recipes = {e["etag"]: tuple(e["recipe"]) for e in self.by_op["content"]}
+        uploads = [e for e in self.ops("put", "offer") if ok(e) and effects(e)]
+        self.counts["P38 objects damaged"] = len(self.by_op["damage"])
+        for e in self.by_op["read"]:
+            recipe = recipes[e["etag"]]
+            if ok(e) and (e["digest"] != digest_of(recipe, 0, e["length"]) or (e["whole"] and e["length"] != len(original(recipe)))):
+                self.breach(e["promise"], e, "these are not the bytes that were saved")
+            elif e["status"] != 404 and not e.get("whole") and (harm := next((d for d in self.by_op["damage"] if d["t1"] < e["t1"] and d["family"] == recipe[0]), None)):
+                self.allow(e)
+                healed = any(harm["t1"] < u["t0"] and u["t1"] < e["t0"] and effects(u) == [((e["identity"], e["etag"]), THERE)] for u in uploads)
+                if e["identity"] == harm["identity"] and not healed:
+                    self.counts["P38 reads of a damaged file that gave an error"] += 1
+                elif not self.faults_during(e):
+                    self.breach("P38", e, "this file was acknowledged or imported after the damage, and cannot be read")
+
+    # P17, P34: a gateway answers as the legacy hub does, before the switch and after it.
+
+    def answers(self):
+        first = {}
+        for e in self.by_op["answer"]:
+            if "value" in e:
+                self.allow(e)
+                earlier = first.setdefault(e["question"], e)
+                self.counts["P34 answers compared"] += earlier is not e
+                if e["value"] != earlier["value"]:
+                    self.breach("P34", e, f"the answer {e['moment']} is not the one {earlier['moment']} (line {earlier['line']})")
+
+    # P43, P45, P47: what is forbidden is refused.
+
+    def attempts(self):
+        for e in self.by_op["attempt"]:
+            if e["forbidden"]:
+                self.counts[f"{e['promise']} forbidden requests judged"] += 1
+                self.must_be_refused(e["promise"], e, "forbidden requests", f"this was accepted, though {e['forbidden']}")
+
+    # The operator's commands, and where the migration has left each repository.
+
+    def commands(self):
+        for e in self.by_op["command"]:
+            if "promise" not in e:
+                continue
+            name, said = " ".join(word for word in e["words"][:2] if word.isalpha()), json.dumps(e["result"]) + e["error"]
+            self.counts[f"{e['promise']} runs of {name} judged"] += 1
+            if "forbidden" in e and not e["exit"]:
+                self.breach(e["promise"], e, f"`{name}` succeeds, though {e['forbidden']}")
+            elif e.get("expect") is not None and e["exit"] != e["expect"]:
+                self.breach(e["promise"], e, f"`{name}` exits with {e['exit']}, and not with {e['expect']}")
+            elif missing := [text for text in e.get("mentions", []) if text not in said]:
+                self.breach(e["promise"], e, f"`{name}` does not say {missing}")
+
+    def outcomes(self):
+        for e in self.by_op["outcome"]:
+            switched, reason = e["result"].get("stage") == "switched", e["blocked_by"]
+            if not reason and not switched:
+                self.breach("P27", e, f"this repository does not switch ({e['repo']})")
+            elif reason and (switched or reason not in json.dumps(e["result"])):
+                self.breach("P33", e, f"this repository is not held back for `{reason}`")
+            else:
+                self.counts["P33 repositories that were blocked and named" if reason else "P27 repositories that switched"] += 1
+
+    def modes(self):
+        for e in self.by_op["mode"]:
+            self.counts["P48 modes of secrets"] += 1
+            if e["mode"] & 0o077:
+                self.breach("P48", e, "others can read this secret")
+
+    def tolerances(self):
+        self.counts["P32 lies told"] = len(self.by_op["lie"])
+        for e in self.requests:
+            self.counts[f"acknowledged {e['op']}"] += ok(e) and e["op"] in ("rename", "purge", "delete")
+            if e["status"] in e.get("tolerated", ()):
+                self.allow(e)
+                self.counts["refusals that were fair"] += 1
+
+    def shortfalls(self, counts_of_load):
+        counts = self.counts + counts_of_load + collections.Counter({"faults": len(self.by_op["fault"]), "the act's end": len(self.by_op["curtain"])})
+        least = {"the act's end": 1, "faults": 1, "P5 acknowledged commits found in the last log": 10, "P3 reads of a branch": 50, **LEAST.get(self.run.get("name"), {})}
+        return [f"{name}: {counts[name]}, of at least {number}" for name, number in least.items() if counts[name] < number]
+
+
+def restored(copied, backup, writes_since):
+    """A write that overlapped the backup may be in it. What was purged or deleted since may have been swept, and is then gone."""
+    states = collections.defaultdict(lambda: {GONE}, {thing: set(state) for thing, state in copied.items()})
+    for write in writes_since:
+        for thing, state in effects(write):
+            if state == GONE or write["t0"] < backup["t1"]:
+                states[thing].add(state)
+            if write["op"] == "delete":
+                for other in [other for other in states if other[0] == write["identity"]]:
+                    states[other].add(GONE)
+    return states

@@ -1,0 +1,110 @@
+"""Shows that the judge can fail: each plant falsifies one answer in a copy of the record, and the judge must then name its promise."""
+from judge import Judge, kind, ok
+from ledger import Ledger
+
+
+def find(entries, op, test=lambda e: True, phase="load"):
+    return next(e for e in reversed(entries) if e["op"] == op and e["phase"] == phase and test(e))
+
+
+def on_main(e):
+    return ok(e) and e["rev"] == "main" and kind(e["repo"]) == "shelf"
+
+
+def stale_read(entries):
+    late = find(entries, "revision", lambda e: on_main(e) and "direct" not in e and any(
+        c["op"] == "commit" and c["phase"] == "load" and on_main(c) and c["repo"] == e["repo"] and c["t1"] < e["t0"] for c in entries))
+    early = find(entries, "commit", lambda e: e["repo"] == late["repo"], "seed")
+    return late, dict(commit=early["commit"], files=early["changes"])
+
+
+def mixed_listing(entries):
+    tree = find(entries, "tree", on_main)
+    return tree, dict(files={**tree["files"], "a.bin": tree["files"]["b.bin"]})
+
+
+def lost_commit(entries):
+    return find(entries, "commit", lambda e: e["status"] == 412), dict(status=200, commit="0" * 40)
+
+
+def refused_commit_applied(entries):
+    return find(entries, "commit", lambda e: on_main(e) and "tool" not in e and not e["parent"]), dict(status=400)
+
+
+def wrong_range(entries):
+    e = find(entries, "download", lambda e: ok(e) and e["asked"] and e["whole"] and e["parts"][0][0] and e["parts"][0][3] > 9)
+    return e, dict(parts=[[first - 1, last - 1, *rest] for first, last, *rest in e["parts"]])
+
+
+def lost_file(entries):
+    return find(entries, "locate", lambda e: e.get("has") and kind(e["repo"]) == "long", "end"), dict(has=False)
+
+
+def purged_file_back(entries):
+    purged = {e["etag"] for e in entries if e["op"] == "purge" and ok(e)} & {e["etag"] for e in entries if e["op"] == "put" and ok(e)}
+    purged -= {e["etag"] for e in entries if e["op"] == "give"}  # another repository may well have those
+    return find(entries, "locate", lambda e: kind(e["repo"]) == "churn" and e["etag"] in purged, "end"), dict(has=True)
+
+
+def joined_download(entries):
+    e = find(entries, "fetch", lambda e: ok(e) and e.get("resumed"))
+    return e, dict(files=dict.fromkeys(e["files"], "0" * 64))
+
+
+def ref_jumps(entries):
+    other = find(entries, "commit", lambda e: kind(e["repo"]) == "long", "seed")
+    return find(entries, "resolve", lambda e: ok(e) and e["rev"] == "v1"), dict(commit=other["commit"])
+
+
+def owner_turned_away(entries):
+    return find(entries, "commit", lambda e: e["status"] == 404 and kind(e["repo"]) == "phoenix"), dict(status=403, code=None)
+
+
+def stranger_let_in(entries):
+    return find(entries, "intrusion"), dict(status=200)
+
+
+def silence_without_fault(entries):
+    return find(entries, "download", ok, "end"), dict(status=503)
+
+
+def restore_forgets(entries):
+    seeded = {e["etag"] for e in entries if e["op"] == "put" and e["phase"] == "seed"}
+    return find(entries, "locate", lambda e: e["etag"] in seeded and kind(e["repo"]) == "shelf", "restored"), dict(has=False)
+
+
+PLANTS = {stale_read: "P3", mixed_listing: "P18", lost_commit: "P5", refused_commit_applied: "P15", wrong_range: "P7", lost_file: "P1", purged_file_back: "P20",
+          joined_download: "P4", ref_jumps: "P19", owner_turned_away: "P22", stranger_let_in: "P43", silence_without_fault: "P52", restore_forgets: "P39"}
+
+
+def missed_plants(entries):
+    """How many there are, and those that could not be planted or were not caught."""
+    falsified, lines = list(entries), {}
+    for plant in PLANTS:
+        try:
+            entry, change = plant(entries)
+        except StopIteration:
+            continue
+        falsified[entry["line"] - 1], lines[plant] = {**entry, **change}, entry["line"]
+    caught = {(promise, entry["line"]) for promise, _, entry in Judge(falsified).broken}
+    return len(PLANTS), [plant.__name__ for plant, promise in PLANTS.items() if (promise, lines.get(plant)) not in caught]
+
+
+def missed_plants_in_act(entries):
+    """The same for the ledger. An act is given those plants for which it has an answer to falsify."""
+    # The oldest file that nobody tried to remove is the one whose loss nothing can excuse.
+    removed = {(e["identity"], e.get("etag")) for e in entries if e["op"] in ("purge", "delete")}
+    kept = {e["commit"] for e in entries if e["op"] == "read" and ok(e) and e.get("last") and not removed & {(e["identity"], None), (e["identity"], e["etag"])}}
+    oldest = next((e["commit"] for e in entries if e["op"] == "commit" and ok(e) and e["commit"] in kept), "none")
+    plants = {"a file vanishes": ("read", lambda e: ok(e) and e["commit"] == oldest, dict(status=404)),
+              "a byte is wrong": ("read", lambda e: ok(e) and not e.get("last"), dict(digest="0" * 64)),
+              "an answer changes": ("answer", lambda e: ok(e) and e["moment"] == "after the switch", dict(value="another")),
+              "a forbidden request passes": ("attempt", lambda e: e["forbidden"] and not ok(e), dict(status=200)),
+              "a command ends otherwise": ("command", lambda e: e.get("expect") == e["exit"], dict(exit=99))}
+    planted, missed = 0, []
+    for name, (op, test, change) in plants.items():
+        if entry := next((e for e in reversed(entries) if e["op"] == op and test(e)), None):
+            falsified = [{**e, **change} if e is entry else e for e in entries]
+            planted += 1
+            missed += [name] * all(e["line"] != entry["line"] for _, _, e in Ledger(falsified).broken)
+    return planted, missed
