@@ -29,10 +29,12 @@ impl Client {
 /// Whether this is a release of `huggingface_hub` in which `HfFileSystem` repeats a request that gets
 /// a 503, and a download does not. In some that lie between these, both do.
 pub(crate) fn only_streams_retry(request: &HeaderMap) -> bool {
-    let release = || {
-        let (_, version) = request.get(USER_AGENT)?.to_str().ok()?.split_once("hf_hub/")?;
-        let mut numbers = version.split('.').map(str::parse::<u32>);
-        numbers.next()?.ok().zip(numbers.next()?.ok())
-    };
-    matches!(release(), Some((0, ..=34) | (1, 8..) | (2, ..=9)))
+    matches!(library_release(request), Some((0, ..=34) | (1, 8..) | (2, ..=9)))
+}
+
+/// The first two numbers in the version of `huggingface_hub`.
+pub(crate) fn library_release(request: &HeaderMap) -> Option<(u32, u32)> {
+    let (_, version) = request.get(USER_AGENT)?.to_str().ok()?.split_once("hf_hub/")?;
+    let mut numbers = version.split('.').map(str::parse);
+    numbers.next()?.ok().zip(numbers.next()?.ok())
 }

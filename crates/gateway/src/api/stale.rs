@@ -19,7 +19,7 @@ use axum::response::{IntoResponse, Response};
 use tessera_runtime::ErrorKind;
 use tokio::time::timeout;
 
-use crate::client::Client;
+use crate::client::{Client, library_release};
 use crate::error::Error;
 
 /// Goes before the path of a HEAD that is sent again. Old releases drop a redirect's query.
@@ -29,6 +29,8 @@ const ROUND: Duration = Duration::from_secs(7);
 const LAST_ROUND: u8 = 16;
 /// The gateway gives up just before the guard would, so that the failure is counted.
 const LAST_TRY: Duration = Duration::from_millis(6500);
+/// Later releases also fall back if a tree cannot be listed, or the default branch not be resolved.
+const LAST_RELEASE_THAT_FAILS: (u32, u32) = (1, 23);
 /// Parsing it raises an error that no release catches.
 const NOWHERE: &str = "http://[";
 
@@ -77,7 +79,8 @@ pub(crate) async fn in_last_round(answer: impl Future<Output = Response>) -> Res
 enum Question<'a> {
     /// The HEAD of a download. Its `path` has neither [`AGAIN`] nor a first `/`.
     File { round: u8, path: &'a str },
-    /// One of the listings with which `snapshot_download` begins. They have no time limit.
+    /// One of the listings with which `snapshot_download` and `resolve_revision` begin.
+    /// They have no time limit.
     Snapshot,
 }
 
@@ -91,8 +94,14 @@ impl<'a> Question<'a> {
             return Some(Self::File { round: round.parse().unwrap_or(LAST_ROUND), path });
         }
         // The route follows the repository's kind, owner and name.
-        let route = path.strip_prefix("api/")?.split('/').nth(3)?;
-        matches!(route, "revision" | "tree").then_some(Self::Snapshot)
+        let mut route = path.strip_prefix("api/")?.split('/').skip(2);
+        let falls_back = match route.next().map(|_name| route.next())? {
+            Some("revision") => true,
+            Some("tree") | None => library_release(request.headers())
+                .is_none_or(|release| release > LAST_RELEASE_THAT_FAILS),
+            Some(_) => false,
+        };
+        falls_back.then_some(Self::Snapshot)
     }
 }
 

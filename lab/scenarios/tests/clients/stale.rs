@@ -97,6 +97,15 @@ async fn no_release_hides_a_failed_listing_behind_a_folder_of_an_older_commit() 
 }
 
 #[tokio::test]
+async fn the_default_branch_is_not_resolved_from_a_cache_when_a_gateway_fails() -> Result<()> {
+    let (_legacy, node, mut clients) = overtaken().await?;
+    let without_legacy = Node::options().beside(&node).unready().start().await?;
+    clients.retain(|client| client.kind == Kind::NEW);
+    clients[0].user.endpoint.clone_from(&without_legacy.url);
+    ensure_all_fail(&clients, "api.resolve_revision('ada/model')", "JSONDecodeError").await
+}
+
+#[tokio::test]
 async fn a_failure_that_is_disguised_is_counted_as_a_failure() -> Result<()> {
     let (_legacy, node, _) = overtaken().await?;
     let without_legacy = Node::options().beside(&node).unready().start().await?;
