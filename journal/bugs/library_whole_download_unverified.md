@@ -14,4 +14,5 @@ Leaving out the Xet headers would not do, since the library then refuses any fil
 `a_large_file_that_rots_after_its_check_gives_no_wrong_range` in `lab/scenarios/tests/migration/ranges.rs`.
 
 **Cost.** Until a file has been copied, each gateway that serves ranges of it reads it once more from the legacy hub, and its first range
-waits for that. Ranges are widened to blocks of 256 KiB or more. The hashes take at most 128 MiB. Not measured.
+waits for that. Ranges are widened to blocks of 256 KiB or more. The hashes take at most 128 MiB. With a made-up hub of 20 MB/s,
+ranges of a 200 GB file came at once, and the first long range of a 5 GB file waited 5 s more. Nothing else was measured.

@@ -123,23 +123,35 @@ async fn curl_cannot_continue_an_earlier_version_that_it_got_elsewhere() -> Resu
     Ok(())
 }
 
-#[tokio::test]
-async fn the_library_never_files_a_newer_version_under_an_older_commit() -> Result<()> {
-    const PROGRAM: &str = "\
+/// The path is overwritten between a download's HEAD and its GET, and `meanwhile()` is called.
+const OVERTAKEN_DOWNLOAD: &str = "\
 commit, old, get = api.repo_info(id).sha, hub.HfFileSystem().read_bytes(f'{id}/{path}'), downloads.http_get
 def overtaken_get(*args, **options):
     downloads.http_get = get
     overwrite()
+    meanwhile()
     return get(*args, **options)
 downloads.http_get = overtaken_get
 try:
     hub.hf_hub_download(id, path)
 except Exception as error:
     assert 'run the download again' in str(error), error
-assert open(hub.hf_hub_download(id, path, revision=commit), 'rb').read() == old
+assert open(hub.hf_hub_download(id, path, revision=commit), 'rb').read() == old, 'misfiled'
 assert open(hub.hf_hub_download(id, path), 'rb').read() != old
 ";
-    run_in_every_release_without_xet(PROGRAM).await
+
+#[tokio::test]
+async fn the_library_never_files_a_newer_version_under_an_older_commit() -> Result<()> {
+    run_in_every_release_without_xet(&format!("meanwhile = lambda: None\n{OVERTAKEN_DOWNLOAD}"))
+        .await
+}
+
+/// A known issue, and expected to fail: `journal/bugs/library_without_cookies_misfiles.md`.
+#[tokio::test]
+#[should_panic = "AssertionError: misfiled"]
+async fn nor_does_it_when_a_failed_connection_has_cost_it_its_cookies() {
+    const FORGET: &str = "meanwhile = getattr(hub.utils, 'reset_sessions', lambda: None)\n";
+    run_in_every_release_without_xet(&format!("{FORGET}{OVERTAKEN_DOWNLOAD}")).await.unwrap();
 }
 
 #[tokio::test]

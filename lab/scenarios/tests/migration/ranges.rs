@@ -7,10 +7,12 @@ use lab_driver::{Protocol, Repository};
 use lab_scenarios::files::{MIB, ensure_same, noise};
 use lab_scenarios::{Kind, RealClient, User};
 
-use crate::world::{ADA, WEIGHTS, World};
+use crate::world::{ADA, WEIGHTS, World, counted};
 
 const ID: &str = "ada/model";
 const SIZE: usize = 20 * MIB + 17;
+/// A gateway checks so long a file only for someone who is downloading it.
+const HUGE_SIZE: usize = 257 * MIB;
 const FLIPPED: usize = 5_000_000;
 
 struct LargeFile {
@@ -22,7 +24,11 @@ struct LargeFile {
 
 impl LargeFile {
     async fn start() -> Result<Self> {
-        let (world, bytes) = (World::start().await?, noise(1, SIZE));
+        Self::of(SIZE).await
+    }
+
+    async fn of(size: usize) -> Result<Self> {
+        let (world, bytes) = (World::start().await?, noise(1, size));
         let direct = world.direct(ID);
         direct.create(false).await?;
         let pushed = direct.push(Protocol::WholeFile, "main", WEIGHTS, bytes.clone()).await?;
@@ -101,4 +107,23 @@ async fn a_start_with_damaged_bytes_is_not_resumed_once_the_file_is_healed() -> 
     ensure!(curl.resume(ID, WEIGHTS, kept).await.is_err(), "it kept the damaged bytes");
     ensure_same(&curl.download(ID, WEIGHTS).await?, bytes)?;
     file.ensure_range(Protocol::WholeFile, 10 * MIB, SIZE).await
+}
+
+#[tokio::test]
+async fn a_huge_file_is_checked_for_a_download_and_not_for_a_glance_at_its_footer() -> Result<()> {
+    let file = LargeFile::of(HUGE_SIZE).await?;
+    file.flip_a_bit()?;
+    file.ensure_range(Protocol::WholeFile, HUGE_SIZE - 100, HUGE_SIZE).await?;
+    assert_eq!(counted(&file.world.gateway, "relayed_bytes").await?, 100);
+    ensure!(file.model.pull(Protocol::Xet, "main", WEIGHTS).await.is_err(), "it was not checked");
+    Ok(())
+}
+
+/// A known issue, and expected to fail: `journal/bugs/huge_file_ranges_unverified.md`.
+#[tokio::test]
+#[should_panic = "was given damaged bytes"]
+async fn no_short_range_of_a_huge_file_is_wrong() {
+    let file = LargeFile::of(HUGE_SIZE).await.unwrap();
+    file.flip_a_bit().unwrap();
+    file.ensure_no_wrong_range(Protocol::WholeFile).await.unwrap();
 }
