@@ -1,7 +1,7 @@
 //! Where to send a request that named no repository, if the legacy hub knew one by that name.
 
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Alias, RepositoryName};
+use tessera_catalog::{Alias, Error as CatalogError, RepositoryName};
 use tessera_migration::Migration;
 
 use crate::access::is_visible;
@@ -44,6 +44,30 @@ impl Hub {
         Ok(None)
     }
 
+    /// The name, or the repository's own if it differs only in case and the caller may see it.
+    ///
+    /// This is for a name in a request's body, which no redirect can correct.
+    pub async fn own_spelling(
+        &self,
+        caller: &Caller,
+        name: RepositoryName,
+    ) -> Result<RepositoryName> {
+        if hold(|| self.catalog.lookup(&name)).await?.is_some_and(|found| !found.deleted) {
+            return Ok(name);
+        }
+        let new = self.new_name(caller, &name).await?;
+        Ok(new.filter(|new| are_spellings(new, &name)).unwrap_or(name))
+    }
+
+    /// Refuses a name that is in use. An old name may be used again, but another spelling may not.
+    pub(crate) async fn require_unused(&self, name: &RepositoryName) -> Result<()> {
+        let taken = match hold(|| self.catalog.lookup(name)).await? {
+            Some(taken) if !taken.deleted => Some(taken.name),
+            _ => self.other_spelling(name).await?,
+        };
+        taken.map_or(Ok(()), |taken| Err(CatalogError::RepositoryExists(taken).into()))
+    }
+
     /// The repository whose name differs from this one only in case, if case does not matter to it.
     /// This leaves the record of `name` itself alone, since a creation has just relied on it.
     pub(crate) async fn other_spelling(
@@ -51,8 +75,7 @@ impl Hub {
         name: &RepositoryName,
     ) -> Result<Option<RepositoryName>> {
         let alias = self.alias(name, self.migration()).await?;
-        let is_a_spelling =
-            |alias: &Alias| alias.to.to_string().eq_ignore_ascii_case(&name.to_string());
+        let is_a_spelling = |alias: &Alias| are_spellings(&alias.to, name);
         let Some(Alias { to, legacy_id }) = alias.filter(is_a_spelling) else { return Ok(None) };
         let mut found = hold(|| self.catalog.lookup(&to)).await?;
         if let Some(migration) = self.migration() {
@@ -74,4 +97,8 @@ impl Hub {
             (stored, _) => Ok(stored),
         }
     }
+}
+
+fn are_spellings(one: &RepositoryName, other: &RepositoryName) -> bool {
+    one.to_string().eq_ignore_ascii_case(&other.to_string())
 }

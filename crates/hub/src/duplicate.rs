@@ -119,10 +119,10 @@ impl Duplicate<'_> {
             }
             None => false,
         };
-        match hold(|| self.hub.catalog.lookup(self.name)).await? {
-            Some(taken) if !taken.deleted => Err(CatalogError::RepositoryExists(taken.name).into()),
-            _ if is_the_legacy_hubs => Err(Error::NotYetSwitched(self.name.clone())),
-            _ => Ok(()),
+        self.hub.require_unused(self.name).await?;
+        match is_the_legacy_hubs {
+            true => Err(Error::NotYetSwitched(self.name.clone())),
+            false => Ok(()),
         }
     }
 

@@ -31,11 +31,13 @@ impl Filter {
 
 impl Hub {
     /// Makes a repository, whose `main` has one empty commit.
+    ///
+    /// If `private` is not given, the owner's default applies.
     pub async fn create_repository(
         &self,
         caller: &Caller,
         name: &RepositoryName,
-        private: bool,
+        private: Option<bool>,
     ) -> Result<Repository> {
         if let Err(refusal) = admit_writer(caller, name) {
             // The legacy hub judges its own token, for as long as repositories are made there.
@@ -69,7 +71,17 @@ impl Hub {
             return Err(Error::NoLegacyHub);
         }
         let id = self.catalog.new_id(name);
+        let private = private.unwrap_or_else(|| self.may_default_to_private(caller, name.owner()));
         hold(|| self.catalog.create(name, id, private, caller.name())).await
+    }
+
+    /// An organisation of the legacy hub may have chosen that its new repositories are private, and
+    /// the hub tells nobody which have.
+    fn may_default_to_private(&self, caller: &Caller, owner: &str) -> bool {
+        let is_adopted = caller.token().is_some_and(|token| token.adoption.is_some());
+        (is_adopted || self.migration().is_some())
+            && caller.roles().contains_key(owner)
+            && !caller.acts_for_local(owner)
     }
 
     /// Deletes a repository and all its files.

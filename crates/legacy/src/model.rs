@@ -225,8 +225,8 @@ pub enum Content {
 pub enum Write {
     /// Makes the repository.
     Create {
-        /// Whether only its owners may read it.
-        private: bool,
+        /// Whether only its owners may read it. `None` leaves that to the owner's default.
+        private: Option<bool>,
     },
     /// Deletes the repository.
     Delete,

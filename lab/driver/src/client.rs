@@ -104,6 +104,11 @@ impl Client {
         json(send(self.request(Method::GET, path)).await?).await
     }
 
+    /// POSTs any JSON, and returns the JSON of the answer.
+    pub async fn post(&self, path: &str, body: &Value) -> Result<Value> {
+        json(send(self.request(Method::POST, path).json(body)).await?).await
+    }
+
     /// GETs every page of a listing.
     pub async fn list(&self, path: &str) -> Result<Vec<Value>> {
         let (mut items, mut next) = (Vec::new(), Some(path.to_owned()));

@@ -55,6 +55,11 @@ impl Repository {
         perform(self.client.request(Method::POST, "/api/repos/create").json(&target)).await
     }
 
+    /// Copies it, with its history, to the name `OWNER/NAME`.
+    pub async fn duplicate(&self, to: &str) -> Result<()> {
+        perform(self.post("duplicate").json(&json!({ "repository": to }))).await
+    }
+
     /// Deletes it.
     pub async fn delete(&self) -> Result<()> {
         perform(self.client.request(Method::DELETE, "/api/repos/delete").json(&self.target())).await

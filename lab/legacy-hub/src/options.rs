@@ -47,6 +47,9 @@ pub struct Options {
     /// Makes new repositories with no commit, and so with no `main` until the first.
     #[arg(long)]
     pub born_empty: bool,
+    /// Organisations whose new repositories are private unless the request says otherwise.
+    #[arg(long, value_name = "ORG,...", value_delimiter = ',')]
+    pub private_by_default: Vec<String>,
     /// Users whose tokens `whoami` calls read-only, as some hubs do. This one does not enforce it.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub readers: Vec<String>,

@@ -43,7 +43,8 @@ impl Target {
 pub(crate) async fn create(call: Call, target: Target) -> Reply {
     let name = target.name(&call)?;
     call.caller.require_acting_for(name.owner())?;
-    let (url, private) = (name.url(&call.origin), target.private.unwrap_or(false));
+    let by_default = call.hub.options.private_by_default.iter().any(|it| it == name.owner());
+    let (url, private) = (name.url(&call.origin), target.private.unwrap_or(by_default));
     let exists = Refusal::new(StatusCode::CONFLICT, "The repository exists").detail("url", &url);
     let initial = Some(NewCommit::initial(call.caller.name()?));
     let initial = initial.filter(|_| !call.hub.options.born_empty);

@@ -335,7 +335,7 @@ async fn recover(
     let theirs = migration.find_shadowed(&it.repository.parse()?).await?;
     let operator = super::guard::operator(&admin, &headers).await?;
     let private = theirs.private || theirs.gated;
-    let new = admin.hub.create_repository(&operator, &new_name, private).await?;
+    let new = admin.hub.create_repository(&operator, &new_name, Some(private)).await?;
     Ok(Json(migration.recover_into(&theirs, &new).await?))
 }
 

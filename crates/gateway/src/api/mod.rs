@@ -13,6 +13,7 @@ mod repositories;
 mod resolve;
 mod resume;
 pub(crate) mod stale;
+mod unknown;
 
 use axum::Router;
 use axum::routing::{delete, get, post, put};

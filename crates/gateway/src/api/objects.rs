@@ -12,6 +12,7 @@ use tessera_hub::{Access, Error as HubError, RepositoryName, hold};
 use super::json::date;
 use super::paging::Paging;
 use super::repositories::{KindJson, kind_of};
+use super::unknown::Unknown;
 use crate::Shared;
 use crate::audit::Audit;
 use crate::body::JsonBody;
@@ -44,6 +45,8 @@ pub(super) async fn list(
 #[derive(Deserialize)]
 pub(super) struct Purge {
     deletions: Deletions,
+    #[serde(flatten)]
+    unknown: Unknown,
 }
 
 /// `rewriteHistory` is not read: commit ids never change, and the files vanish from them all.
@@ -60,6 +63,7 @@ pub(super) async fn purge(
     JsonBody(request): JsonBody<Purge>,
 ) -> Result<Json<Value>> {
     const FILES_PER_ENTRY: usize = 1000;
+    request.unknown.refuse()?;
     let (hub, name, mut files) = (&gateway.hub, &target.name, request.deletions.sha);
     files.sort_unstable();
     files.dedup();
@@ -94,6 +98,7 @@ pub(super) async fn copy(
     JsonBody(request): JsonBody<Copy>,
 ) -> Result<Json<Value>> {
     let to = RepositoryName::within(kind_of(request.target.r#type), &request.target.name)?;
+    let to = gateway.hub.own_spelling(&caller, to).await?;
     let files: Vec<_> = request.files.iter().map(|file| file.sha256).collect();
     let missing = gateway.hub.copy_objects(&caller, &from, &to, &files).await?;
     let failure =

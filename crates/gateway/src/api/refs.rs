@@ -10,6 +10,7 @@ use tessera_hub::{DEFAULT_BRANCH, hold};
 
 use super::json::date;
 use super::paging::Paging;
+use super::unknown::{Unknown, unsupported};
 use crate::Shared;
 use crate::body::JsonBody;
 use crate::error::Result;
@@ -46,6 +47,10 @@ pub(super) async fn history(
     Target { name, revision, .. }: Target,
     paging: Paging,
 ) -> Result<Response> {
+    // Pages have no numbers here, and whoever counted them up would get the first for ever.
+    if paging.query.get("p").is_some_and(|page| page != "0") {
+        return Err(unsupported("p"));
+    }
     let limit = paging.limit(100).await;
     let page =
         hold(|| gateway.hub.history(&caller, &name, &revision, paging.cursor(), limit)).await?;
@@ -64,6 +69,8 @@ pub(super) async fn history(
 #[serde(rename_all = "camelCase")]
 pub(super) struct NewBranch {
     starting_point: Option<String>,
+    #[serde(flatten)]
+    unknown: Unknown,
 }
 
 pub(super) async fn create_branch(
@@ -72,6 +79,7 @@ pub(super) async fn create_branch(
     target: Target,
     JsonBody(request): JsonBody<NewBranch>,
 ) -> Result<Json<Value>> {
+    request.unknown.refuse()?;
     let start = request.starting_point.as_deref().unwrap_or(DEFAULT_BRANCH);
     gateway.hub.create_ref(&caller, &target.name, &RefName::Branch(target.revision), start).await?;
     Ok(Json(json!({})))

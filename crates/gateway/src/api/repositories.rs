@@ -1,14 +1,18 @@
 //! Creating, listing, changing, duplicating and deleting repositories.
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::Response;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tessera_catalog::Error as CatalogError;
 use tessera_hub::{Access, Caller, Error as HubError, Filter, Kind, RepositoryName, hold};
+use tessera_runtime::ErrorKind;
 
 use super::json::RepositoryJson;
 use super::paging::Paging;
+use super::unknown::Unknown;
 use crate::Shared;
 use crate::audit::Audit;
 use crate::body::JsonBody;
@@ -35,7 +39,8 @@ pub(super) fn kind_of(given: Option<KindJson>) -> Kind {
 pub(super) struct Settings {
     private: Option<bool>,
     visibility: Option<Visibility>,
-    gated: Option<Value>,
+    #[serde(flatten)]
+    unknown: Unknown,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -47,12 +52,7 @@ enum Visibility {
 
 impl Settings {
     fn private(&self) -> Result<Option<bool>> {
-        // Ignoring this would leave open what its owner believes to be guarded.
-        if self.gated.as_ref().is_some_and(|gated| *gated != false) {
-            return Err(Error::invalid(
-                "this hub has no gated repositories: make it private instead",
-            ));
-        }
+        self.unknown.refuse()?;
         Ok(self.private.max(self.visibility.map(|chosen| chosen == Visibility::Private)))
     }
 }
@@ -70,6 +70,9 @@ impl Naming {
     fn name(&self, caller: &Caller) -> Result<RepositoryName> {
         let owner = self.organization.as_deref().unwrap_or(caller.name());
         let (owner, name) = self.name.split_once('/').unwrap_or((owner, &self.name));
+        if self.organization.as_ref().is_some_and(|organisation| organisation != owner) {
+            return Err(Error::invalid("`name` has another owner than `organization`"));
+        }
         Ok(RepositoryName::new(kind_of(self.r#type), owner, name)?)
     }
 }
@@ -80,7 +83,7 @@ pub(super) async fn create(
     base: BaseUrl,
     JsonBody(naming): JsonBody<Naming>,
 ) -> Result<Json<Value>> {
-    let (name, private) = (naming.name(&caller)?, naming.settings.private()?.unwrap_or(false));
+    let (name, private) = (naming.name(&caller)?, naming.settings.private()?);
     created(&base, &name, gateway.hub.create_repository(&caller, &name, private).await.map(drop))
 }
 
@@ -100,7 +103,16 @@ pub(super) async fn duplicate(
 ) -> Result<Json<Value>> {
     let (to, private) =
         (RepositoryName::within(from.kind(), &request.repository)?, request.settings.private()?);
-    created(&base, &to, gateway.hub.duplicate(&caller, &from, &to, private).await)
+    match gateway.hub.duplicate(&caller, &from, &to, private).await {
+        // Clients take any 409 to mean that the copy exists, and may then delete the original.
+        Err(error)
+            if error.kind() == ErrorKind::Conflict
+                && !matches!(error, HubError::Catalog(CatalogError::RepositoryExists(_))) =>
+        {
+            Err(Error::new(StatusCode::LOCKED, error))
+        }
+        outcome => created(&base, &to, outcome),
+    }
 }
 
 fn created(
@@ -118,7 +130,9 @@ pub(super) async fn delete(
     audit: Audit,
     JsonBody(naming): JsonBody<Naming>,
 ) -> Result<Json<Value>> {
-    let (hub, name) = (&gateway.hub, &naming.name(&caller)?);
+    naming.settings.unknown.refuse()?;
+    let hub = &gateway.hub;
+    let name = &hub.own_spelling(&caller, naming.name(&caller)?).await?;
     let subject = json!({ "repository": name.to_string() });
     let admission = hub.open(&caller, name, Access::Write);
     audit.record(&caller, admission, [subject], hub.delete_repository(&caller, name)).await?;

@@ -21,6 +21,9 @@ const MAX_INLINE_BYTES: u64 = 256 << 20;
 /// for no condition and would not try again. Each race has a winner, so all get their turn.
 const LONGEST_RACING: Duration = Duration::from_secs(120);
 const RACE_PAUSE: Duration = Duration::from_millis(50);
+/// A creation is sent again for this long while the legacy hub is busy with its name.
+const LONGEST_BUSY: Duration = Duration::from_secs(10);
+const BUSY_PAUSE: Duration = Duration::from_millis(250);
 
 impl Forwarding {
     /// The caller must have been admitted to `to` already.
@@ -170,11 +173,10 @@ impl Hub {
         &self,
         caller: &Caller,
         name: &RepositoryName,
-        private: bool,
+        private: Option<bool>,
     ) -> Result<Option<Repository>> {
         let Some(forwarding) = &self.forwarding else { return Ok(None) };
-        // At most twice: a creation is sent back only once the name is ours to give.
-        let creator = credential_of(caller);
+        let (creator, began) = (credential_of(caller), Instant::now());
         let prepare = || async {
             match forwarding.migration.prepare_to_create(&creator, name).await {
                 // This lasts until the operator acts, so the user is told at once.
@@ -185,9 +187,16 @@ impl Hub {
         while let Some(to) = hold(prepare).await?? {
             match forwarding.write(caller, &to, &Write::Create { private }).await {
                 Ok(Forwarded::Done(_)) => return hold(|| self.catalog.lookup(name)).await,
+                // It is sent back only once the name is ours to give.
                 Ok(_) => {}
+                // The hub also says this while it is busy with a name that it does not have. The
+                // name's record has just been made to agree with the hub, and so tells which it is.
                 Err(error) if error.kind() == ErrorKind::Conflict => {
-                    return Err(CatalogError::RepositoryExists(name.clone()).into());
+                    self.require_unused(name).await?;
+                    if began.elapsed() >= LONGEST_BUSY {
+                        return Err(legacy::Error::NotSent { reason: error.to_string() }.into());
+                    }
+                    sleep(BUSY_PAUSE).await;
                 }
                 Err(error) => return Err(error),
             }

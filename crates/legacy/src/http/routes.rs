@@ -328,7 +328,9 @@ impl HttpHub {
         let api = |noun, name| with_revision(self.api(repository, &[noun]), name);
         Ok(match write {
             Write::Create { private } => {
-                names["private"] = (*private).into();
+                if let Some(private) = *private {
+                    names["private"] = private.into();
+                }
                 client.post(self.url(&["api", "repos", "create"])).json(&names)
             }
             Write::Delete => client.delete(self.url(&["api", "repos", "delete"])).json(&names),

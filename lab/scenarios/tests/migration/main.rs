@@ -3,6 +3,7 @@
 mod attachment;
 mod backwards;
 mod comparison;
+mod creation;
 mod damage;
 mod denials;
 mod exhaustion;

@@ -182,6 +182,11 @@ pub(crate) fn ensure_refused<T: std::fmt::Debug>(
     Ok(())
 }
 
+/// The status with which a request was answered, or 0 if it was not.
+pub(crate) fn status<T>(outcome: lab_driver::Result<T>) -> u16 {
+    outcome.map_or_else(|error| error.status().unwrap_or(0), |_| 200)
+}
+
 /// One field of each item of a JSON list.
 pub(crate) fn texts(list: &Value, field: &str) -> Vec<String> {
     let items = list.as_array().into_iter().flatten();

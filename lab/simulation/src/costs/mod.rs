@@ -100,7 +100,7 @@ fn seed(
     files: impl Iterator<Item = (String, Bytes)>,
 ) -> Result<()> {
     let mut legacy = world.legacy.lock();
-    legacy.write(name, Write::Create { private: false })?;
+    legacy.write(name, Write::Create { private: Some(false) })?;
     for (path, bytes) in files {
         let sha256 = Sha256::of(&bytes);
         legacy.open(name)?.objects.insert(sha256, bytes);

@@ -39,7 +39,11 @@ pub(crate) async fn tell(world: &Arc<World>) {
     let (old, history) = (&Site::original(world), &History::draw());
     let first = Node::join(world, "first", old).await.expect("faults have not begun");
     let name = super::model("model");
-    first.hub.create_repository(&first.caller, &name, false).await.expect("faults have not begun");
+    first
+        .hub
+        .create_repository(&first.caller, &name, Some(false))
+        .await
+        .expect("faults have not begun");
     history.add_repository(&name);
     for file in history.files.iter().filter(|_| chance(0.8)) {
         history.push(&first, Place { name: &name, file }).await;

@@ -78,7 +78,7 @@ impl Plot {
     async fn prologue(&self, node: &Node) {
         for number in 0..one_of(&[1, 1, 2]) {
             let name = model(&format!("model-{number}"));
-            let made = node.hub.create_repository(&node.caller, &name, false).await;
+            let made = node.hub.create_repository(&node.caller, &name, Some(false)).await;
             made.expect("faults have not begun");
             self.history.add_repository(&name);
             for file in self.history.files.iter().filter(|_| chance(0.8)) {

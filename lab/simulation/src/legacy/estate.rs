@@ -62,7 +62,7 @@ impl Estate {
         match write {
             Write::Create { .. } if self.repositories.contains_key(name) => return refuse(409),
             Write::Create { private } => {
-                self.repositories.insert(name.clone(), Incarnation::new(private));
+                self.repositories.insert(name.clone(), Incarnation::new(private == Some(true)));
             }
             Write::Delete => {
                 self.open(name)?;

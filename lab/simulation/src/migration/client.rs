@@ -163,7 +163,7 @@ async fn create(node: &Node, ledger: &Ledger) -> Result<()> {
         return Ok(());
     }
     node.note(format_args!("creates {}", ledger.name));
-    node.hub.create_repository(&node.caller, &ledger.name, false).await?;
+    node.hub.create_repository(&node.caller, &ledger.name, Some(false)).await?;
     ledger.enter(era, |owed| owed.exists = true);
     Ok(())
 }

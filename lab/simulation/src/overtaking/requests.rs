@@ -162,7 +162,7 @@ impl Request {
             }
             Self::SetPrivate => done(hub.set_private(caller, name, true).await?),
             Self::Delete => done(hub.delete_repository(caller, name).await?),
-            Self::Create => done(hub.create_repository(caller, name, false).await?),
+            Self::Create => done(hub.create_repository(caller, name, Some(false)).await?),
         })
     }
 }

@@ -88,8 +88,8 @@ impl Scene {
         if beginning == Beginning::Unborn {
             return Ok(());
         }
-        hub.create_repository(caller, name, false).await?;
-        hub.create_repository(caller, &self.other, false).await?;
+        hub.create_repository(caller, name, Some(false)).await?;
+        hub.create_repository(caller, &self.other, Some(false)).await?;
         upload(node, &self.other, &self.new).await?;
         upload(node, name, &self.kept).await?;
         upload(node, name, &self.purged).await?;
@@ -150,7 +150,7 @@ impl Rival {
         if matches!(self, Self::Switch | Self::UndoingAndSwitch | Self::SwitchAndRebirth) {
             migrate(node, name, Goal::Switch).await.ok();
             if scene.beginning == Beginning::Unborn {
-                hub.create_repository(caller, name, false).await.ok();
+                hub.create_repository(caller, name, Some(false)).await.ok();
             }
         }
         match self {
@@ -158,7 +158,7 @@ impl Rival {
             Self::HalfADeletion => drop(scene.world.legacy.lock().write(name, Write::Delete)),
             Self::Rebirth | Self::SwitchAndRebirth => {
                 hub.delete_repository(caller, name).await.ok();
-                hub.create_repository(caller, name, false).await.ok();
+                hub.create_repository(caller, name, Some(false)).await.ok();
             }
             Self::Purge => drop(hub.purge(caller, name, &[scene.kept.sha256]).await),
             Self::Switch | Self::UndoingAndSwitch => {}

@@ -19,16 +19,17 @@ async fn no_way_of_writing_a_body_hides_what_it_deletes() -> Result<()> {
     let decoys = (0..3000).map(|number| format!("{number:064x}"));
     let nested = format!("{}{}", "[".repeat(200), "]".repeat(200));
     for body in [
-        json!({"a": padding, "deletions": {"sha": [sha256]}}).to_string(),
-        json!([[[sha256]]]).to_string(),
-        format!(r#"{{"a": {nested}, "deletions": {{"sha": ["{sha256}"]}}}}"#),
+        json!({"deletions": {"rewriteHistory": padding, "sha": [sha256]}}).to_string(),
+        json!({"deletions": [[sha256]]}).to_string(),
+        format!(r#"{{"deletions": {{"rewriteHistory": {nested}, "sha": ["{sha256}"]}}}}"#),
         json!({"deletions": {"sha": Vec::from_iter(decoys.chain([sha256.clone()]))}}).to_string(),
     ] {
         let purge = scene.ada.request(Method::POST, &scene.model.api("lfs-files/batch"));
         assert_eq!(Scene::status(purge.body(body)).await?, 200);
     }
     let delete = scene.ada.request(Method::DELETE, "/api/repos/delete");
-    assert_eq!(Scene::status(delete.json(&json!({"a": padding, "name": "engine"}))).await?, 200);
+    let body = format!(r#"{{"{padding}": null, "name": "engine"}}"#);
+    assert_eq!(Scene::status(delete.body(body)).await?, 200);
 
     let entries = entries_of(&scene, "ada").await?;
     let names = |entry: &Value, text: &str| entry["detail"].as_str().unwrap().contains(text);
