@@ -21,6 +21,7 @@ mod duplicate;
 mod error;
 mod forwarded;
 mod hold;
+mod ignored;
 mod objects;
 mod overtaken;
 mod overwritten;

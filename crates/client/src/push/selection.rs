@@ -140,7 +140,9 @@ pub(super) async fn announce(
     let mut advice = HashMap::new();
     for batch in files.chunks(PATHS_PER_REQUEST) {
         let describe = |file: &&LocalFile| json!({ "path": file.path, "size": file.size, "sample": BASE64_STANDARD.encode(&file.sample) });
-        let body = json!({ "files": batch.iter().map(describe).collect::<Vec<_>>() });
+        // The user has chosen these files, so each needs advice whatever the repository ignores.
+        let body =
+            json!({ "files": batch.iter().map(describe).collect::<Vec<_>>(), "gitIgnore": "" });
         let answer: Answer = client.post("announcing files", &url, &body).await?;
         advice.extend(answer.files.into_iter().map(|it| (it.path.clone(), it)));
     }

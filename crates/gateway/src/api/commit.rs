@@ -5,6 +5,7 @@ use axum::body::Body;
 use axum::extract::State;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::CommitId;
@@ -24,8 +25,10 @@ pub(super) async fn validate_yaml(body: Body) -> Json<Value> {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub(super) struct Preupload {
     files: Vec<AnnouncedJson>,
+    git_ignore: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -51,11 +54,13 @@ pub(super) async fn preupload(
     };
     try_charge(request.files.len() * 1024).await?;
     let files: Vec<_> = request.files.into_iter().map(announce).collect();
-    let placements = hold(|| gateway.hub.preupload(&caller, &name, &revision, &files)).await?;
-    let answers = files.iter().zip(placements).map(|(file, placement)| {
-        let mode = if placement.lfs { "lfs" } else { "regular" };
-        let mut answer = json!({ "path": file.path, "uploadMode": mode, "shouldIgnore": false });
-        if let Some(current) = placement.current {
+    let (hub, rules) = (&gateway.hub, request.git_ignore.map(Bytes::from));
+    let place = || hub.preupload_unless_ignored(&caller, (&name, &revision), &files, rules.clone());
+    let answers = files.iter().zip(hold(place).await?).map(|(file, placement)| {
+        let mode = if placement.is_some_and(|it| it.lfs) { "lfs" } else { "regular" };
+        let mut answer =
+            json!({ "path": file.path, "uploadMode": mode, "shouldIgnore": placement.is_none() });
+        if let Some(current) = placement.and_then(|it| it.current) {
             answer["oid"] = current.etag().into();
         }
         answer

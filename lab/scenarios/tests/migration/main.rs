@@ -8,6 +8,7 @@ mod damage;
 mod denials;
 mod exhaustion;
 mod healthy;
+mod ignored;
 mod inline;
 mod large;
 mod moments;
