@@ -36,7 +36,7 @@ impl Forwarding {
         })
     }
 
-    /// Like [`Self::write`], but keeps a commit's private bytes out of the next repository of that
+    /// Like [`Self::write`], but keeps private or gated bytes out of the next repository of that
     /// name, which may be public.
     ///
     /// The legacy hub goes by names, and before `migrate start` a name can get a new repository
@@ -51,7 +51,7 @@ impl Forwarding {
         let is_inline = |change: &legacy::Change| matches!(change, legacy::Change::Inline { .. });
         let branch = match write {
             Write::Commit(new) if new.parent.is_none() && new.changes.iter().any(is_inline) => {
-                (to.private && !to.seen_since_start).then(|| new.branch.clone())
+                ((to.private || to.gated) && !to.seen_since_start).then(|| new.branch.clone())
             }
             _ => None,
         };
