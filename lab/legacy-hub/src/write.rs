@@ -235,6 +235,16 @@ fn edits(
             edits.push((path, file));
         }
     }
+    for (path, _) in edits.iter().filter(|(path, _)| tree.contains_key(path)) {
+        let mut folders = path.match_indices('/').map(|(end, _)| &path[..end]);
+        let is_folder = below(&tree, &format!("{path}/")).next().is_some();
+        // Git would put the one in the other's place, and so does a hub that is real git.
+        if repository.history.git().is_none()
+            && (is_folder || folders.any(|folder| tree.contains_key(folder)))
+        {
+            return Err(Refusal::invalid(format!("{path} clashes with a file or a folder")));
+        }
+    }
     Ok(edits)
 }
 

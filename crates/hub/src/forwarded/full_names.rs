@@ -5,6 +5,8 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use crate::{Error, LegacyError, Result};
+
 /// A hub is taken not to understand full names once it has refused this many and accepted none.
 const REFUSALS_BELIEVED: u64 = 8;
 /// Even then, one request in this many tries again, in case those refusals were false.
@@ -18,18 +20,29 @@ pub(super) struct FullNames {
 }
 
 impl FullNames {
-    pub(super) fn are_worth_trying(&self) -> bool {
+    /// Puts a question about a branch. The answer for its bare name counts only if the hub refuses
+    /// full names.
+    pub(super) async fn ask<'a, T, F: Future<Output = Result<T>>>(
+        &self,
+        (bare_name, full_name): (&'a str, &'a str),
+        question: impl Fn(&'a str) -> F,
+    ) -> Result<T> {
+        if !self.are_worth_trying() {
+            return question(bare_name).await;
+        }
+        match question(full_name).await {
+            Err(Error::Legacy(LegacyError::Refused(_))) => {
+                let answer = question(bare_name).await?;
+                self.refusals.fetch_add(1, Ordering::Relaxed);
+                Ok(answer)
+            }
+            answer => answer.inspect(|_| self.was_accepted.store(true, Ordering::Relaxed)),
+        }
+    }
+
+    fn are_worth_trying(&self) -> bool {
         self.was_accepted.load(Ordering::Relaxed)
             || self.refusals.load(Ordering::Relaxed) < REFUSALS_BELIEVED
             || (self.skipped.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(RETRY_INTERVAL)
-    }
-
-    pub(super) fn note_accepted(&self) {
-        self.was_accepted.store(true, Ordering::Relaxed);
-    }
-
-    /// The hub has refused a full name, and has accepted the bare one.
-    pub(super) fn note_refused(&self) {
-        self.refusals.fetch_add(1, Ordering::Relaxed);
     }
 }

@@ -15,6 +15,7 @@ mod cached;
 mod checks;
 mod downloads;
 mod early_copy;
+mod folders;
 mod full_names;
 mod inline_purges;
 mod listing;

@@ -200,7 +200,11 @@ impl There<'_> {
     }
 
     /// The entries at those of `paths` that exist, in the order of `paths`.
-    async fn paths(&self, revision: &str, paths: &[String]) -> Result<Vec<legacy::Entry>> {
+    pub(super) async fn paths(
+        &self,
+        revision: &str,
+        paths: &[String],
+    ) -> Result<Vec<legacy::Entry>> {
         let paths: Vec<_> =
             paths.iter().map(|path| path.trim_end_matches('/').to_owned()).collect();
         let found =
@@ -209,7 +213,7 @@ impl There<'_> {
         Ok(paths.iter().filter_map(|path| found.get(path).copied().cloned()).collect())
     }
 
-    async fn revision(&self, revision: &str) -> Result<legacy::Repository> {
+    pub(super) async fn revision(&self, revision: &str) -> Result<legacy::Repository> {
         let ours = &self.repository;
         let theirs = self.legacy().revision(&self.credential, &ours.name, revision).await?;
         if ours.authority.legacy_id() != Some(&theirs.id) {
@@ -219,7 +223,7 @@ impl There<'_> {
         Ok(theirs)
     }
 
-    async fn listing(
+    pub(super) async fn listing(
         &self,
         theirs: &legacy::Repository,
         folder: Folder<'_>,
@@ -228,25 +232,13 @@ impl There<'_> {
     }
 
     /// The incarnation, and the file at each path of a branch unless there is none or it was purged.
-    ///
-    /// On some hubs the bare name means a tag, and others do not know the full name. The answer
-    /// for the bare name counts only if the hub refuses full names.
     pub(crate) async fn files_on_branch(
         self,
-        (bare_name, full_name): (&str, &str),
+        names: (&str, &str),
         paths: &[&str],
     ) -> Result<(RepositoryId, Vec<Option<FileInfo>>)> {
-        let (repository, full_names) = (self.repository.id, &self.forwarding.full_names);
-        if !full_names.are_worth_trying() {
-            return Ok((repository, self.files_at(bare_name, paths).await?));
-        }
-        let files = match self.clone().files_at(full_name, paths).await {
-            Err(Error::Legacy(legacy::Error::Refused(_))) => {
-                self.files_at(bare_name, paths).await.inspect(|_| full_names.note_refused())?
-            }
-            files => files.inspect(|_| full_names.note_accepted())?,
-        };
-        Ok((repository, files))
+        let files_at = |revision| self.clone().files_at(revision, paths);
+        Ok((self.repository.id, self.forwarding.full_names.ask(names, files_at).await?))
     }
 
     async fn files_at(self, revision: &str, paths: &[&str]) -> Result<Vec<Option<FileInfo>>> {

@@ -230,6 +230,7 @@ impl Hub {
     ) -> Result<CommitId> {
         let (caller, name, id) =
             (draft.caller.clone(), draft.repository.name.clone(), draft.repository.id);
+        self.refuse_file_and_folder(forwarding, &draft).await?;
         let mut write = Write::Commit(self.spell_commit(&mut draft).await?);
         if !draft.purged.is_empty() {
             self.require_room_for_purged(&draft).await?;

@@ -2,10 +2,10 @@
 
 use anyhow::{Result, ensure};
 use lab_cluster::Lie;
-use lab_driver::Client;
+use lab_driver::{Client, Edit};
 use lab_scenarios::overtake;
 
-use crate::world::{NOTE, Setup, World, write_note};
+use crate::world::{NOTE, Setup, World, ensure_file, status, write_note};
 
 const ID: &str = "ada/model";
 
@@ -27,5 +27,39 @@ async fn a_gated_commit_stays_out_of_the_next_repository_of_that_name() -> Resul
     let anyone = Client::new(&world.legacy.url).model(ID);
     ensure!(anyone.resolve("main", NOTE).await.is_err(), "it was published");
     ensure!(commit.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_never_takes_the_place_of_a_folder_unless_that_is_deleted() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let (model, put) = (world.old_model(ID).await?, |path| Edit::Inline(path, b"text"));
+    model.commit("main", &[put("runs/1/a"), put("runs/b")]).await?;
+    for edits in [
+        &[put("runs")][..],
+        &[put("runs/b/deep/c")],
+        &[put("new"), put("new/a")],
+        &[Edit::Delete("runs/b"), put("runs")],
+    ] {
+        assert_eq!(status(model.commit("main", edits).await), 400, "{edits:?}");
+    }
+    ensure_file(&model, "main", "runs/1/a", b"text").await?;
+
+    model.commit("main", &[Edit::Delete("runs/b"), put("runs/b/c")]).await?;
+    model
+        .commit("main", &[Edit::Delete("runs/b/c"), Edit::DeleteFolder("runs/1"), put("runs")])
+        .await?;
+    ensure_file(&model, "main", "runs", b"text").await
+}
+
+#[tokio::test]
+async fn the_plain_hub_refuses_a_path_that_would_be_both_a_file_and_a_folder() -> Result<()> {
+    let world = World::start().await?;
+    let (direct, put) = (world.direct(ID), |path| Edit::Inline(path, b"text"));
+    direct.create(false).await?;
+    direct.commit("main", &[put("a/b")]).await?;
+    for edits in [&[put("a")][..], &[put("a/b/c")], &[put("c"), put("c/d")]] {
+        assert_eq!(status(direct.commit("main", edits).await), 400, "{edits:?}");
+    }
     Ok(())
 }

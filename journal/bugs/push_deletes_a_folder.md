@@ -1,0 +1,18 @@
+# A file took the place of a folder
+
+**How it showed.** Before the switch, `tessera push` of a file to a folder's path succeeded, and the folder was gone
+from the branch. On the plain stand-in hub the same commit left a tree that could not be imported.
+
+**Cause.** Only the catalog refused a path that would be both a file and a folder. A forwarded commit was not checked,
+and git puts the one in the other's place.
+
+**Fix.** Before a commit is forwarded, the gateway asks what is at its paths and above them, and refuses as the catalog
+would. The plain stand-in refuses such a commit too. The look and the commit are two requests, so of two commits that
+are under way at once, one of `a` and one of `a/b`, a git hub still lets the later replace the earlier, which stays in
+the history.
+
+**Test.** `a_file_never_takes_the_place_of_a_folder_unless_that_is_deleted` and
+`the_plain_hub_refuses_a_path_that_would_be_both_a_file_and_a_folder`.
+
+**Cost.** One more request to the legacy hub for each 500 paths of a commit, so a push before the start makes ten and
+not nine.
