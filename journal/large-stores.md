@@ -27,8 +27,9 @@ Each object is listed with a path, and trees lead only from paths to objects. So
 | Build an index on first use | The first page is as slow as before. |
 | **Each commit records where it added each file** | One more record for each distinct file. It joins the commit's transaction, so a small commit makes no more calls. |
 
-A short walk still comes first, so a small repository gets exactly the answers that it did. An entry is believed only if its commit exists and its ref is at least as
-high. Otherwise, and in a repository from version 0.1, the walk goes on to the end. So a page is still slow if one of its files was last added on a branch that has been deleted.
+A short walk still comes first, so a small repository gets exactly the answers that it did. At first an entry was believed if its commit existed and its ref was at least as
+high. [That named false paths](bugs/lfs_files_names_a_false_path.md), so now every branch's head is searched whole, and an entry is believed only if a scan of the commits shows
+that a ref reaches it. Otherwise, and in a repository from version 0.1, the walk goes on to the end. So a page is still slow if one of its files was last added on a branch that has been deleted.
 
-`tessera-lab measure lfs-files` reads a page of 100 with one uncommitted object, on a cold node. At 3,000, 12,000 and 48,000 commits it reads 299, 404 and 435 records, and
+Before that change, `tessera-lab measure lfs-files` read a page of 100 with one uncommitted object, on a cold node. At 3,000, 12,000 and 48,000 commits it read 299, 404 and 435 records, and
 160, 155 and 164 KiB.

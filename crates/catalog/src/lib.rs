@@ -23,6 +23,7 @@ mod name;
 mod paths;
 mod pending;
 mod pointer;
+mod reach;
 mod refs;
 mod repository;
 mod revision;

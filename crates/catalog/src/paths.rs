@@ -1,9 +1,10 @@
 //! From a file's content to a path that it has or had, for `lfs-files` and for reports of damage.
 //!
-//! Trees lead from paths to content, so the other direction takes a search through history. A short
-//! search answers for small repositories and recent files. For the rest there is an index, which
-//! each commit adds its files to. No promise rests on it. Where it may be incomplete or out of date,
-//! the search goes on to the end.
+//! Trees lead from paths to content, so the other direction takes a search through history. People
+//! purge by these paths, so the head of every branch is searched whole, and a file that is in use is
+//! never listed under a path that it has left. A short search then answers for recent files. For the
+//! rest there is an index, which each commit adds its files to. It only says where to look. Where it
+//! is incomplete or out of date, the search goes on to the end.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -13,13 +14,10 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_store::RepositoryId;
 
 use crate::tree::is_half_full;
-use crate::{Catalog, Commit, CommitId, Edit, Head, RefName, Result};
+use crate::{Catalog, CommitId, Edit, Head, RefName, Result};
 
 /// How many commits and tree nodes the short search reads.
 const SHORT_SEARCH_RECORDS: usize = 128;
-
-/// Commits may have long messages, so few are held in memory at once.
-const COMMITS_AT_ONCE: usize = 32;
 
 type Paths = BTreeMap<Sha256, (RefName, String)>;
 
@@ -28,7 +26,8 @@ type Paths = BTreeMap<Sha256, (RefName, String)>;
 pub(crate) struct LastAdded {
     path: String,
     commit: CommitId,
-    /// The ref for which the commit was made or imported, if that is known.
+    /// The ref for which the commit was made or imported, if that is known. It is not relied on,
+    /// since another ref may have that name by now.
     reference: Option<RefName>,
 }
 
@@ -77,11 +76,13 @@ impl Catalog {
 
     /// A path for each of these files, if any version that a ref reaches has one, with that ref.
     ///
-    /// The newest versions are tried first, and `main` before other refs. A file that is not among
-    /// them gets the path and the ref at which it was last added.
+    /// The newest versions are tried first, and the default branch before other refs. A file that is
+    /// not among them gets the path at which it was last added.
     pub async fn paths_of(&self, repository: RepositoryId, files: &[Sha256]) -> Result<Paths> {
-        let mut refs = self.refs(repository).await?;
-        refs.sort_by_key(|(name, _)| *name != RefName::main());
+        let (mut refs, conventions) =
+            tokio::try_join!(biased; self.refs(repository), self.conventions(repository))?;
+        let default = conventions.default_branch();
+        refs.sort_by_key(|(name, _)| (*name != default, !matches!(name, RefName::Branch(_))));
         let wanted = files.iter().copied().collect();
         let mut search = Search { catalog: self, repository, refs, wanted, paths: Paths::new() };
         if !search.walk(SHORT_SEARCH_RECORDS).await? {
@@ -101,21 +102,28 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// Walks history from the refs, and gives up after about `most_records`. Returns whether it
-    /// finished. Trees share most of their nodes, and each is visited once.
+    /// Walks history from the refs, and gives up after about `most_records`, but not before it has
+    /// searched the head of each branch. Returns whether it finished. Trees share most of their
+    /// nodes, and each is visited once.
     async fn walk(&mut self, most_records: usize) -> Result<bool> {
         let Self { catalog, repository, refs, wanted, paths } = self;
         let mut to_visit: VecDeque<_> =
             refs.iter().map(|(name, head)| (name, head.commit)).collect();
         let (mut seen_commits, mut seen_nodes) = (BTreeSet::new(), BTreeSet::new());
+        let mut branches = refs.iter().filter(|(name, _)| matches!(name, RefName::Branch(_)));
         while !wanted.is_empty()
             && let Some((name, id)) = to_visit.pop_front()
         {
+            // The branches are the first to be visited.
+            let is_a_branchs_head = branches.next().is_some();
             if !seen_commits.insert(id) {
                 continue;
             }
             let commit = catalog.stored_commit(*repository, id).await?;
-            let most_nodes = most_records.saturating_sub(seen_commits.len());
+            let most_nodes = match is_a_branchs_head {
+                true => usize::MAX,
+                false => most_records.saturating_sub(seen_commits.len()),
+            };
             let tree = catalog.tree(*repository, commit.tree);
             tree.visit_unseen(&mut seen_nodes, most_nodes, |path, file| {
                 if wanted.remove(&file.sha256) {
@@ -145,18 +153,18 @@ impl Search<'_> {
                 None => {}
             }
         }
-        let heads: BTreeMap<_, _> = self.refs.iter().map(|(name, head)| (name, head)).collect();
-        for entries in entries.chunks(COMMITS_AT_ONCE) {
-            let key = |(_, added): &(_, LastAdded)| Commit::key(repository, added.commit);
-            let commits = metadata.get_many(&entries.iter().map(key).collect::<Vec<_>>()).await?;
-            for ((file, added), commit) in entries.iter().zip(commits) {
-                // The commit may have failed, and the ref may have been deleted or moved back.
-                if let (Some(commit), Some(name)) = (commit, &added.reference)
-                    && heads.get(name).is_some_and(|head| head.height >= commit.value.height)
-                {
-                    self.wanted.remove(file);
-                    self.paths.insert(*file, (name.clone(), added.path.clone()));
-                }
+        if entries.is_empty() {
+            return Ok(());
+        }
+        // The commit may have failed, lost its branch, or had its tree corrected.
+        let reached = self.catalog.reached_commits(repository, &self.refs).await?;
+        for (file, LastAdded { path, commit, .. }) in entries {
+            if let Some(&(name, tree)) = reached.get(&commit)
+                && let Some(found) = self.catalog.tree(repository, tree).get(&path).await?
+                && found.sha256 == file
+            {
+                self.wanted.remove(&file);
+                self.paths.insert(file, (name.clone(), path));
             }
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! Finding a file's path in a history that is too long for the short search.
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{File, IndexedFromStart, Proposal, RefName};
+use tessera_catalog::{Change, File, IndexedFromStart, Proposal, RefName};
 use tessera_metadata::Record;
 use tessera_store::RepositoryId;
 
@@ -38,6 +38,36 @@ async fn a_file_has_a_path_for_as_long_as_some_ref_reaches_it() {
     assert_eq!(path_of(&world, repository.id, file).await.as_deref(), Some("second:a"));
     catalog.delete_ref(repository, &second).await.unwrap();
     assert_eq!(path_of(&world, repository.id, file).await, None);
+}
+
+#[tokio::test]
+async fn a_branch_that_is_made_again_does_not_inherit_the_old_ones_paths() {
+    let world = World::new().await;
+    let (catalog, repository) = (&world.catalog, &world.repository);
+    let (side, file) = (RefName::Branch("side".into()), bury(&world, "main", "a").await);
+    let head = world.at("main").await.unwrap().head;
+    catalog.create_ref(repository, &side, head).await.unwrap();
+    let copy = Proposal { branch: "side".into(), ..proposal([put("scratch", file)]) };
+    catalog.commit(repository, &copy).await.unwrap();
+    catalog.delete_ref(repository, &side).await.unwrap();
+    catalog.create_ref(repository, &side, head).await.unwrap();
+    bury(&world, "side", "other").await;
+    assert!(path_of(&world, repository.id, file).await.unwrap().ends_with(":a"));
+}
+
+#[tokio::test]
+async fn a_file_that_is_in_use_is_listed_where_it_is_however_large_the_tree() {
+    let world = World::new().await;
+    let (file, filler) = (world.upload("weights").await, world.upload("filler").await);
+    let data = (0..6000).map(|number| put(&format!("data/{number}"), filler));
+    for change in [
+        proposal(data.chain([put("weights", file)])),
+        proposal([put("scratch", file)]),
+        proposal([Change::DeleteFile("scratch".into())]),
+    ] {
+        world.catalog.commit(&world.repository, &change).await.unwrap();
+    }
+    assert_eq!(path_of(&world, world.repository.id, file).await.as_deref(), Some("main:weights"));
 }
 
 #[tokio::test]
