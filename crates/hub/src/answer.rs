@@ -1,6 +1,6 @@
 //! What operations answer with. Nothing here depends on who has authority.
 
-use tessera_catalog::{BlobId, CommitId, File, RefName, RepositoryName, XetFile};
+use tessera_catalog::{BlobId, CommitId, File, RepositoryName, XetFile};
 use tessera_chunking::{Hash, Sha256};
 use tessera_runtime::Timestamp;
 
@@ -114,8 +114,8 @@ pub struct LfsFile {
     pub size: u64,
     /// A path that it has or had, or nothing.
     pub path: String,
-    /// A ref whose history holds that path.
-    pub reached_by: Option<RefName>,
+    /// The short name of a ref whose history holds that path.
+    pub reached_by: Option<String>,
     /// When it was uploaded.
     pub pushed_at: Timestamp,
 }

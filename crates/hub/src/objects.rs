@@ -47,7 +47,7 @@ impl Hub {
                 sha256,
                 size: root.size,
                 path: path.unwrap_or_default(),
-                reached_by,
+                reached_by: reached_by.map(|name| name.short().to_owned()),
                 pushed_at: root.created,
             }
         });

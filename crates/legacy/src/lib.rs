@@ -169,7 +169,7 @@ pub trait LegacyHub: Send + Sync + 'static {
         paths: &[String],
     ) -> Result<Vec<Entry>>;
 
-    /// One page of a repository's large files, committed or not, in hash order.
+    /// One page of a repository's large files, committed or not, in any order.
     async fn objects(
         &self,
         repository: &RepositoryName,

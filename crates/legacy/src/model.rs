@@ -133,6 +133,8 @@ pub struct StoredObject {
     pub object: Object,
     /// A path that names it, or nothing if no commit does.
     pub path: String,
+    /// A ref whose history has it, if the hub says.
+    pub reference: Option<String>,
     /// When it was uploaded, to the second.
     pub pushed: Timestamp,
 }

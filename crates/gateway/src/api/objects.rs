@@ -35,7 +35,7 @@ pub(super) async fn list(
                 "oid": File::lfs(file.sha256, file.size).blob.to_string(),
                 "size": file.size,
                 "filename": file.path,
-                "ref": file.reached_by.map(|name| name.short().to_owned()),
+                "ref": file.reached_by,
                 "pushedAt": date(file.pushed_at),
             })
         })

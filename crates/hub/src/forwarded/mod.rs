@@ -19,6 +19,7 @@ mod folders;
 mod full_names;
 mod inline_purges;
 mod listing;
+mod objects;
 mod reads;
 mod receipts;
 mod relay;

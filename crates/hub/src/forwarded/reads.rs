@@ -16,7 +16,7 @@ use tessera_catalog::{
     BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository, XetFile,
 };
 use tessera_chunking::{Hash, Sha256};
-use tessera_legacy::{self as legacy, Content, Folder, all_commits, all_pages};
+use tessera_legacy::{self as legacy, Content, Folder, all_commits};
 use tessera_runtime::charge;
 use tessera_store::{FileId, RepositoryId};
 use tokio::time::Instant;
@@ -26,8 +26,8 @@ use super::trees::Listing;
 use crate::browse::LISTED_FILE_BYTES;
 use crate::served::Sighting;
 use crate::{
-    ContentTicket, Error, FileInfo, Hub, Info, Item, LfsFile, LogEntry, Page, Resolved, Result,
-    Summary, TreeEntry,
+    ContentTicket, Error, FileInfo, Hub, Info, Item, LogEntry, Page, Resolved, Result, Summary,
+    TreeEntry,
 };
 
 /// What the legacy hub says of a path.
@@ -299,32 +299,6 @@ impl There<'_> {
         Ok(Page { items: commits.into_iter().take(limit).map(entry).collect(), next })
     }
 
-    /// This is asked in the operator's name, so the caller must have been admitted already.
-    pub(crate) async fn lfs_files(
-        self,
-        after: Option<Sha256>,
-        limit: usize,
-    ) -> Result<Page<LfsFile>> {
-        let all = all_pages(|cursor| self.legacy().objects(&self.repository.name, cursor));
-        let rest = all.try_filter(|stored| std::future::ready(Some(stored.object.sha256) > after));
-        let mut objects: Vec<_> = rest.take(limit).try_collect().await?;
-        let next = objects
-            .last()
-            .filter(|_| objects.len() == limit)
-            .map(|last| last.object.sha256.to_string());
-        let purged = self.purged_among(objects.iter().map(|stored| stored.object.sha256)).await?;
-        objects.retain(|stored| !purged.contains(&stored.object.sha256));
-        let items =
-            objects.into_iter().map(|legacy::StoredObject { object, path, pushed }| LfsFile {
-                sha256: object.sha256,
-                size: object.size,
-                path,
-                reached_by: None,
-                pushed_at: pushed,
-            });
-        Ok(Page { items: items.collect(), next })
-    }
-
     /// A file with no root is given no Xet hash here, so that its client resolves it first.
     ///
     /// Without `commit` there may be no folders, nor inline files if the repository has had a purge.
@@ -360,7 +334,10 @@ impl There<'_> {
         Ok(described.collect())
     }
 
-    async fn purged_among(&self, files: impl Iterator<Item = Sha256>) -> Result<BTreeSet<Sha256>> {
+    pub(super) async fn purged_among(
+        &self,
+        files: impl Iterator<Item = Sha256>,
+    ) -> Result<BTreeSet<Sha256>> {
         let files: Vec<_> = files.collect();
         let purged = self.hub.store.purged(self.repository.id, &files).await?;
         Ok(files

@@ -1,6 +1,6 @@
 //! The Git LFS batch call, which hands out the URLs of large files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -184,11 +184,12 @@ impl HttpHub {
             }));
             sizes.extend(sized.await.into_iter().flatten());
         }
-        if let Some(last) = files.iter().filter(|sha256| !sizes.contains_key(sha256)).max() {
-            let mut listing = all_pages(|cursor| self.objects(repository, cursor));
-            while let Some(stored) = listing.try_next().await?
-                && stored.object.sha256 <= *last
-            {
+        let mut unknown: BTreeSet<_> = files.iter().filter(|it| !sizes.contains_key(it)).collect();
+        let mut listing = all_pages(|cursor| self.objects(repository, cursor));
+        while !unknown.is_empty()
+            && let Some(stored) = listing.try_next().await?
+        {
+            if unknown.remove(&stored.object.sha256) {
                 sizes.insert(stored.object.sha256, stored.object.size);
             }
         }

@@ -248,6 +248,7 @@ pub(super) struct LfsFile {
     file_oid: Sha256,
     size: u64,
     filename: Option<String>,
+    r#ref: Option<String>,
     pushed_at: Option<String>,
 }
 
@@ -256,6 +257,7 @@ impl From<LfsFile> for model::StoredObject {
         Self {
             object: model::Object { sha256: file.file_oid, size: file.size },
             path: file.filename.unwrap_or_default(),
+            reference: file.r#ref,
             pushed: date(file.pushed_at),
         }
     }

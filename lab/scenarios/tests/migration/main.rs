@@ -12,6 +12,7 @@ mod healthy;
 mod ignored;
 mod inline;
 mod large;
+mod large_files;
 mod moments;
 mod oddities;
 mod old_paths;

@@ -229,7 +229,12 @@ impl LegacyHub for Link {
                 let object = Object { sha256, size: bytes.len() as u64 };
                 (
                     sha256.to_string(),
-                    StoredObject { object, path: String::new(), pushed: found.created },
+                    StoredObject {
+                        object,
+                        path: String::new(),
+                        reference: None,
+                        pushed: found.created,
+                    },
                 )
             });
             Ok(page(stored, cursor))

@@ -1,0 +1,44 @@
+//! People purge for good on the word of `lfs-files`, so all that it says is true.
+
+use anyhow::Result;
+use lab_cluster::Lie;
+use lab_driver::Protocol;
+use serde_json::Value;
+
+use crate::world::{Setup, WEIGHTS, World, texts, weights};
+
+const ID: &str = "ada/model";
+
+/// Changes the legacy hub's lists of large files.
+fn listed_as(edit: impl Fn(&mut Vec<Value>) + Send + Sync + 'static) -> Lie {
+    let is_the_list = |_: &_, path: &str| path.ends_with("/lfs-files");
+    Lie::edit(is_the_list, move |files| edit(files.as_array_mut().expect("a list")))
+}
+
+#[tokio::test]
+async fn a_file_has_its_ref_before_the_switch_whether_or_not_the_hub_names_it() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    model.create_branch("a-side", "main").await?;
+    model.push(Protocol::WholeFile, "a-side", "other.bin", weights(1)).await?;
+    let mut files = model.large_files().await?;
+    files.sort_by_key(|file| file["filename"] != WEIGHTS);
+    assert_eq!(texts(&files.into(), "ref"), ["main", "a-side"]);
+
+    let _named = liar.tell(listed_as(|all| all.iter_mut().for_each(|it| it["ref"] = "v1".into())));
+    assert_eq!(texts(&model.large_files().await?.into(), "ref"), ["v1", "v1"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn pages_have_each_file_once_in_whatever_order_the_hub_lists_them() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    for seed in 1..5 {
+        model.push(Protocol::WholeFile, "main", WEIGHTS, weights(seed)).await?;
+    }
+    let all = model.large_files().await?;
+    let _reversed = liar.tell(listed_as(|all| all.reverse()));
+    assert_eq!(model.client().list(&model.api("lfs-files?limit=2")).await?, all);
+    Ok(())
+}
