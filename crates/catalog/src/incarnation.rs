@@ -6,6 +6,7 @@ use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_store::{RepositoryId, Retired};
 
 use crate::paths::{IndexedFromStart, LastAdded};
+use crate::pushed::Pushed;
 use crate::tree::{Node, is_half_full};
 use crate::{
     Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, ForwardedCommit,
@@ -76,6 +77,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<EarlyPurge>()).await?;
         self.metadata.delete_all(id.key::<IndexedFromStart>()).await?;
         self.metadata.delete_all(id.key::<LastAdded>()).await?;
+        self.metadata.delete_all(id.key::<Pushed>()).await?;
         self.metadata.delete_all(id.key::<Commit>()).await?;
         self.metadata.delete_all(id.key::<Node>()).await?;
         Ok(self.metadata.delete_all(id.key::<Incarnation>()).await?)

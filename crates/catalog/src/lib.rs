@@ -23,6 +23,7 @@ mod name;
 mod paths;
 mod pending;
 mod pointer;
+mod pushed;
 mod reach;
 mod refs;
 mod repository;

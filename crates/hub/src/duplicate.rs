@@ -94,11 +94,15 @@ impl Duplicate<'_> {
         let (purges_before, mut after) = (purges().await?, None);
         loop {
             catalog.keep_pending(self.name, self.id).await?;
-            let page = store.list_roots(self.source.id, after.as_ref(), ROOTS_AT_ONCE).await?;
-            let files: Vec<_> = page.into_iter().map(|(sha256, _)| sha256).collect();
-            let Some(last) = files.last() else { break };
+            let mut page = store.list_roots(self.source.id, after.as_ref(), ROOTS_AT_ONCE).await?;
+            let Some((last, _)) = page.last() else { break };
             after = Some(*last);
+            let files: Vec<_> = page.iter().map(|(sha256, _)| *sha256).collect();
             self.hub.copy_roots(self.source.id, self.id, &files).await?;
+            page.retain(|(_, root)| !root.inline);
+            let dates = catalog.push_dates(self.source.id, &page).await?;
+            let dates: Vec<_> = page.iter().map(|(sha256, _)| *sha256).zip(dates).collect();
+            catalog.keep_push_dates(self.id, &dates).await?;
         }
         fault::gate("duplicate-after-roots").await;
         let tombstones = store.metadata().scan_all(self.source.id.key::<Purged>());

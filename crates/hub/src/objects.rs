@@ -41,14 +41,15 @@ impl Hub {
 
         let hashes: Vec<_> = roots.iter().map(|(sha256, _)| *sha256).collect();
         let mut paths = self.catalog.paths_of(repository, &hashes).await?;
-        let items = roots.into_iter().map(|(sha256, root)| {
+        let dates = self.catalog.push_dates(repository, &roots).await?;
+        let items = roots.into_iter().zip(dates).map(|((sha256, root), pushed_at)| {
             let (reached_by, path) = paths.remove(&sha256).unzip();
             LfsFile {
                 sha256,
                 size: root.size,
                 path: path.unwrap_or_default(),
                 reached_by: reached_by.map(|name| name.short().to_owned()),
-                pushed_at: root.created,
+                pushed_at,
             }
         });
         Ok(Page { items: items.collect(), next })

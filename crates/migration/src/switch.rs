@@ -118,6 +118,10 @@ impl Migration {
                 progress
             }
         };
+        // This may take long, and so comes before the passes that leave little for the seal.
+        if progress.bytes > 0 && !self.has_strands(seen.id).await? {
+            self.keep_push_dates(seen.id, &self.legacy_objects(&seen.name).await?).await?;
+        }
         for _ in 0..MAX_PASSES {
             if last.commits <= FEW_COMMITS || self.has_strands(seen.id).await? {
                 break;

@@ -14,6 +14,11 @@ pub(super) fn date(time: Timestamp) -> String {
     humantime::format_rfc3339_millis(time.min(END_OF_9999).into()).to_string()
 }
 
+/// A date that the legacy hub did not give is zero, and is left out.
+pub(super) fn known_date(time: Timestamp) -> Option<String> {
+    (time != Timestamp(0)).then(|| date(time))
+}
+
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 pub(super) struct RepositoryJson {

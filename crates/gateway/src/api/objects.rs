@@ -9,7 +9,7 @@ use tessera_catalog::File;
 use tessera_chunking::Sha256;
 use tessera_hub::{Access, Error as HubError, RepositoryName, hold};
 
-use super::json::date;
+use super::json::known_date;
 use super::paging::Paging;
 use super::repositories::{KindJson, kind_of};
 use super::unknown::Unknown;
@@ -36,7 +36,7 @@ pub(super) async fn list(
                 "size": file.size,
                 "filename": file.path,
                 "ref": file.reached_by,
-                "pushedAt": date(file.pushed_at),
+                "pushedAt": known_date(file.pushed_at),
             })
         })
         .await)

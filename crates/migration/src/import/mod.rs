@@ -134,6 +134,16 @@ impl Migration {
         Ok(objects)
     }
 
+    /// Gives the files that have been copied the dates at which they were pushed to the legacy hub.
+    pub(crate) async fn keep_push_dates(
+        &self,
+        repository: RepositoryId,
+        objects: &[StoredObject],
+    ) -> Result<()> {
+        let dates: Vec<_> = objects.iter().map(|it| (it.object.sha256, it.pushed)).collect();
+        Ok(self.catalog.keep_push_dates(repository, &dates).await?)
+    }
+
     /// Those of these large files that have no tombstone, and no root as a large file.
     pub(crate) async fn lacking(
         &self,

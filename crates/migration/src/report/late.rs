@@ -25,6 +25,7 @@ impl Migration {
         let mut import = Import::new(self, ours, Occasion::Late);
         import.want(late.clone());
         let imported = import.history(refs).await?;
+        self.keep_push_dates(ours.id, objects).await?;
         if !verdict.is_recovered {
             let note =
                 |file: &Wanted| format!("imported {}, which arrived late", file.object.sha256);

@@ -5,7 +5,7 @@ use lab_cluster::Lie;
 use lab_driver::Protocol;
 use serde_json::Value;
 
-use crate::world::{Setup, WEIGHTS, World, texts, weights};
+use crate::world::{Setup, WEIGHTS, World, first_large_file, texts, weights};
 
 const ID: &str = "ada/model";
 
@@ -40,5 +40,25 @@ async fn pages_have_each_file_once_in_whatever_order_the_hub_lists_them() -> Res
     let all = model.large_files().await?;
     let _reversed = liar.tell(listed_as(|all| all.reverse()));
     assert_eq!(model.client().list(&model.api("lfs-files?limit=2")).await?, all);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_keeps_its_date_through_the_switch_and_in_a_duplicate() -> Result<()> {
+    const LONG_AGO: &str = "2020-02-02T00:00:00.000Z";
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, copy) = (world.old_model(ID).await?, world.model("ada/copy"));
+    let _old = liar.tell(listed_as(|all| all[0]["pushedAt"] = LONG_AGO.into()));
+    let before = model.large_files().await?;
+    assert_eq!(before[0]["pushedAt"], LONG_AGO);
+    world.switch_all().await?;
+    assert_eq!(model.large_files().await?, before);
+    model.duplicate(copy.id()).await?;
+    assert_eq!(copy.large_files().await?, before);
+
+    model.purge(&first_large_file(&model).await?).await?;
+    model.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+    world.migrate(&["verify"]).await?;
+    assert_ne!(model.large_files().await?[0]["pushedAt"], LONG_AGO);
     Ok(())
 }
