@@ -7,6 +7,8 @@
 //! read first, then the list of commits, then the roots: each names only what existed before it.
 //! If a file was purged meanwhile, the roots are copied again.
 
+use std::collections::BTreeSet;
+
 use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Error as CatalogError, Pending, RefName, Repository, RepositoryName};
@@ -15,7 +17,7 @@ use tessera_legacy::Credential;
 use tessera_runtime::{ErrorKind, fault};
 use tessera_store::{Purged, Purges, RepositoryId};
 
-use crate::access::admit_writer;
+use crate::access::{admit_writer, origin_of};
 use crate::forwarded::credential_of;
 use crate::{Error, Hub, Result, hold};
 
@@ -34,6 +36,7 @@ impl Hub {
         admit_writer(caller, to)?;
         let copy = Duplicate {
             hub: self,
+            is_for_a_writer: caller.may(Access::Write, &from.to_string(), origin_of(&source)),
             source,
             creator: credential_of(caller),
             name: to,
@@ -52,6 +55,8 @@ impl Hub {
 struct Duplicate<'a> {
     hub: &'a Hub,
     source: Repository,
+    /// Anyone else is given only what the source's refs reach, since the rest is not theirs to list.
+    is_for_a_writer: bool,
     creator: Credential,
     name: &'a RepositoryName,
     id: RepositoryId,
@@ -63,8 +68,13 @@ impl Duplicate<'_> {
         let filled = async {
             let mut refs = hold(|| catalog.refs(self.source.id)).await?;
             refs.retain(|(name, _)| !matches!(name, RefName::Other(_)));
-            let commits = hold(|| catalog.list_commits(self.source.id)).await?;
-            repeat(|| self.copy_files()).await?;
+            let (commits, only) = if self.is_for_a_writer {
+                (hold(|| catalog.list_commits(self.source.id)).await?, None)
+            } else {
+                let (commits, files) = hold(|| catalog.reached(self.source.id, &refs)).await?;
+                (commits, Some(files))
+            };
+            repeat(|| self.copy_files(only.as_ref())).await?;
             repeat(|| async {
                 catalog.copy_history(self.source.id, self.id, &commits).await?;
                 Ok(catalog.seed_refs(self.id, &refs).await?)
@@ -85,7 +95,7 @@ impl Duplicate<'_> {
     }
 
     /// Copies the roots and the tombstones. It fails, to be repeated, if a purge came in between.
-    async fn copy_files(&self) -> Result<()> {
+    async fn copy_files(&self, only: Option<&BTreeSet<Sha256>>) -> Result<()> {
         let Hub { store, catalog, .. } = self.hub;
         let purges = || async {
             let record = store.metadata().get(&self.source.id.key::<Purges>()).await;
@@ -97,6 +107,7 @@ impl Duplicate<'_> {
             let mut page = store.list_roots(self.source.id, after.as_ref(), ROOTS_AT_ONCE).await?;
             let Some((last, _)) = page.last() else { break };
             after = Some(*last);
+            page.retain(|(sha256, _)| only.is_none_or(|files| files.contains(sha256)));
             let files: Vec<_> = page.iter().map(|(sha256, _)| *sha256).collect();
             self.hub.copy_roots(self.source.id, self.id, &files).await?;
             page.retain(|(_, root)| !root.inline);

@@ -11,6 +11,8 @@ use crate::{Hub, LfsFile, Page, Result, hold};
 
 impl Hub {
     /// Objects in order of hash, committed or not. A cursor is the last hash that was read.
+    ///
+    /// Only a writer may list them: any reader could fetch by its hash a file that was never published.
     pub async fn lfs_files(
         &self,
         caller: &Caller,
@@ -23,7 +25,7 @@ impl Hub {
             .transpose()
             .map_err(|_| CatalogError::InvalidCursor)?;
         // The legacy hub is asked in the operator's name, so it does not check the caller's rights.
-        self.open(caller, name, Access::Read).await?;
+        self.open(caller, name, Access::Write).await?;
         let there = |there| There::lfs_files(there, after, limit);
         let here = |repository| self.lfs_files_here(repository, after, limit);
         self.read_repository(caller, name, there, here).await

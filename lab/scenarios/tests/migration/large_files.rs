@@ -2,10 +2,12 @@
 
 use anyhow::Result;
 use lab_cluster::Lie;
-use lab_driver::Protocol;
+use lab_driver::{Content, Protocol};
 use serde_json::Value;
 
-use crate::world::{Setup, WEIGHTS, World, first_large_file, texts, weights};
+use crate::world::{
+    BOB, Setup, WEIGHTS, World, ensure_file, first_large_file, status, texts, weights,
+};
 
 const ID: &str = "ada/model";
 
@@ -61,4 +63,26 @@ async fn a_file_keeps_its_date_through_the_switch_and_in_a_duplicate() -> Result
     world.migrate(&["verify"]).await?;
     assert_ne!(model.large_files().await?[0]["pushedAt"], LONG_AGO);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_reader_cannot_find_a_file_that_no_ref_reaches() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    model.create_branch("mistake", "main").await?;
+    model.push(Protocol::WholeFile, "mistake", "secret.bin", weights(1)).await?;
+    model.delete_branch("mistake").await?;
+    let uncommitted = Content::from(weights(2));
+    model.upload(Protocol::WholeFile, "main", &uncommitted.pointer().await, &uncommitted).await?;
+    let bob = model.client().token(BOB);
+    for _ in ["before the switch", "after it"] {
+        assert_eq!(status(bob.anonymous().model(ID).large_files().await), 401);
+        assert_eq!(status(bob.model(ID).large_files().await), 403);
+        assert_eq!(model.large_files().await?.len(), 3);
+        world.switch_all().await?;
+    }
+
+    bob.model(ID).duplicate("bob/fork").await?;
+    assert_eq!(texts(&bob.model("bob/fork").large_files().await?.into(), "filename"), [WEIGHTS]);
+    ensure_file(&bob.model("bob/fork"), "main", WEIGHTS, &weights(0)).await
 }

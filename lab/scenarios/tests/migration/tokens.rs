@@ -53,7 +53,7 @@ async fn a_read_only_token_gains_no_right_to_write_though_whoami_hides_its_role(
     let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
     world.old_model("ada/model").await?;
     let model = Client::new(&world.gateway.url).token("hf_reader").model("ada/model");
-    let sha256 = first_large_file(&model).await?;
+    let sha256 = first_large_file(&world.direct("ada/model")).await?;
     ensure!(model.purge(&sha256).await.is_err_and(|error| error.status() == Some(403)));
     world.switch_all().await?;
     world.turn_off().await?;
@@ -65,7 +65,7 @@ async fn a_read_only_token_gains_no_right_to_write_though_whoami_hides_its_role(
 async fn a_token_that_the_legacy_hub_calls_read_only_gains_no_right_to_write() -> Result<()> {
     let world = World::with(Setup { legacy: &["--readers=ada"], ..Setup::default() }).await?;
     let model = world.old_model("ada/model").await?;
-    let sha256 = first_large_file(&model).await?;
+    let sha256 = first_large_file(&world.direct("ada/model")).await?;
     ensure!(model.purge(&sha256).await.is_err_and(|error| error.status() == Some(403)));
     world.switch_all().await?;
     ensure!(model.delete().await.is_err_and(|error| error.status() == Some(403)));
