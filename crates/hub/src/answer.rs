@@ -22,6 +22,8 @@ pub struct Summary {
     pub incarnation: String,
     /// Whether only its owners may read it.
     pub private: bool,
+    /// Whether readers must be approved. The legacy hub's listings need not say.
+    pub gated: Option<bool>,
     /// When it was made.
     pub created_at: Timestamp,
     /// The commit, unless there is none.

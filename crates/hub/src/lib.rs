@@ -28,6 +28,7 @@ mod overwritten;
 mod refs;
 mod repositories;
 mod served;
+mod sorted;
 mod upload;
 
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub use error::{Error, Result};
 pub use hold::hold;
 pub use repositories::Filter;
 pub use served::RecentRoot;
+pub use sorted::{Order, SortBy};
 pub use tessera_accounts::{Access, Caller, TokenId};
 pub use tessera_catalog::{DEFAULT_BRANCH, Kind, Repository, RepositoryName};
 pub use tessera_legacy::{Absent, Error as LegacyError, Object};

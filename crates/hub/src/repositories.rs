@@ -18,14 +18,16 @@ pub struct Filter {
     pub kind: Kind,
     /// Only this account's.
     pub owner: Option<String>,
-    /// Only those with this text in their `OWNER/NAME`, in either case.
-    pub search: Option<String>,
+    /// Only those with each of these texts in their `OWNER/NAME`, in either case.
+    pub search: Vec<String>,
+    /// Only those that are gated, or only those that are not.
+    pub gated: Option<bool>,
 }
 
 impl Filter {
     pub(crate) fn finds(&self, name: &RepositoryName) -> bool {
         let name = name.owner_and_name().to_lowercase();
-        self.search.as_ref().is_none_or(|text| name.contains(&text.to_lowercase()))
+        self.search.iter().all(|text| name.contains(&text.to_lowercase()))
     }
 }
 
@@ -128,10 +130,17 @@ impl Hub {
             Some(migration) => migration.unless_off(both).await?.transpose()?.flatten(),
             None => both.await?,
         };
-        match both {
-            Some(page) => Ok(page),
-            None => self.list_here(caller, filter, |_| true, cursor, limit).await,
+        let mut page = match both {
+            Some(page) => page,
+            None => self.list_here(caller, filter, |_| true, cursor, limit).await?,
+        };
+        if filter.gated.is_some() {
+            if let Some(unknown) = page.items.iter().find(|it| it.gated.is_none()) {
+                return Err(Error::NotYetSwitched(unknown.name.clone()));
+            }
+            page.items.retain(|it| it.gated == filter.gated);
         }
+        Ok(page)
     }
 
     /// The same, from the catalog alone, and only those that are `wanted`.
@@ -185,6 +194,7 @@ pub(crate) fn summarise(repository: &Repository, head: Option<Head>) -> Summary 
         name: repository.name.clone(),
         incarnation: legacy_id.map_or_else(|| repository.id.to_string(), str::to_owned),
         private: repository.private,
+        gated: Some(repository.gated),
         created_at: repository.created_at,
         commit: head.map(|head| head.commit),
         modified_at: head.map_or(repository.created_at, |head| head.date),

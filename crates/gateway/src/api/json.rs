@@ -31,11 +31,12 @@ pub(super) struct RepositoryJson {
     author: String,
     private: bool,
     sha: Option<String>,
-    created_at: String,
-    last_modified: String,
-    gated: bool,
-    disabled: bool,
-    tags: [String; 0],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    created_at: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_modified: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    gated: Option<bool>,
     xet_enabled: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) siblings: Option<Vec<Sibling>>,
@@ -51,11 +52,9 @@ impl From<Summary> for RepositoryJson {
             author: summary.name.owner().to_owned(),
             private: summary.private,
             sha: summary.commit.map(|commit| commit.to_string()),
-            created_at: date(summary.created_at),
-            last_modified: date(summary.modified_at),
-            gated: false,
-            disabled: false,
-            tags: [],
+            created_at: known_date(summary.created_at),
+            last_modified: known_date(summary.modified_at),
+            gated: summary.gated,
             xet_enabled: true,
             siblings: None,
         }

@@ -6,6 +6,7 @@ mod identity;
 mod jar;
 mod json;
 mod lines;
+mod listing;
 mod objects;
 mod paging;
 mod refs;
@@ -30,8 +31,8 @@ pub(crate) fn routes() -> Router<Shared> {
         .route("/api/validate-yaml", post(commit::validate_yaml))
         .route("/api/repos/create", post(repositories::create))
         .route("/api/repos/delete", delete(repositories::delete))
-        .route("/api/models", get(repositories::list).layer(axum::Extension(Kind::Model)))
-        .route("/api/datasets", get(repositories::list).layer(axum::Extension(Kind::Dataset)));
+        .route("/api/models", get(listing::list).layer(axum::Extension(Kind::Model)))
+        .route("/api/datasets", get(listing::list).layer(axum::Extension(Kind::Dataset)));
     for (paths, handler) in [
         (file_paths.clone().map(|path| format!("{}{path}", stale::AGAIN)), file.clone()),
         (file_paths, file),

@@ -1,17 +1,14 @@
-//! Creating, listing, changing, duplicating and deleting repositories.
+//! Creating, changing, duplicating and deleting repositories.
 
+use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::response::Response;
-use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::Error as CatalogError;
-use tessera_hub::{Access, Caller, Error as HubError, Filter, Kind, RepositoryName, hold};
+use tessera_hub::{Access, Caller, Error as HubError, Kind, RepositoryName};
 use tessera_runtime::ErrorKind;
 
-use super::json::RepositoryJson;
-use super::paging::Paging;
 use super::unknown::Unknown;
 use crate::Shared;
 use crate::audit::Audit;
@@ -152,18 +149,4 @@ pub(super) async fn settings(
     let admission = hub.open(&caller, name, Access::Write);
     audit.record(&caller, admission, [subject], hub.set_private(&caller, name, private)).await?;
     Ok(Json(json!({ "private": private })))
-}
-
-pub(super) async fn list(
-    State(gateway): State<Shared>,
-    Asking(caller): Asking,
-    Extension(kind): Extension<Kind>,
-    paging: Paging,
-) -> Result<Response> {
-    let text = |key| paging.query.get(key).map(str::to_owned);
-    let filter = Filter { kind, owner: text("author"), search: text("search") };
-    let limit = paging.limit(1000).await;
-    let page =
-        hold(|| gateway.hub.list_repositories(&caller, &filter, paging.cursor(), limit)).await?;
-    Ok(paging.reply(page, RepositoryJson::from).await)
 }

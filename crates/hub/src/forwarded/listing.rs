@@ -120,6 +120,8 @@ impl Hub {
             let mut summary = summarise(theirs);
             let same = record.as_ref().map(|record| &record.value);
             let same = same.filter(|ours| ours.authority.legacy_id() == Some(&summary.incarnation));
+            let is_gated = summary.gated == Some(true) || same.is_some_and(|ours| ours.gated);
+            summary.gated = is_gated.then_some(true);
             let origin = same.map_or(Origin::Legacy, origin_of);
             if let Some(ours) =
                 record.map(|record| record.value).filter(|ours| ours.authority.is_switched())
@@ -131,7 +133,7 @@ impl Hub {
                 if head.is_none() && self.catalog.find(ours.id).await?.is_none() {
                     continue;
                 }
-                summary.private = ours.private;
+                (summary.private, summary.gated) = (ours.private, Some(ours.gated));
                 summary.commit = head.map(|head| head.commit);
                 summary.modified_at = head.map_or(summary.modified_at, |head| head.date);
             }

@@ -354,8 +354,16 @@ fn describe(file: legacy::File, xet_hash: Option<Hash>) -> FileInfo {
 }
 
 pub(super) fn summarise(theirs: legacy::Repository) -> Summary {
-    let legacy::Repository { name, id, private, commit, created, modified, .. } = theirs;
-    Summary { name, incarnation: id, private, created_at: created, commit, modified_at: modified }
+    let legacy::Repository { name, id, private, gated, commit, created, modified } = theirs;
+    Summary {
+        name,
+        incarnation: id,
+        private,
+        gated: Some(gated),
+        created_at: created,
+        commit,
+        modified_at: modified,
+    }
 }
 
 fn no_revision(revision: &str) -> Error {

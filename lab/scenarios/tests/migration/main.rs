@@ -13,6 +13,7 @@ mod ignored;
 mod inline;
 mod large;
 mod large_files;
+mod listings;
 mod moments;
 mod oddities;
 mod old_paths;

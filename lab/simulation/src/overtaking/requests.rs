@@ -93,8 +93,12 @@ impl Request {
                 show(hub.lfs_files(caller, name, None, 9).await?.items, |it| it.sha256)
             }
             Self::List => {
-                let filter =
-                    Filter { kind: name.kind(), owner: None, search: Some("model".into()) };
+                let filter = Filter {
+                    kind: name.kind(),
+                    owner: None,
+                    search: vec!["model".into()],
+                    gated: None,
+                };
                 let listed = hub.list_repositories(caller, &filter, None, 9).await?.items;
                 let heads: Vec<_> = listed.iter().map(|summary| summary.commit).collect();
                 // While a name passes to its next incarnation, it stands for none.
