@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tessera_hub::{Caller, hold};
+use tessera_hub::{Caller, Error as HubError, Hub, RepositoryName, hold};
 
 use super::json::{EntryJson, RepositoryJson, Sibling, date};
 use super::paging::Paging;
@@ -45,14 +45,17 @@ pub(super) async fn tree(
     target: Target,
     paging: Paging,
 ) -> Result<Response> {
-    let place = (target.revision.as_str(), target.path.trim_end_matches('/'));
     let (recursive, limit) = (paging.query.is_set("recursive"), paging.limit(1000).await);
     let (hub, name, cursor) = (&gateway.hub, &target.name, paging.cursor());
-    let list =
-        |caller| async move { hub.tree(&caller, name, place, recursive, cursor, limit).await };
-    let (page, caller) = reader.read(hub, list).await?;
-    let expand = paging.query.is_set("expand");
-    let last_commit = last_commit(&gateway, &caller, &target, expand).await?;
+    let (folder, expand) = (target.path.trim_end_matches('/'), paging.query.is_set("expand"));
+    // A cursor starts with the commit that the first page showed.
+    let revision = cursor.and_then(|it| it.split_once(':')).map_or(&*target.revision, |it| it.0);
+    let list = |caller| async move {
+        let (revision, last_commit) = last_commit(hub, &caller, (name, revision), expand).await?;
+        let page = hub.tree(&caller, name, (&revision, folder), recursive, cursor, limit).await?;
+        Ok((page, last_commit))
+    };
+    let ((page, last_commit), _) = reader.read(hub, list).await?;
     Ok(paging
         .reply(page, |entry| EntryJson::from(entry).with_last_commit(last_commit.clone()))
         .await)
@@ -60,20 +63,23 @@ pub(super) async fn tree(
 
 /// The file system of huggingface_hub needs a `lastCommit` to date a file, and in 0.16 to open one.
 /// We do not know which commit last touched a path, so we give the listed one: never too early.
+///
+/// This also returns the revision to list, which is then that commit, since a branch may move.
 async fn last_commit(
-    gateway: &Shared,
+    hub: &Hub,
     caller: &Caller,
-    target: &Target,
+    (name, revision): (&RepositoryName, &str),
     is_wanted: bool,
-) -> Result<Option<Arc<Value>>> {
-    if !is_wanted {
-        return Ok(None);
-    }
-    let log = hold(|| gateway.hub.history(caller, &target.name, &target.revision, None, 1)).await?;
-    Ok(log.items.first().map(|commit| {
-        let title: String = commit.title.chars().take(MAX_TITLE_CHARACTERS).collect();
-        Arc::new(json!({ "id": commit.id.to_string(), "title": title, "date": date(commit.date) }))
-    }))
+) -> Result<(String, Option<Arc<Value>>), HubError> {
+    let newest = match is_wanted {
+        true => hub.history(caller, name, revision, None, 1).await?.items.pop(),
+        false => None,
+    };
+    let Some(commit) = newest else { return Ok((revision.to_owned(), None)) };
+    let id = commit.id.to_string();
+    let title: String = commit.title.chars().take(MAX_TITLE_CHARACTERS).collect();
+    let described = json!({ "id": id, "title": title, "date": date(commit.date) });
+    Ok((id, Some(Arc::new(described))))
 }
 
 #[derive(Deserialize)]
@@ -109,9 +115,10 @@ pub(super) async fn paths_info(
         return Err(Error::too_large("ask about at most 10,000 paths at a time"));
     }
     try_charge(paths.len() * 512).await?;
-    let entries =
-        hold(|| gateway.hub.paths_info(&caller, &target.name, &target.revision, &paths)).await?;
-    let last_commit = last_commit(&gateway, &caller, &target, expand).await?;
+    let (hub, name) = (&gateway.hub, &target.name);
+    let (revision, last_commit) =
+        hold(|| last_commit(hub, &caller, (name, &target.revision), expand)).await?;
+    let entries = hold(|| hub.paths_info(&caller, name, &revision, &paths)).await?;
     let describe = |entry| EntryJson::from(entry).with_last_commit(last_commit.clone());
     Ok(json_reply(&entries.into_iter().map(describe).collect::<Vec<_>>()).await)
 }

@@ -19,7 +19,7 @@ async fn pages_show_the_commit_that_the_first_one_did() -> Result<()> {
     for path in ["a & b/c,d;e", "a & b/é?#", "z"] {
         scene.model.commit("main", &[Edit::Inline(path, b"x")]).await?;
     }
-    for route in ["commits/main?", "tree/main?recursive=true&"] {
+    for route in ["commits/main?", "tree/main?recursive=true&", "tree/main?expand=true&"] {
         let whole = scene.ada.list(&scene.model.api(route)).await?;
         let first = scene
             .ada
