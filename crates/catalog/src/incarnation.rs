@@ -9,9 +9,9 @@ use crate::paths::{IndexedFromStart, LastAdded};
 use crate::pushed::Pushed;
 use crate::tree::{Node, is_half_full};
 use crate::{
-    Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, ForwardedCommit,
-    ImportedRef, PointerLength, ReadBack, Ref, RefChange, RefsWritten, RepositoryName,
-    RepositoryRecord, Result, SentCommit, Spoiled, TagObject,
+    Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, FewestDigits,
+    ForwardedCommit, ImportedRef, PointerLength, ReadBack, Ref, RefChange, RefsWritten,
+    RepositoryName, RepositoryRecord, Result, SentCommit, Spoiled, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -47,6 +47,7 @@ impl Catalog {
         commits: &[Key<Commit>],
     ) -> Result<()> {
         self.copy_table::<Conventions>(from, to, |_| true).await?;
+        self.copy_table::<FewestDigits>(from, to, |_| true).await?;
         self.copy_table::<TagObject>(from, to, |_| true).await?;
         self.copy_table::<PointerLength>(from, to, |_| true).await?;
         self.copy_table::<IndexedFromStart>(from, to, |_| true).await?;
@@ -67,6 +68,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<AppliedAnew>()).await?;
         self.metadata.delete_all(id.key::<ReadBack>()).await?;
         self.metadata.delete_all(id.key::<Conventions>()).await?;
+        self.metadata.delete_all(id.key::<FewestDigits>()).await?;
         self.metadata.delete_all(id.key::<TagObject>()).await?;
         self.metadata.delete_all(id.key::<PointerLength>()).await?;
         self.metadata.delete_all(id.key::<Spoiled>()).await?;

@@ -57,7 +57,7 @@ pub use pending::Pending;
 pub use pointer::PointerLength;
 pub use refs::{Head, Ref};
 pub use repository::{Authority, Repository, RepositoryRecord};
-pub use revision::{Conventions, DEFAULT_BRANCH, TagObject};
+pub use revision::{Conventions, DEFAULT_BRANCH, FewestDigits, TagObject};
 pub use spoiled::Spoiled;
 pub use tree::{Edit, Entry, File, Tree, TreeId};
 

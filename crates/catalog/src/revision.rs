@@ -17,8 +17,21 @@ use crate::{Authority, Catalog, Commit, CommitId, Head, RefName, Repository, Res
 /// The revision that means a repository's default branch, whatever that is called.
 pub const DEFAULT_BRANCH: &str = "";
 
-/// Git accepts no shorter abbreviation of an id.
-const FEWEST_DIGITS: usize = 4;
+/// The fewest digits that name a commit, in a repository whose legacy hub took fewer than usual.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FewestDigits(pub usize);
+
+impl FewestDigits {
+    /// With fewer, a missing branch such as `4000` would often be taken for some commit.
+    pub const USUAL: usize = 7;
+    /// Git accepts no shorter abbreviation of an id.
+    pub const IN_GIT: usize = 4;
+}
+
+impl Record for FewestDigits {
+    const TABLE: &'static str = "fewest-digits";
+    const REPEATABLE: bool = true;
+}
 
 /// How the legacy hub read revisions in one repository. Most have the default, and no record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,10 +138,16 @@ impl Catalog {
         digits: &str,
     ) -> Result<Option<CommitId>> {
         let digits = digits.to_ascii_lowercase();
-        if !(FEWEST_DIGITS..=2 * size_of::<CommitId>()).contains(&digits.len())
+        if !(FewestDigits::IN_GIT..=2 * size_of::<CommitId>()).contains(&digits.len())
             || !digits.bytes().all(|digit| digit.is_ascii_hexdigit())
         {
             return Ok(None);
+        }
+        if digits.len() < FewestDigits::USUAL {
+            let fewest = self.metadata.get(&repository.key::<FewestDigits>()).await?;
+            if fewest.is_none_or(|fewest| digits.len() < fewest.value.0) {
+                return Ok(None);
+            }
         }
         let bytes = hex::decode(&digits[..digits.len() / 2 * 2]).expect("they are hex digits");
         let commits = self.metadata.scan_all(repository.key::<Commit>().with(&bytes));

@@ -14,6 +14,7 @@ mod correction;
 mod history;
 mod order;
 mod refs;
+mod short_ids;
 mod strand;
 mod tags;
 mod trees;

@@ -663,3 +663,20 @@ async fn a_rename_of_a_copied_repository_is_noticed_although_nobody_uses_the_old
     ensure!(redirect(&site.ada, Method::GET, &format!("/api/models/{ID}")).await?.is_some());
     Ok(())
 }
+
+#[tokio::test]
+async fn as_many_digits_name_a_commit_after_the_switch_as_before_it() -> Result<()> {
+    for shortest_id in [4, 6, 7] {
+        let (mut site, git) = Site::start(Quirks { shortest_id, ..Quirks::default() }).await?;
+        let id = git.commit("main").text("a", "text").make()?;
+        site.before_and_after(async |site| {
+            for digits in 4..8 {
+                let is_found = site.model.resolve(&id[..digits], "a").await.is_ok();
+                ensure!(is_found == (digits >= shortest_id), "{digits} of {shortest_id} digits");
+            }
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}
