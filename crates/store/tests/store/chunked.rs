@@ -299,6 +299,20 @@ async fn an_offer_outlives_its_upload_only_while_its_file_may_be_read() {
     assert!(store.accept(&first, &shard, async |_| true).await.is_err());
 }
 
+/// A known issue, and expected to fail: `journal/bugs/first_shard_unpins_the_second.md`.
+#[tokio::test]
+#[should_panic = "Gone"]
+async fn an_offer_holds_for_every_shard_of_its_upload() {
+    let (store, upload, file) = (store(), upload(repository("a"), 1), noise(1, MIB));
+    write(&store, upload.repository, &file).await;
+    let chunks = chunks(&file);
+    let offered = store.offer(&upload, &Hash::of_chunk(&chunks[0]), async |_| false).await.unwrap();
+    let [first, second] = [0, 1].map(|at| [stated(offered[0].hash, at as u32, &chunks[at..=at])]);
+    store.accept(&upload, &first, async |_| false).await.unwrap();
+    store.purge(upload.repository, &[Sha256::of(&file)]).await.unwrap();
+    store.accept(&upload, &second, async |_| false).await.unwrap();
+}
+
 #[tokio::test]
 async fn every_excerpt_of_repetitive_files_in_small_packs_can_be_named() {
     let (pack_bytes, instalment_bytes) = (MIB as u64 / 2, 3 * MIB as u64 + 12_345);
