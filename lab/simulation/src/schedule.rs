@@ -41,7 +41,7 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_STORED_MEANS_IMPORTED", Story::SwitchRace),
     ("BUG_SWITCH_ON_STATE", Story::SwitchRace),
     ("BUG_UNREAD_IS_LOST", Story::Damage),
-    ("BUG_DELETE_UNANNOUNCED", Story::Mistakes),
+    ("BUG_DELETE_UNANNOUNCED", Story::RestoreRace),
 ];
 
 /// What the nodes of a schedule are doing.
@@ -67,6 +67,8 @@ pub enum Story {
     /// Pushes and purges beside an empty bucket and a copied store, and then a restore that one node
     /// of the old store lives through.
     Mistakes,
+    /// Only a restore, and a sweep of the old store that goes on meanwhile.
+    RestoreRace,
     /// The same as `Lies`, where the false answers are lists of a commit's files.
     FalseTrees,
 }
@@ -83,6 +85,7 @@ impl Story {
         Self::FilesAtSwitch,
         Self::Lies,
         Self::Mistakes,
+        Self::RestoreRace,
         Self::FalseTrees,
     ];
 
@@ -98,6 +101,7 @@ impl Story {
             Self::FilesAtSwitch => "files-at-switch",
             Self::Lies => "lies",
             Self::Mistakes => "mistakes",
+            Self::RestoreRace => "restore-race",
             Self::FalseTrees => "false-trees",
         }
     }
@@ -115,6 +119,7 @@ impl Story {
             Self::Lies => migration::lies::tell(world, Falsehood::OF_THE_LEGACY_HUB).boxed_local(),
             Self::FalseTrees => migration::lies::tell(world, Falsehood::OF_TREES).boxed_local(),
             Self::Mistakes => files::mistakes::tell(world).boxed_local(),
+            Self::RestoreRace => files::restore_race::tell(world).boxed_local(),
         }
     }
 }

@@ -68,12 +68,9 @@ pub(crate) async fn tell(world: &Arc<World>) {
     world.stop_auditing();
     let new = &old.with_empty_metadata();
     let restored = async {
-        let is_restored = world.storm(restore(world, new, &file)).await;
-        if !is_restored && !restore(world, new, &file).await {
-            return world
-                .violate(Promise::Progress, "the restore fails although faults have stopped");
+        if !restore_in_the_end(world, new, &file).await {
+            return;
         }
-        world.trace.count(if is_restored { "restores amid faults" } else { "restores" }, 1);
         let owed = &history.after_a_restore(world, backed_up_at);
         world.storm(join(clients(world, new, owed), collector(world, new))).await;
         sleep(SETTLING).await;
@@ -101,13 +98,28 @@ async fn command<T>(
 }
 
 /// Returns the backup, and when it began.
-async fn take_backup(world: &Arc<World>, site: &Site, history: &History) -> Option<(Vec<u8>, u64)> {
+pub(super) async fn take_backup(
+    world: &Arc<World>,
+    site: &Site,
+    history: &History,
+) -> Option<(Vec<u8>, u64)> {
     let create = async |link: Arc<Link>| {
         let (mut file, began) = (Vec::new(), history.now());
         backup::create(link, &[PackRecord::TABLE, Catalog::NAME_INDEX], &mut file).await?;
         Ok((file, began))
     };
     command(world, site, "a backup", create).await
+}
+
+/// Restores amid faults, or else once they have stopped. Failing then breaks a promise.
+pub(super) async fn restore_in_the_end(world: &Arc<World>, site: &Site, file: &[u8]) -> bool {
+    let is_restored = world.storm(restore(world, site, file)).await;
+    if !is_restored && !restore(world, site, file).await {
+        world.violate(Promise::Progress, "the restore fails although faults have stopped");
+        return false;
+    }
+    world.trace.count(if is_restored { "restores amid faults" } else { "restores" }, 1);
+    true
 }
 
 /// The steps of `tessera backup restore` and `release`. Says whether the store is open.
@@ -207,7 +219,7 @@ async fn carry_on_regardless(forgotten: &Node, history: &History) {
     }
 }
 
-async fn collect_if_allowed(node: &Node) {
+pub(super) async fn collect_if_allowed(node: &Node) {
     let options = tessera_collector::Options { grace: Duration::ZERO, ..Default::default() };
     let outcome = node.collector().collect(&options, &Default::default()).await;
     node.note(format_args!("its collection: {:?}", outcome.as_ref().map(drop)));

@@ -9,6 +9,7 @@
 mod history;
 pub(crate) mod mistakes;
 mod reads;
+pub(crate) mod restore_race;
 mod writes;
 
 use std::sync::Arc;
