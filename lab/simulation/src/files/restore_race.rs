@@ -20,7 +20,7 @@ use crate::world::World;
 pub(crate) async fn tell(world: &Arc<World>) {
     let (old, history, name) = (&Site::original(world), &History::draw(), super::model("model"));
     let forgotten = Node::join(world, "forgotten", old).await.expect("faults have not begun");
-    let created = forgotten.hub.create_repository(&forgotten.caller, &name, false).await;
+    let created = forgotten.hub.create_repository(&forgotten.caller, &name, Some(false)).await;
     created.expect("faults have not begun");
     history.add_repository(&name);
     let places = || history.files.iter().map(|file| Place { name: &name, file });
