@@ -130,9 +130,9 @@ impl Migration {
     /// of a false answer that somebody else was given.
     pub async fn bring_back(&self, id: RepositoryId) -> Result<Option<Repository>> {
         let Some(name) = self.catalog.name_of(id).await? else { return Ok(None) };
-        let mut now = self.catalog.lookup(&name).await?.filter(|now| now.id == id);
-        if now.as_ref().is_some_and(|now| now.deleted) && self.is_set_aside(now.as_ref()).await? {
-            now = self.confirm(&name, now).await?;
+        let (mut now, aside) = self.copies_named(&name).await?;
+        if aside.iter().any(|former| former.record.id == id) {
+            now = self.confirm_afresh(&name, now).await?;
         }
         Ok(now.filter(|now| now.id == id && !now.deleted))
     }

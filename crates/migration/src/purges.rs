@@ -101,19 +101,10 @@ impl Migration {
     }
 
     async fn other_copies(&self, purged: &Repository) -> Result<BTreeSet<RepositoryId>> {
-        // A copy may move between being set aside and having the name, so both are read until still.
-        let mut before = self.catalog.lookup(&purged.name).await?;
-        loop {
-            let formers = self.formers(&purged.name).await?;
-            let now = self.catalog.lookup(&purged.name).await?;
-            if now.as_ref().map(|it| it.version) == before.map(|it| it.version) {
-                let aside = formers.iter().filter(|it| !it.value.deleted);
-                let all =
-                    aside.map(|it| it.value.record.id).chain(now.filter(is_legacy).map(|it| it.id));
-                return Ok(all.filter(|id| *id != purged.id).collect());
-            }
-            before = now;
-        }
+        let (holder, aside) = self.copies_named(&purged.name).await?;
+        let all =
+            aside.iter().map(|it| it.record.id).chain(holder.filter(is_legacy).map(|it| it.id));
+        Ok(all.filter(|id| *id != purged.id).collect())
     }
 
     /// Makes a purge hold under any name that the legacy hub gives the repository later. Call it

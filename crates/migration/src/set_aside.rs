@@ -272,6 +272,25 @@ impl Migration {
         Ok(formers.map_ok(|(_, former)| former).try_collect().await?)
     }
 
+    /// A name's record, and the copies that were set aside under that name at the same moment.
+    pub(crate) async fn copies_named(
+        &self,
+        name: &RepositoryName,
+    ) -> Result<(Option<Repository>, Vec<Former>)> {
+        // A copy that is set aside or returns changes the name's record, so both are read until still.
+        let mut before = self.catalog.lookup(name).await?;
+        fault::gate("copies-between-reads").await;
+        for _ in 0..MAX_ATTEMPTS {
+            let formers = self.formers(name).await?.into_iter().map(|it| it.value);
+            let now = self.catalog.lookup(name).await?;
+            if now.as_ref().map(|it| it.version) == before.map(|it| it.version) {
+                return Ok((now, formers.filter(|it| !it.deleted).collect()));
+            }
+            before = now;
+        }
+        Err(Error::Contended)
+    }
+
     /// An obstacle for each repository of this name that is set aside for one of these causes,
     /// unless the operator has waived it.
     pub(crate) async fn denials(

@@ -545,3 +545,24 @@ async fn an_owner_is_not_told_that_she_may_not_write_when_her_repository_is_made
     ensure!(refusal.contains("404"), "{refusal}");
     Ok(())
 }
+
+#[tokio::test]
+async fn an_upload_is_not_refused_because_another_request_brought_its_repository_back() -> Result<()>
+{
+    for lie in [Lie::no_repository(ID), Lie::other_incarnation(ID)] {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        let model = world.old_model(ID).await?;
+        let content = Content::from(weights(1));
+        let pointer = content.pointer().await;
+        let actions = model.batch_upload(&pointer).await?.context("nowhere to upload")?;
+        let lying = liar.tell(lie);
+        let _may_fail = model.large_files().await;
+        ensure!(set_aside(&world).await?.len() == 1);
+        lying.end();
+
+        let between_reads = world.gateway.gates.close("copies-between-reads")?;
+        let upload = model.client().put(&actions, &pointer, &content);
+        overtake(between_reads, upload, async { Ok(model.large_files().await?) }).await?.0?;
+    }
+    Ok(())
+}
