@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use crate::authority::{is_legacy, is_switched};
 use crate::purge_index::PurgeIndex;
 use crate::rename::follow_rename;
+use crate::set_aside::{Former, UNSEEN};
 use crate::work::Task;
 use crate::{Cause, Error, MAX_ATTEMPTS, Migration, OldCopies, Result};
 
@@ -163,6 +164,25 @@ impl Migration {
             true => self.aliases.learn_unless_silent(name).await,
             false => self.aliases.learn(name).await,
         }
+    }
+
+    /// Records a repository that the legacy hub has just made. `before` is what its name stood for.
+    ///
+    /// If the hub denies it already, an empty copy is set aside in its place. That keeps the name
+    /// from a repository that is born here, and keeps `verify` from passing without it.
+    pub(crate) async fn adopt_created(&self, before: &Repository) -> Result<Option<Repository>> {
+        let name = &before.name;
+        let now = self.reconcile(name).await?;
+        let is_unseen =
+            |now: &&Repository| now.deleted && !now.authority.is_switched() && now.id == before.id;
+        let Some(unseen) = now.as_ref().filter(is_unseen) else { return Ok(now) };
+        let authority = Authority::Legacy { legacy_id: UNSEEN.to_owned(), breaks: 0 };
+        let tombstone = self.tombstone(name, authority);
+        let record = RepositoryRecord { deleted: false, ..tombstone.clone() };
+        let former = Former { name: name.clone(), record, since: Timestamp::now(), deleted: false };
+        let mut transaction = self.catalog.replacing(name, Some(unseen), &tombstone);
+        transaction.put(&self.former_key(name, UNSEEN), &former);
+        self.commit_record(name, transaction, tombstone).await?.ok_or(Error::Contended).map(Some)
     }
 
     /// Asks the legacy hub about a name that is not switched, and makes the record agree.
@@ -312,6 +332,12 @@ impl Migration {
         let key = self.former_key(name, &theirs.id);
         transaction.require(&key, same.map(|same| same.version));
         transaction.delete(&key);
+        if let Some(unseen) = formers.iter().find(|former| former.value.legacy_id() == UNSEEN)
+            && same.is_none()
+        {
+            transaction.delete(&self.former_key(name, UNSEEN));
+            self.store.retire(&mut transaction, unseen.value.record.id);
+        }
         let newest =
             formers.iter().map(|it| &it.value).max_by_key(|it| it.record.id == tombstone.id);
         if let Some(aside) = newest.filter(|newest| same.is_none() && !newest.deleted) {

@@ -287,15 +287,18 @@ impl Migration {
         entry: &LogEntry,
         has_landed: bool,
     ) -> Result<Option<Repository>> {
-        let has_landed = has_landed || fault::planted("BUG_REFUSED_DELETION_RETIRES");
-        let deleted = has_landed && matches!(write, Write::Delete);
+        let deleted = matches!(write, Write::Delete)
+            && (has_landed || fault::planted("BUG_REFUSED_DELETION_RETIRES"));
         // If ours had gone already, this deleted a later one. Its record stays, to explain that.
         let struck_another = deleted && patiently(|| self.give_up(to)).await?;
         if !struck_another {
             self.withdraw(entry).await;
         }
-        match deleted && !struck_another {
-            true => patiently(|| async { Ok(self.catalog.lookup(&to.name).await?) }).await,
+        if deleted && !struck_another {
+            return patiently(|| async { Ok(self.catalog.lookup(&to.name).await?) }).await;
+        }
+        match has_landed && !deleted {
+            true => patiently(|| self.adopt_created(to)).await,
             false => patiently(|| self.reconcile(&to.name)).await,
         }
     }

@@ -22,6 +22,9 @@ use crate::import::Strand;
 use crate::rename::was_renamed;
 use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result, by_name};
 
+/// Stands for the `_id` of a repository that the hub made for a gateway, and has denied ever since.
+pub(crate) const UNSEEN: &str = "unseen";
+
 /// An incarnation that a name stood for earlier, and that never switched.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "StoredFormer", into = "StoredFormer")]

@@ -16,7 +16,7 @@ use tessera_runtime::{ErrorKind, Timestamp, fault};
 
 use super::verdict::{Basis, FINDINGS_SHOWN, Finding, Reread, Round, Verdict, Verification};
 use crate::neighbours::Neighbourhood;
-use crate::set_aside::denial;
+use crate::set_aside::{UNSEEN, denial};
 use crate::work::{Purpose, Task};
 use crate::{Cause, Error, Migration, Result, Selection, SetAside};
 
@@ -185,7 +185,9 @@ impl Migration {
         let former = self.metadata.get(&self.former_key(name, legacy_id)).await?;
         let Some(former) = former.map(|found| found.value) else { return Ok(false) };
         // A listing that hides it gives it no job, so nobody else asks the hub about it again.
-        if self.incarnation_there(name).await?.is_some_and(|theirs| theirs.id == legacy_id) {
+        if legacy_id == UNSEEN
+            || self.incarnation_there(name).await?.is_some_and(|theirs| theirs.id == legacy_id)
+        {
             self.reconcile(name).await?;
             return Ok(false);
         }

@@ -566,3 +566,27 @@ async fn an_upload_is_not_refused_because_another_request_brought_its_repository
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_repository_that_is_denied_as_soon_as_it_is_made_keeps_its_name() -> Result<()> {
+    for was_deleted_before in [false, true] {
+        let (mut world, liar) = World::with_liar(Setup::default()).await?;
+        let model = world.model(ID);
+        if was_deleted_before {
+            world.old_model(ID).await?.delete().await?;
+        }
+        let lies = [liar.tell(Lie::no_repository(ID)), liar.tell(Lie::unlisted(ID))];
+        model.create(false).await?;
+        world.direct(ID).push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+        world.switch_all().await?;
+        ensure!(model.create(false).await.is_err(), "it was shadowed");
+        ensure!(world.migrate(&["verify"]).await.is_err(), "it was left behind");
+        drop(lies);
+
+        world.switch_all().await?;
+        ensure!(set_aside(&world).await?.is_empty());
+        world.turn_off().await?;
+        ensure_file(&model, "main", WEIGHTS, &weights(0)).await?;
+    }
+    Ok(())
+}
