@@ -8,6 +8,10 @@
 //! that many have ever *begun*, none can have landed since, and the record still holds. A deleted
 //! ref is known to be absent in the same way, by counting creations.
 //!
+//! A write from before the start may have been undone on the hub directly, so its record proves
+//! nothing by itself. Where a listing disagrees with one, the hub is asked for that ref by another
+//! route, and the record holds if that answer bears it out.
+//!
 //! Invariant (kept): refs are imported only from a listing that agrees with every record that
 //! still holds, unless the operator waives the difference (`models/switch.pml`).
 
@@ -17,7 +21,7 @@ use futures::TryStreamExt;
 use tessera_catalog::{
     Acknowledged, CommitId, Head, RefChange, RefName, Repository, RepositoryName,
 };
-use tessera_legacy::Absent;
+use tessera_legacy::{Absent, Credential};
 use tessera_metadata::{Key, MAX_OPERATIONS, Transaction};
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
@@ -32,6 +36,18 @@ pub(crate) struct Listing {
     pub(crate) imported: ImportedRefs,
     acknowledged: Vec<(Key<Acknowledged>, Acknowledged)>,
     changes: Vec<RefChange>,
+}
+
+/// Where each ref of a listing stands.
+type Heads<'a> = BTreeMap<&'a RefName, Head>;
+
+fn by_name(heads: &[(RefName, Head)]) -> Heads<'_> {
+    heads.iter().map(|(name, head)| (name, *head)).collect()
+}
+
+/// Takes the place of a ref's name, for a commit that no ref need reach.
+pub(crate) fn label(commit: CommitId) -> RefName {
+    RefName::Branch(commit.to_string())
 }
 
 /// The creations and the deletions of each ref. The flag is true for creations.
@@ -104,26 +120,38 @@ impl Migration {
         }
         // A deletion that began during the listing may explain it, so only a first difference
         // makes it worth reading the changes again.
-        if !self.differences(seen.id, listing, heads, &listing.changes).await?.is_empty() {
+        if !self.differences(seen, listing, heads, &listing.changes).await?.is_empty() {
             let changes = self.ref_changes(seen.id, None).await?;
-            details.extend(self.differences(seen.id, listing, heads, &changes).await?);
+            details.extend(self.differences(seen, listing, heads, &changes).await?);
         }
         self.refuse_going_backwards(&seen.name, details).await
     }
 
-    /// Fails unless we have imported the commit that the hub called its head *before* the listing.
-    /// That comes from another route, so it catches a false listing even if we know nothing else.
+    /// Fails unless the default branch reaches the commit that the hub called its head *before* the
+    /// listing. That comes from another route, so it catches a false listing even if we know nothing else.
     pub(crate) async fn check_described_head(
         &self,
         seen: &Repository,
         described: Option<CommitId>,
+        heads: &[(RefName, Head)],
     ) -> Result<()> {
         let Some(commit) = described else { return Ok(()) };
-        if self.catalog.commit_by_id(seen.id, commit).await?.is_some() {
+        let (heads, main) = (by_name(heads), RefName::main());
+        let wanted = BTreeSet::from([commit]);
+        if self.unreached(seen.id, heads.get(&main).copied(), &wanted).await?.is_empty() {
             return Ok(());
         }
-        let detail =
-            format!("the legacy hub calls {commit} its head, but lists no ref that has it");
+        // The hub does not say which branch is the default, so any will do if `main` truly lacks it.
+        if self.only_listing_lacks(seen, &heads, &main, &wanted).await?.is_empty() {
+            for (_, head) in heads.iter().filter(|(name, _)| matches!(name, RefName::Branch(_))) {
+                if self.reaches(seen.id, *head, commit).await? {
+                    return Ok(());
+                }
+            }
+        }
+        let detail = format!(
+            "the legacy hub calls {commit} its head, but lists no default branch that has it"
+        );
         self.refuse_going_backwards(&seen.name, vec![detail]).await
     }
 
@@ -148,9 +176,7 @@ impl Migration {
         if self.catalog.commit_by_id(seen.id, commit).await?.is_some() {
             return Ok(true);
         }
-        // The name only labels the result. No ref is written.
-        let tip = [(RefName::Branch(commit.to_string()), commit)];
-        match Import::new(self, seen, occasion).history(&tip).await {
+        match Import::new(self, seen, occasion).history(&[(label(commit), commit)]).await {
             Err(Error::Legacy(error)) if error.absent() == Some(Absent::Revision) => Ok(false),
             imported => imported.map(|_| true),
         }
@@ -159,13 +185,14 @@ impl Migration {
     /// Each way in which `heads` contradict a record that still holds, given all these `changes`.
     async fn differences(
         &self,
-        repository: RepositoryId,
+        seen: &Repository,
         listing: &Listing,
         heads: &[(RefName, Head)],
         changes: &[RefChange],
     ) -> Result<Vec<String>> {
-        let begun = Counts::of(changes);
-        let heads: BTreeMap<_, _> = heads.iter().map(|(name, head)| (name, *head)).collect();
+        let (repository, begun, heads) = (seen.id, Counts::of(changes), by_name(heads));
+        // A deletion since the start ends all that was known of its ref from before.
+        let since_start = Counts::of(changes.iter().filter(|it| it.creations_ended.is_some()));
         let imported = listing.imported.values().map(|it| &it.value);
         // The hub itself rewrites and deletes the refs that are neither branches nor tags.
         let imported = imported.filter(|it| !matches!(it.0, RefName::Other(_)));
@@ -174,7 +201,7 @@ impl Migration {
         let acknowledged = listing.acknowledged.iter().map(|(_, it)| it);
         let acknowledged = acknowledged.map(|it| (&it.name, it.commit, it.deletions_ended));
 
-        let mut owed = BTreeMap::<&RefName, BTreeSet<CommitId>>::new();
+        let [mut owed, mut early] = [(); 2].map(|()| BTreeMap::<&RefName, BTreeSet<_>>::new());
         for (name, commit, deletions_ended) in imported.chain(acknowledged) {
             let holds = match deletions_ended {
                 Some(_) if fault::planted("BUG_ANY_DELETION_EXCUSES") => begun.deletions(name) == 0,
@@ -188,6 +215,17 @@ impl Migration {
             };
             if holds {
                 owed.entry(name).or_default().insert(commit);
+            } else if deletions_ended.is_none()
+                && since_start.deletions(name) == 0
+                && *name != label(commit)
+                && !fault::planted("BUG_EARLY_WRITE_IGNORED")
+            {
+                early.entry(name).or_default().insert(commit);
+            }
+        }
+        for (name, commits) in early {
+            for commit in self.only_listing_lacks(seen, &heads, name, &commits).await? {
+                owed.entry(name).or_default().insert(commit);
             }
         }
         let mut found = BTreeSet::new();
@@ -198,18 +236,70 @@ impl Migration {
                 count => format!("{name} no longer has {count} commits, the newest being {newest}"),
             }));
         }
-        for RefChange { name, ended, creations_ended, .. } in &listing.changes {
+        for RefChange { name, creates, ended, creations_ended, .. } in &listing.changes {
             // A hub may let a commit create its branch, and then that commit is owed.
-            if *ended
-                && *creations_ended == Some(begun.creations(name))
-                && heads.contains_key(name)
-                && !owed.contains_key(name)
-                && *name != RefName::main()
-            {
+            let is_back =
+                heads.contains_key(name) && !owed.contains_key(name) && *name != RefName::main();
+            let is_gone = match creations_ended {
+                _ if *creates || !*ended || !is_back => false,
+                Some(ended) => *ended == begun.creations(name),
+                None if since_start.deletions(name) > 0 => false,
+                None => self.head_by_another_route(seen, &heads, name).await?.is_none(),
+            };
+            if is_gone {
                 found.insert(format!("{name} is listed again, although it was deleted"));
             }
         }
         Ok(found.into_iter().collect())
+    }
+
+    /// Those of these commits that a ref lacks in the listing, and has by another route.
+    async fn only_listing_lacks(
+        &self,
+        seen: &Repository,
+        heads: &Heads<'_>,
+        name: &RefName,
+        commits: &BTreeSet<CommitId>,
+    ) -> Result<Vec<CommitId>> {
+        let listed = heads.get(name).copied();
+        let mut missing = self.unreached(seen.id, listed, commits).await?;
+        let Some(&oldest) = missing.last() else { return Ok(missing) };
+        let log = match self.head_by_another_route(seen, heads, name).await? {
+            Some(head) if listed.is_none_or(|listed| listed.commit != head) => {
+                self.log_down_to(&seen.name, &head.to_string(), oldest).await?
+            }
+            _ => BTreeSet::new(),
+        };
+        missing.retain(|commit| log.contains(commit));
+        Ok(missing)
+    }
+
+    /// Where the hub says that a ref stands, when it is asked for that one alone.
+    async fn head_by_another_route(
+        &self,
+        seen: &Repository,
+        heads: &Heads<'_>,
+        name: &RefName,
+    ) -> Result<Option<CommitId>> {
+        // Not every hub knows full names, so one is used only where the short one may mean another.
+        let kinds = [RefName::Branch, RefName::Tag].map(|kind| kind(name.short().to_owned()));
+        let revision = match kinds.iter().any(|other| other != name && heads.contains_key(other)) {
+            true => name.to_string(),
+            false => name.short().to_owned(),
+        };
+        self.commit_there(&seen.name, &revision).await
+    }
+
+    /// The commit that a revision means on the legacy hub, if it means any.
+    pub(crate) async fn commit_there(
+        &self,
+        name: &RepositoryName,
+        revision: &str,
+    ) -> Result<Option<CommitId>> {
+        match self.legacy.revision(&Credential::Operator, name, revision).await {
+            Err(error) if error.absent() == Some(Absent::Revision) => Ok(None),
+            found => Ok(found?.commit),
+        }
     }
 
     /// Whether a ref is missing, or stands at an ancestor of `commit`.

@@ -433,7 +433,7 @@ impl Migration {
     }
 
     /// The commits that a legacy revision reaches, up to `last`. None if there is no such revision.
-    async fn log_down_to(
+    pub(crate) async fn log_down_to(
         &self,
         name: &RepositoryName,
         revision: &str,

@@ -216,7 +216,8 @@ impl Migration {
         };
         let (before, ()) =
             tokio::try_join!(biased; self.incarnation_there(&sealed.name), noted_writes)?;
-        let described = before.and_then(|before| before.commit).filter(|_| early.is_none());
+        // A false denial must not excuse the listing from being compared with the head.
+        let described = before.ok_or(Error::Overtaken)?.commit.filter(|_| early.is_none());
         let mut other_refs = pin!(maybe_done(self.legacy.other_refs(&sealed.name)));
         let listing = match (early, early_refs) {
             (Some(listing), _) => listing,
@@ -247,7 +248,7 @@ impl Migration {
         heads.extend(imported?.heads);
         heads.sort_by(|(one, _), (other, _)| one.cmp(other));
         self.check_listing(sealed, Occasion::Sealed, &listing, &heads).await?;
-        self.check_described_head(sealed, described).await?;
+        self.check_described_head(sealed, described, &heads).await?;
         // A commit is stored only once each of its files has a root, a tombstone or a strand.
         if self.has_strands(sealed.id).await? {
             return Ok(Left::Copying);

@@ -1,9 +1,10 @@
 //! A legacy hub whose refs go backwards, and commits that no ref reaches any more.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lab_cluster::Lie;
 use lab_driver::{Content, Edit, Protocol};
 use lab_scenarios::{eventually, overtake};
+use serde_json::json;
 
 use crate::world::{
     NOTE, Setup, World, catching, ensure_file, ensure_head, texts, weights, write_note,
@@ -210,5 +211,80 @@ async fn one_empty_list_of_large_files_hides_no_uncommitted_upload() -> Result<(
     let lying = liar.tell(Lie::no_large_files(ID).once());
     world.switch_all().await?;
     ensure!(lying.times() == 1 && model.batch_download(&pointer).await.is_ok(), "it was lost");
+    Ok(())
+}
+
+catching!(
+    a_listing_that_lacks_a_write_from_before_the_start_blocks_the_switch,
+    catches_ignoring_it: "BUG_EARLY_WRITE_IGNORED" => "nothing was blocked"
+);
+async fn a_listing_that_lacks_a_write_from_before_the_start_blocks_the_switch(
+    setup: Setup<'_>,
+) -> Result<()> {
+    for write in ["commit", "tag", "deletion", "commit to a branch made again"] {
+        let (world, liar) = World::with_liar(setup).await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        direct.create_branch("side", "main").await?;
+        if write.ends_with("made again") {
+            model.delete_branch("side").await?;
+            model.create_branch("side", "main").await?;
+        }
+        let stale = direct.refs().await?;
+        match write {
+            "tag" => model.create_tag("v1", "main").await?,
+            "deletion" => model.delete_branch("side").await?,
+            _ => drop(model.commit("side", &[Edit::Inline(NOTE, b"second")]).await?),
+        }
+        let refs = model.refs().await?;
+        let lying = liar.tell(Lie::refs(ID, stale));
+        world.migrate(&["start"]).await?;
+        world.blocked_by("went-backwards").await?;
+        lying.end();
+        world.wait().await?;
+        ensure!(model.refs().await? == refs, "after a {write}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_listing_with_a_stale_main_blocks_the_switch_although_its_head_is_stored() -> Result<()> {
+    for kind in ["tags", "branches"] {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        let mut stale = direct.refs().await?;
+        let commit = write_note(&direct, "second").await?;
+        let (other, prefix) = ("other", if kind == "tags" { "tags" } else { "heads" });
+        let listed = json!({ "name": other, "ref": format!("refs/{prefix}/{other}"), "targetCommit": commit });
+        stale[kind].as_array_mut().context("no list")?.push(listed);
+        match kind {
+            "tags" => direct.create_tag(other, "main").await?,
+            _ => direct.create_branch(other, "main").await?,
+        }
+        let lying = liar.tell(Lie::refs(ID, stale));
+        world.migrate(&["start"]).await?;
+        world.blocked_by("went-backwards").await?;
+        lying.end();
+        world.wait().await?;
+        ensure_head(&model, &commit, "second").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn direct_writes_before_the_start_may_undo_those_of_gateways() -> Result<()> {
+    let world = World::start().await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    model.create_branch("side", "main").await?;
+    model.commit("side", &[Edit::Inline(NOTE, b"second")]).await?;
+    model.create_tag("gone", "main").await?;
+    model.create_tag("back", "main").await?;
+    model.delete_tag("back").await?;
+    direct.delete_branch("side").await?;
+    direct.create_branch("side", "main").await?;
+    direct.delete_tag("gone").await?;
+    direct.create_tag("back", "main").await?;
+    let refs = model.refs().await?;
+    world.switch_all().await?;
+    ensure!(model.refs().await? == refs);
     Ok(())
 }
