@@ -176,8 +176,18 @@ impl Migration {
         if self.catalog.commit_by_id(seen.id, commit).await?.is_some() {
             return Ok(true);
         }
-        match Import::new(self, seen, occasion).history(&[(label(commit), commit)]).await {
+        let import = |tip| async move {
+            Import::new(self, seen, occasion).history(&[(label(tip), tip)]).await
+        };
+        match import(commit).await {
             Err(Error::Legacy(error)) if error.absent() == Some(Absent::Revision) => Ok(false),
+            // Earlier releases recorded a deleted annotated tag by the tag's own id.
+            Err(broken @ Error::BrokenHistory(_)) => {
+                match self.commit_there(&seen.name, &commit.to_string()).await? {
+                    Some(tagged) if tagged != commit => import(tagged).await.map(|_| true),
+                    _ => Err(broken),
+                }
+            }
             imported => imported.map(|_| true),
         }
     }

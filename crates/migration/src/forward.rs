@@ -224,8 +224,8 @@ impl Migration {
                 }
             };
             if let Write::DeleteRef(deleted) = write {
-                match self.legacy_refs(name).await {
-                    Ok(refs) => entry.keep(refs.iter().find(|it| it.0 == *deleted).map(|it| it.1)),
+                match self.commit_under(name, deleted).await {
+                    Ok(commit) => entry.keep(commit),
                     Err(_) if self.has_left_by_now(&seen).await => continue,
                     Err(error) if error.kind() != ErrorKind::Retry => return Err(error),
                     Err(error) => {
@@ -263,6 +263,14 @@ impl Migration {
                     self.pause_before_sending_again(began, error.into()).await?;
                 }
             }
+        }
+    }
+
+    /// The commit that a legacy ref leads to. A tag may be listed by its own id, or lead to none.
+    async fn commit_under(&self, name: &RepositoryName, of: &RefName) -> Result<Option<CommitId>> {
+        match self.legacy_refs(name).await?.into_iter().find(|(listed, _)| listed == of) {
+            Some((RefName::Tag(_), id)) => self.commit_there(name, &id.to_string()).await,
+            listed => Ok(listed.map(|(_, id)| id)),
         }
     }
 

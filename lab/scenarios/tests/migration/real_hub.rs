@@ -17,17 +17,17 @@ use serde_json::{Value, json};
 
 use crate::world::{ADA, BOB, WEIGHTS, ensure_file, first_large_file, texts, weights};
 
-const ID: &str = "ada/model";
+pub(crate) const ID: &str = "ada/model";
 
-struct Site {
-    hub: GitBackedHub,
-    node: Node,
-    ada: Client,
-    model: Repository,
+pub(crate) struct Site {
+    pub(crate) hub: GitBackedHub,
+    pub(crate) node: Node,
+    pub(crate) ada: Client,
+    pub(crate) model: Repository,
 }
 
 impl Site {
-    async fn start(quirks: Quirks) -> Result<(Self, GitRepository)> {
+    pub(crate) async fn start(quirks: Quirks) -> Result<(Self, GitRepository)> {
         let hub = GitBackedHub::start(LEGACY_TOKEN, quirks)?;
         let (url, git) = (hub.url.clone(), hub.create(ID)?);
         Ok((Self::through(&url, hub).await?, git))
@@ -40,11 +40,11 @@ impl Site {
         Ok(Self { hub, node, model: ada.model(ID), ada })
     }
 
-    async fn migrate(&self, arguments: &[&str]) -> Result<Value> {
+    pub(crate) async fn migrate(&self, arguments: &[&str]) -> Result<Value> {
         self.node.operator.json(&[&["migrate"], arguments].concat()).await
     }
 
-    async fn finish_migrating(&mut self) -> Result<()> {
+    pub(crate) async fn finish_migrating(&mut self) -> Result<()> {
         self.migrate(&["start"]).await?;
         self.migrate(&["wait", "--timeout=3m"]).await?;
         let report = self.migrate(&["verify"]).await?;
@@ -53,7 +53,10 @@ impl Site {
         Ok(())
     }
 
-    async fn before_and_after(&mut self, check: impl AsyncFn(&Self) -> Result<()>) -> Result<()> {
+    pub(crate) async fn before_and_after(
+        &mut self,
+        check: impl AsyncFn(&Self) -> Result<()>,
+    ) -> Result<()> {
         check(self).await.context("before the switch")?;
         self.finish_migrating().await?;
         check(self).await.context("after the switch")
@@ -679,4 +682,16 @@ async fn as_many_digits_name_a_commit_after_the_switch_as_before_it() -> Result<
         .await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn an_annotated_tag_can_be_deleted_through_a_gateway_before_the_switch() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    let base = git.commit("main").make()?;
+    let tagged = git.commit("work").parent(&base).text("a", "tagged").make()?;
+    git.annotated_tag("v1", &tagged)?;
+    git.delete_ref("refs/heads/work")?;
+    site.model.delete_tag("v1").await?;
+    site.finish_migrating().await?;
+    ensure_file(&site.model, &tagged, "a", b"tagged").await
 }
