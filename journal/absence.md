@@ -36,8 +36,8 @@ and its job blocked. Our first plan was to adopt whatever the hub showed in its 
 switch, and the real repository could then never return.
 
 Before the start a newcomer must be adopted, and it may be the same repository under a false id. It therefore inherits
-the purges, unless it has another date of creation and lacks a commit that the first one had. A purge is also made in the copies that
-are set aside. We first copied only the tombstones to those, and a test showed that the record of *when* the purge
+the purges if it has the same date of creation and a commit that the first one had, and the hub lists the first under no other name.
+By the same rule, a purge is also made in the copies that are set aside. We first copied only the tombstones to those, and a test showed that the record of *when* the purge
 happened must go with them.
 
 ## A name that seems free

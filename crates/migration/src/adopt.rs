@@ -341,7 +341,7 @@ impl Migration {
         let newest =
             formers.iter().map(|it| &it.value).max_by_key(|it| it.record.id == tombstone.id);
         if let Some(aside) = newest.filter(|newest| same.is_none() && !newest.deleted) {
-            self.inherit_purges(aside, (record.id, theirs), &mut transaction).await?;
+            self.inherit_purges(aside, &record, &mut transaction).await?;
         }
         self.commit_record(name, transaction, record).await
     }

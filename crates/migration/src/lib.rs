@@ -8,7 +8,7 @@
 //! | who has authority, and how a seal is made and broken | `authority.rs` |
 //! | when a forwarded request may be answered | `forward.rs` |
 //! | the switch | `switch.rs` |
-//! | which legacy repository a name stands for | `adopt.rs` |
+//! | which legacy repository a name stands for | `adopt.rs`, `identity.rs` |
 //! | what happens when the legacy hub denies a repository | `set_aside.rs`, `vacancy.rs`, `neighbours.rs`, `salvage.rs`, `shadowed.rs` |
 //! | why a false list of refs does no harm | `backwards.rs`, `write_log.rs` |
 //! | what blocks a switch, and how it is waived | `obstacle.rs` |
@@ -33,6 +33,7 @@ mod failed_hash;
 mod first_pages;
 mod forward;
 mod health;
+mod identity;
 mod import;
 mod listing;
 mod many_refs;

@@ -1,7 +1,8 @@
 //! Purges in a repository that has not switched. The legacy hub knows nothing of them.
 //!
-//! Invariant (kept): a purge holds in every copy that its name may yet stand for. It is made in the
-//! copies that are set aside too, and a copy that the hub shows under a new id inherits it.
+//! Invariant (kept): a purge holds in every copy of its repository, and in no other that has had
+//! its name (`identity.rs`). It is made in the copies that are set aside too, and a copy that the
+//! hub shows under a new id inherits it.
 //!
 //! Invariant (kept): a file that was pushed to the hub directly after its purge is not dropped
 //! silently. Before `migrate start`, a purge records where the hub's refs stood. A later commit that
@@ -15,10 +16,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::TryStreamExt;
 use tessera_catalog::{
     Commit, CommitId, EarlyPurge, Error as CatalogError, ForwardedCommit, RefName, Repository,
-    SentCommit, TagObject,
+    RepositoryRecord, SentCommit, TagObject,
 };
 use tessera_chunking::Sha256;
-use tessera_legacy::{self as legacy, Credential};
+use tessera_legacy as legacy;
 use tessera_metadata::Transaction;
 use tessera_runtime::Timestamp;
 use tessera_store::{Purged, RepositoryId};
@@ -102,9 +103,16 @@ impl Migration {
 
     async fn other_copies(&self, purged: &Repository) -> Result<BTreeSet<RepositoryId>> {
         let (holder, aside) = self.copies_named(&purged.name).await?;
-        let all =
-            aside.iter().map(|it| it.record.id).chain(holder.filter(is_legacy).map(|it| it.id));
-        Ok(all.filter(|id| *id != purged.id).collect())
+        let holder = holder.filter(is_legacy).map(|it| it.record);
+        let mut copies = BTreeSet::new();
+        for other in aside.into_iter().map(|it| it.record).chain(holder) {
+            if other.id != purged.id
+                && self.are_one_repository(&purged.name, [&purged.record, &other]).await?
+            {
+                copies.insert(other.id);
+            }
+        }
+        Ok(copies)
     }
 
     /// Makes a purge hold under any name that the legacy hub gives the repository later. Call it
@@ -132,43 +140,30 @@ impl Migration {
         Ok(())
     }
 
-    /// Copies the purges of a copy that is set aside to `heir`, unless `theirs` is plainly
-    /// another repository. `adoption` is made to conflict with any purge that is missed.
+    /// Copies the purges of a copy that is set aside to `heir`, if that is the same repository.
+    /// `adoption` is made to conflict with any purge that is missed.
     pub(crate) async fn inherit_purges(
         &self,
         aside: &Former,
-        (heir, theirs): (RepositoryId, &legacy::Repository),
+        heir: &RepositoryRecord,
         adoption: &mut Transaction,
     ) -> Result<()> {
         self.store.witness_roots(aside.record.id, &[]).await?.require(adoption);
         let purges = self.purges_in(aside.record.id).await?;
-        let head =
-            purges.iter().find_map(|(_, _, early)| early.as_ref()?.0.as_ref()?.first().copied());
-        if purges.is_empty() || self.is_another_repository(aside, theirs, head).await? {
+        if purges.is_empty() || !self.are_one_repository(&aside.name, [&aside.record, heir]).await?
+        {
             return Ok(());
         }
         let files: Vec<_> = purges.iter().map(|(sha256, ..)| *sha256).collect();
-        self.write_early_purges(heir, purges.into_iter().map(|(file, _, early)| (file, early)))
+        self.write_early_purges(heir.id, purges.into_iter().map(|(file, _, early)| (file, early)))
             .await?;
-        Ok(self.store.purge(heir, &files).await?)
+        Ok(self.store.purge(heir.id, &files).await?)
     }
 
-    /// Another repository was created at another time, and lacks a commit that the first one had.
-    /// It may be the older of the two, if it got this name by a rename.
-    async fn is_another_repository(
-        &self,
-        aside: &Former,
-        theirs: &legacy::Repository,
-        old_commit: Option<CommitId>,
-    ) -> Result<bool> {
-        let dates_differ = theirs.created != aside.record.created_at;
-        let Some(commit) = old_commit.filter(|_| dates_differ) else { return Ok(dates_differ) };
-        let revision = commit.to_string();
-        match self.legacy.commits(&Credential::Operator, &theirs.name, &revision, None).await {
-            Ok(_) => Ok(false),
-            Err(error) if error.absent() == Some(legacy::Absent::Revision) => Ok(true),
-            Err(error) => Err(error.into()),
-        }
+    /// Where the default branch stood at one of the purges from before the start.
+    pub(crate) async fn head_at_a_purge(&self, copy: RepositoryId) -> Result<Option<CommitId>> {
+        let purges = self.purges_in(copy).await?;
+        Ok(purges.into_iter().find_map(|(_, _, early)| early?.0?.first().copied()))
     }
 
     /// An obstacle for each file that a commit holds, which was pushed directly after its purge.

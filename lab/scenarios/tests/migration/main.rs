@@ -9,6 +9,7 @@ mod damage;
 mod denials;
 mod exhaustion;
 mod healthy;
+mod identity;
 mod ignored;
 mod inline;
 mod large;
