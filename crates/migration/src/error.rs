@@ -35,6 +35,10 @@ pub enum Error {
         "the legacy hub had a repository named {0}, and may have it again: choose another name, or ask the operator to run `tessera migrate set-aside`"
     )]
     NameSetAside(RepositoryName),
+    #[error(
+        "the legacy hub stopped showing the repository during this upload, and may have renamed it: send the file again"
+    )]
+    NotShown,
     #[error("no repository can be made just now, because the legacy hub {0}: tell the operator")]
     HubNotCredible(&'static str),
     #[error("{name} ({legacy_id}) is not set aside: see `tessera migrate set-aside`")]
@@ -92,9 +96,10 @@ impl Error {
             Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
             Self::Blocked(_) | Self::StillNeeded(_) => ErrorKind::Conflict,
             Self::BadWaiver(_) | Self::UnfitHub(_) => ErrorKind::Invalid,
-            Self::OtherIncarnation(_) | Self::HubNotCredible(_) | Self::TokenUntried(_) => {
-                ErrorKind::Retry
-            }
+            Self::NotShown
+            | Self::OtherIncarnation(_)
+            | Self::HubNotCredible(_)
+            | Self::TokenUntried(_) => ErrorKind::Retry,
             Self::NameSetAside(_) | Self::Incomplete(_) => ErrorKind::Conflict,
             Self::NotSetAside { .. } | Self::NotShadowed(_) | Self::SelectsNothing(_) => {
                 ErrorKind::NotFound

@@ -1,7 +1,7 @@
-//! Whether two of the legacy hub's `_id`s, shown under one name, are one repository.
+//! Tells the legacy hub's repositories apart when their names do not.
 //!
-//! The same `_id` always is. Another usually means another repository, but a hub may also show a
-//! false one for a while, and a purge must outlast that. Neither a date nor a commit settles it
+//! The same `_id` is always one repository. Another usually means another, but a hub may also show
+//! a false one for a while, and a purge must outlast that. Neither a date nor a commit settles it
 //! alone: a script makes two repositories in one second, and a clone has the other's commits.
 //!
 //! Invariant (kept): two ids are taken for one repository only if they were created at the same
@@ -10,9 +10,10 @@
 use futures::TryStreamExt;
 use tessera_catalog::{Acknowledged, CommitId, RefName, RepositoryName, RepositoryRecord};
 use tessera_legacy::{Listed, all_pages};
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Retired};
 
-use crate::{Migration, Result};
+use crate::authority::is_switched;
+use crate::{Error, Migration, Result};
 
 impl Migration {
     /// Whether these two copies under one name are of the same repository.
@@ -31,14 +32,44 @@ impl Migration {
                 return Ok(false);
             }
         }
-        let ids = copies.map(|copy| copy.authority.legacy_id());
-        let is_elsewhere = |listed| {
-            let is_it = matches!(listed, Listed::Repository(theirs)
-                if theirs.name != *name && ids.contains(&Some(&theirs.id)));
-            std::future::ready(is_it)
+        Ok(self.listed_names(name, &copies).await?.iter().all(|listed| listed == name))
+    }
+
+    /// Whether the legacy hub needs nothing more of an incarnation, because it has switched or been
+    /// deleted. One that is set aside counts as deleted only if nothing suggests that it lives on.
+    pub async fn has_ended_there(&self, id: RepositoryId) -> Result<bool> {
+        if is_switched(&self.catalog.find(id).await?)
+            || self.metadata.get(&id.key::<Retired>()).await?.is_some()
+        {
+            return Ok(true);
+        }
+        let name = self.catalog.name_of(id).await?.ok_or(Error::Overtaken)?;
+        let (holder, aside) = self.copies_named(&name).await?;
+        let ours = aside.iter().find(|former| former.record.id == id);
+        let Some(ours) = ours.filter(|_| holder.is_none_or(|holder| holder.deleted)) else {
+            // It has returned, or a new holder of its name hides where a rename has taken it.
+            return Ok(false);
         };
-        let owners = all_pages(|at| self.legacy.repositories(name.kind(), Some(name.owner()), at));
-        Ok(!owners.try_any(is_elsewhere).await?)
+        Ok(self.legacy.moved_to(&name).await?.is_none()
+            && self.listed_names(&name, &[&ours.record]).await?.is_empty())
+    }
+
+    /// The names under which the hub lists these copies' ids, among those of the owner of `name`.
+    async fn listed_names(
+        &self,
+        name: &RepositoryName,
+        copies: &[&RepositoryRecord],
+    ) -> Result<Vec<RepositoryName>> {
+        let mut all = all_pages(|at| self.legacy.repositories(name.kind(), Some(name.owner()), at));
+        let mut names = Vec::new();
+        while let Some(listed) = all.try_next().await? {
+            if let Listed::Repository(theirs) = listed
+                && copies.iter().any(|copy| copy.authority.legacy_id() == Some(&theirs.id))
+            {
+                names.push(theirs.name);
+            }
+        }
+        Ok(names)
     }
 
     /// A commit that the hub had under this copy's id, if we know of any.

@@ -19,6 +19,7 @@ use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use tessera_catalog::Repository;
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Body};
+use tessera_migration::{Error as MigrationError, Migration};
 use tessera_runtime::{Holder, fault};
 use tessera_store::{Claim, RepositoryId, Root, Store, WriteOptions};
 
@@ -137,23 +138,40 @@ impl Hub {
     }
 
     /// Sees to it that the legacy hub has those of these files that have roots, unless the
-    /// repository has switched, been deleted or been set aside.
+    /// repository has switched or been deleted. It fails if the repository may live on without its
+    /// name, since only what the hub has follows it through a rename.
     pub(crate) async fn mirror(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
         let Some(migration) = self.migration() else { return Ok(()) };
+        let is_sent = self.send_while_named(migration, repository, files).await?;
+        match is_sent || hold(|| migration.has_ended_there(repository)).await? {
+            true => Ok(()),
+            false => Err(MigrationError::NotShown.into()),
+        }
+    }
+
+    /// False if the name does not stand for this incarnation on the legacy hub.
+    async fn send_while_named(
+        &self,
+        migration: &Migration,
+        repository: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<bool> {
         hold(|| async {
             let repository = match self.catalog.find(repository).await? {
                 None => migration.bring_back(repository).await?,
                 found => found,
             };
             let forwarding = self.forwarding_for(repository.as_ref())?;
-            let Some((forwarding, repository)) = forwarding.zip(repository) else { return Ok(()) };
+            let Some((forwarding, repository)) = forwarding.zip(repository) else {
+                return Ok(false);
+            };
             match self.send_lacking(forwarding, &repository, files).await {
-                Err(_) if forwarding.migration.has_left(&repository).await? => Ok(()),
+                Err(_) if forwarding.migration.has_left(&repository).await? => Ok(false),
                 // The name still stands for it, so the hub has contradicted itself.
                 Err(Error::Legacy(denial)) if denial.absent().is_some() => {
                     Err(legacy::Error::NotSent { reason: denial.to_string() }.into())
                 }
-                sent => sent.map_err(not_the_users_fault),
+                sent => sent.map(|()| true).map_err(not_the_users_fault),
             }
         })
         .await

@@ -295,7 +295,8 @@ async fn a_commit_of_a_file_that_was_uploaded_during_a_denial_is_never_blamed() 
     let upload = model.upload(Protocol::Xet, "main", &pointer, &content);
     let deny = async { Ok(liar.tell(Lie::no_repository(ID))) };
     let (uploaded, denial) = overtake(held, upload, deny).await?;
-    uploaded?;
+    // The file has its root, but the hub lacks it, so the upload is not acknowledged.
+    ensure!(uploaded.is_err_and(|error| error.status() == Some(503)));
     denial.end();
 
     // The hub refuses the commit for the file that it lacks, and then denies the repository again.

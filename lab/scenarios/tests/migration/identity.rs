@@ -1,10 +1,12 @@
 //! Names that the legacy hub changes, frees and uses again before `migrate start`. What a repository
 //! is owed goes with it, and never with its name.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use lab_driver::{Content, Protocol};
 use lab_legacy_hub::Quirks;
+use lab_scenarios::overtake;
 
-use crate::real_hub::Site;
+use crate::real_hub::{ID, Site};
 use crate::world::{WEIGHTS, ensure_file, first_large_file, weights};
 
 /// Makes two repositories with the same commit, as a clone has, in one second or in two.
@@ -56,6 +58,27 @@ async fn a_purge_does_not_reach_the_repository_that_had_the_name_before() -> Res
         site.hub.rename("ada/old", &first)?;
         site.before_and_after(async |_| ensure_file(&model, "main", WEIGHTS, &weights(0)).await)
             .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_upload_that_a_rename_keeps_from_the_hub_is_refused() -> Result<()> {
+    let cases =
+        Protocol::BOTH.into_iter().flat_map(|protocol| [(protocol, false), (protocol, true)]);
+    for (protocol, is_name_reused) in cases {
+        let (site, git) = Site::start(Quirks::real_hub()).await?;
+        git.commit("main").make()?;
+        let content = Content::from(weights(0));
+        let pointer = content.pointer().await;
+        let held = site.node.gates.close("upload-before-legacy")?;
+        let upload = site.model.upload(protocol, "main", &pointer, &content);
+        let rename = async {
+            site.hub.rename(ID, "lab/new")?;
+            is_name_reused.then(|| site.hub.create(ID)).transpose()
+        };
+        let (uploaded, _) = overtake(held, upload, rename).await?;
+        ensure!(uploaded.is_err_and(|error| error.status() == Some(503)), "{protocol} lost it");
     }
     Ok(())
 }
