@@ -50,6 +50,11 @@ pub(crate) fn label(commit: CommitId) -> RefName {
     RefName::Branch(commit.to_string())
 }
 
+/// What the operator is told of an acknowledged commit that the hub denies.
+pub(crate) fn lost(commit: CommitId) -> String {
+    format!("the legacy hub has lost commit {commit}")
+}
+
 /// The creations and the deletions of each ref. The flag is true for creations.
 struct Counts<'a>(BTreeMap<(&'a RefName, bool), u64>);
 
@@ -115,7 +120,7 @@ impl Migration {
             if !fault::planted("BUG_ONLY_REFS_IMPORTED")
                 && !self.import_by_id(seen, occasion, commit).await?
             {
-                details.push(format!("the legacy hub has lost commit {commit}"));
+                details.push(lost(commit));
             }
         }
         // A deletion that began during the listing may explain it, so only a first difference

@@ -5,24 +5,31 @@
 //! (`aliases.rs`), and purges follow by `purge_index.rs`.
 //!
 //! Invariant (kept): a commit that the old copy has, or has acknowledged, is imported into the new
-//! one too, even if no ref reaches it. If that came too late, the old copy fails `verify`.
+//! one too, even if no ref reaches it. The old copy is found by the hub's `_id`, since either name may
+//! have been used again. If a commit came too late for the switch, `verify` imports it.
 
 use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
-use tessera_catalog::{Acknowledged, Commit, CommitId, RefName, Repository};
+use tessera_catalog::{Acknowledged, Commit, CommitId, Repository};
 use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction};
 use tessera_store::RepositoryId;
 
 use crate::authority::is_legacy;
+use crate::backwards::label;
 use crate::set_aside::Former;
 use crate::{Error, Migration, OldCopies, Result};
 
 impl Migration {
     /// Sets aside each copy that still has one of this repository's old names, because nobody has
-    /// asked for that name since the rename. [`OldCopies`] finds only those that are set aside.
-    pub async fn settle_old_names(&self, repository: &Repository) -> Result<()> {
-        for name in OldCopies::new(&self.store, &self.catalog).names(repository).await? {
+    /// asked for that name since the rename. Returns all the copies that are set aside under those.
+    pub async fn settle_old_names(&self, repository: &Repository) -> Result<Vec<RepositoryId>> {
+        let copies = OldCopies::new(&self.store, &self.catalog);
+        let names = copies.names(repository).await?;
+        if names.is_empty() {
+            return Ok(Vec::new());
+        }
+        for name in names {
             if self.catalog.lookup(&name).await?.is_some_and(|old| is_legacy(&old)) {
                 match self.reconcile(&name).await {
                     Ok(_) | Err(Error::OtherIncarnation(_)) => {}
@@ -30,36 +37,55 @@ impl Migration {
                 }
             }
         }
+        copies.of(repository).await
+    }
+
+    /// Has the import of `new` take in the commits of a copy that it has left under an old name.
+    pub(crate) async fn carry_over(&self, old: RepositoryId, new: &Repository) -> Result<()> {
+        for commits in self.commits_to_carry(old, new).await?.chunks(MAX_OPERATIONS) {
+            let mut transaction = Transaction::new(new.id.partition());
+            self.store.require_alive(&mut transaction, new.id);
+            for &commit in commits {
+                let key = new.id.key::<Acknowledged>().with(commit.0);
+                let record = Acknowledged { name: label(commit), commit, deletions_ended: None };
+                transaction.put(&key, &record);
+            }
+            let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
+        }
         Ok(())
+    }
+
+    /// The newest of an old copy's commits that `new` has not stored.
+    pub(crate) async fn commits_to_carry(
+        &self,
+        old: RepositoryId,
+        new: &Repository,
+    ) -> Result<Vec<CommitId>> {
+        let commits = newest_commits(&self.metadata, old).await?;
+        let keys: Vec<_> = commits.iter().map(|commit| Commit::key(new.id, *commit)).collect();
+        let stored = commits.into_iter().zip(self.metadata.get_many(&keys).await?);
+        Ok(stored.filter_map(|(commit, stored)| stored.is_none().then_some(commit)).collect())
     }
 }
 
 /// If the hub redirects the name of `old`, records that, and gives the new name its record and its
 /// job. The listing of the hub may be long over, and then nothing else would find that name.
 pub(crate) async fn follow_rename(migration: &Migration, old: &Repository) -> Result<()> {
-    let Some(alias) = migration.aliases.learn(&old.name).await? else { return Ok(()) };
     // Version 0.1 did not file names under the hub's ids.
     let (copies, legacy_id) =
         (OldCopies::new(&migration.store, &migration.catalog), old.authority.legacy_id());
     copies.add_name(legacy_id.unwrap_or_default(), &old.name).await?;
+    let Some(alias) = migration.aliases.learn(&old.name).await? else { return Ok(()) };
+    let is_the_same = |new: &Repository| is_legacy(new) && new.authority.legacy_id() == legacy_id;
     let mut new = migration.catalog.lookup(&alias.to).await?;
     if new.as_ref().is_none_or(|new| new.deleted) {
         new = Box::pin(migration.reconcile(&alias.to)).await?;
     }
-    let is_the_same = |new: &Repository| new.authority.legacy_id() == old.authority.legacy_id();
-    let Some(new) = new.filter(|new| is_legacy(new) && is_the_same(new)) else { return Ok(()) };
-    for commits in newest_commits(&migration.metadata, old.id).await?.chunks(MAX_OPERATIONS) {
-        let mut transaction = Transaction::new(new.id.partition());
-        migration.store.require_alive(&mut transaction, new.id);
-        for &commit in commits {
-            // No ref need reach it, so the name is only a label.
-            let name = RefName::Branch(commit.to_string());
-            let key = new.id.key::<Acknowledged>().with(commit.0);
-            transaction.put(&key, &Acknowledged { name, commit, deletions_ended: None });
-        }
-        let _deleted_if_it_conflicts = migration.metadata.commit(transaction).await?;
+    // Its job does this too, but the operator may have dropped the old copy by then.
+    match new.filter(is_the_same) {
+        Some(new) => migration.carry_over(old.id, &new).await,
+        None => Ok(()),
     }
-    Ok(())
 }
 
 /// Whether a copy that is set aside was renamed, and holds no commit that the new name has lost.
@@ -76,9 +102,7 @@ pub(crate) async fn was_renamed(migration: &Migration, former: &Former) -> Resul
     if new.authority.legacy_id() != Some(former.legacy_id()) {
         return Ok(true);
     }
-    let commits = newest_commits(&migration.metadata, former.record.id).await?;
-    let keys: Vec<_> = commits.into_iter().map(|commit| Commit::key(new.id, commit)).collect();
-    Ok(migration.metadata.get_many(&keys).await?.iter().all(Option::is_some))
+    Ok(migration.commits_to_carry(former.record.id, &new).await?.is_empty())
 }
 
 /// The commits from which all that a copy has stored or acknowledged can be reached.

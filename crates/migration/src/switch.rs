@@ -79,7 +79,9 @@ impl Migration {
             return Ok(Left::Copying);
         }
         // A copy under an old name may know of commits that no ref reaches.
-        self.settle_old_names(&seen).await?;
+        for old in self.settle_old_names(&seen).await? {
+            self.carry_over(old, &seen).await?;
+        }
         let (progress, last_pass) = self.catch_up(&seen).await?;
         if self.has_strands(seen.id).await? {
             return Ok(Left::Copying);

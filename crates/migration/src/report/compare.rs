@@ -63,6 +63,8 @@ impl Migration {
             self.take_in_late(&ours, &refs, &objects, verdict).await?
         };
         verdict.add(self.apply_waivers(&name.to_string(), broken_refs(&broken)).await?);
+        let old_copies = self.settle_old_names(&ours).await?;
+        self.take_in_from_old_names(&ours, &old_copies, verdict).await?;
         // The head came by another route, and before the refs. So it shows whether they were stale.
         if let Some(head) = theirs.commit
             && self.catalog.commit_by_id(ours.id, head).await?.is_none()
@@ -119,7 +121,7 @@ impl Migration {
     }
 
     /// Fails, so that the hub is asked again, unless the operator has waived the denial.
-    async fn report_denial(
+    pub(super) async fn report_denial(
         &self,
         name: &RepositoryName,
         detail: &str,

@@ -8,8 +8,9 @@ use tessera_legacy::StoredObject;
 use tessera_store::RepositoryId;
 
 use super::verdict::Verdict;
+use crate::backwards::lost;
 use crate::import::{Import, Occasion, Wanted};
-use crate::{Migration, Result};
+use crate::{Migration, Obstacle, Reason, Result};
 
 impl Migration {
     /// Returns the refs for which the legacy hub shows no commit.
@@ -33,6 +34,27 @@ impl Migration {
         }
         self.keep_late_refs(ours, imported.heads, verdict).await?;
         Ok(imported.broken_refs)
+    }
+
+    /// Imports the commits that were acknowledged under an old name too late for the switch to know.
+    pub(super) async fn take_in_from_old_names(
+        &self,
+        ours: &Repository,
+        old_copies: &[RepositoryId],
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        for old in old_copies {
+            for commit in self.commits_to_carry(*old, ours).await? {
+                // The operator may have given it up already, to let the repository switch.
+                let given_up = vec![Obstacle::new(Reason::WentBackwards, lost(commit))];
+                if !self.import_by_id(ours, Occasion::Late, commit).await?
+                    && self.apply_waivers(&ours.name.to_string(), given_up).await?.waived.is_empty()
+                {
+                    self.report_denial(&ours.name, &lost(commit), verdict).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Reports each legacy ref that is not as the switch saw it, and gives its commits a branch.

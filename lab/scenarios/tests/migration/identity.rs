@@ -2,8 +2,8 @@
 //! is owed goes with it, and never with its name.
 
 use anyhow::{Result, ensure};
-use lab_driver::{Content, Protocol};
-use lab_legacy_hub::Quirks;
+use lab_driver::{Content, Edit, Protocol};
+use lab_legacy_hub::{GitRepository, Quirks};
 use lab_scenarios::overtake;
 
 use crate::real_hub::{ID, Site};
@@ -81,4 +81,55 @@ async fn an_upload_that_a_rename_keeps_from_the_hub_is_refused() -> Result<()> {
         ensure!(uploaded.is_err_and(|error| error.status() == Some(503)), "{protocol} lost it");
     }
     Ok(())
+}
+
+/// Returns a commit that a gateway has acknowledged, and that no ref reaches.
+async fn unreached_commit(site: &Site, git: &GitRepository) -> Result<String> {
+    git.commit("main").make()?;
+    site.model.create_branch("brief", "main").await?;
+    let commit = site.model.commit("brief", &[Edit::Inline("a", b"pinned")]).await?;
+    site.model.delete_branch("brief").await?;
+    Ok(commit)
+}
+
+#[tokio::test]
+async fn a_commit_survives_a_rename_although_one_of_its_names_is_used_twice() -> Result<()> {
+    for is_old_name_reused in [false, true] {
+        let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+        // Without a repository that stays, a direct deletion would look like the loss of a disk.
+        site.hub.create("bob/other")?.commit("main").make()?;
+        let commit = unreached_commit(&site, &git).await?;
+        let new = site.ada.model("ada/new");
+        if !is_old_name_reused {
+            new.create(false).await?;
+            new.at(&site.hub.url).delete().await?;
+        }
+        site.hub.rename(ID, "ada/new")?;
+        match is_old_name_reused {
+            true => site.model.create(false).await?,
+            false => drop(site.model.large_files().await),
+        }
+        site.migrate(&["start"]).await?;
+        site.migrate(&["wait", "--timeout=3m"]).await?;
+        ensure_file(&new, &commit, "a", b"pinned").await?;
+        site.finish_migrating().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_imports_a_commit_that_the_old_name_acknowledged_after_the_switch() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    git.set_ref("refs/heads/brief", &git.commit("main").make()?)?;
+    let landed = site.node.gates.close("write-after-forward")?;
+    let switch = async {
+        git.delete_ref("refs/heads/brief")?;
+        site.hub.rename(ID, "ada/new")?;
+        site.migrate(&["start"]).await?;
+        site.migrate(&["wait", "--timeout=3m"]).await
+    };
+    let edits = [Edit::Inline("a", b"pinned")];
+    let commit = overtake(landed, site.model.commit("brief", &edits), switch).await?.0?;
+    site.finish_migrating().await?;
+    ensure_file(&site.ada.model("ada/new"), &commit, "a", b"pinned").await
 }
