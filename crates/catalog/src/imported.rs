@@ -97,6 +97,15 @@ impl Record for Acknowledged {
     const TABLE: &'static str = "acknowledged";
 }
 
+/// A legacy commit that a gateway has served to a client who named it by its id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PinnedCommit(pub CommitId);
+
+impl Record for PinnedCommit {
+    const TABLE: &'static str = "pinned-commit";
+    const REPEATABLE: bool = true;
+}
+
 /// The creation or deletion of a ref, which a gateway has forwarded to the legacy hub.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RefChange {

@@ -10,8 +10,8 @@ use crate::pushed::Pushed;
 use crate::tree::{Node, is_half_full};
 use crate::{
     Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, FewestDigits,
-    ForwardedCommit, ImportedRef, PointerLength, ReadBack, Ref, RefChange, RefsWritten,
-    RepositoryName, RepositoryRecord, Result, SentCommit, Spoiled, TagObject,
+    ForwardedCommit, ImportedRef, PinnedCommit, PointerLength, ReadBack, Ref, RefChange,
+    RefsWritten, RepositoryName, RepositoryRecord, Result, SentCommit, Spoiled, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -74,6 +74,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<Spoiled>()).await?;
         self.metadata.delete_all(id.key::<Acknowledged>()).await?;
         self.metadata.delete_all(id.key::<ForwardedCommit>()).await?;
+        self.metadata.delete_all(id.key::<PinnedCommit>()).await?;
         self.metadata.delete_all(id.key::<SentCommit>()).await?;
         self.metadata.delete_all(id.key::<RefChange>()).await?;
         self.metadata.delete_all(id.key::<EarlyPurge>()).await?;

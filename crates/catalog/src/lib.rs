@@ -47,8 +47,8 @@ pub use error::{Error, Result};
 pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, lfs_pointer};
 pub use imported::{
-    Acknowledged, AppliedAnew, EarlyPurge, ForwardedCommit, ImportedRef, ReadBack, ReadProgress,
-    RefChange, RefsWritten, SentCommit,
+    Acknowledged, AppliedAnew, EarlyPurge, ForwardedCommit, ImportedRef, PinnedCommit, ReadBack,
+    ReadProgress, RefChange, RefsWritten, SentCommit,
 };
 pub use locate::{Located, Snapshot, XetFile};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};

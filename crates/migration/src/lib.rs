@@ -42,6 +42,7 @@ mod neighbours;
 mod obstacle;
 mod old_copies;
 mod permits;
+mod pinned;
 mod preflight;
 mod progress;
 mod purge_index;
@@ -73,11 +74,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Accounts, TokenId};
-use tessera_catalog::{Catalog, Repository, RepositoryName};
+use tessera_catalog::{Catalog, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{LegacyHub, Probe, Window};
 use tessera_metadata::{Key, Metadata, Partition, Record};
-use tessera_store::Store;
+use tessera_store::{RepositoryId, Store};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -157,6 +158,8 @@ pub struct Shared {
     all_switched: tokio::sync::Mutex<bool>,
     /// Never a reason to answer: see [`Migration::likely_legacy`].
     lately_forwarded: Cache<RepositoryName, Repository>,
+    /// The commits that this node has noted as read by their ids.
+    pins_noted: Cache<(RepositoryId, CommitId), ()>,
     /// When this node last asked the legacy hub about a token.
     tokens_asked: Cache<TokenId, Instant>,
     /// What this node found when it tried a token on an owner's repositories, and when that was.
@@ -221,6 +224,7 @@ impl Migration {
             found_silent: Mutex::new(None),
             all_switched: tokio::sync::Mutex::default(),
             lately_forwarded: Cache::new(CACHED_ITEMS),
+            pins_noted: Cache::new(CACHED_ITEMS),
             tokens_asked: Cache::new(CACHED_ITEMS),
             tokens_probed: Cache::new(CACHED_ITEMS),
             demanded: Cache::new(CACHED_ITEMS),

@@ -46,6 +46,8 @@ pub enum Reason {
     HistoryDiffers,
     /// A repository that was made here has the name of one on the legacy hub.
     Shadowed,
+    /// A gateway has served a commit by its id, and no ref reaches that commit.
+    PinnedCommit,
 }
 
 /// How much one waiver can cover.
@@ -77,6 +79,7 @@ impl Reason {
         Self::FilesDiffer,
         Self::HistoryDiffers,
         Self::Shadowed,
+        Self::PinnedCommit,
     ];
 
     /// How commands and reports spell it. Waivers are stored under this, so it never changes.
@@ -133,6 +136,9 @@ impl Reason {
                 "commits that our list lacks are read only by their ids",
             ),
             Self::Shadowed => ("shadowed", OneRepository, "the legacy repository is left behind"),
+            Self::PinnedCommit => {
+                ("pinned-commit", AnyRepositories, "such commits are left behind")
+            }
         }
     }
 }

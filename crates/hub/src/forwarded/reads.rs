@@ -92,10 +92,17 @@ impl There<'_> {
         let resolved =
             self.legacy().resolve(&self.credential, &self.repository.name, revision, path).await?;
         self.forwarding.migration.note_round_trip(began.elapsed());
+        self.note_served(revision, Some(resolved.commit)).await;
         if let Some(Content::Large(object)) = resolved.content {
             self.remember_size(object).await?;
         }
         Ok(Named { repository: self.repository, resolved })
+    }
+
+    async fn note_served(&self, revision: &str, commit: Option<CommitId>) {
+        if let Some(commit) = commit {
+            self.forwarding.migration.note_served(self.repository.id, revision, commit).await;
+        }
     }
 
     /// Keeps the size that a pointer gives. Where two pointers disagree, the hub is asked for the
@@ -209,6 +216,7 @@ impl There<'_> {
             paths.iter().map(|path| path.trim_end_matches('/').to_owned()).collect();
         let found =
             self.legacy().paths(&self.credential, &self.repository.name, revision, &paths).await?;
+        self.note_served(revision, revision.parse().ok()).await;
         let found: BTreeMap<_, _> = found.iter().map(|entry| (&entry.path, entry)).collect();
         Ok(paths.iter().filter_map(|path| found.get(path).copied().cloned()).collect())
     }
@@ -220,6 +228,7 @@ impl There<'_> {
             // If that changes the record, the read is made again with the right purges.
             self.forwarding.migration.confirm(&ours.name, Some(ours.clone())).await?;
         }
+        self.note_served(revision, theirs.commit).await;
         Ok(theirs)
     }
 
@@ -279,6 +288,7 @@ impl There<'_> {
         let mut commits = first.items;
         let newest = commits.first().filter(|_| skip == 0).map(|newest| newest.id);
         let commit = newest.or(revision.parse().ok()).ok_or_else(|| no_revision(revision))?;
+        self.note_served(revision, newest).await;
         if commits.len() <= limit && first.next.is_some() {
             // Later pages go by offset, so they fit the first only if the revision cannot move.
             let skip = skip as usize + commits.len();

@@ -75,6 +75,8 @@ impl Migration {
         }
         refs.retain(|(name, _)| !broken.contains(name));
         let mut contents = self.compare_history(&ours, &refs, verdict).await?;
+        let pinned = self.lacking_pinned(&ours, &old_copies).await?;
+        verdict.add(self.apply_waivers(&name.to_string(), pinned).await?);
         for legacy::StoredObject { object: Object { sha256, size }, .. } in objects {
             contents
                 .entry(sha256)

@@ -128,9 +128,11 @@ async fn the_commits_of_a_branch_that_is_deleted_before_the_switch_still_read_by
         commits.push((commit, branch));
     }
     world.switch_all().await?;
+    for (commit, branch) in &commits {
+        ensure!(model.resolve(commit, NOTE).await.is_ok(), "a commit of {branch} was lost");
+    }
     world.turn_off().await?;
     for (commit, branch) in commits {
-        ensure!(model.resolve(&commit, NOTE).await.is_ok(), "a commit of {branch} was lost");
         ensure_file(&model, &commit, NOTE, branch.as_bytes()).await?;
     }
     Ok(())

@@ -7,7 +7,7 @@ use lab_legacy_hub::{GitRepository, Quirks};
 use lab_scenarios::overtake;
 
 use crate::real_hub::{ID, Site};
-use crate::world::{WEIGHTS, ensure_file, first_large_file, weights};
+use crate::world::{WEIGHTS, ensure_file, ensure_refused, first_large_file, weights};
 
 /// Makes two repositories with the same commit, as a clone has, in one second or in two.
 async fn clones(site: &Site, in_one_second: bool) -> Result<[String; 2]> {
@@ -132,4 +132,35 @@ async fn verify_imports_a_commit_that_the_old_name_acknowledged_after_the_switch
     let commit = overtake(landed, site.model.commit("brief", &edits), switch).await?.0?;
     site.finish_migrating().await?;
     ensure_file(&site.ada.model("ada/new"), &commit, "a", b"pinned").await
+}
+
+#[tokio::test]
+async fn verify_names_a_commit_that_was_read_by_its_id_and_that_no_ref_reaches() -> Result<()> {
+    for read in ["file", "short id", "description", "history"] {
+        let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+        let kept = git.commit("main").text("a", "kept").make()?;
+        let squashed = git.commit("main").text("a", "pinned").make()?;
+        git.set_ref("refs/heads/main", &kept)?;
+        site.model.resolve(&kept, "a").await?;
+        match read {
+            "file" => drop(site.model.resolve(&squashed, "a").await?),
+            "short id" => drop(site.model.resolve(&squashed[..8], "a").await?),
+            "description" => drop(site.model.info(&squashed).await?),
+            _ => drop(site.model.commits(&squashed).await?),
+        }
+        let id = if read == "description" { "ada/new" } else { ID };
+        if id != ID {
+            site.hub.rename(ID, id)?;
+        }
+        ensure_refused(site.finish_migrating().await, &["pinned-commit", &squashed])?;
+
+        let is_wanted = read == "file";
+        match is_wanted {
+            true => git.set_ref("refs/tags/wanted", &squashed)?,
+            false => drop(site.migrate(&["waive", id, "pinned-commit"]).await?),
+        }
+        site.finish_migrating().await?;
+        ensure!(site.ada.model(id).resolve(&squashed, "a").await.is_ok() == is_wanted);
+    }
+    Ok(())
 }

@@ -1,0 +1,66 @@
+//! Commits that clients have asked for by their ids.
+//!
+//! The legacy hub serves a commit by its id after its history has been squashed, but no route lists
+//! such commits, so the import never finds them. They are not imported when somebody asks for one,
+//! or a stranger could preserve what its owner meant to remove.
+//!
+//! Invariant (kept): `verify` fails for each commit that a gateway has served by its id, and that
+//! the legacy hub has and we lack, unless the operator waives it.
+
+use std::collections::BTreeSet;
+
+use futures::TryStreamExt;
+use tessera_catalog::{Commit, CommitId, FewestDigits, PinnedCommit, Repository};
+use tessera_metadata::Transaction;
+use tessera_store::RepositoryId;
+
+use crate::{Migration, Obstacle, Reason, Result};
+
+impl Migration {
+    /// Notes that the legacy hub has served this commit, if `revision` named it by its id.
+    ///
+    /// No read fails for this, so that a full disk stops none. The next read tries again.
+    pub async fn note_served(&self, repository: RepositoryId, revision: &str, commit: CommitId) {
+        let is_id = revision.len() >= FewestDigits::IN_GIT
+            && commit.to_string().starts_with(&revision.to_ascii_lowercase());
+        if !is_id || self.pins_noted.get(&(repository, commit)).is_some() {
+            return;
+        }
+        let mut transaction = Transaction::new(repository.partition());
+        self.store.require_alive(&mut transaction, repository);
+        transaction.put(&repository.key().with(commit.0), &PinnedCommit(commit));
+        match self.metadata.commit(transaction).await {
+            Ok(_deleted_if_it_conflicts) => self.pins_noted.insert((repository, commit), ()),
+            Err(error) => tracing::warn!(%error, %commit, "a read by id was not noted for verify"),
+        }
+    }
+
+    /// An obstacle for each such commit that would be lost with the legacy hub.
+    pub(crate) async fn lacking_pinned(
+        &self,
+        ours: &Repository,
+        old_copies: &[RepositoryId],
+    ) -> Result<Vec<Obstacle>> {
+        // A read may have been made under the record of the repository that had the name before.
+        let namesakes = self.formers(&ours.name).await?.into_iter().map(|it| it.value.record.id);
+        let mut commits = BTreeSet::new();
+        for copy in namesakes.chain(old_copies.iter().copied()).chain([ours.id]) {
+            let pins = self.metadata.scan_all(copy.key::<PinnedCommit>());
+            commits.extend(pins.map_ok(|(_, it)| it.value.0).try_collect::<Vec<_>>().await?);
+        }
+        let keys: Vec<_> = commits.iter().map(|commit| Commit::key(ours.id, *commit)).collect();
+        let mut obstacles = Vec::new();
+        for (commit, stored) in commits.into_iter().zip(self.metadata.get_many(&keys).await?) {
+            if stored.is_none()
+                && self.commit_there(&ours.name, &commit.to_string()).await? == Some(commit)
+            {
+                let detail = format!(
+                    "commit {commit} has been read by its id, and no ref reaches it. If its owner \
+                     wants to keep it, tag it on the legacy hub and verify again"
+                );
+                obstacles.push(Obstacle::new(Reason::PinnedCommit, detail));
+            }
+        }
+        Ok(obstacles)
+    }
+}
