@@ -110,9 +110,9 @@ impl Hub {
             return self.issue_pass_to_write(caller, name).await;
         }
         let (token, sighting) = (caller.token_id(), self.served.now());
-        let repository = match self.served.admitted_at(token, revision) {
-            Some(resolved) if resolved.name == *name => resolved.id,
-            _ => match self.open_by_receipt(caller, name, receipt.as_ref()).await? {
+        let repository = match self.just_resolved(token, name, revision).await? {
+            Some(resolved) => resolved,
+            None => match self.open_by_receipt(caller, name, receipt.as_ref()).await? {
                 // This is not remembered, since other anonymous callers have no such receipt.
                 Some(opened) => opened.id,
                 None => {
@@ -125,6 +125,23 @@ impl Hub {
         let legacy_token = self.signer.seal(caller);
         let pass = Pass { repository, token, upload: None, legacy_token, receipt };
         Ok(self.sign_pass(&pass, "read".into()))
+    }
+
+    /// The incarnation in which this token resolved a path at this commit a moment ago.
+    async fn just_resolved(
+        &self,
+        token: TokenId,
+        name: &RepositoryName,
+        revision: &str,
+    ) -> Result<Option<RepositoryId>> {
+        let seen = self.served.admitted_at(token, revision).filter(|seen| seen.name == *name);
+        let Some(seen) = seen else { return Ok(None) };
+        // What is deleted or hidden directly on the legacy hub does not wait for gateways to forget.
+        let stands = seen.authority.is_switched()
+            || hold(|| self.catalog.lookup(name))
+                .await?
+                .is_some_and(|it| it.version == seen.version);
+        Ok(stands.then_some(seen.id))
     }
 
     async fn issue_pass_to_write(

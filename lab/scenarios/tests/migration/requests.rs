@@ -103,12 +103,23 @@ async fn a_receipt_opens_nothing_to_anyone_else_and_no_other_file() -> Result<()
     let (_, adas_url) = model.resolve("main", WEIGHTS).await?.xet.expect("chunks");
     ensure!(adas_url.contains("receipt="));
     for stranger in [anonymous.clone(), anonymous.token(BOB)] {
-        ensure!(XetSession::open(&stranger, &adas_url).await.is_err());
-        // For a second, this may still give a pass to the repository that was deleted.
-        if let Ok(session) = XetSession::open(&stranger, &public_url).await {
-            ensure!(session.download(&secret.sha256, 0..secret.size, &|_, _| {}).await.is_err());
+        for url in [&adas_url, &public_url] {
+            ensure!(XetSession::open(&stranger, url).await.is_err(), "{url} gave a pass");
         }
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_resolve_of_a_moment_ago_gives_no_pass_to_a_repository_that_has_gone() -> Result<()> {
+    let world = World::with(LONG_MEMORY).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let anonymous = model.client().anonymous();
+    let (_, url) = anonymous.model(ID).resolve("main", WEIGHTS).await?.xet.expect("chunks");
+    direct.delete().await?;
+    direct.create(true).await?;
+    model.create_branch("side", "main").await?;
+    ensure!(XetSession::open(&anonymous, &url).await.is_err(), "it gave a pass");
     Ok(())
 }
 
