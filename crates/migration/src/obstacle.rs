@@ -48,6 +48,8 @@ pub enum Reason {
     Shadowed,
     /// A gateway has served a commit by its id, and no ref reaches that commit.
     PinnedCommit,
+    /// The repository has been made private on the legacy hub since it switched, and is public here.
+    Hidden,
 }
 
 /// How much one waiver can cover.
@@ -80,6 +82,7 @@ impl Reason {
         Self::HistoryDiffers,
         Self::Shadowed,
         Self::PinnedCommit,
+        Self::Hidden,
     ];
 
     /// How commands and reports spell it. Waivers are stored under this, so it never changes.
@@ -139,6 +142,7 @@ impl Reason {
             Self::PinnedCommit => {
                 ("pinned-commit", AnyRepositories, "such commits are left behind")
             }
+            Self::Hidden => ("hidden", OneRepository, "the repository stays public"),
         }
     }
 }

@@ -3,9 +3,11 @@
 //! Invariant: until a repository switches, a legacy token neither writes to it nor reads its
 //! restricted files unless the hub has allowed that very token to do so in that very repository.
 //!
-//! A yes is relied on for as long as the hub's word on the token itself. A no is never remembered,
-//! so someone who has just been granted access has it at once.
+//! A yes is relied on for one token lifetime, and then the hub must answer again. A no is never
+//! remembered, so someone who has just been granted access has it at once.
 
+use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use quick_cache::sync::Cache;
@@ -13,9 +15,10 @@ use tessera_accounts::{Access, Caller, Origin, TokenId};
 use tessera_catalog::{Repository, RepositoryRecord};
 use tessera_legacy::Credential;
 use tessera_store::RepositoryId;
-use tokio::time::{Instant, timeout};
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::Instant;
 
-use crate::tokens::OPINION_TIMEOUT;
+use crate::authority::is_legacy;
 use crate::{CACHED_ITEMS, Migration, Result};
 
 type Question = (TokenId, RepositoryId, Access);
@@ -34,13 +37,33 @@ pub enum Permit {
 /// What this node has been told.
 pub(crate) struct Permits {
     granted: Cache<Question, Instant>,
+    /// Locked while a request is putting that question to the hub.
+    asking: Cache<Question, Arc<Mutex<()>>>,
     /// When a refusal last made this node examine the token again.
     doubted: Cache<Question, Instant>,
 }
 
 impl Default for Permits {
     fn default() -> Self {
-        Self { granted: Cache::new(CACHED_ITEMS), doubted: Cache::new(CACHED_ITEMS) }
+        Self {
+            granted: Cache::new(CACHED_ITEMS),
+            asking: Cache::new(CACHED_ITEMS),
+            doubted: Cache::new(CACHED_ITEMS),
+        }
+    }
+}
+
+impl Permits {
+    /// Lets requests that arrive together share a yes. The first gets the guard, and keeps it while it
+    /// asks. The others wait for that, and then need ask only if the answer was no.
+    async fn join(&self, question: Question) -> Option<OwnedMutexGuard<()>> {
+        let new_lock = || Ok::<_, Infallible>(Arc::default());
+        let Ok(lock) = self.asking.get_or_insert_with(&question, new_lock);
+        let first = lock.clone().try_lock_owned().ok();
+        if first.is_none() {
+            drop(lock.lock().await);
+        }
+        first
     }
 }
 
@@ -52,48 +75,65 @@ impl Migration {
         repository: &Repository,
         access: Access,
     ) -> Result<Permit> {
-        let question = (caller.token_id(), repository.id, access);
-        let granted = self.permits.granted.get(&question);
-        if granted.is_some_and(|at| at.elapsed() < self.settings.token_lifetime) {
+        if self.is_granted((caller.token_id(), repository.id, access)) {
             return Ok(Permit::Granted);
         }
+        let asking = Box::pin(self.ask_for_permit(caller, repository, access));
+        self.unless_ended(repository, asking, Permit::Ours).await
+    }
+
+    async fn ask_for_permit(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<Permit> {
         let Some(secret) = caller.secret() else { return Ok(Permit::Refused) };
-        let (user, began) = (Credential::User(secret.to_owned()), Instant::now());
-        let asking = self.is_allowed(&user, repository, access);
-        let is_allowed = if granted.is_some() {
-            // While the hub does not answer, its last word stands. It is still asked in full, in
-            // the background, or a slow hub could never take a right away.
-            let (migration, user, repository) = (self.clone(), user.clone(), repository.clone());
-            self.permits.granted.insert(question, began);
-            let asking = tokio::spawn(async move {
-                let answer = migration.is_allowed(&user, &repository, access).await;
-                if matches!(answer, Ok(false)) {
-                    migration.permits.granted.remove(&question);
-                }
-                answer
-            });
-            !matches!(timeout(OPINION_TIMEOUT, asking).await, Ok(Ok(Ok(false))))
-        } else {
-            tokio::select! {
-                biased;
-                answer = asking => answer?,
-                Some(ended) = self.found_ended(&repository.name) => return Ok(Permit::Ours(ended)),
-            }
-        };
-        let is_expected = caller.may(access, &repository.name.to_string(), Origin::Legacy);
-        if !is_allowed {
-            if is_expected {
+        let question = (caller.token_id(), repository.id, access);
+        let first = self.permits.join(question).await;
+        if self.is_granted(question) {
+            return Ok(Permit::Granted);
+        }
+        let (name, began) = (repository.name.to_string(), Instant::now());
+        if !self.is_allowed(&Credential::User(secret.to_owned()), repository, access).await? {
+            drop(first);
+            if caller.may(access, &name, Origin::Legacy) {
                 self.doubt(question, secret, repository).await;
             }
             return Ok(Permit::Refused);
         }
-        if repository.private
-            && !caller.may_at_most(Access::Read, &repository.name.to_string(), Origin::Legacy)
-        {
+        if repository.private && !caller.may_at_most(Access::Read, &name, Origin::Legacy) {
             self.exceptions.note_guest(&repository.name, caller.token_id()).await?;
         }
         self.permits.granted.insert(question, began);
         Ok(Permit::Granted)
+    }
+
+    fn is_granted(&self, question: Question) -> bool {
+        let granted = self.permits.granted.get(&question);
+        granted.is_some_and(|at| at.elapsed() < self.settings.token_lifetime)
+    }
+
+    /// The hub's answer about a repository, or else what `ended` makes of the name's record, if that
+    /// shows that the hub has lost its say. It may then be off, and must not be waited for.
+    async fn unless_ended<T>(
+        &self,
+        repository: &Repository,
+        question: impl Future<Output = Result<T>>,
+        ended: impl FnOnce(Repository) -> T,
+    ) -> Result<T> {
+        let now = tokio::select! {
+            biased;
+            answer = question => match answer {
+                Ok(answer) => return Ok(answer),
+                Err(error) => {
+                    let now = self.catalog.lookup(&repository.name).await?;
+                    now.filter(|now| !is_legacy(now)).ok_or(error)?
+                }
+            },
+            Some(now) = self.found_ended(&repository.name) => now,
+        };
+        Ok(ended(now))
     }
 
     /// Notes that the legacy hub gave a token one of a repository's large files so long `ago`, which
@@ -111,29 +151,34 @@ impl Migration {
     /// The record of a public repository, corrected if the legacy hub has restricted it since. Nothing
     /// else would notice that in time to refuse a request by hash.
     ///
-    /// The hub is not asked if it has just given this token a file, and is not waited for.
+    /// The hub is not asked if it has just given this token a file. Otherwise only its answer makes the
+    /// repository public: one that it denies may have been hidden from the operator's token too.
     pub async fn recheck_visibility(&self, token: TokenId, ours: Repository) -> Result<Repository> {
-        let is_recent = |token| {
-            let granted = self.permits.granted.get(&(token, ours.id, Access::Read));
-            granted.is_some_and(|at| at.elapsed() < self.settings.token_lifetime)
-        };
-        if is_recent(token) || is_recent(TokenId::ANONYMOUS) {
+        let question = (TokenId::ANONYMOUS, ours.id, Access::Read);
+        if self.is_granted((token, ours.id, Access::Read)) || self.is_granted(question) {
             return Ok(ours);
         }
-        match timeout(OPINION_TIMEOUT, self.legacy.repository(&ours.name)).await {
-            Ok(Ok(theirs)) if theirs.private || theirs.gated => {
+        let restricted = |private, gated| Repository {
+            record: RepositoryRecord { private, gated, ..ours.record.clone() },
+            ..ours.clone()
+        };
+        let asking = Box::pin(async {
+            let (_first, began) = (self.permits.join(question).await, Instant::now());
+            if self.is_granted(question) {
+                return Ok(ours.clone());
+            }
+            let Some(theirs) = self.incarnation_there(&ours.name).await? else {
+                return Ok(restricted(true, false));
+            };
+            if theirs.private || theirs.gated {
                 self.reconcile(&ours.name).await?;
-                let (private, gated) = (theirs.private, theirs.gated);
-                Ok(Repository {
-                    record: RepositoryRecord { private, gated, ..ours.record },
-                    ..ours
-                })
+            } else {
+                self.permits.granted.insert(question, began);
             }
-            _ => {
-                self.note_download(TokenId::ANONYMOUS, ours.id, Duration::ZERO);
-                Ok(ours)
-            }
-        }
+            Ok(restricted(theirs.private, theirs.gated))
+        });
+        let ended = |now: Repository| if now.id == ours.id { now } else { restricted(true, false) };
+        self.unless_ended(&ours, asking, ended).await
     }
 
     /// Makes the next [`Self::permit`] to write ask the hub, for a write that cannot be undone.

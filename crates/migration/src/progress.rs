@@ -19,6 +19,8 @@ pub(crate) struct Progress {
     pub(crate) bytes: u64,
     /// Whether everything was copied, and it was then left unswitched.
     pub(crate) parked: bool,
+    /// Whether it was private then. If so, only its owner can have made it public since the switch.
+    pub(crate) was_private: bool,
 }
 
 impl Record for Progress {

@@ -116,7 +116,13 @@ impl Migration {
                 let bytes = import.want_all_objects().await?;
                 last = self.pass(import, seen).await?;
                 let legacy_id = seen.authority.legacy_id().unwrap_or_default().to_owned();
-                let progress = Progress { repository: seen.id, legacy_id, bytes, parked: false };
+                let progress = Progress {
+                    repository: seen.id,
+                    legacy_id,
+                    bytes,
+                    parked: false,
+                    was_private: seen.private,
+                };
                 self.note_progress(seen, &progress).await?;
                 progress
             }

@@ -19,7 +19,7 @@ use crate::{Error, Migration, Obstacle, Reason, Result};
 /// Every token that Tessera makes starts with this, and is never shown to the legacy hub.
 const OUR_PREFIX: &str = "tsr_";
 /// How long a request waits for the legacy hub's opinion, when it can do without.
-pub(crate) const OPINION_TIMEOUT: Duration = Duration::from_secs(1);
+const OPINION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Trying a token takes several requests, so the result is kept for this many token lifetimes.
 const PROBE_LIFETIMES: u32 = 20;
 /// The same, if the owner had no repository to try it on.

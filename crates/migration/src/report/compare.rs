@@ -48,6 +48,7 @@ impl Migration {
         self.doubt_empty_lists(&ours, refs.is_empty(), objects.is_empty(), verdict).await?;
         let mut obstacles = unsupported(&theirs, &refs, &self.legacy.other_refs(name).await?);
         obstacles.retain(|obstacle| obstacle.reason != Reason::Gated || !ours.private);
+        obstacles.extend(self.hidden_since_switch(&ours, &theirs).await?);
         let mut judged = self.apply_waivers(&name.to_string(), obstacles).await?;
         if !verdict.is_unswitched {
             // A waiver allows a gated repository to become private, and not to stay public.
@@ -89,6 +90,20 @@ impl Migration {
             )
         }));
         self.read_all_back(&ours, contents, verdict).await
+    }
+
+    /// An obstacle if a repository is public here, although its owner has hidden it on the legacy hub.
+    async fn hidden_since_switch(
+        &self,
+        ours: &Repository,
+        theirs: &legacy::Repository,
+    ) -> Result<Option<Obstacle>> {
+        let is_exposed = theirs.private
+            && !ours.private
+            && ours.authority.is_switched()
+            && !self.progress(&theirs.name).await?.is_some_and(|it| it.was_private);
+        let detail = "it is private on the legacy hub and public here: make it private here too";
+        Ok(is_exposed.then(|| Obstacle::new(Reason::Hidden, detail)))
     }
 
     /// The legacy hub says that it has no such repository. That is believed only if its listing

@@ -120,7 +120,9 @@ impl Migration {
             if ours.seen_since_start {
                 break;
             }
-            if ours.authority.legacy_id() != Some(&theirs.id) {
+            // A listing need not mention a gate, so it lifts no restriction by itself.
+            let would_open = ours.private && !theirs.private || ours.gated && !theirs.gated;
+            if would_open || ours.authority.legacy_id() != Some(&theirs.id) {
                 self.reconcile(name).await?;
             } else {
                 self.refresh(&ours, &theirs, true).await?;

@@ -37,5 +37,6 @@ mod tokens;
 mod unsupported;
 mod uploads;
 mod verifying;
+mod visibility;
 mod workers;
 mod world;

@@ -11,31 +11,31 @@ use crate::world::{
     ADA, BOB, Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, weights,
 };
 
-const SHORT_MEMORY: &[&str] = &["--legacy-token-lifetime=100ms"];
+pub(crate) const SHORT_MEMORY: &[&str] = &["--legacy-token-lifetime=100ms"];
 
-fn through(world: &World, token: &str, id: &str) -> Repository {
+pub(crate) fn through(world: &World, token: &str, id: &str) -> Repository {
     Client::new(&world.gateway.url).token(token).model(id)
 }
 
 /// Makes a private repository of Ada's on the legacy hub, with `weights(0)`.
-async fn secret(world: &World, id: &str) -> Result<()> {
+pub(crate) async fn secret(world: &World, id: &str) -> Result<()> {
     let direct = world.direct(id);
     direct.create(true).await?;
     direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
     Ok(())
 }
 
-fn is_refused<T>(outcome: lab_driver::Result<T>) -> bool {
+pub(crate) fn is_refused<T>(outcome: lab_driver::Result<T>) -> bool {
     outcome.is_err_and(|error| matches!(error.status(), Some(401 | 403 | 404)))
 }
 
-async fn ensure_readable(model: &Repository) -> Result<()> {
+pub(crate) async fn ensure_readable(model: &Repository) -> Result<()> {
     model.batch_download(&Content::from(weights(0)).pointer().await).await?;
     ensure_file(model, "main", WEIGHTS, &weights(0)).await
 }
 
 /// Insists that `weights(0)` can be had neither by its path nor by its hash.
-async fn ensure_closed(model: &Repository) -> Result<()> {
+pub(crate) async fn ensure_closed(model: &Repository) -> Result<()> {
     let pointer = Content::from(weights(0)).pointer().await;
     ensure!(is_refused(model.batch_download(&pointer).await), "it was given by hash");
     ensure!(is_refused(model.resolve("main", WEIGHTS).await), "it was given by path");
@@ -49,7 +49,7 @@ async fn ensure_closed(model: &Repository) -> Result<()> {
     Ok(())
 }
 
-async fn import(world: &World, line: &str, flags: &[&str]) -> Result<()> {
+pub(crate) async fn import(world: &World, line: &str, flags: &[&str]) -> Result<()> {
     let file = tempfile::NamedTempFile::new()?;
     std::fs::write(&file, line)?;
     let path = file.path().to_string_lossy();

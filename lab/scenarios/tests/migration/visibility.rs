@@ -1,0 +1,85 @@
+//! A repository whose visibility is not known is not public.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use lab_cluster::{Liar, Lie};
+use lab_driver::{Pointer, Protocol};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::rights::{SHORT_MEMORY, is_refused, secret};
+use crate::world::{Setup, World, ensure_refused, weights};
+
+const ID: &str = "ada/model";
+
+/// Makes a repository with a file that Tessera could serve without the legacy hub.
+async fn with_a_root(legacy: &[&str]) -> Result<(World, Liar, Pointer)> {
+    let (world, liar) = World::with_liar(Setup { legacy, nodes: SHORT_MEMORY, bug: None }).await?;
+    let model = world.old_model(ID).await?;
+    let file = model.push(Protocol::WholeFile, "main", "rooted.bin", weights(1)).await?.pointer;
+    Ok((world, liar, file))
+}
+
+fn describes_it(_: &Method, path: &str) -> bool {
+    path.ends_with(ID)
+}
+
+fn hidden() -> Lie {
+    Lie::edit(describes_it, |model| model["private"] = json!(true))
+}
+
+#[tokio::test]
+async fn a_file_is_not_given_by_hash_until_the_hub_says_that_it_is_still_public() -> Result<()> {
+    let (world, liar, file) = with_a_root(&[]).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    let stranger = world.model(ID).client().anonymous().model(ID);
+    let denial = liar.tell(Lie::no_repository(ID));
+    ensure!(is_refused(stranger.batch_download(&file).await), "it was given during a denial");
+    denial.end();
+
+    let (outage, _hidden) =
+        (liar.tell(Lie::refuse(describes_it, 503, "").once()), liar.tell(hidden()));
+    ensure!(is_refused(stranger.batch_download(&file).await), "it was given during an outage");
+    ensure!(outage.times() == 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_names_a_repository_that_was_hidden_on_the_hub_after_its_switch() -> Result<()> {
+    let (mut world, liar, _) = with_a_root(&[]).await?;
+    secret(&world, "ada/published").await?;
+    world.switch_all().await?;
+    let set_private = async |id: &str, private: bool| {
+        let route = format!("/api/models/{id}/settings");
+        let request = world.model(id).client().request(Method::PUT, &route);
+        request.json(&json!({ "private": private })).send().await?.error_for_status()
+    };
+    // To publish a repository here is its owner's later word.
+    set_private("ada/published", false).await?;
+    let _hidden = liar.tell(hidden());
+    ensure_refused(world.migrate(&["verify"]).await, &[ID, "hidden: "])?;
+    set_private(ID, true).await?;
+    world.turn_off().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_listing_that_does_not_mention_a_gate_does_not_open_it() -> Result<()> {
+    let (world, liar, file) = with_a_root(&["--gated=ada/model"]).await?;
+    world.old_model("ada/other").await?;
+    let forget_gates = |all: &mut Value| {
+        let models = all.as_array_mut().into_iter().flatten().filter_map(Value::as_object_mut);
+        models.for_each(|model| drop(model.remove("gated")));
+    };
+    let _silent = liar.tell(Lie::edit(|_, path| path == "/api/models", forget_gates));
+    world.migrate(&["start", "--repository=ada/other"]).await?;
+    world.wait().await?;
+
+    // A gate that is known needs no question, so the refusal does not wait for the hub.
+    let _outage = liar.tell(Lie::refuse(describes_it, 503, ""));
+    let stranger = world.model(ID).client().anonymous().model(ID);
+    let download = tokio::time::timeout(Duration::from_secs(60), stranger.batch_download(&file));
+    ensure!(is_refused(download.await?));
+    Ok(())
+}
