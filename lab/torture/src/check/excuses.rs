@@ -39,7 +39,7 @@ impl<'a> Circumstances<'a> {
         self.faults.iter().any(|fault| match &*fault.role {
             "all" => true,
             "node" => self.depended_on_the_victim_of(fault) || self.may_have_been_ended_by(fault),
-            "legacy-hub" => self.may_need_the_legacy_hub(),
+            "legacy-hub" => self.may_need_the_legacy_hub() || self.lacked_a_fresh_yes(),
             // A write may lose its reply with the member. A read must be asked of another.
             "etcd" => is_write(call) || ran_out_of_patience,
             role => role.starts_with("ceph") && needs_objects(call),
@@ -115,6 +115,16 @@ impl<'a> Circumstances<'a> {
     fn may_have_been_ended_by(&self, fault: &Fault) -> bool {
         is_clock_jump(fault)
             && matches!(self.operation.call, Call::Upload { .. } | Call::Copy { .. })
+    }
+
+    /// Whether a deletion or a purge got the one 503 which says that the legacy hub has not confirmed
+    /// its token. That is needed after the switch too.
+    fn lacked_a_fresh_yes(&self) -> bool {
+        let Operation { call, answer, .. } = self.operation;
+        let says_so =
+            |it: &str| it.starts_with("503") && it.contains("must first confirm the token");
+        matches!(call, Call::DeleteRepository | Call::Purge { .. })
+            && matches!(answer, Answer::Lost(message) if says_so(message))
     }
 
     /// A copy also needs its source, which is another repository.

@@ -336,6 +336,24 @@ fn a_struck_engine_excuses_only_what_cannot_be_waited_out() {
 }
 
 #[test]
+fn after_the_switch_the_legacy_hub_excuses_only_a_deletion_whose_token_it_has_not_confirmed() {
+    let unconfirmed = "503 Service Unavailable: the legacy hub must first confirm the token";
+    let excuses = |role: &str, call: Call, message: &str| {
+        is_excused((call, Answer::Done), |history| {
+            history.faults[0].role = role.into();
+            history.faults[0].servers.clear();
+            history.operations[1].answer = Answer::Lost(message.into());
+            let switch = Switch { repository: String::new(), legacy_us: None, switched_us: 7 };
+            history.switches.push(switch);
+        })
+    };
+    assert!(excuses("legacy-hub", Call::DeleteRepository, unconfirmed));
+    assert!(!excuses("legacy-hub", Call::DeleteRepository, "503 Service Unavailable: busy"));
+    assert!(!excuses("legacy-hub", commit(1).0, unconfirmed));
+    assert!(!excuses("ceph-osd", Call::DeleteRepository, unconfirmed));
+}
+
+#[test]
 fn only_a_repository_that_left_the_legacy_hub_under_load_counts_as_a_switch() {
     let switches = |legacy_us, steps: &[Step]| {
         let mut history = history_under(None, steps);
