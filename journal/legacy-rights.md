@@ -58,6 +58,8 @@ The key comes from the hub's operator token, which is never stored. So the datab
 that token has every right on the hub already. The cost is one more read of metadata for each repository that switches. An owner who never
 has a repository on the hub gives nothing to try, and nothing of theirs switches. There we believe `whoami`.
 
+Since then, [every legacy token is kept in this way](bugs/revoked_on_hub_works_without_hub.md), so that a revocation is noticed.
+
 ## Passes
 
 To ask the hub about a token we need its text. Shorter passes would have ended long uploads, and upload URLs are never renewed.

@@ -71,6 +71,17 @@ impl Adoption {
         let writes = self.writes.contains(organisation).then_some(Access::Write);
         writes.or(self.reads.contains(organisation).then_some(Access::Read))
     }
+
+    /// Leaves the user no more than this role in an organisation.
+    pub(crate) fn lower(&mut self, organisation: &str, most: Option<Access>) {
+        self.set_role(organisation, self.role_in(organisation).min(most));
+    }
+
+    pub(crate) fn set_role(&mut self, organisation: &str, role: Option<Access>) {
+        let mut roles = self.roles();
+        roles.set(organisation, role);
+        Roles { writes: self.writes, reads: self.reads } = roles;
+    }
 }
 
 impl Vouched {

@@ -9,6 +9,7 @@ use tessera_chunking::Sha256;
 use tokio::time::Instant;
 
 use crate::caller::{Member, Who};
+use crate::heard::Heard;
 use crate::{Account, Accounts, Caller, Result, TokenId};
 
 /// For how long a node may go on trusting a token that was revoked through another node.
@@ -22,11 +23,16 @@ pub(crate) struct Recent {
     members: Cache<TokenId, (Arc<Member>, Instant)>,
     /// Counts the changes made through this node, so that a read which overlaps one is not kept.
     changes: AtomicU64,
+    pub(crate) heard: Cache<TokenId, Heard>,
 }
 
 impl Default for Recent {
     fn default() -> Self {
-        Self { members: Cache::new(RECENT_TOKENS), changes: AtomicU64::new(0) }
+        Self {
+            members: Cache::new(RECENT_TOKENS),
+            changes: AtomicU64::new(0),
+            heard: Cache::new(RECENT_TOKENS),
+        }
     }
 }
 
@@ -73,6 +79,16 @@ impl Accounts {
         Ok(who.map(|who| Caller { who, secret: None }))
     }
 
+    /// Whether a caller who was authenticated earlier is sure to be given the same rights now.
+    pub fn is_current(&self, caller: &Caller) -> bool {
+        let Who::User(member) = &caller.who else { return true };
+        self.recent.members.get(&member.token.id()).is_some_and(|(recent, read_at)| {
+            Arc::ptr_eq(&recent, member)
+                && read_at.elapsed() < REVOCATION_DELAY
+                && member.token.is_valid()
+        })
+    }
+
     async fn member(&self, id: TokenId) -> Result<Option<Arc<Member>>> {
         if let Some((member, read_at)) = self.recent.members.get(&id)
             && read_at.elapsed() < REVOCATION_DELAY
@@ -80,7 +96,7 @@ impl Accounts {
             return Ok(member.token.is_valid().then_some(member));
         }
         let (changes, read_at) = (self.recent.changes.load(Ordering::SeqCst), Instant::now());
-        let Some(token) = self.token(id).await?.filter(|token| token.is_valid()) else {
+        let Some(token) = self.token_as_heard(id).await?.filter(|token| token.is_valid()) else {
             return Ok(None);
         };
         let is_namesake =

@@ -11,6 +11,7 @@ mod audit;
 mod authenticate;
 mod caller;
 mod error;
+mod heard;
 mod names;
 mod roles;
 mod sealed;

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Outcome, Record};
-use tessera_runtime::{Timestamp, random};
+use tessera_runtime::{Timestamp, fault, random};
 
 use crate::{Accounts, Adoption, Error, Extent, MAX_ATTEMPTS, Result, Scope};
 
@@ -153,6 +153,7 @@ impl Accounts {
             let seen = self.metadata.get(&key).await?;
             let (old, version) = seen.map(|seen| (seen.value, seen.version)).unzip();
             let Some(new) = change(old.clone()) else { return Ok(None) };
+            fault::gate("token-before-storing").await;
             let done = if old.as_ref() == Some(&new) {
                 Ok(true)
             } else {

@@ -3,6 +3,9 @@
 //! To someone who may not read it, a repository looks exactly as if it did not exist.
 //!
 //! Until a repository switches, the legacy hub decides what its own tokens may do there.
+//!
+//! Invariant: a door judges by the rights that the caller has when it is entered. A client decides how
+//! long its request takes to arrive, so those that it had at the start prove nothing.
 
 use std::future::ready;
 
@@ -43,6 +46,44 @@ impl Hub {
             }
             _ => self.authenticate(secret).await.map(Some),
         }
+    }
+
+    /// A caller who was authenticated earlier, with the rights that they have now.
+    pub(crate) async fn as_of_now(&self, caller: &Caller) -> Result<Caller> {
+        if self.accounts.is_current(caller) {
+            return Ok(caller.clone());
+        }
+        if caller.secret().is_some() {
+            return Box::pin(self.authenticate(caller.secret())).await;
+        }
+        let found = Box::pin(hold(|| self.accounts.caller(caller.token_id()))).await?;
+        Ok(found.unwrap_or_else(Caller::anonymous))
+    }
+
+    /// Opens a repository for a deletion, a purge or its publication. None of those can be undone, so
+    /// no earlier yes of the legacy hub's will do.
+    pub(crate) async fn open_irrevocably(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+    ) -> Result<Repository> {
+        let opened = self.open(caller, name, Access::Write).await?;
+        let Some(migration) = self.migration() else { return Ok(opened) };
+        self.confirm_token(caller, &opened).await?;
+        migration.forget_permit_to_write(caller.token_id(), opened.id);
+        self.admit(caller, name, Some(opened), Access::Write).await
+    }
+
+    /// Has the legacy hub say anew what one of its tokens may do, so that the next door goes by that.
+    pub(crate) async fn confirm_token(&self, caller: &Caller, opened: &Repository) -> Result<()> {
+        let Some(migration) = self.migration() else { return Ok(()) };
+        let is_confirmed = Box::pin(hold(|| migration.confirm_token(caller, opened))).await?;
+        is_confirmed.then_some(()).ok_or(Error::TokenUnconfirmed)
+    }
+
+    /// Refuses unless the caller may still write to a repository that was opened earlier.
+    pub(crate) async fn require_writer(&self, caller: &Caller, opened: &Repository) -> Result<()> {
+        self.admit(caller, &opened.name, Some(opened.clone()), Access::Write).await.map(drop)
     }
 
     /// The repository of that name, if the caller has this access to it. Either side may have
@@ -104,6 +145,7 @@ impl Hub {
         mut found: Option<Repository>,
         access: Access,
     ) -> Result<Repository> {
+        let caller = &self.as_of_now(caller).await?;
         // Before the start, opening a repository confirms its record.
         if let Some(unconfirmed) = found.take_if(|it| it.seen_since_start) {
             found = Some(self.recheck_if_public(caller, unconfirmed).await?);
@@ -317,7 +359,7 @@ impl Hub {
         }
         let (found, snapshot) =
             located.map(|located| (located.repository, located.snapshot)).unzip();
-        let repository = admit_by_our_rules(caller, name, found, access)?;
+        let repository = admit_by_our_rules(&self.as_of_now(caller).await?, name, found, access)?;
         let missing = || CatalogError::RevisionNotFound(revision.chars().take(255).collect());
         let snapshot = snapshot.flatten().ok_or_else(|| missing().into());
         let snapshot = self.believe_refusal(&repository, snapshot).await?;
@@ -346,7 +388,8 @@ impl Hub {
             found = hold(|| self.catalog.lookup(name)).await?;
         }
         let found = found.filter(|found| found.authority.is_switched());
-        let repository = admit_by_our_rules(caller, name, found, Access::Read)?;
+        let repository =
+            admit_by_our_rules(&self.as_of_now(caller).await?, name, found, Access::Read)?;
         self.believe(&repository, here(repository.id).await).await
     }
 

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{Stream, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, SealedToken, TokenId};
-use tessera_catalog::RepositoryName;
+use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, Record};
 use tessera_runtime::{Timestamp, random};
@@ -22,7 +22,7 @@ use tessera_store::{
     StatedFile, Upload, UploadId,
 };
 
-use crate::access::Holder;
+use crate::access::{Holder, origin_of};
 use crate::forwarded::{EarlyCopy, Receipt};
 use crate::served::Standing;
 use crate::{ContentTicket, Error, Hub, Result, hold};
@@ -284,7 +284,7 @@ impl Hub {
             let begin = |it| EarlyCopy::begin((it, &self.store), &repository, sha256, root);
             early_copy.get_or_init(|| forwarding.and_then(begin));
         };
-        let stop = self.revoked(pass.holder());
+        let stop = self.revoked(pass.holder(), &repository);
         let accepted = self.store.accept_unless(&upload, files, &may_read, copy_early, stop).await;
         // Failing to find out whether a file may be read is no reason to make the client start again.
         if let (Err(_), Some(error)) = (&accepted, failure.into_inner()) {
@@ -325,7 +325,7 @@ impl Hub {
                 tokio::select! {
                     biased;
                     mirrored = mirror => mirrored,
-                    () = self.revoked(pass.holder()) => Err(Error::RightsEnded),
+                    () = self.revoked(pass.holder(), &repository) => Err(Error::RightsEnded),
                 }
             }
         }
@@ -336,12 +336,15 @@ impl Hub {
         Ok(hold(|| self.accounts.caller(pass.token)).await?.unwrap_or_else(Caller::anonymous))
     }
 
-    /// Returns once the token has been revoked or has expired, so that long work for it can stop.
-    pub(crate) async fn revoked(&self, holder: Holder<'_>) {
+    /// Returns once the token has ended or may no longer write, so that long work for it can stop.
+    pub(crate) async fn revoked(&self, holder: Holder<'_>, repository: &Repository) {
+        let (name, origin) = (repository.name.to_string(), origin_of(repository));
         loop {
             tokio::time::sleep(REVOCATION_CHECK_INTERVAL).await;
-            if let Err(Error::RightsEnded) = self.recognise(holder).await {
-                return;
+            match self.recognise(holder).await {
+                Ok(caller) if !caller.may_at_most(Access::Write, &name, origin) => return,
+                Err(Error::RightsEnded) => return,
+                Ok(_) | Err(_) => {}
             }
         }
     }

@@ -153,6 +153,7 @@ impl Hub {
     /// Makes the commit. Success is the acknowledgement.
     pub async fn finish_commit(&self, draft: Draft) -> Result<CommitId> {
         let repository = draft.repository.clone();
+        self.require_writer(&draft.caller, &repository).await?;
         let made = match self.forwarding_for(Some(&repository))? {
             Some(forwarding) => self.commit_there(forwarding, draft).await,
             None => self.commit_here(draft).await,
@@ -201,6 +202,7 @@ impl Hub {
             return Err(too_large("an inline file", "10 MiB", "upload it with Git LFS or Xet"));
         }
         if draft.unstored_bytes + content.len() > BUFFER_BYTES {
+            self.require_writer(&draft.caller, &draft.repository).await?;
             self.store_inline(draft).await?;
         }
         let (file, content) = background(move || (File::inline(&content), content)).await;

@@ -33,7 +33,12 @@ impl Hub {
         private: Option<bool>,
     ) -> Result<()> {
         let source = self.open_switched(caller, from, Access::Read).await?;
-        admit_writer(caller, to)?;
+        if source.private && private == Some(false) {
+            // This publishes the source as surely as a change of its settings would.
+            self.confirm_token(caller, &source).await?;
+            self.admit(caller, from, Some(source.clone()), Access::Read).await?;
+        }
+        admit_writer(&self.as_of_now(caller).await?, to)?;
         let copy = Duplicate {
             hub: self,
             is_for_a_writer: caller.may(Access::Write, &from.to_string(), origin_of(&source)),

@@ -26,6 +26,10 @@ pub enum Error {
         "the token for which this was issued has ended or lost its rights, or the repository was deleted"
     )]
     RightsEnded,
+    #[error(
+        "this cannot be undone, so the legacy hub must first confirm the token, and it has not: nothing was changed, so try again later"
+    )]
+    TokenUnconfirmed,
     #[error("{path:?} not found at this revision")]
     EntryNotFound { path: String, commit: CommitId },
     #[error("object {0} is not in this repository")]
@@ -86,6 +90,7 @@ impl Error {
             }
             Self::PassOnlyReads | Self::CopyAllowanceSpent(_) => ErrorKind::Denied,
             Self::StaleChunks(_) | Self::ResemblesAPointer(_) => ErrorKind::Invalid,
+            Self::TokenUnconfirmed => ErrorKind::Retry,
             Self::NotYetSwitched(_) => ErrorKind::Conflict,
             Self::NoLegacyHub => ErrorKind::Internal,
             Self::DamagedOnLegacy(_) => ErrorKind::Corrupt,

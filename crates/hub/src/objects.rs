@@ -64,12 +64,9 @@ impl Hub {
         name: &RepositoryName,
         files: &[Sha256],
     ) -> Result<()> {
-        let repository = self.open(caller, name, Access::Write).await?;
+        let repository = self.open_irrevocably(caller, name).await?;
         let migration = self.forwarding_for(Some(&repository))?.map(|it| &it.migration);
         if let Some(migration) = migration {
-            // The legacy hub never sees a purge, so it is asked now whether this token may write.
-            migration.forget_permit_to_write(caller.token_id(), repository.id);
-            self.admit(caller, name, Some(repository.clone()), Access::Write).await?;
             hold(|| migration.prepare_to_purge(&repository, files)).await?;
         }
         self.store.purge(repository.id, files).await?;

@@ -41,6 +41,7 @@ impl Hub {
         name: &RepositoryName,
         private: Option<bool>,
     ) -> Result<Repository> {
+        let caller = &self.as_of_now(caller).await?;
         if let Err(refusal) = admit_writer(caller, name) {
             // The legacy hub judges its own token, for as long as repositories are made there.
             let is_for_the_hub = match self.migration() {
@@ -88,7 +89,7 @@ impl Hub {
 
     /// Deletes a repository and all its files.
     pub async fn delete_repository(&self, caller: &Caller, name: &RepositoryName) -> Result<()> {
-        let opened = self.open(caller, name, Access::Write).await?;
+        let opened = self.open_irrevocably(caller, name).await?;
         if let Some(migration) = self.migration() {
             hold(|| migration.settle_old_names(&opened)).await?;
         }
@@ -108,7 +109,10 @@ impl Hub {
         name: &RepositoryName,
         private: bool,
     ) -> Result<()> {
-        let repository = self.open_switched(caller, name, Access::Write).await?;
+        let mut repository = self.open_switched(caller, name, Access::Write).await?;
+        if !private {
+            repository = self.open_irrevocably(caller, name).await?;
+        }
         hold(|| self.catalog.set_private(&repository, private)).await?;
         if private {
             self.served.forget_everywhere(repository.id).await;

@@ -287,7 +287,7 @@ impl Hub {
         // If the token is revoked the body ends early, so the file cannot become a root.
         let is_revoked = AtomicBool::new(false);
         let body = body.take_until(async {
-            self.revoked(ticket.holder()).await;
+            self.revoked(ticket.holder(), &repository).await;
             is_revoked.store(true, Ordering::Relaxed);
         });
         let stored = match self.forwarding_for(Some(&repository))? {

@@ -60,7 +60,7 @@ impl Migration {
     }
 
     /// Whether the legacy hub fails even the cheapest question.
-    async fn is_silent(&self, patience: Duration) -> bool {
+    pub(crate) async fn is_silent(&self, patience: Duration) -> bool {
         let greeting = timeout(patience, unpaced(self.legacy.operator())).await;
         !matches!(greeting, Ok(Ok(_) | Err(LegacyError::OperatorRejected)))
     }

@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::control::{Control, HOME};
+use crate::kept_tokens::KeptTokens;
 use crate::sample::{holds, sample};
 use crate::{Error, MAX_ATTEMPTS, Result};
 
@@ -94,12 +95,24 @@ impl Attachment {
 
     /// Checks every second until it is dropped. While the store cannot be read, the last result stands.
     pub async fn keep_checking(&self) -> ! {
+        let mut has_tidied = self.own.is_some();
         loop {
             sleep(POLL).await;
+            has_tidied = has_tidied || self.destroy_kept_tokens().await.unwrap_or(false);
             if let Err(error) = self.check().await {
                 tracing::debug!(%error, "cannot read which legacy hub the store has");
             }
         }
+    }
+
+    /// Whether the tokens that were kept for the hub are gone. Each node that starts without the hub
+    /// sees to that, so the last to be restarted leaves none.
+    async fn destroy_kept_tokens(&self) -> Result<bool> {
+        let attached = Seen::read(&self.metadata).await?.attached;
+        if attached.as_ref().is_some_and(|it| !it.is_detached) {
+            return Ok(false);
+        }
+        KeptTokens::destroy(&self.metadata).await.map(|()| true)
     }
 
     /// Runs `work` whenever this node may serve, and drops it whenever it may not.

@@ -51,6 +51,10 @@ pub enum Error {
         "the legacy hub's answers do not show what token {0} may do: if this lasts, revoke it, or state its scope with `tessera migrate import-tokens --only`"
     )]
     TokenUntried(tessera_accounts::TokenId),
+    #[error(
+        "the legacy hub does not say whether token {0} still stands: if this lasts while it answers for others, revoke the token"
+    )]
+    TokenUnconfirmed(tessera_accounts::TokenId),
     #[error("the job has been given to another worker")]
     LeaseLost,
     #[error("the legacy hub's history of {0} contradicts itself")]
@@ -99,6 +103,7 @@ impl Error {
             Self::NotShown
             | Self::OtherIncarnation(_)
             | Self::HubNotCredible(_)
+            | Self::TokenUnconfirmed(_)
             | Self::TokenUntried(_) => ErrorKind::Retry,
             Self::NameSetAside(_) | Self::Incomplete(_) => ErrorKind::Conflict,
             Self::NotSetAside { .. } | Self::NotShadowed(_) | Self::SelectsNothing(_) => {

@@ -13,6 +13,7 @@
 //! | why a false list of refs does no harm | `backwards.rs`, `write_log.rs` |
 //! | what blocks a switch, and how it is waived | `obstacle.rs` |
 //! | a rename on the legacy hub | `rename.rs`, `aliases.rs`, `purge_index.rs`, `old_copies.rs` |
+//! | what a legacy token may do, and when that ends | `tokens.rs`, `permits.rs`, `revocations.rs` |
 //! | which legacy hub a node must have | `attachment.rs` |
 //! | copying files and history | `import/mod.rs` |
 //! | jobs, fairness, demand and the rate limit | `work/mod.rs` |
@@ -35,6 +36,7 @@ mod forward;
 mod health;
 mod identity;
 mod import;
+mod kept_tokens;
 mod listing;
 mod many_refs;
 mod metrics;
@@ -51,6 +53,7 @@ mod purges;
 mod refusals;
 mod rename;
 mod report;
+mod revocations;
 mod salvage;
 mod sample;
 mod set_aside;
@@ -60,7 +63,6 @@ mod switch;
 mod tokens;
 mod under_way;
 mod unsupported;
-mod untried;
 mod vacancy;
 mod waiver;
 mod work;
@@ -160,14 +162,13 @@ pub struct Shared {
     lately_forwarded: Cache<RepositoryName, Repository>,
     /// The commits that this node has noted as read by their ids.
     pins_noted: Cache<(RepositoryId, CommitId), ()>,
-    /// When this node last asked the legacy hub about a token.
-    tokens_asked: Cache<TokenId, Instant>,
+    questions: revocations::Questions,
     /// What this node found when it tried a token on an owner's repositories, and when that was.
     tokens_probed: Cache<(TokenId, String), (Probe, Instant)>,
     strangers: strangers::Strangers,
     permits: permits::Permits,
     exceptions: exceptions::Exceptions,
-    untried: untried::UntriedTokens,
+    kept_tokens: kept_tokens::KeptTokens,
     /// When this node last said that a repository is in demand.
     demanded: Cache<RepositoryName, Instant>,
     workers: AtomicU32,
@@ -209,7 +210,7 @@ impl Migration {
             metadata: store.metadata().clone(),
             exceptions: exceptions::Exceptions::new(store.metadata().clone(), accounts.clone()),
             strangers: strangers::Strangers::default(),
-            untried: untried::UntriedTokens::new(store.metadata().clone(), accounts.clone()),
+            kept_tokens: kept_tokens::KeptTokens::new(store.metadata().clone(), accounts.clone()),
             permits: permits::Permits::default(),
             aliases: aliases::Aliases::new(catalog.clone(), legacy.clone()),
             neighbours: neighbours::Neighbours::new(store.metadata().clone(), legacy.clone()),
@@ -225,7 +226,7 @@ impl Migration {
             all_switched: tokio::sync::Mutex::default(),
             lately_forwarded: Cache::new(CACHED_ITEMS),
             pins_noted: Cache::new(CACHED_ITEMS),
-            tokens_asked: Cache::new(CACHED_ITEMS),
+            questions: revocations::Questions::default(),
             tokens_probed: Cache::new(CACHED_ITEMS),
             demanded: Cache::new(CACHED_ITEMS),
             workers: AtomicU32::new(1),

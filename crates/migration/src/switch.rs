@@ -98,7 +98,7 @@ impl Migration {
         }
         let started = control.started.ok_or(Error::NotStarted)?;
         self.require_waived(name, self.pushed_after_purge(&seen, started).await?).await?;
-        self.require_waived(name, Vec::from_iter(self.try_untried_tokens(name).await?)).await?;
+        self.require_waived(name, Vec::from_iter(self.try_tokens(name).await?)).await?;
         self.aliases.keep_any_case(&seen).await?;
         self.keep_short_ids(&seen).await?;
         self.switch(seen, last_pass.refs >= MANY_REFS).await

@@ -1,10 +1,9 @@
 //! Lets old clients keep their tokens.
 //!
 //! A token that the legacy hub vouches for is adopted: its hash, user and organisations are kept,
-//! so that it goes on working once the hub is off. While the hub lives, it is asked again now and then.
+//! so that it goes on working once the hub is off. `revocations.rs` has when the hub is asked again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use tessera_accounts::{Access, Caller, Extent, Token, TokenId, Vouched};
@@ -14,12 +13,11 @@ use tessera_legacy::{Credential, Identity, Listed, Probe, Role};
 use tokio::time::{Instant, timeout};
 
 use crate::absence::CLAIM_TIMEOUT;
+use crate::kept_tokens::Entry;
 use crate::{Error, Migration, Obstacle, Reason, Result};
 
 /// Every token that Tessera makes starts with this, and is never shown to the legacy hub.
 const OUR_PREFIX: &str = "tsr_";
-/// How long a request waits for the legacy hub's opinion, when it can do without.
-const OPINION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Trying a token takes several requests, so the result is kept for this many token lifetimes.
 const PROBE_LIFETIMES: u32 = 20;
 /// The same, if the owner had no repository to try it on.
@@ -48,26 +46,6 @@ impl Migration {
         self.revalidate(caller, secret).await
     }
 
-    /// Asks the legacy hub about one of its tokens again, if its last word is too old.
-    async fn revalidate(&self, caller: Caller, secret: &str) -> Result<Option<Caller>> {
-        let lifetime = self.settings.token_lifetime;
-        let adoption = caller.token().and_then(|token| token.adoption.as_ref());
-        let id = caller.token_id();
-        if adoption.is_none_or(|adoption| adoption.checked_at.age() < lifetime)
-            || self.tokens_asked.get(&id).is_some_and(|asked| asked.elapsed() < lifetime)
-        {
-            return Ok(Some(caller));
-        }
-        self.tokens_asked.insert(id, Instant::now());
-        let (migration, token) = (self.clone(), secret.to_owned());
-        let asking = tokio::spawn(async move { migration.ask_about(&token, None).await });
-        // Once the hub may be off, nobody waits for it. Until it answers, its last word stands.
-        if !self.is_verified().await? {
-            let _unanswered = timeout(OPINION_TIMEOUT, asking).await;
-        }
-        Ok(self.accounts.authenticate(secret).await?)
-    }
-
     async fn authenticate_stranger(&self, secret: &str) -> Result<Option<Caller>> {
         if secret.starts_with(OUR_PREFIX) {
             return Ok(None);
@@ -91,7 +69,7 @@ impl Migration {
     }
 
     /// The same, given what the hub says of the token.
-    async fn examine(
+    pub(crate) async fn examine(
         &self,
         secret: &str,
         identity: Option<Identity>,
@@ -99,13 +77,20 @@ impl Migration {
     ) -> Result<BTreeSet<String>> {
         let hash = Sha256::of(secret.as_bytes());
         let id = TokenId::of(hash);
+        let record = self.accounts.token(id).await?;
+        // What the hub takes away counts at once, since any later step may be slow or may fail.
+        let heed = |vouched: Option<&Vouched>| {
+            record.iter().for_each(|record| _ = self.accounts.heed(record, vouched))
+        };
         let Some(identity) = identity else {
             if self.refusals.forgets_operator().await? {
                 return Ok(also.iter().map(|name| name.owner().to_owned()).collect());
             }
+            heed(None);
             self.accounts.disown(id).await?;
             return Ok(BTreeSet::new());
         };
+        heed(Some(&as_stated(&identity)));
         let owners = [&identity.user].into_iter().chain(identity.organisations.keys());
         let probes = owners.map(|owner| async move {
             let also = also.filter(|name| name.owner() == owner);
@@ -119,6 +104,7 @@ impl Migration {
         }
         let roles = probes.iter().map(|(owner, probe, _)| (*owner, probe.role)).collect();
         let mut vouched = judge(&identity, &roles);
+        heed(Some(&vouched));
         if vouched.is_limited {
             let tried = || probes.iter().flat_map(|(_, probe, _)| &probe.tried);
             let most = tried().filter_map(|(_, access)| *access).max().unwrap_or(Access::Read);
@@ -144,12 +130,15 @@ impl Migration {
                 self.exceptions.note_limited(owner, id).await?;
             }
         }
+        for owner in vouched.names() {
+            self.kept_tokens.keep(owner, secret).await?;
+        }
         self.accounts.adopt(hash, &vouched).await?;
         let mut untried = BTreeSet::new();
         for (owner, probe, is_fresh) in probes {
             match probe.role {
                 None => _ = untried.insert(owner.to_owned()),
-                Some(_) if is_fresh => self.untried.remove(owner, id).await?,
+                Some(_) if is_fresh => self.kept_tokens.note_tried(owner, id).await?,
                 Some(_) => {}
             }
         }
@@ -178,12 +167,13 @@ impl Migration {
         let mut probe = self.legacy.probe(secret, owner, also).await?;
         // The token is listed before the catalog is read, and a worker reads the list after its
         // repository is in the catalog. So one of the two tries the token on that repository.
-        if probe.role.is_none()
-            && self.untried.add(owner, secret).await?
-            && also.is_none()
-            && let Some(known) = self.any_from_the_hub(owner).await?
-        {
-            probe = self.legacy.probe(secret, owner, Some(&known)).await?;
+        if probe.role.is_none() {
+            self.kept_tokens.note_untried(owner, secret).await?;
+            if also.is_none()
+                && let Some(known) = self.any_from_the_hub(owner).await?
+            {
+                probe = self.legacy.probe(secret, owner, Some(&known)).await?;
+            }
         }
         if let Some(hidden) = probe.hidden_from_operator.clone() {
             self.note_hidden(hidden).await?;
@@ -193,13 +183,14 @@ impl Migration {
     }
 
     /// Tries on this repository, which is about to switch, each token that has never been tried
-    /// under its owner. Returns an obstacle if one of them can no longer be decrypted.
-    pub(crate) async fn try_untried_tokens(
-        &self,
-        name: &RepositoryName,
-    ) -> Result<Option<Obstacle>> {
+    /// under its owner, and asks whether the others still stand. Returns an obstacle if an untried
+    /// one can no longer be decrypted.
+    pub(crate) async fn try_tokens(&self, name: &RepositoryName) -> Result<Option<Obstacle>> {
         let mut obstacle = None;
-        for kept in self.untried.of(name.owner()).await? {
+        let entries = self.kept_tokens.of(name.owner()).await?;
+        let (tried, untried) = entries.into_iter().partition::<Vec<_>, _>(|it| it.is_tried);
+        self.recheck_before_switch(tried).await;
+        for Entry { token: kept, .. } in untried {
             let token = self.accounts.token(kept.id).await?;
             let extent = token.as_ref().and_then(|it| Some(it.adoption.as_ref()?.extent));
             let is_settled =
@@ -228,7 +219,7 @@ impl Migration {
                     continue;
                 }
             }
-            self.untried.remove(name.owner(), kept.id).await?;
+            self.kept_tokens.note_tried(name.owner(), kept.id).await?;
         }
         Ok(obstacle)
     }
@@ -315,6 +306,12 @@ fn last_identity(token: Token) -> Option<Identity> {
         is_limited: false,
         user: token.user,
     })
+}
+
+/// The most that a token may do, going by what the hub says of it alone.
+pub(crate) fn as_stated(identity: &Identity) -> Vouched {
+    let owners = [&identity.user].into_iter().chain(identity.organisations.keys());
+    judge(identity, &owners.map(|owner| (owner.as_str(), None)).collect())
 }
 
 /// Combines what the hub says of a token with what trying it has shown, and believes the lesser.

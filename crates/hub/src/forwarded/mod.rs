@@ -164,6 +164,7 @@ impl Hub {
         access: Access,
         (question, complete): (impl Fn(There<'a>) -> F, impl Fn(A) -> G),
     ) -> Result<Option<T>> {
+        let caller = &self.as_of_now(caller).await?;
         // The question changes nothing, and the hub checks the right to read as it answers. So only
         // a refusal needs a record that has been confirmed.
         if access == Access::Write && self.admit(caller, name, seen.clone(), access).await.is_err()

@@ -12,6 +12,7 @@ mod priority_sample;
 mod read_back;
 mod roll;
 mod status;
+mod tokens;
 mod unmatched;
 mod verdict;
 mod verify;

@@ -39,7 +39,12 @@ impl Migration {
                 is_empty = enrolled.is_empty() && others.is_empty();
                 self.enrol_all(&others, &mut Ramp::default()).await?;
             }
-            Purpose::Verify { round, selection } => self.list_round(*round, selection).await?,
+            Purpose::Verify { round, selection } => {
+                self.list_round(*round, selection).await?;
+                if selection.is_everything() {
+                    self.verify_tokens(*round).await?;
+                }
+            }
         }
         self.change_control(|control, _| match *purpose {
             Purpose::Migrate { listing } => {

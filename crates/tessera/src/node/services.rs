@@ -99,7 +99,11 @@ impl Assembly {
             migration.register_metrics(&mut registry);
             if settings.roles.contains(&Role::Worker) {
                 let attachment = attachment.clone();
-                workers.spawn(async move { attachment.while_admitted(|| migration.work()).await });
+                workers.spawn(async move {
+                    let work =
+                        || async { _ = tokio::join!(migration.work(), migration.watch_tokens()) };
+                    attachment.while_admitted(work).await
+                });
             }
         }
         let pace = settings.limits.download_pace;

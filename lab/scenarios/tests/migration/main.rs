@@ -38,5 +38,6 @@ mod unsupported;
 mod uploads;
 mod verifying;
 mod visibility;
+mod withdrawn;
 mod workers;
 mod world;

@@ -1,0 +1,65 @@
+//! What the legacy hub has just taken from a token, before that has been stored.
+//!
+//! Invariant: a node that has heard the hub take a right away no longer grants it, even if the
+//! metadata is full or slow. Nothing here ever gives a right.
+
+use tessera_runtime::Timestamp;
+
+use crate::{Accounts, Extent, Result, Token, TokenId, Vouched};
+
+/// One answer of the legacy hub's about a token.
+#[derive(Clone)]
+pub(crate) struct Heard {
+    /// `None` if the hub does not know the token.
+    vouched: Option<Vouched>,
+    /// When the token's record was last checked, as it stood then. A later check replaces this answer.
+    record_checked_at: Timestamp,
+}
+
+impl Accounts {
+    /// Takes from a token, on this node and at once, whatever the hub no longer vouches for. Returns
+    /// whether that is anything.
+    pub fn heed(&self, record: &Token, vouched: Option<&Vouched>) -> bool {
+        let Some(adoption) = &record.adoption else { return false };
+        let heard = Heard { vouched: vouched.cloned(), record_checked_at: adoption.checked_at };
+        let takes_away = heard.narrow(record.clone()) != *record;
+        if takes_away {
+            self.recent.heard.insert(record.id(), heard);
+            self.recent.forget(record.id());
+        } else if vouched.is_some() {
+            // The hub knows the token after all.
+            self.recent.heard.remove_if(&record.id(), |earlier| earlier.vouched.is_none());
+        }
+        takes_away
+    }
+
+    /// A token's record, less what this node has heard since.
+    pub(crate) async fn token_as_heard(&self, id: TokenId) -> Result<Option<Token>> {
+        // In this order, an answer that is stored meanwhile is found in one place or the other.
+        let (heard, token) = (self.recent.heard.get(&id), self.token(id).await?);
+        Ok(match heard {
+            Some(heard) => token.map(|token| heard.narrow(token)),
+            None => token,
+        })
+    }
+}
+
+impl Heard {
+    fn narrow(&self, mut token: Token) -> Token {
+        let adoption = token.adoption.as_mut().filter(|it| it.checked_at == self.record_checked_at);
+        let Some(adoption) = adoption else { return token };
+        let Some(vouched) = self.vouched.as_ref().filter(|it| it.user == token.user) else {
+            adoption.disowned = true;
+            return token;
+        };
+        for (organisation, had) in adoption.roles().iter() {
+            let most = vouched.roles.get(organisation).map(|role| role.unwrap_or(had));
+            adoption.lower(organisation, most);
+        }
+        if vouched.is_limited && adoption.extent == Extent::Whole {
+            adoption.extent = Extent::Unknown;
+        }
+        token.scope.access = token.scope.access.min(vouched.access.unwrap_or(token.scope.access));
+        token
+    }
+}

@@ -1,0 +1,113 @@
+//! The text of each legacy token, encrypted, so that a worker can show it to the legacy hub.
+//!
+//! A token may never be shown to a gateway again before the hub is off. It is listed under its user
+//! and each of their organisations, until a node has gone without the hub.
+//!
+//! Invariant: no repository switches while a token is listed as untried under its owner, unless the
+//! operator waives that. The worker first tries the token on that repository. Otherwise a token that
+//! the hub limits without saying so would gain all its user's rights at the switch.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_accounts::{Accounts, KeptToken, TokenId};
+use tessera_metadata::{Key, Metadata, Record};
+
+use crate::{Error, MAX_ATTEMPTS, Result};
+
+/// One token under one owner.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub(crate) token: KeptToken,
+    /// Whether its record says what it may do in that owner's repositories.
+    pub(crate) is_tried: bool,
+}
+
+impl Record for Entry {
+    /// Earlier releases kept only the tokens that were untried.
+    const TABLE: &'static str = "migration-untried-token";
+    const REPEATABLE: bool = true;
+}
+
+pub(crate) struct KeptTokens {
+    metadata: Metadata,
+    accounts: Accounts,
+}
+
+impl KeptTokens {
+    pub(crate) fn new(metadata: Metadata, accounts: Accounts) -> Self {
+        Self { metadata, accounts }
+    }
+
+    /// Lists a token under an owner, and leaves it untried if it is listed so.
+    pub(crate) async fn keep(&self, owner: &str, secret: &str) -> Result<()> {
+        self.change(owner, secret, |is_tried| is_tried.unwrap_or(true)).await
+    }
+
+    /// Lists a token as one that no repository of this owner was there to try.
+    pub(crate) async fn note_untried(&self, owner: &str, secret: &str) -> Result<()> {
+        self.change(owner, secret, |_| false).await
+    }
+
+    /// To be called once the token's record says what trying it has shown.
+    pub(crate) async fn note_tried(&self, owner: &str, token: TokenId) -> Result<()> {
+        let key = self.list(owner).with(token);
+        if let Some(listed) = self.metadata.get(&key).await?.filter(|it| !it.value.is_tried) {
+            self.metadata.put(&key, &Entry { is_tried: true, ..listed.value }).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn of(&self, owner: &str) -> Result<Vec<Entry>> {
+        let entries = self.metadata.scan_all(self.list(owner));
+        Ok(entries.map_ok(|(_, entry)| entry.value).try_collect().await?)
+    }
+
+    /// The text of every token that this node can decrypt. This reads every partition.
+    pub(crate) async fn all(&self) -> Result<BTreeMap<TokenId, String>> {
+        let partitions = stream::iter(self.metadata.partitions());
+        let mut entries =
+            partitions.flat_map(|each| self.metadata.scan_all(Key::<Entry>::new(each))).boxed();
+        let mut secrets = BTreeMap::new();
+        while let Some((_, entry)) = entries.try_next().await? {
+            let kept = entry.value.token;
+            secrets.extend(self.accounts.recall(&kept).map(|secret| (kept.id, secret)));
+        }
+        Ok(secrets)
+    }
+
+    /// Deletes them all, since nobody will show them to the hub again.
+    pub(crate) async fn destroy(metadata: &Metadata) -> Result<()> {
+        for partition in metadata.partitions() {
+            metadata.delete_all(Key::<Entry>::new(partition)).await?;
+        }
+        Ok(())
+    }
+
+    async fn change(
+        &self,
+        owner: &str,
+        secret: &str,
+        is_tried: impl Fn(Option<bool>) -> bool,
+    ) -> Result<()> {
+        let Some(token) = self.accounts.keep(secret) else { return Ok(()) };
+        let key = self.list(owner).with(token.id);
+        for _ in 0..MAX_ATTEMPTS {
+            let (old, version) =
+                self.metadata.get(&key).await?.map(|it| (it.value, it.version)).unzip();
+            let is_tried = is_tried(old.as_ref().map(|old| old.is_tried));
+            let new = Entry { token: token.clone(), is_tried };
+            if old.as_ref() == Some(&new)
+                || self.metadata.put_if(&key, version, &new).await?.is_committed()
+            {
+                return Ok(());
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    fn list(&self, owner: &str) -> Key<Entry> {
+        Key::new(self.metadata.partition_of(owner.as_bytes())).with(owner).with([0])
+    }
+}

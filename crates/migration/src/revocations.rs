@@ -1,0 +1,196 @@
+//! Finds out that the legacy hub has ended a token, or has taken rights from it.
+//!
+//! Whoever holds such a token chooses when to show it, and could wait until the hub is slow, down or
+//! off. So the hub is asked without waiting for that: in the background, before each switch that the
+//! token bears on, and in `verify`. Between those, its last word stands while it does not answer.
+//!
+//! Invariant: until the hub may be off, a legacy token deletes, purges or publishes nothing unless
+//! the hub has vouched for it since that request arrived.
+
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use tessera_accounts::{Access, Caller, Origin, Token, TokenId};
+use tessera_catalog::Repository;
+use tessera_legacy::{Credential, Identity};
+use tessera_runtime::{ErrorKind, patiently};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::kept_tokens::Entry;
+use crate::tokens::as_stated;
+use crate::{Attachment, CACHED_ITEMS, Error, Migration, Result};
+
+/// How long a request waits for the legacy hub's opinion, when it can do without.
+const OPINION_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long one waits that cannot.
+pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// In the background a worker asks about one token at a time, with this pause after each.
+const PATROL_PAUSE: Duration = Duration::from_millis(50);
+pub(crate) const TOKENS_AT_ONCE: usize = 8;
+
+/// An examination of a token, for which any number of requests may wait.
+#[derive(Clone)]
+struct Question {
+    began: Instant,
+    ended: Shared<BoxFuture<'static, ()>>,
+}
+
+/// What this node has asked about each token.
+pub(crate) struct Questions {
+    /// The lock makes requests that arrive together find the same one.
+    latest: Mutex<Cache<TokenId, Question>>,
+    /// When its worker last heard whose the token is.
+    rechecked: Cache<TokenId, Instant>,
+}
+
+impl Default for Questions {
+    fn default() -> Self {
+        Self { latest: Cache::new(CACHED_ITEMS).into(), rechecked: Cache::new(CACHED_ITEMS) }
+    }
+}
+
+impl Migration {
+    /// Asks the legacy hub about a token that has been shown, if its last word is too old.
+    pub(crate) async fn revalidate(&self, caller: Caller, secret: &str) -> Result<Option<Caller>> {
+        let adoption = caller.token().and_then(|token| token.adoption.as_ref());
+        if adoption.is_none_or(|it| it.checked_at.age() < self.settings.token_lifetime) {
+            return Ok(Some(caller));
+        }
+        let Question { began, ended } = self.question_about(caller.token_id(), secret);
+        // Once the hub may be off, nobody waits for it.
+        if ended.peek().is_none() && !self.is_verified().await? {
+            let _unanswered = timeout_at(began + OPINION_TIMEOUT, ended).await;
+        }
+        Ok(self.accounts.authenticate(secret).await?)
+    }
+
+    /// A recent question about a token, or else a new one. It goes on even if nobody waits for it, or
+    /// a slow hub could never take a right away.
+    fn question_about(&self, id: TokenId, secret: &str) -> Question {
+        let latest = self.questions.latest.lock();
+        let is_recent = |Question { began, ended }: &Question| {
+            began.elapsed() < self.settings.token_lifetime
+                || ended.peek().is_none() && began.elapsed() < OPINION_TIMEOUT
+        };
+        latest.get(&id).filter(is_recent).unwrap_or_else(|| {
+            let (migration, secret) = (self.clone(), secret.to_owned());
+            let asking = async move {
+                if let Err(error) = migration.ask_about(&secret, None).await {
+                    tracing::debug!(%error, token = %id, "cannot examine a token again");
+                }
+            };
+            let question = Question { began: Instant::now(), ended: asking.boxed().shared() };
+            tokio::spawn(question.ended.clone());
+            latest.insert(id, question.clone());
+            question
+        })
+    }
+
+    /// Brings a legacy token's rights up to date, before it does something in `repository` that cannot
+    /// be undone. Returns whether the caller may go on to be admitted by them.
+    pub async fn confirm_token(&self, caller: &Caller, repository: &Repository) -> Result<bool> {
+        if caller.token().is_none_or(|token| token.adoption.is_none()) {
+            return Ok(true);
+        }
+        let ask = || self.ask_afresh(caller, repository);
+        if Attachment::is_needed(&self.metadata).await? {
+            let asking = patiently(CONFIRMATION_TIMEOUT, |_| true, ask);
+            return Ok(matches!(timeout(CONFIRMATION_TIMEOUT, asking).await, Ok(Ok(()))));
+        }
+        // The hub may be off, but its no still counts.
+        let _unanswered = timeout(OPINION_TIMEOUT, ask()).await;
+        Ok(true)
+    }
+
+    async fn ask_afresh(&self, caller: &Caller, ours: &Repository) -> Result<()> {
+        let unconfirmed = || Error::TokenUnconfirmed(caller.token_id());
+        let (token, secret) = caller.token().zip(caller.secret()).ok_or_else(unconfirmed)?;
+        let identity = self.legacy.whoami(secret).await?;
+        if identity.is_none() && self.refusals.forgets_operator().await? {
+            return Err(unconfirmed());
+        }
+        // A hub need not state a role, and shows the loss of one only by a refusal. Before the switch,
+        // admission asks this.
+        let (user, name) = (Credential::User(secret.to_owned()), &ours.name);
+        let is_doubted = ours.authority.is_switched()
+            && ours.authority.legacy_id().is_some()
+            && caller.relies_on_legacy_hub(Access::Write, name.owner(), Origin::Legacy)
+            && !self.legacy.allows(&user, name, Access::Write).await?;
+        if !self.is_news(token, identity.as_ref()) && !is_doubted {
+            return Ok(());
+        }
+        match self.examine(secret, identity, is_doubted.then_some(name)).await {
+            // The answer has been heeded, and deleting is how a full store gets room again.
+            Err(error) if error.kind() == ErrorKind::Full => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    /// Whether the hub's word on a token ends it, takes something from it, or undoes its end.
+    fn is_news(&self, token: &Token, identity: Option<&Identity>) -> bool {
+        match identity {
+            Some(it) => !token.is_valid() || self.accounts.heed(token, Some(&as_stated(it))),
+            None => token.is_valid(),
+        }
+    }
+
+    /// Asks about every kept token, again and again, until the future is dropped.
+    pub async fn watch_tokens(&self) {
+        loop {
+            sleep(self.settings.token_lifetime).await;
+            if let Err(error) = self.pacing().run(self.recheck_all()).await {
+                tracing::debug!(%error, "cannot ask the legacy hub about its tokens");
+            }
+        }
+    }
+
+    async fn recheck_all(&self) -> Result<()> {
+        for (id, secret) in self.kept_tokens.all().await? {
+            // One token that cannot be asked about must not shield those after it.
+            if let Err(error) = self.recheck(id, &secret).await
+                && self.is_silent(CONFIRMATION_TIMEOUT).await
+            {
+                return Err(error);
+            }
+            sleep(PATROL_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// Asks about the tokens of an owner whose repository is about to switch. A failure does not hold
+    /// up the switch, since they will all be asked about again.
+    pub(crate) async fn recheck_before_switch(&self, entries: Vec<Entry>) {
+        let rechecks = stream::iter(entries).map(|Entry { token, .. }| async move {
+            match self.accounts.recall(&token) {
+                Some(secret) => self.recheck(token.id, &secret).await,
+                None => Ok(()),
+            }
+        });
+        if let Err(error) = rechecks.buffered(TOKENS_AT_ONCE).boxed().try_collect::<()>().await {
+            tracing::warn!(%error, "cannot ask the legacy hub about its tokens before a switch");
+        }
+    }
+
+    /// Asks whose a token is, unless that was done lately. Only news costs more than that one request.
+    async fn recheck(&self, id: TokenId, secret: &str) -> Result<()> {
+        let last = self.questions.rechecked.get(&id);
+        if last.is_some_and(|at| at.elapsed() < self.settings.token_lifetime) {
+            return Ok(());
+        }
+        let Some(token) = self.accounts.token(id).await?.filter(|it| !it.revoked) else {
+            return Ok(());
+        };
+        let (began, asking) =
+            (Instant::now(), timeout(CONFIRMATION_TIMEOUT, self.legacy.whoami(secret)));
+        let identity = asking.await.map_err(|_| Error::TokenUnconfirmed(id))??;
+        // A token that has ended is still asked about, because that refusal may have been false.
+        if self.is_news(&token, identity.as_ref()) {
+            self.examine(secret, identity, None).await?;
+        }
+        self.questions.rechecked.insert(id, began);
+        Ok(())
+    }
+}
