@@ -100,7 +100,8 @@ impl Accounts {
         .await
     }
 
-    /// Gives a user this role in an organisation, making either if need be.
+    /// Gives a user this role in an organisation, making either if need be. It replaces the role that
+    /// they have on the legacy hub.
     pub async fn add_member(&self, organisation: &str, user: &str, role: Access) -> Result<()> {
         let is_local = self.create_organisation(organisation).await?.is_local(organisation);
         self.change_user(user, |roles, local| {
@@ -108,16 +109,22 @@ impl Accounts {
             local.remove(organisation);
             local.extend(is_local.then(|| organisation.to_owned()));
         })
-        .await
+        .await?;
+        self.set_removed(organisation, user, false).await
     }
 
     /// Takes a user out of an organisation, whether they joined it here or on the legacy hub.
-    /// While that hub lives, remove them there too, or revalidation will bring them back.
+    /// Only [`Self::add_member`] brings them back.
     pub async fn remove_member(&self, organisation: &str, user: &str) -> Result<()> {
+        // The hub's organisation of that name may be another, of which this says nothing.
+        if !self.account(organisation).await?.is_some_and(|it| it.is_local(organisation)) {
+            self.set_removed(organisation, user, true).await?;
+            self.leave_adopted(organisation, user).await?;
+        }
         if self.account(user).await?.is_some() {
             self.change_user(user, |roles, _| roles.set(organisation, None)).await?;
         }
-        self.leave_adopted(organisation, user).await
+        Ok(())
     }
 
     async fn change_user(

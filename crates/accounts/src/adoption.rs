@@ -25,6 +25,8 @@ pub struct Adoption {
     pub extent: Extent,
     /// The repositories whose refusals made the extent unknown. It is empty if there was another cause.
     pub refused_in: BTreeSet<String>,
+    /// The organisations in which the hub has taken the user's role away, and not given it back.
+    pub(crate) left: BTreeSet<String>,
 }
 
 /// How well an adopted token's scope and roles describe what the legacy hub lets it do.
@@ -91,14 +93,14 @@ impl Vouched {
     }
 
     /// The record of a token of which this is said, given the one that it had.
-    fn applied_to(&self, hash: Sha256, old: Option<Token>, unshared: BTreeSet<String>) -> Token {
-        let before = old.as_ref().and_then(|old| old.adoption.as_ref());
+    fn applied_to(&self, hash: Sha256, old: Option<&Token>, unshared: BTreeSet<String>) -> Token {
+        let before = old.and_then(|old| old.adoption.as_ref());
         let mut roles = Roles::default();
         for (name, role) in &self.roles {
             let earlier = before.and_then(|before| before.role_in(name));
             roles.set(name, role.or(earlier).or(Some(Access::Write)));
         }
-        let mut scope = old.as_ref().map_or_else(Scope::everything, |old| old.scope.clone());
+        let mut scope = old.map_or_else(Scope::everything, |old| old.scope.clone());
         let access = self.access.unwrap_or(scope.access);
         let mut refused_in = before.map(|before| before.refused_in.clone()).unwrap_or_default();
         let extent = match before.map_or(Extent::Whole, |before| before.extent) {
@@ -127,6 +129,9 @@ impl Vouched {
                 }
             }
         };
+        let mut left = before.map(|before| before.left.clone()).unwrap_or_default();
+        left.extend(before.iter().flat_map(|it| it.writes.union(&it.reads)).cloned());
+        left.retain(|name| !self.roles.contains_key(name));
         let (now, Roles { writes, reads }) = (Timestamp::now(), roles);
         let adoption = Adoption {
             writes,
@@ -136,6 +141,7 @@ impl Vouched {
             unshared,
             extent,
             refused_in,
+            left,
         };
         Token {
             hash,
@@ -149,14 +155,28 @@ impl Vouched {
 }
 
 impl Accounts {
-    /// Records what is said of the token with this hash. A token that was made or revoked here
-    /// stays as it is.
+    /// Records what the legacy hub says of the token with this hash.
     pub async fn adopt(&self, hash: Sha256, vouched: &Vouched) -> Result<()> {
+        self.record(hash, vouched, |_, _| ()).await
+    }
+
+    /// Records what is said of a token, as `amend` corrects it in the light of the old record. A token
+    /// that was made or revoked here stays as it is.
+    pub(crate) async fn record(
+        &self,
+        hash: Sha256,
+        vouched: &Vouched,
+        amend: fn(&mut Token, Option<&Token>),
+    ) -> Result<()> {
         let id = TokenId::of(hash);
         let unshared = self.unshared_names(vouched, self.token(id).await?).await?;
         self.change_token(id, |old| match old {
             Some(old) if old.hash != hash || old.revoked || old.adoption.is_none() => Some(old),
-            old => Some(vouched.applied_to(hash, old, unshared.clone())),
+            old => {
+                let mut new = vouched.applied_to(hash, old.as_ref(), unshared.clone());
+                amend(&mut new, old.as_ref());
+                Some(new)
+            }
         })
         .await
         .map(drop)
@@ -168,10 +188,7 @@ impl Accounts {
     }
 
     pub(crate) async fn leave_adopted(&self, organisation: &str, user: &str) -> Result<()> {
-        let leave = |adoption: &mut Adoption| {
-            adoption.writes.remove(organisation);
-            adoption.reads.remove(organisation);
-        };
+        let leave = |adoption: &mut Adoption| adoption.lower(organisation, None);
         for token in self.tokens().await? {
             if token.user == user {
                 self.change_adoption(token.id(), leave).await?;

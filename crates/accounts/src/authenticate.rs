@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::caller::{Member, Who};
 use crate::heard::Heard;
-use crate::{Account, Accounts, Caller, Result, TokenId};
+use crate::{Accounts, Caller, Result, TokenId};
 
 /// For how long a node may go on trusting a token that was revoked through another node.
 pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
@@ -99,13 +99,10 @@ impl Accounts {
         let Some(token) = self.token_as_heard(id).await?.filter(|token| token.is_valid()) else {
             return Ok(None);
         };
-        let is_namesake =
-            token.adoption.as_ref().is_some_and(|it| it.unshared.contains(&token.user));
-        let (joined, local) = match self.account(&token.user).await? {
-            Some(Account::User { roles, local }) if !is_namesake => (roles, local),
-            _ => Default::default(),
-        };
-        let member = Arc::new(Member { token, joined, local });
+        let keys = (self.account_key(&token.user), self.removals_key(&token.user));
+        let (account, removals) = self.metadata.get_together(keys).await?;
+        let removals = removals.map(|found| found.value).unwrap_or_default();
+        let member = Arc::new(Member::new(token, account.map(|found| found.value), removals));
         self.recent.members.insert(id, (member.clone(), read_at));
         if self.recent.changes.load(Ordering::SeqCst) != changes {
             self.recent.members.remove(&id);

@@ -2,6 +2,7 @@
 //!
 //! Anyone may read a public repository. Reading a private one, or writing to any, takes a token
 //! whose user owns it or has that role in the organisation that does, and whose scope covers it.
+//! A role that the operator has given or taken away replaces the one that the legacy hub gives.
 //! While the legacy hub has authority over a repository, it is asked about its own tokens as well.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use tessera_runtime::Timestamp;
 
 use crate::account::check_name;
-use crate::{Error, Result, Roles, Token, TokenId};
+use crate::ceilings::Removals;
+use crate::{Account, Error, Result, Roles, Token, TokenId};
 
 /// What someone wants to do, or may do. Writing includes reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -108,9 +110,38 @@ pub(crate) struct Member {
     pub(crate) joined: Roles,
     /// Which of those, and of the user's own name, are local accounts.
     pub(crate) local: BTreeSet<String>,
+    removals: Removals,
 }
 
 impl Member {
+    /// `account` and `removals` are those under the name of the token's user.
+    pub(crate) fn new(mut token: Token, account: Option<Account>, removals: Removals) -> Self {
+        let (mut joined, mut local) = match account {
+            Some(Account::User { roles, local }) => (roles, local),
+            _ => Default::default(),
+        };
+        if let Some(adoption) = &mut token.adoption {
+            let is_shared = |name: &str| !local.contains(name) && !local.contains(&token.user);
+            for (organisation, role) in joined.iter().filter(|(name, _)| is_shared(name)) {
+                adoption.lower(organisation, Some(role));
+            }
+            for organisation in &removals.0 {
+                adoption.lower(organisation, None);
+            }
+            // The hub's user gains nothing from our account of the same name.
+            if adoption.unshared.contains(&token.user) {
+                (joined, local) = Default::default();
+            }
+        }
+        Self { token, joined, local, removals }
+    }
+
+    /// Whether the token's scope covers a repository, which is written `models/OWNER/NAME`.
+    fn is_in_scope(&self, owner: &str, repository: &str) -> bool {
+        let limits = &self.token.scope.limits;
+        limits.is_empty() || limits.iter().any(|limit| limit.0 == owner || limit.0 == repository)
+    }
+
     fn role(&self, owner: &str, origin: Origin) -> Option<Access> {
         let own = (self.token.user == owner).then_some(Access::Write);
         let by_token = match &self.token.adoption {
@@ -196,20 +227,22 @@ impl Caller {
         let (Some(member), Some(owner)) = (self.member(), repository.split('/').nth(1)) else {
             return matches!(self.who, Who::Operator(_) | Who::LegacyOperator(_));
         };
-        let Scope { access: most, limits, .. } = &member.token.scope;
         member.role(owner, origin) >= Some(access)
-            && access <= *most
-            && (limits.is_empty()
-                || limits.iter().any(|limit| limit.0 == owner || limit.0 == repository))
+            && access <= member.token.scope.access
+            && member.is_in_scope(owner, repository)
     }
 
-    /// Whether their token is the legacy hub's, and this access could only come from there.
-    pub fn relies_on_legacy_hub(&self, access: Access, owner: &str, origin: Origin) -> bool {
-        self.member().is_some_and(|member| {
-            member.token.adoption.is_some()
-                && (member.token.has_unknown_limits()
-                    || member.joined_role(owner, origin) < Some(access))
-        })
+    /// Whether their token is the legacy hub's, and this access to `repository` could only come from
+    /// there. It cannot where the operator has ruled it out.
+    pub fn relies_on_legacy_hub(&self, access: Access, repository: &str, origin: Origin) -> bool {
+        let (Some(member), Some(owner)) = (self.member(), repository.split('/').nth(1)) else {
+            return false;
+        };
+        member.token.adoption.is_some()
+            && !member.removals.0.contains(owner)
+            && member.is_in_scope(owner, repository)
+            && (member.token.has_unknown_limits()
+                || member.joined_role(owner, origin) < Some(access))
     }
 
     /// Whether they act for a local account of this name, so that their rights under it depend on

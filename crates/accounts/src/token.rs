@@ -3,6 +3,7 @@
 //! A token's record is never deleted, so that neither a late write nor a second adoption can
 //! bring a revoked token back.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -12,6 +13,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Outcome, Record};
 use tessera_runtime::{Timestamp, fault, random};
 
+use crate::ceilings::TokenCeiling;
 use crate::{Accounts, Adoption, Error, Extent, MAX_ATTEMPTS, Result, Scope};
 
 /// Names a token without granting anything: the first eight bytes of its hash.
@@ -125,9 +127,15 @@ impl Accounts {
         revoked.map(drop).ok_or(Error::TokenNotFound(id))
     }
 
-    /// One token's record, valid or not.
+    /// One token's record, valid or not, with no more rights than the operator has left it.
     pub async fn token(&self, id: TokenId) -> Result<Option<Token>> {
-        Ok(self.metadata.get(&self.token_key(id)).await?.map(|found| found.value))
+        let keys = (self.token_key(id), self.ceiling_key(id));
+        let (Some(token), ceiling) = self.metadata.get_together(keys).await? else {
+            return Ok(None);
+        };
+        let mut token = token.value;
+        ceiling.inspect(|ceiling| ceiling.value.apply_to(&mut token));
+        Ok(Some(token))
     }
 
     /// Every token, valid or not, by user and age. This reads every partition, so it is for
@@ -138,6 +146,14 @@ impl Accounts {
             .map_ok(|(_, found)| found.value)
             .try_collect()
             .await?;
+        let ceilings: BTreeMap<_, _> = stream::iter(self.metadata.partitions())
+            .flat_map(|partition| self.metadata.scan_all(Key::<TokenCeiling>::new(partition)))
+            .map_ok(|(key, found)| (key, found.value))
+            .try_collect()
+            .await?;
+        for token in &mut tokens {
+            ceilings.get(&self.ceiling_key(token.id())).inspect(|it| it.apply_to(token));
+        }
         tokens.sort_by_cached_key(|token| (token.user.clone(), token.created_at));
         Ok(tokens)
     }
@@ -167,7 +183,7 @@ impl Accounts {
         Err(Error::Contended)
     }
 
-    fn token_key(&self, id: TokenId) -> Key<Token> {
+    pub(crate) fn token_key(&self, id: TokenId) -> Key<Token> {
         Key::new(self.metadata.partition_of(&id.0)).with(id)
     }
 }

@@ -76,7 +76,7 @@ async fn tokens_and_signatures_expire() {
 }
 
 #[tokio::test]
-async fn adoption_undoes_disowning_but_not_revocation() {
+async fn adoption_undoes_disowning_but_neither_removal_nor_revocation() {
     let accounts = Accounts::new(Metadata::in_memory(4), []);
     let hash = Sha256::of(b"hf_old");
     let roles = [("lab".to_owned(), None)].into();
@@ -93,7 +93,7 @@ async fn adoption_undoes_disowning_but_not_revocation() {
     accounts.disown(TokenId::of(hash)).await.unwrap();
     assert_eq!(may_write().await, None);
     adopt().await.unwrap();
-    assert_eq!(may_write().await, Some(true));
+    assert_eq!(may_write().await, Some(false));
     accounts.revoke(TokenId::of(hash)).await.unwrap();
     adopt().await.unwrap();
     assert_eq!(may_write().await, None);

@@ -153,7 +153,7 @@ impl Hub {
         let is_for_the_hub = |it: &&Repository| {
             !it.deleted
                 && !it.authority.is_switched()
-                && caller.relies_on_legacy_hub(access, name.owner(), origin_of(it))
+                && caller.relies_on_legacy_hub(access, &name.to_string(), origin_of(it))
         };
         let Some((repository, migration)) =
             found.as_ref().filter(is_for_the_hub).zip(self.migration())

@@ -117,7 +117,7 @@ impl Migration {
         let (user, name) = (Credential::User(secret.to_owned()), &ours.name);
         let is_doubted = ours.authority.is_switched()
             && ours.authority.legacy_id().is_some()
-            && caller.relies_on_legacy_hub(Access::Write, name.owner(), Origin::Legacy)
+            && caller.relies_on_legacy_hub(Access::Write, &name.to_string(), Origin::Legacy)
             && !self.legacy.allows(&user, name, Access::Write).await?;
         if !self.is_news(token, identity.as_ref()) && !is_doubted {
             return Ok(());

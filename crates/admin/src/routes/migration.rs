@@ -378,7 +378,7 @@ async fn import_tokens(
                 admin.accounts.share_name(name).await?;
             }
         }
-        admin.accounts.adopt(token.sha256, &vouched).await?;
+        admin.accounts.import(token.sha256, &vouched).await?;
     }
     Ok(Json(()))
 }

@@ -178,7 +178,8 @@ impl Hub {
         };
         let origin = if own.is_some() { Origin::Both } else { Origin::Legacy };
         let is_insider = caller.may(Access::Read, &name.to_string(), origin);
-        let credential = match caller.relies_on_legacy_hub(Access::Read, name.owner(), origin) {
+        let credential = match caller.relies_on_legacy_hub(Access::Read, &name.to_string(), origin)
+        {
             true => caller.secret().map_or(Credential::Anonymous, |it| Credential::User(it.into())),
             false if is_insider => Credential::Operator,
             false => Credential::Anonymous,

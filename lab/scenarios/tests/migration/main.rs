@@ -2,6 +2,7 @@
 
 mod attachment;
 mod backwards;
+mod ceilings;
 mod commits;
 mod comparison;
 mod creation;

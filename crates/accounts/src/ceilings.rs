@@ -1,0 +1,101 @@
+//! What the operator has taken from legacy tokens and their users.
+//!
+//! Invariant: no answer of the legacy hub's raises a ceiling. Each lies in a table of its own, which
+//! neither an adoption nor an earlier release writes, and is applied whenever a token is read.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Record};
+
+use crate::{Access, Accounts, Error, MAX_ATTEMPTS, Result, Token, TokenId, Vouched};
+
+/// Where the operator has said that one token may only read.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TokenCeiling {
+    reads_only: bool,
+    reads_only_in: BTreeSet<String>,
+}
+
+impl Record for TokenCeiling {
+    const TABLE: &'static str = "token-ceiling";
+}
+
+impl TokenCeiling {
+    pub(crate) fn apply_to(&self, token: &mut Token) {
+        let Some(adoption) = &mut token.adoption else { return };
+        for organisation in &self.reads_only_in {
+            adoption.lower(organisation, Some(Access::Read));
+        }
+        if self.reads_only {
+            token.scope.access = Access::Read;
+        }
+    }
+}
+
+/// The organisations from which the operator has removed one user, and has not added them since.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Removals(pub(crate) BTreeSet<String>);
+
+impl Record for Removals {
+    const TABLE: &'static str = "member-removals";
+}
+
+impl Accounts {
+    /// Makes it last wherever the operator says of a token that it may only read.
+    pub(crate) async fn lower_ceiling(&self, id: TokenId, stated: &Vouched) -> Result<()> {
+        self.change_ceiling(&self.ceiling_key(id), |ceiling| {
+            ceiling.reads_only |= stated.access == Some(Access::Read);
+            let readers = stated.roles.iter().filter(|(_, role)| **role == Some(Access::Read));
+            ceiling.reads_only_in.extend(readers.map(|(name, _)| name.clone()));
+        })
+        .await
+    }
+
+    /// Records whether a user is to be kept out of an organisation.
+    pub(crate) async fn set_removed(
+        &self,
+        organisation: &str,
+        user: &str,
+        is_removed: bool,
+    ) -> Result<()> {
+        self.change_ceiling(&self.removals_key(user), |Removals(names)| match is_removed {
+            true => _ = names.insert(organisation.to_owned()),
+            false => _ = names.remove(organisation),
+        })
+        .await
+    }
+
+    async fn change_ceiling<R: Record + Clone + Default + PartialEq>(
+        &self,
+        key: &Key<R>,
+        change: impl Fn(&mut R),
+    ) -> Result<()> {
+        for _ in 0..MAX_ATTEMPTS {
+            let (old, version) =
+                self.metadata.get(key).await?.map(|it| (it.value, it.version)).unzip();
+            let old = old.unwrap_or_default();
+            let mut new = old.clone();
+            change(&mut new);
+            if new == old {
+                return Ok(());
+            }
+            let outcome = self.metadata.put_if(key, version, &new).await;
+            self.recent.forget_all();
+            if outcome?.is_committed() {
+                return Ok(());
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// It is in the token's partition, so that one call reads both.
+    pub(crate) fn ceiling_key(&self, id: TokenId) -> Key<TokenCeiling> {
+        Key::new(self.token_key(id).partition()).with(id)
+    }
+
+    /// Likewise, this is in the partition of the user's account.
+    pub(crate) fn removals_key(&self, user: &str) -> Key<Removals> {
+        Key::new(self.account_key(user).partition()).with(user)
+    }
+}

@@ -1,0 +1,99 @@
+//! What the operator has taken from a legacy token, neither the hub nor an import gives back.
+
+use anyhow::{Result, ensure};
+use lab_cluster::{Liar, Lie};
+use lab_scenarios::eventually;
+
+use crate::rights::{
+    SHORT_MEMORY, ensure_closed, ensure_readable, import, is_refused, secret, through,
+};
+use crate::withdrawn::{CAT, is_listed_as_valid, is_whoami, with_cat};
+use crate::world::{ADA, World, write_note};
+
+/// Uses a token until a gateway has heard the hub on it again, and has recorded that.
+async fn hear_again(world: &World, liar: &Liar, token: &str) -> Result<()> {
+    let asked = liar.tell(Lie::edit(is_whoami, |_| ()));
+    eventually("the hub has been asked again and again", async || {
+        through(world, token, "").client().get("/api/whoami-v2").await?;
+        Ok(asked.times() > 16)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_member_whom_the_operator_removes_stays_out_until_added_again() -> Result<()> {
+    let (world, liar) = with_cat(SHORT_MEMORY).await?;
+    secret(&world, "lab/waiting").await?;
+    let models = ["lab/one", "lab/waiting"].map(|id| through(&world, CAT, id));
+    world.gateway.operator.run(&["org", "remove", "lab", "cat"]).await?;
+    hear_again(&world, &liar, CAT).await?;
+    for model in &models {
+        ensure_closed(model).await?;
+    }
+    world.gateway.operator.run(&["org", "add", "lab", "cat", "--same-accounts"]).await?;
+    for model in &models {
+        ensure_readable(model).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_member_whom_the_operator_makes_a_reader_no_longer_writes() -> Result<()> {
+    let (world, _liar) = with_cat(&[]).await?;
+    let model = through(&world, CAT, "lab/one");
+    let add = ["org", "add", "lab", "cat", "--role=read", "--same-accounts"];
+    world.gateway.operator.run(&add).await?;
+    ensure!(is_refused(write_note(&model, "mine").await) && is_refused(model.delete().await));
+    ensure_readable(&model).await
+}
+
+#[tokio::test]
+async fn a_token_that_was_imported_to_read_stays_so_whatever_the_hub_says() -> Result<()> {
+    let (world, liar) = with_cat(SHORT_MEMORY).await?;
+    import(&world, "hf_cat cat lab", &["--read-only"]).await?;
+    import(&world, "hf_ada ada lab:read", &[]).await?;
+    for token in [CAT, ADA] {
+        hear_again(&world, &liar, token).await?;
+        let model = through(&world, token, "lab/one");
+        ensure!(is_refused(write_note(&model, "mine").await), "{token} may write");
+        ensure_readable(&model).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_token_that_was_imported_for_one_repository_reads_no_other_before_the_switch()
+-> Result<()> {
+    let world = World::start().await?;
+    secret(&world, "ada/one").await?;
+    secret(&world, "ada/two").await?;
+    import(&world, "hf_ada ada", &["--only=ada/one"]).await?;
+    ensure_readable(&world.model("ada/one")).await?;
+    ensure_closed(&world.model("ada/two")).await
+}
+
+#[tokio::test]
+async fn an_import_neither_revives_a_token_nor_strips_its_roles() -> Result<()> {
+    let (mut world, liar) = with_cat(SHORT_MEMORY).await?;
+    let model = through(&world, CAT, "lab/one");
+    let _revoked = liar.tell(Lie::demoted(CAT, "hf_unknown"));
+    eventually("the token has ended", async || {
+        Ok(is_refused(model.refs().await) && !is_listed_as_valid(&world, "cat").await?)
+    })
+    .await?;
+    world.turn_off().await?;
+    import(&world, "hf_ada ada\nhf_cat cat lab", &[]).await?;
+    ensure!(is_refused(model.refs().await), "the token works again");
+    ensure_readable(&world.model("lab/one")).await
+}
+
+#[tokio::test]
+async fn an_import_does_not_give_back_a_role_that_the_hub_took_away() -> Result<()> {
+    let (mut world, liar) = with_cat(SHORT_MEMORY).await?;
+    let model = through(&world, CAT, "lab/one");
+    let _left = liar.tell(Lie::edit(is_whoami, |it| it["orgs"] = serde_json::json!([])));
+    eventually("the role has ended", async || Ok(is_refused(model.refs().await))).await?;
+    world.turn_off().await?;
+    import(&world, "hf_cat cat lab", &[]).await?;
+    ensure_closed(&model).await
+}
