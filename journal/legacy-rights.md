@@ -30,7 +30,7 @@ What decides after the switch is learnt by trying the token on two of each owner
 That is four listings for each owner and one or two batches for each repository, repeated by a node every ten minutes while the token
 is in use, or every two if the owner has no repository. If the hub later refuses what the record allows, the token is tried again,
 on that repository too. Differing answers mark it as limited, and a later sample that misses the limit does not end that. A refusal
-counts only if the operator is then let in twelve times of twelve, and the user is then refused as often. So neither a deletion
+counts only if the operator is then let in twelve times of twelve, and the user is then refused as often, while the name keeps its `_id`. So neither a deletion
 nor false 404s mark a token. At first we tried each once. Torture (seed 2864241323) then had the hub deny a fifth of all requests for a few
 seconds, which gave that pattern by chance, and an owner was locked out of their own repositories for good. More tries do not help if the
 hub briefly refuses all users and not the operator. So the mark also names the repositories that refused the token, and ends when the hub

@@ -237,31 +237,56 @@ async fn the_operators_token_goes_to_no_other_server_that_the_hub_names() {
     all_pages(|cursor| hub.objects(&name, cursor)).try_collect::<Vec<_>>().await.unwrap();
 }
 
+/// How a hub answers a trial of Ada's token. It has no listings, always admits the operator, and
+/// describes the repository with this id.
+fn trial(refusal: Option<StatusCode>, id: usize, url: &str, request: &Request) -> Response {
+    if request.uri().path() == "/api/models/ada/model" {
+        let described = json!({ "_id": id.to_string(), "id": "ada/model", "private": true });
+        return axum::Json(described).into_response();
+    }
+    if request.method() == "GET" {
+        return axum::Json(json!([])).into_response();
+    }
+    if let Some(status) = refusal.filter(|_| request.headers()["authorization"] == "Bearer hf_ada")
+    {
+        return (status, [("x-error-code", "RepoNotFound")]).into_response();
+    }
+    let answer =
+        json!({ "oid": Sha256::of(b"?"), "size": 1, "actions": { "download": { "href": url } } });
+    axum::Json(json!({ "objects": [answer] })).into_response()
+}
+
+async fn role_shown_by(answer: fn(&str, Request, usize) -> Response) -> Option<Role> {
+    hub(answer).await.0.probe("hf_ada", "ada", Some(&name())).await.unwrap().role
+}
+
 #[tokio::test]
 async fn a_few_false_denials_do_not_make_a_token_limited() {
-    /// The hub has no listings, and always admits the operator.
-    fn deny_the_user_if(is_denied: bool, url: &str, request: &Request) -> Response {
-        if request.method() == "GET" {
-            return axum::Json(json!([])).into_response();
-        }
-        if is_denied && request.headers()["authorization"] == "Bearer hf_ada" {
-            return (StatusCode::NOT_FOUND, [("x-error-code", "RepoNotFound")]).into_response();
-        }
-        let answer = json!({ "oid": Sha256::of(b"?"), "size": 1, "actions": { "download": { "href": url } } });
-        axum::Json(json!({ "objects": [answer] })).into_response()
-    }
-    let role = async |hub: HttpHub| hub.probe("hf_ada", "ada", Some(&name())).await.unwrap().role;
-
-    let (strict, _) = hub(|url, request, _| deny_the_user_if(true, url, &request)).await;
-    assert_eq!(role(strict).await, Some(Role::Limited));
+    let strict =
+        role_shown_by(|url, request, _| trial(Some(StatusCode::NOT_FOUND), 0, url, &request));
+    assert_eq!(strict.await, Some(Role::Limited));
 
     static BATCHES: AtomicUsize = AtomicUsize::new(0);
-    let (flaky, _) = hub(|url, request, _| {
+    let flaky = role_shown_by(|url, request, _| {
         let is_denied = request.method() == "POST" && BATCHES.fetch_add(1, SeqCst) < 20;
-        deny_the_user_if(is_denied, url, &request)
-    })
-    .await;
-    assert_eq!(role(flaky).await, None);
+        trial(is_denied.then_some(StatusCode::NOT_FOUND), 0, url, &request)
+    });
+    assert_eq!(flaky.await, None);
+}
+
+#[tokio::test]
+async fn a_token_that_is_refused_with_a_401_is_limited() {
+    let role =
+        role_shown_by(|url, request, _| trial(Some(StatusCode::UNAUTHORIZED), 0, url, &request));
+    assert_eq!(role.await, Some(Role::Limited));
+}
+
+#[tokio::test]
+async fn a_repository_that_is_made_again_during_a_trial_does_not_make_a_token_limited() {
+    let role = role_shown_by(|url, request, before| {
+        trial(Some(StatusCode::NOT_FOUND), before, url, &request)
+    });
+    assert_eq!(role.await, None);
 }
 
 #[tokio::test]

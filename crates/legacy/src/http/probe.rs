@@ -58,25 +58,38 @@ impl HttpHub {
         let Some(to_write) = self.refusal(user, name, Access::Write).await? else {
             return Ok(Some(Role::Everywhere(Access::Write)));
         };
-        let is_about_rights = |refusal: &Refusal| matches!(refusal.status, 403 | 404);
-        match self.refusal(user, name, Access::Read).await? {
+        Ok(match self.refusal(user, name, Access::Read).await? {
             None => {
                 // A hub may answer 401 or 404 to a token that only reads, but so may one that is failing.
-                let may_write = |credential| self.ask_leave(credential, name, Access::Write);
-                let only_reads = to_write.status == 403
-                    || always(|| may_write(&Credential::Operator)).await?
-                        && always(|| may_write(user).map_ok(|may| !may)).await?;
-                Ok(only_reads.then_some(Role::Everywhere(Access::Read)))
+                let only_reads =
+                    to_write.status == 403 || self.keeps_out(user, name, Access::Write).await?;
+                only_reads.then_some(Role::Everywhere(Access::Read))
             }
             Some(to_read) => {
-                // The user is refused both before and after the operator is let in, so it was there.
-                let may_read = |credential| self.ask_leave(credential, name, Access::Read);
-                let is_limited = is_about_rights(&to_read)
-                    && always(|| may_read(&Credential::Operator)).await?
-                    && always(|| may_read(user).map_ok(|may| !may)).await?;
-                Ok(is_limited.then_some(Role::Limited))
+                let is_limited = matches!(to_read.status, 401 | 403 | 404)
+                    && self.keeps_out(user, name, Access::Read).await?;
+                is_limited.then_some(Role::Limited)
             }
-        }
+        })
+    }
+
+    /// Whether the hub keeps refusing the user what it allows the operator. An id is never reused, so a
+    /// name that has the same one before and after those refusals had its repository throughout.
+    async fn keeps_out(
+        &self,
+        user: &Credential,
+        name: &RepositoryName,
+        access: Access,
+    ) -> Result<bool> {
+        let incarnation = async || match self.describe(name).await {
+            Err(Error::Refused(_)) => Ok(None),
+            found => found.map(|found| Some(found.id)),
+        };
+        let (before, may) = (incarnation().await?, |who| self.ask_leave(who, name, access));
+        Ok(before.is_some()
+            && always(|| may(&Credential::Operator)).await?
+            && always(|| may(user).map_ok(|may| !may)).await?
+            && incarnation().await? == before)
     }
 
     pub(super) async fn ask_leave(
