@@ -162,6 +162,13 @@ impl Hub {
         };
         tessera_runtime::fault::gate("admit-before-asking").await;
         let is_restricted = repository.private || repository.gated;
+        // The hub also refuses whatever is asked about a repository that it no longer has. Its name may
+        // by now be another incarnation's, of which that refusal says nothing.
+        let unless_gone = async |refusal| {
+            let now = hold(|| migration.confirm_afresh(name, Some(repository.clone()))).await?;
+            let is_there = now.is_some_and(|now| now.id == repository.id && !now.deleted);
+            Err(if is_there { refusal } else { hidden(caller, name) })
+        };
         // A refusal to write is told only to someone who may read.
         for asked in [Access::Write, Access::Read] {
             let permit = match asked {
@@ -177,15 +184,7 @@ impl Hub {
             match permit {
                 Permit::Granted if asked == access => return Ok(repository.clone()),
                 Permit::Granted => {
-                    // The hub also refuses a write to a repository that it no longer has. Its name
-                    // may by now be another incarnation's, of which that refusal says nothing.
-                    let now = hold(|| migration.confirm_afresh(name, found.clone())).await?;
-                    return Err(
-                        match now.is_some_and(|now| now.id == repository.id && !now.deleted) {
-                            true => Error::MayNotWrite(name.clone()),
-                            false => hidden(caller, name),
-                        },
-                    );
+                    return unless_gone(Error::MayNotWrite(name.clone())).await;
                 }
                 Permit::Refused => {}
                 Permit::Ours(now) => {
@@ -194,7 +193,10 @@ impl Hub {
                 }
             }
         }
-        Err(refusal_to_read(caller, repository))
+        match repository.private {
+            true => Err(hidden(caller, name)),
+            false => unless_gone(refusal_to_read(caller, repository)).await,
+        }
     }
 
     /// The record, corrected if the caller relies on its being public and the legacy hub has

@@ -591,3 +591,14 @@ async fn a_repository_that_is_denied_as_soon_as_it_is_made_keeps_its_name() -> R
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn an_owner_is_not_told_of_her_own_gate_when_her_repository_is_deleted() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--gated=ada/model"], ..Setup::default() }).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let asking = world.gateway.gates.close("admit-before-asking")?;
+    let delete = async { Ok(direct.delete().await?) };
+    let (written, ()) = overtake(asking, model.create_branch("side", "main"), delete).await?;
+    ensure!(written.is_err_and(|error| error.status() == Some(404)));
+    Ok(())
+}
