@@ -97,7 +97,10 @@ impl fmt::Debug for Caller {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Who {
-    Anonymous,
+    /// The flag says that they showed a token, which does not work.
+    Anonymous {
+        has_bad_token: bool,
+    },
     Operator(TokenId),
     LegacyOperator(TokenId),
     User(Arc<Member>),
@@ -165,12 +168,22 @@ impl Member {
 impl Caller {
     /// Someone without a valid token.
     pub fn anonymous() -> Self {
-        Self { who: Who::Anonymous, secret: None }
+        Self { who: Who::Anonymous { has_bad_token: false }, secret: None }
+    }
+
+    /// Someone who showed a token that is unknown, revoked or expired. They too are anonymous.
+    pub fn with_bad_token() -> Self {
+        Self { who: Who::Anonymous { has_bad_token: true }, secret: None }
+    }
+
+    /// Whether they showed a token that does not work.
+    pub fn has_bad_token(&self) -> bool {
+        matches!(self.who, Who::Anonymous { has_bad_token: true })
     }
 
     /// Whether they showed no valid token.
     pub fn is_anonymous(&self) -> bool {
-        matches!(self.who, Who::Anonymous)
+        matches!(self.who, Who::Anonymous { .. })
     }
 
     /// Whether they showed the token of Tessera's operator. That of the legacy hub's does not count.
@@ -181,7 +194,7 @@ impl Caller {
     /// The token that they showed, or [`TokenId::ANONYMOUS`].
     pub fn token_id(&self) -> TokenId {
         match &self.who {
-            Who::Anonymous => TokenId::ANONYMOUS,
+            Who::Anonymous { .. } => TokenId::ANONYMOUS,
             Who::Operator(id) | Who::LegacyOperator(id) => *id,
             Who::User(member) => member.token.id(),
         }
@@ -200,7 +213,7 @@ impl Caller {
     /// The name under which their commits appear.
     pub fn name(&self) -> &str {
         match &self.who {
-            Who::Anonymous => "anonymous",
+            Who::Anonymous { .. } => "anonymous",
             Who::Operator(_) | Who::LegacyOperator(_) => "operator",
             Who::User(member) => &member.token.user,
         }
@@ -254,7 +267,7 @@ impl Caller {
     fn member(&self) -> Option<&Member> {
         match &self.who {
             Who::User(member) => Some(member),
-            Who::Anonymous | Who::Operator(_) | Who::LegacyOperator(_) => None,
+            Who::Anonymous { .. } | Who::Operator(_) | Who::LegacyOperator(_) => None,
         }
     }
 }

@@ -92,7 +92,7 @@ impl From<HubError> for Error {
                 reply.code = Some("GatedRepo");
             }
             HubError::WrongObjectSize { stored, .. } => reply.true_size = Some(stored),
-            HubError::TokenNeeded => reply.status = StatusCode::UNAUTHORIZED,
+            HubError::TokenNeeded | HubError::BadToken => reply.status = StatusCode::UNAUTHORIZED,
             HubError::TooLarge { .. } => reply.status = StatusCode::PAYLOAD_TOO_LARGE,
             HubError::EntryNotFound { commit, .. } => {
                 (reply.code, reply.commit) = (Some("EntryNotFound"), Some(commit));

@@ -34,7 +34,7 @@ impl Hub {
             Some(migration) => hold(|| migration.authenticate(secret)).await?,
             None => hold(|| self.accounts.authenticate(secret)).await?,
         };
-        Ok(caller.unwrap_or_else(Caller::anonymous))
+        Ok(caller.unwrap_or_else(Caller::with_bad_token))
     }
 
     /// Who is asking, unless the legacy hub would first have to be asked about a token that is new
@@ -57,7 +57,7 @@ impl Hub {
             return Box::pin(self.authenticate(caller.secret())).await;
         }
         let found = Box::pin(hold(|| self.accounts.caller(caller.token_id()))).await?;
-        Ok(found.unwrap_or_else(Caller::anonymous))
+        Ok(found.unwrap_or_else(Caller::with_bad_token))
     }
 
     /// Opens a repository for a deletion, a purge or its publication. None of those can be undone, so
@@ -463,6 +463,8 @@ fn refusal_to_write(caller: &Caller, name: &RepositoryName) -> Error {
 /// What someone is told of a repository that does not exist, or that they may not see.
 pub(crate) fn hidden(caller: &Caller, name: &RepositoryName) -> Error {
     match caller.is_anonymous() {
+        // "Not found" would pass for success with a client that only wants the repository gone.
+        true if caller.has_bad_token() => Error::BadToken,
         true => Error::HiddenFromAnonymous(name.clone()),
         false => CatalogError::RepositoryNotFound(name.clone()).into(),
     }

@@ -18,6 +18,9 @@ pub enum Error {
         "this needs a token, and the request had none, or one that is unknown, revoked or expired"
     )]
     TokenNeeded,
+    /// `huggingface_hub` takes a 401 with any other words for a missing repository.
+    #[error("Invalid credentials in Authorization header")]
+    BadToken,
     #[error("this token may not write to {}: use one of its owner's, with write access", .0.owner_and_name())]
     MayNotWrite(RepositoryName),
     #[error("repository {} is gated: send the token of a user who has been granted access", name.owner_and_name())]
@@ -81,6 +84,7 @@ impl Error {
         match self {
             Self::HiddenFromAnonymous(_)
             | Self::TokenNeeded
+            | Self::BadToken
             | Self::MayNotWrite(_)
             | Self::Gated { .. }
             | Self::RightsEnded => ErrorKind::Denied,

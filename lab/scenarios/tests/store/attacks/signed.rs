@@ -31,7 +31,11 @@ async fn whatever_was_issued_to_a_token_dies_with_it() -> Result<()> {
     assert_refused(scene.ada.token(id).get("/api/whoami-v2").await, 401, "");
     scene.node.operator.run(&["token", "revoke", id]).await?;
 
-    assert_refused(scene.model.refs().await, 401, "RepoNotFound");
+    // Clients take the code `RepoNotFound` to mean that there is nothing left to delete.
+    for refusal in [scene.model.refs().await.map(drop), scene.model.delete().await] {
+        assert_eq!(refusal.as_ref().unwrap_err().code(), None);
+        assert_refused(refusal, 401, "Invalid credentials");
+    }
     assert_refused(scene.ada.put(&actions, &pointer, &content).await, 403, "has ended");
     assert_refused(upload.finish().await, 403, "has ended");
     assert_refused(
