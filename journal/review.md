@@ -104,8 +104,8 @@ Later we measured that cost, and [made the embedded store pay it](unseen-damage.
 
 ## What a gateway cannot know
 
-- A legacy token is kept only as a hash. One that is revoked there, and not shown again before the
-  hub goes off, stays valid here until `tessera token revoke`.
+- A legacy token was kept only as a hash. One that was revoked there, and not shown again before the
+  hub went off, stayed valid here. [That has been put right](bugs/revoked_on_hub_works_without_hub.md).
 - We listed two more here: that a token is read-only, and that `TESSERA_LEGACY_TOKEN` is an ordinary
   user's. That was wrong. Asking for leave to upload changes nothing and [shows both](bugs.md), wherever
   there is a repository to try it on.
