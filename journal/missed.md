@@ -92,7 +92,8 @@ We then ran the stories on the fixes as they were written. Each of these had pas
 The tests run 3,000 schedules of each story, and so would have missed the first three. Run at least 40,000 before a release.
 `simulate --plant` can also put two bugs into the new stories. `BUG_UNREAD_IS_LOST` was first caught at seeds 2,935 and 9,278 on two commits, and
 `BUG_DELETE_UNANNOUNCED` at seed 8,027. One later search of 100,000 schedules missed that bug, so it has a story of its own, `restore-race`, which
-caught it within 1,500 schedules from each of four starts. The tests search for both. Four other planted bugs (`DELETE_UNREAD`, `NO_READ_BACK`,
+caught it within 1,500 schedules from each of four starts. `BUG_UNREAD_IS_LOST` had become nearly as rare, and has the story `healing`.
+The tests search for both. Four other planted bugs (`DELETE_UNREAD`, `NO_READ_BACK`,
 `TRASH_IGNORES_MARKS` and `IGNORE_DELETION_LOG`) were not caught in 10,000 schedules each, and are left to scenarios.
 
 ## Wrong guesses

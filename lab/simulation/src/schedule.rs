@@ -40,7 +40,7 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_REFS_UNFENCED", Story::SwitchRace),
     ("BUG_STORED_MEANS_IMPORTED", Story::SwitchRace),
     ("BUG_SWITCH_ON_STATE", Story::SwitchRace),
-    ("BUG_UNREAD_IS_LOST", Story::Damage),
+    ("BUG_UNREAD_IS_LOST", Story::Healing),
     ("BUG_DELETE_UNANNOUNCED", Story::RestoreRace),
 ];
 
@@ -69,6 +69,8 @@ pub enum Story {
     Mistakes,
     /// Only a restore, and a sweep of the old store that goes on meanwhile.
     RestoreRace,
+    /// Only uploads that heal a rotten pack, while the bucket answers falsely.
+    Healing,
     /// The same as `Lies`, where the false answers are lists of a commit's files.
     FalseTrees,
 }
@@ -86,6 +88,7 @@ impl Story {
         Self::Lies,
         Self::Mistakes,
         Self::RestoreRace,
+        Self::Healing,
         Self::FalseTrees,
     ];
 
@@ -102,6 +105,7 @@ impl Story {
             Self::Lies => "lies",
             Self::Mistakes => "mistakes",
             Self::RestoreRace => "restore-race",
+            Self::Healing => "healing",
             Self::FalseTrees => "false-trees",
         }
     }
@@ -120,6 +124,7 @@ impl Story {
             Self::FalseTrees => migration::lies::tell(world, Falsehood::OF_TREES).boxed_local(),
             Self::Mistakes => files::mistakes::tell(world).boxed_local(),
             Self::RestoreRace => files::restore_race::tell(world).boxed_local(),
+            Self::Healing => files::healing::tell(world).boxed_local(),
         }
     }
 }

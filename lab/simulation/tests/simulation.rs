@@ -124,6 +124,11 @@ fn the_operators_mistakes_and_a_restore_lose_nothing() {
 }
 
 #[test]
+fn healing_amid_false_answers_loses_no_sound_chunk() {
+    assert_keeps_every_promise(Story::Healing, &["chunks rotted", "objects cut short", "reads"]);
+}
+
+#[test]
 fn a_sweep_that_races_with_a_restore_takes_nothing_from_it() {
     assert_keeps_every_promise(Story::RestoreRace, &["restores amid faults", "purges", "reads"]);
 }
@@ -206,7 +211,7 @@ fn every_bug_of_the_models_has_a_counterpart() {
         assert!(named.remove(&bug), "{bug} is in no model");
     }
     let of_these_models =
-        BUGS.iter().filter(|(_, story)| ![Story::Damage, Story::RestoreRace].contains(story));
+        BUGS.iter().filter(|(_, story)| ![Story::Healing, Story::RestoreRace].contains(story));
     assert_eq!(named, of_these_models.map(|(bug, _)| (*bug).to_owned()).collect());
 }
 
@@ -236,5 +241,5 @@ fn every_bug_planted_in_migration_is_caught() {
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 fn every_bug_planted_in_healing_or_a_restore_is_caught() {
-    assert_catch_their_bugs([Story::Damage, Story::RestoreRace]);
+    assert_catch_their_bugs([Story::Healing, Story::RestoreRace]);
 }

@@ -6,6 +6,7 @@
 //!
 //! Three stories differ only in what else happens: see [`Trouble`].
 
+pub(crate) mod healing;
 mod history;
 pub(crate) mod mistakes;
 mod reads;
