@@ -17,7 +17,7 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
-    /// Run every check: format, lints, documentation, models and tests.
+    /// Run every check: format, lints, documentation, models, tests and known issues.
     Test,
     /// Build the binaries that scenarios start, then run some tests.
     #[command(after_help = "Example: cargo xtask nextest -E 'binary(clients)'")]
@@ -25,6 +25,11 @@ enum Task {
         /// Arguments for `cargo nextest run`.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
+    },
+    /// Run the scripts of the bugs that are still open, which are expected to fail.
+    KnownIssues {
+        /// Only these.
+        names: Vec<String>,
     },
     /// Check the models in models/, and that each of their planted bugs is caught.
     Models,
@@ -46,6 +51,7 @@ fn main() -> anyhow::Result<()> {
         Task::Demo { arguments } => demo::run(&arguments),
         Task::Test => test::everything(),
         Task::Nextest { arguments } => test::nextest(&arguments),
+        Task::KnownIssues { names } => test::known_issues(&names),
         Task::Models => test::models(),
         Task::Fuzz { target, seconds } => fuzz::run(&target, seconds),
         Task::Setup => setup::fetch_tools(),

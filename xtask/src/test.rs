@@ -17,7 +17,8 @@ pub(crate) fn everything() -> Result<()> {
     step("documentation", cargo(&documentation).env("RUSTDOCFLAGS", "--deny=warnings"))?;
     models()?;
     step("examples in documentation", &mut cargo(&["test", "--workspace", "--doc", "--quiet"]))?;
-    nextest(&[])
+    nextest(&[])?;
+    known_issues(&[])
 }
 
 pub(crate) fn models() -> Result<()> {
@@ -27,7 +28,22 @@ pub(crate) fn models() -> Result<()> {
 }
 
 pub(crate) fn nextest(arguments: &[String]) -> Result<()> {
-    // Building the tests too gives the binaries the same features, so nothing is compiled twice.
-    step("build", &mut cargo(&["build", "--workspace", "--bins", "--tests"]))?;
+    build()?;
     step("tests", setup::nextest()?.args(["run", "--workspace"]).args(arguments))
+}
+
+/// These run by themselves, since several exhaust a node on purpose.
+pub(crate) fn known_issues(names: &[String]) -> Result<()> {
+    setup::fetch_tools()?;
+    build()?;
+    // This program lies beside the binaries that it has built.
+    let binaries = std::env::current_exe()?.with_file_name("");
+    let mut python = lab_tools::python::HUB_0_25.environment()?.python();
+    python.arg("lab/scenarios/known-issues/run.py").arg(binaries).args(names);
+    step("known issues", python.env("TESSERA_TOOLS", lab_tools::directory()))
+}
+
+fn build() -> Result<()> {
+    // Building the tests too gives the binaries the same features, so nothing is compiled twice.
+    step("build", &mut cargo(&["build", "--workspace", "--bins", "--tests"]))
 }
