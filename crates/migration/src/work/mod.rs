@@ -8,6 +8,7 @@
 //! `courtesy` makes copies give way to users, and `slowdown` does the same for requests.
 
 mod board;
+mod contested;
 mod courtesy;
 mod demand;
 mod enrol;

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use super::Job;
 use super::board::{Notice, PAGE_NOTICES};
+use super::contested::Contested;
 use super::room::Room;
 use crate::control::HOME;
 use crate::{Migration, Result};
@@ -44,6 +45,7 @@ pub(super) struct Search<'a> {
     /// The jobs that were lately handed out, as they were then. Taking one needs a commit, and a
     /// survey that comes before that has landed still finds the job due.
     handed_out: Vec<(Key<Job>, Version, Instant)>,
+    contested: Contested,
     surveyed_at: Instant,
     /// Whether the last survey cleared notices away, behind which there may be others.
     pub(super) is_making_way: bool,
@@ -61,6 +63,7 @@ impl<'a> Search<'a> {
             cursors: BTreeMap::new(),
             candidates: Vec::new(),
             handed_out: Vec::new(),
+            contested: Contested::new(migration.settings.lease),
             surveyed_at: Instant::now(),
             is_making_way: false,
             is_board_short: false,
@@ -194,7 +197,9 @@ impl<'a> Search<'a> {
             let due = jobs.iter().filter(|(key, job)| {
                 let is_handed_out =
                     |(other, version, _): &(_, _, _)| (other, *version) == (key, job.version);
-                job.value.is_due() && !self.handed_out.iter().any(is_handed_out)
+                job.value.is_due()
+                    && !self.handed_out.iter().any(is_handed_out)
+                    && self.contested.may_take(key, job)
             });
             self.candidates.extend(due.take(JOBS_PER_ACCOUNT).cloned());
             cursor = Some(match self.candidates.len() == before {

@@ -1,11 +1,15 @@
 //! How workers share the copying: in what order, at what rate, and after a crash.
 
+use std::env::consts::ARCH;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use lab_cluster::Node;
 use lab_driver::{Content, Protocol};
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, next_checkpoint, noise};
+use tokio::time::timeout;
 
 use crate::world::{Setup, WEIGHTS, World, counted, ensure_file, texts};
 
@@ -140,4 +144,22 @@ async fn a_file_that_is_being_pulled_moves_first_even_when_every_worker_is_busy(
         ensure!(status["left_bytes"].as_u64() >= Some(16 * MIB as u64), "{status}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn workers_whose_clocks_are_hours_apart_let_each_other_finish() -> Result<()> {
+    let setup = Setup { legacy: &["--delay=100ms"], ..Setup::default() };
+    let world = World::with(setup).await?;
+    let ids = Vec::from_iter((0..24).map(|number| format!("ada/{number}")));
+    try_join_all(ids.iter().map(async |id| world.direct(id).create(false).await)).await?;
+    world.switch_all().await?;
+    let library = format!("usr/lib/{ARCH}-linux-gnu/faketime/libfaketimeMT.so.1");
+    let library = lab_tools::saboteurs()?.root().join(library).display().to_string();
+    let options = Node::options().legacy(&world.legacy.url).beside(&world.gateway);
+    let options = options.env("LD_PRELOAD", &library).env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+    let _early = options.clone().env("FAKETIME", "+2h").start().await?;
+    let _late = options.env("FAKETIME", "-2h").start().await?;
+
+    let verified = timeout(Duration::from_secs(120), world.migrate(&["verify"])).await;
+    verified.context("verify did not end")?.map(drop)
 }
