@@ -51,15 +51,16 @@ pub(super) enum Standing {
 
 /// `None` if it cannot be told yet.
 pub(super) async fn standing(own: &Member, others: &[Member; 2]) -> Option<Standing> {
-    let (ours, mut differing) = (hash(own, 0).await?, Vec::new());
+    let (ours, mut differing) = (hash(own, 0).await?, 0);
     // One at a time, because a member applies no writes while it computes a hash.
     for other in others {
-        match hash_beside(&ours, other).await {
-            Some(theirs) if theirs == ours.hash => return Some(Standing::Seconded),
-            theirs => differing.extend(theirs),
+        match is_same((own, &ours), other).await {
+            Some(true) => return Some(Standing::Seconded),
+            Some(false) => differing += 1,
+            None => {}
         }
     }
-    if !matches!(differing[..], [one, other] if one == other) {
+    if differing < others.len() || !agree(others).await? {
         return None;
     }
     Some(if count_failures(&others[0]).await? == 0 { Standing::Outvoted } else { Standing::Alone })
@@ -67,8 +68,20 @@ pub(super) async fn standing(own: &Member, others: &[Member; 2]) -> Option<Stand
 
 /// Whether two members have the same records. `None` if that cannot be told yet.
 pub(super) async fn agree([one, other]: &[Member; 2]) -> Option<bool> {
-    let first = hash(one, 0).await?;
-    Some(hash_beside(&first, other).await? == first.hash)
+    is_same((one, &hash(one, 0).await?), other).await
+}
+
+/// Whether `other` has the same records as a member that has just given this hash.
+///
+/// A hash says nothing of later revisions, so it cannot show that the latest writes were skipped.
+/// But sound members, asked in turn through the log, never give a lower revision than the last.
+async fn is_same((one, first): (&Member, &HashResponse), other: &Member) -> Option<bool> {
+    let in_turn = [first.header.as_ref()?.revision, revision(other).await?, revision(one).await?];
+    Some(in_turn.is_sorted() && hash_beside(first, other).await? == first.hash)
+}
+
+async fn revision(member: &Member) -> Option<i64> {
+    Some(write(member).await.ok()?.header?.revision)
 }
 
 /// A member's hash of the same revisions that `first` is of.

@@ -8,16 +8,20 @@ use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::comparison::{self, Standing};
+use super::wal::LogEnd;
 use super::{Error, Guard, Peer, RETRY_INTERVAL, Result};
 use crate::etcd::checksums::count_failures;
 use crate::etcd::member::Member;
-use crate::etcd::wire::{Empty, ListResponse, Listed, StatusResponse};
+use crate::etcd::wire::{Empty, ListResponse, Listed, ResponseHeader, StatusResponse};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// For how many steps in a row a member may keep up with the log and yet answer no write.
 const MAX_IDLE_STEPS: usize = 5;
+
+/// etcd keeps 5000 entries for a member that is behind, and more are written while it starts.
+const FAR_BEHIND: u64 = 1000;
 
 /// Why a step failed, for the log.
 type Setback = String;
@@ -140,7 +144,14 @@ impl Membership {
         Some(comparison::agree(others).await? && count_failures(&others[0]).await? == 0)
     }
 
-    /// A learner is filled from the leader's database, so if the other two differ, the one with
+    /// Whether a member with this log might be sent the leader's database in place of its own.
+    pub(super) async fn is_far_behind(&self, ours: Option<LogEnd>) -> bool {
+        let theirs = self.other_clients.iter().map(|other| Box::pin(status(other)));
+        let within_reach = ours.map_or(0, |end| end.index + FAR_BEHIND);
+        future::select_ok(theirs).await.is_ok_and(|(theirs, _)| theirs.raft_index > within_reach)
+    }
+
+    /// A member is filled from the leader's database, so if the other two differ, the one with
     /// less damage is made the leader. `None` if that could not be done yet.
     pub(super) async fn let_the_sounder_lead(&self) -> Option<()> {
         if comparison::agree(&self.other_clients).await? {
@@ -174,13 +185,19 @@ impl Membership {
 }
 
 /// A delete passes through the log like any write, and is allowed in a group that is full.
-pub(super) async fn write(via: &Member) -> Result<Empty, Setback> {
+pub(super) async fn write(via: &Member) -> Result<WriteResponse, Setback> {
     let request = RangeKey { key: "never".into() };
     call(via, "/etcdserverpb.KV/DeleteRange", request).await
 }
 
 async fn status(of: &Member) -> Result<StatusResponse, Setback> {
     call(of, "/etcdserverpb.Maintenance/Status", Empty {}).await
+}
+
+#[derive(Message)]
+pub(super) struct WriteResponse {
+    #[prost(message, optional, tag = "1")]
+    pub(super) header: Option<ResponseHeader>,
 }
 
 #[derive(Message)]
@@ -198,10 +215,10 @@ async fn call<A: Message + Default + 'static>(
     answer.map_err(|_| "no answer")?.map_err(|failure| format!("{failure:?}"))
 }
 
-async fn persist(
+async fn persist<T>(
     goal: &str,
     members: &[Member],
-    step: impl AsyncFn(&Member) -> Result<Empty, Setback>,
+    step: impl AsyncFn(&Member) -> Result<T, Setback>,
 ) {
     let mut complained = Instant::now();
     for member in members.iter().cycle() {

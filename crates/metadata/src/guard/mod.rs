@@ -66,6 +66,9 @@ const LOOKOUT_INTERVAL: Duration = Duration::from_secs(1);
 
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 
+/// A comparison fails by chance when etcd compacts in the middle of it.
+const TRIES_TO_COMPARE: usize = 2;
+
 const SEE_THE_RUNBOOK: &str = "see \"Members hold different records\" in the runbooks";
 
 /// Everything needed to run one member.
@@ -194,6 +197,7 @@ impl Guard {
             loop {
                 membership.barrier().await;
                 if !is_useless {
+                    Self::prepare_to_catch_up(membership, ours).await;
                     return Ok(Ground::Barrier);
                 }
                 if let Some(ground) = self.consider_replacement(membership).await {
@@ -221,6 +225,20 @@ impl Guard {
             ground = otherwise => ground,
             ground = barrier => ground,
         }
+    }
+
+    /// Keeps a damaged leader from sending its database over our good one. It does not insist,
+    /// because the other two may be unable to answer until this member is back.
+    async fn prepare_to_catch_up(membership: &Membership, ours: &Report) {
+        if fault::planted("BUG_SKIP_COMPARISON") || !membership.is_far_behind(ours.log_end).await {
+            return;
+        }
+        for _ in 0..TRIES_TO_COMPARE {
+            if membership.let_the_sounder_lead().await.is_some() {
+                return;
+            }
+        }
+        warn!("the other two members could not be compared; this one starts all the same");
     }
 
     /// What the other members that are stopped say of themselves.

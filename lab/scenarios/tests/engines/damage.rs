@@ -21,6 +21,7 @@ const IN_THE_VALUE: Spot = ("note/", 39);
 
 /// etcd takes every entry up to this index for one that it has already applied.
 const IN_THE_APPLIED_INDEX: Spot = ("consistent_index", 19);
+const AT_THE_END_OF_THE_APPLIED_INDEX: Spot = ("consistent_index", 23);
 
 /// More than etcd keeps behind a snapshot, so a member that misses them is sent a whole database.
 const ENTRIES_BEYOND_THE_LOG: usize = 5500;
@@ -92,6 +93,13 @@ fn holds_the_note(cluster: &Cluster, member: usize) -> bool {
 async fn restart(cluster: &Cluster, member: usize) -> Result<()> {
     cluster.kill(MEMBERS[member]).await?;
     cluster.start(MEMBERS[member]).await
+}
+
+/// Restarts a follower so slowly that it must be sent a whole database.
+async fn leave_behind(cluster: &Cluster, follower: usize, leader: usize) -> Result<()> {
+    cluster.kill(MEMBERS[follower]).await?;
+    lengthen_log(&cluster.etcd_config().groups[0][leader], ENTRIES_BEYOND_THE_LOG).await?;
+    cluster.start(MEMBERS[follower]).await
 }
 
 /// The same as if the bit had flipped after the guard's comparison.
@@ -190,17 +198,26 @@ async fn a_rolling_restart_beside_a_damaged_leader_replaces_only_that_leader() -
     eventually("it has the note again", async || Ok(holds_the_note(&cluster, damaged))).await
 }
 
-/// The first two members that are returned have the same damage.
+#[tokio::test]
+async fn a_member_that_was_long_stopped_is_not_filled_from_a_damaged_leader() -> Result<()> {
+    let (cluster, [leader, follower, _]) = group_with_a_damaged_leader(IN_THE_KEY).await?;
+    leave_behind(&cluster, follower, leader).await?;
+    ensure!(holds_the_note(&cluster, follower));
+    Ok(())
+}
+
+/// The first two members that are returned have the same damage, as after a long pause of the second.
 async fn group_whose_leader_has_passed_damage_on(spot: Spot) -> Result<(Cluster, [usize; 3])> {
-    let (cluster, places @ [leader, follower, _]) = group_with_a_damaged_leader(spot).await?;
-    cluster.kill(MEMBERS[follower]).await?;
-    lengthen_log(&cluster.etcd_config().groups[0][leader], ENTRIES_BEYOND_THE_LOG).await?;
-    cluster.start(MEMBERS[follower]).await?;
+    let (mut cluster, places @ [leader, follower, _]) = group_with_a_damaged_leader(spot).await?;
+    cluster.set_environment(guards_that_do_not_compare().environment);
+    leave_behind(&cluster, follower, leader).await?;
+    cluster.set_environment(Options::default().environment);
     Ok((cluster, places))
 }
 
 /// It ends by following "Members hold different records" in `docs/runbooks.md`.
 #[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 async fn two_members_with_the_same_damage_do_not_outvote_the_good_copy() -> Result<()> {
     for spot in [IN_THE_KEY, IN_THE_VALUE] {
         let (cluster, [leader, follower, good]) =
@@ -222,6 +239,7 @@ async fn two_members_with_the_same_damage_do_not_outvote_the_good_copy() -> Resu
 }
 
 #[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 async fn the_guard_keeps_the_good_copy_although_the_other_two_agree() -> Result<()> {
     let (cluster, [.., good]) = group_whose_leader_has_passed_damage_on(IN_THE_KEY).await?;
     restart(&cluster, good).await?;
@@ -237,6 +255,21 @@ async fn the_guard_replaces_a_member_that_votes_and_applies_nothing() -> Result<
     cluster.kill(MEMBERS[0]).await?;
     flip(&cluster, 0, IN_THE_APPLIED_INDEX)?;
     notebook.write(NAME).await?;
+    cluster.start(MEMBERS[0]).await?;
+    ensure!(holds_the_note(&cluster, 0));
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_guard_replaces_a_member_that_has_skipped_the_latest_writes() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    flush(&cluster, 0)?;
+    cluster.kill(MEMBERS[0]).await?;
+    flip_bits(&cluster, 0, AT_THE_END_OF_THE_APPLIED_INDEX, 0x80)?;
+    notebook.write(NAME).await?;
+    drop(notebook);
+    lengthen_log(&cluster.etcd_config().groups[0][1], 200).await?;
     cluster.start(MEMBERS[0]).await?;
     ensure!(holds_the_note(&cluster, 0));
     Ok(())
