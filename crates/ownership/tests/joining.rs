@@ -17,6 +17,12 @@ fn bucket() -> Arc<dyn Bucket> {
     Arc::new(MemoryBucket::default())
 }
 
+async fn empty(bucket: &Arc<dyn Bucket>) {
+    for (name, _) in bucket.list("").try_collect::<Vec<_>>().await.unwrap() {
+        bucket.delete(&name).await.unwrap();
+    }
+}
+
 fn key(name: &str) -> ObjectKey {
     ObjectKey { cell: Cell(0), name: name.into() }
 }
@@ -207,9 +213,7 @@ async fn a_recheck_notices_a_takeover_and_a_bucket_that_was_emptied() {
     assert!(objects.check_not_taken_over().is_err());
 
     let objects = Site::default().join(&[&emptied]).await.unwrap();
-    for (name, _) in emptied.list("").try_collect::<Vec<_>>().await.unwrap() {
-        emptied.delete(&name).await.unwrap();
-    }
+    empty(&emptied).await;
     assert!(objects.recheck_cell(Cell(0)).await.is_err());
 }
 
@@ -224,6 +228,28 @@ async fn a_node_that_was_once_paused_sees_a_takeover_at_any_moment_of_its_round(
             tokio::time::advance(Duration::from_secs(20)).await;
             tokio::time::sleep(Duration::from_secs(seconds)).await;
             site.take_over(&cells.each_ref()).await.unwrap();
+            assert!(watch.check().await.is_err(), "the takeover at {seconds} s was missed");
+        };
+        tokio::join!(watch.until_taken_over(), story);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_sees_a_takeover_in_time_although_only_one_cell_of_eight_tells_of_it() {
+    for seconds in 30..46 {
+        let (site, cells) = (Site::default(), [(); 8].map(|()| bucket()));
+        let objects = site.join(&cells.each_ref()).await.unwrap();
+        let watch = Watch::new(site.open().await.0, objects);
+        let story = async {
+            for cell in &cells[1..] {
+                empty(cell).await;
+            }
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            let buckets = [cells[0].clone()].into_iter().chain((1..8).map(|_| bucket())).collect();
+            let lost_cells = (1..8).map(Cell).collect();
+            let takeover = Takeover { buckets, location: None, copy_from: None, lost_cells };
+            let candidate = Candidate::existing(site.0.clone()).await.unwrap();
+            let _unfinished = takeover.run(candidate).await.unwrap();
             assert!(watch.check().await.is_err(), "the takeover at {seconds} s was missed");
         };
         tokio::join!(watch.until_taken_over(), story);
