@@ -53,7 +53,9 @@ impl Run<'_> {
         }
         let noted = self.note().await?;
         let marked = match earlier {
-            Some(marks) if noted.0.is_empty() => return Ok(marks),
+            Some(marks) if noted.0.is_empty() => {
+                return self.check_replicas().await.map(|()| marks);
+            }
             Some(marks) if fault::planted("BUG_MARK_BEFORE_CONDEMN") => Marked { noted, marks },
             _ => self.mark(noted).await?,
         };
@@ -132,9 +134,15 @@ impl Run<'_> {
     /// Step 2, second half.
     async fn mark(&self, noted: Noted) -> Result<Marked> {
         let marks = self.mark_everything(WhichMark::AfterNote).await?;
+        self.check_replicas().await?;
         // A part of the metadata that has lost writes would have shown too few pins and roots.
         patiently(self.settings, || async { Ok(self.metadata().confirm_current().await?) }).await?;
         Ok(Marked { marks, noted })
+    }
+
+    /// A key that is damaged in two replicas hides a root from the mark, or makes a pack look stray.
+    async fn check_replicas(&self) -> Result<()> {
+        patiently(self.settings, || async { Ok(self.metadata().check_replicas().await?) }).await
     }
 
     /// Pins first, and then roots: a pin that becomes a root meanwhile is met as one or the other.

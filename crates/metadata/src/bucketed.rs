@@ -214,6 +214,10 @@ impl Engine for BucketedEngine {
         self.inner.exclude_clones().await
     }
 
+    async fn check_replicas(&self) -> Result<()> {
+        self.inner.check_replicas().await
+    }
+
     async fn check_structure(&self) -> Result<()> {
         self.inner.check_structure().await
     }

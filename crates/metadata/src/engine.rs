@@ -157,6 +157,11 @@ pub trait Engine: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Fails if replicas may have agreed on an answer because they share their damage. It takes long.
+    async fn check_replicas(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// What an operator must put right, although calls may still succeed.
     async fn problems(&self) -> Vec<String> {
         Vec::new()

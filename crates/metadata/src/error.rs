@@ -60,6 +60,11 @@ pub enum Error {
     )]
     MembersDisagree { group: usize, suspects: String },
     #[error(
+        "etcd group {group} has records that fail their checksums in {urls}; see \"Members hold \
+         different records\" in the runbooks"
+    )]
+    DamagedMembers { group: usize, urls: String },
+    #[error(
         "{url} does not answer, so etcd group {group} has no member to spare; bring it back before \
          you restart another"
     )]
@@ -93,6 +98,7 @@ impl Error {
             Self::TooLarge { .. } => ErrorKind::Invalid,
             Self::DamagedRecord { .. }
             | Self::DamagedStore { .. }
+            | Self::DamagedMembers { .. }
             | Self::LostCommits { .. }
             | Self::OldDisk { .. }
             | Self::Diverged

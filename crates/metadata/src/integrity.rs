@@ -39,6 +39,12 @@ impl Metadata {
         self.engine().check_structure().await
     }
 
+    /// Reads every replica whole, and fails unless so many are sound that one of them had a say in
+    /// every read. A record whose key is damaged in the others would look as if it had never been.
+    pub async fn check_replicas(&self) -> Result<()> {
+        self.engine().check_replicas().await
+    }
+
     /// Compares every record of a partition with its checksum, whatever its table. This also finds
     /// a record whose key was damaged, and which no scan of one table would therefore meet.
     /// Returns how many records there are.

@@ -7,14 +7,17 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
 use super::answer::Answer;
 use super::batches::{RECORD_MARK, unpack};
+use super::group::Group;
 use super::member::Member;
 use super::pages::Cursor;
 use super::wire::{KeyValue, ResponseOp, TxnRequest};
-use crate::{bucketed, record};
+use crate::{Error, Result, bucketed, record};
 
 const PAGE_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -32,6 +35,29 @@ pub(crate) async fn count_failures(member: &Member) -> Option<usize> {
         next = cursor.after(page.found());
     }
     Some(failures)
+}
+
+/// Every read has the word of two members, so while two are sound, one of them has vouched for it.
+pub(super) async fn find_two_sound(group: &Group) -> Result<()> {
+    let mut counts: FuturesUnordered<_> = group
+        .members
+        .iter()
+        .map(|it| async move { (it.url(), count_failures(it).await) })
+        .collect();
+    let (needed, mut sound, mut damaged) = (group.members.len().min(2), 0, Vec::new());
+    while let Some((url, failures)) = counts.next().await {
+        match failures {
+            Some(0) if sound + 1 == needed => return Ok(()),
+            Some(0) => sound += 1,
+            Some(_) => damaged.push(url),
+            None => {}
+        }
+    }
+    let group = group.number();
+    Err(match damaged[..] {
+        [] => Error::Unavailable { cause: format!("too few members of etcd group {group} answer") },
+        _ => Error::DamagedMembers { group, urls: damaged.join(" and ") },
+    })
 }
 
 /// Whether any record in an answer fails its checksum.

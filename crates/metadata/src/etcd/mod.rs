@@ -239,6 +239,11 @@ impl Engine for EtcdEngine {
         Ok(())
     }
 
+    async fn check_replicas(&self) -> Result<()> {
+        let checks = self.groups.iter().map(|lanes| checksums::find_two_sound(&lanes.group));
+        future::try_join_all(checks).await.map(drop)
+    }
+
     fn position(&self, partition: Partition) -> Option<Position> {
         Some(self.lanes(partition).group.joined.run.position())
     }

@@ -6,10 +6,13 @@ use std::os::unix::fs::FileExt;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use lab_cluster::{Cluster, Options};
+use lab_driver::{Client, Protocol};
+use lab_s3::S3;
 use lab_scenarios::eventually;
+use lab_scenarios::files::{MIB, noise};
 use tessera_metadata::{Error, EtcdEngine, Key, Metadata, Partition};
 
-use crate::{MEMBERS, Note, Notebook, ONE_ETCD_GROUP, etcdctl};
+use crate::{MEMBERS, Note, Notebook, ONE_ETCD_GROUP, etcdctl, node_on};
 
 const NAME: &str = "precious";
 
@@ -18,6 +21,7 @@ type Spot = (&'static str, usize);
 
 const IN_THE_KEY: Spot = ("note/", 1);
 const IN_THE_VALUE: Spot = ("note/", 39);
+const IN_THE_KEY_OF_A_ROOT: Spot = ("root/", 1);
 
 /// etcd takes every entry up to this index for one that it has already applied.
 const IN_THE_APPLIED_INDEX: Spot = ("consistent_index", 19);
@@ -244,6 +248,26 @@ async fn the_guard_keeps_the_good_copy_although_the_other_two_agree() -> Result<
     let (cluster, [.., good]) = group_whose_leader_has_passed_damage_on(IN_THE_KEY).await?;
     restart(&cluster, good).await?;
     ensure!(holds_the_note(&cluster, good));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_key_that_is_damaged_in_every_copy_stops_collection() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let cell = S3::start().await?;
+    let (node, _config) = node_on(&cluster, &cell).await?;
+    let model = Client::new(&node.url).token(&node.operator.token).model("ada/model");
+    model.create(false).await?;
+    model.push(Protocol::WholeFile, "main", "weights.bin", noise(1, MIB)).await?;
+    (0..3).try_for_each(|member| flush(&cluster, member))?;
+    cluster.down().await?;
+    (0..3).try_for_each(|member| flip(&cluster, member, IN_THE_KEY_OF_A_ROOT))?;
+    cluster.up().await?;
+
+    let packs = cell.packs();
+    let outcome = node.operator.run(&["gc", "run", "--grace", "0s"]).await;
+    ensure!(cell.packs() == packs, "the file's chunks were deleted");
+    ensure!(outcome.is_err_and(|error| format!("{error:#}").contains("fail their checksums")));
     Ok(())
 }
 
