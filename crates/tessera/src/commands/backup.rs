@@ -2,7 +2,6 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,8 +10,7 @@ use tessera_accounts::Account;
 use tessera_admin::Error as AdminError;
 use tessera_catalog::{Alias, Catalog};
 use tessera_metadata::backup::{self, Contents};
-use tessera_metadata::engine::Engine;
-use tessera_metadata::{Candidate, Identity, Record};
+use tessera_metadata::{Candidate, Identity, Key, Metadata, Record};
 use tessera_migration::OldCopies;
 use tessera_runtime::ErrorKind;
 use tessera_store::PackRecord;
@@ -163,11 +161,18 @@ async fn create(path: &Path, mut engines: Engines, output: Output) -> Result<Con
     // The temporary file is private to this user, as the backup must be.
     let draft = tempfile::NamedTempFile::new_in(folder).with_context(cannot_write)?;
     let mut file = File::from_std(draft.reopen()?);
-    let (engine, store) = prove(&mut engines).await?;
-    let contents =
-        backup::create(engine, &WRITTEN_FIRST, &mut file).await.map_err(AdminError::from)?;
+    let (metadata, store) = prove(&mut engines).await?;
+    let aside = place_aside(&path, store).await?;
+    if aside.is_some() && !holds_a_pack(&metadata).await.map_err(AdminError::from)? {
+        let fix = "this store holds no large file, and the earlier backup is of another store; check \
+                   that its disk is mounted, or move that backup away";
+        return Err(failure(ErrorKind::Invalid, fix));
+    }
+    let contents = backup::create(metadata.into_engine(), &WRITTEN_FIRST, &mut file).await;
+    let contents = contents.map_err(AdminError::from)?;
     file.sync_all().await.with_context(cannot_write)?;
-    if let Some(kept) = keep_if_of_another_store(&path, store).await? {
+    if let Some(kept) = aside {
+        tokio::fs::rename(&path, &kept).await.with_context(cannot_write)?;
         output
             .note(format!("The earlier backup is of another store. It is now {}.", kept.display()));
     }
@@ -177,7 +182,7 @@ async fn create(path: &Path, mut engines: Engines, output: Output) -> Result<Con
 }
 
 /// Opens the store as a node does. One that no node would serve from must not be given today's date.
-async fn prove(engines: &mut Engines) -> Result<(Arc<dyn Engine>, Identity)> {
+async fn prove(engines: &mut Engines) -> Result<(Metadata, Identity)> {
     // Opening would make a new store in an empty engine, so that is refused first.
     let found = Candidate::existing(engines.metadata_engine().await?).await;
     let identity = found.map_err(AdminError::from)?.identity();
@@ -185,23 +190,28 @@ async fn prove(engines: &mut Engines) -> Result<(Arc<dyn Engine>, Identity)> {
     let unproved = "the cells did not confirm in time that this store is current; try again";
     let opened = timeout(PROOF_PATIENCE, engines.open()).await;
     let (metadata, _) = opened.map_err(|_| failure(ErrorKind::Retry, unproved))??;
-    Ok((metadata.into_engine(), identity))
+    Ok((metadata, identity))
 }
 
 /// A node whose disk was not mounted makes a new store, which passes every proof. So a backup of
-/// another store is moved aside, and not replaced. Returns its new path.
-async fn keep_if_of_another_store(path: &Path, ours: Identity) -> Result<Option<PathBuf>> {
-    let cannot_keep = || format!("cannot keep the earlier {}", path.display());
+/// another store is never replaced. Returns where to move the file at `path`, if it is one.
+async fn place_aside(path: &Path, ours: Identity) -> Result<Option<PathBuf>> {
+    let cannot_read = || format!("cannot read the earlier {}", path.display());
     let earlier = match File::open(path).await {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        file => backup::label(file.with_context(cannot_keep)?).await.ok(),
+        file => backup::label(file.with_context(cannot_read)?).await.ok(),
     };
-    let Some(other) = earlier.filter(|label| label.identity.store != ours.store) else {
-        return Ok(None);
-    };
-    let kept = path.with_added_extension(format!("{:032x}", other.identity.store));
-    tokio::fs::rename(path, &kept).await.with_context(cannot_keep)?;
-    Ok(Some(kept))
+    let other = earlier.map(|label| label.identity.store).filter(|store| *store != ours.store);
+    Ok(other.map(|store| path.with_added_extension(format!("{store:032x}"))))
+}
+
+async fn holds_a_pack(metadata: &Metadata) -> tessera_metadata::Result<bool> {
+    for partition in metadata.partitions() {
+        if !metadata.scan(&Key::<PackRecord>::new(partition), None, 1).await?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 async fn verify(path: &Path) -> Result<Contents> {

@@ -53,8 +53,10 @@ async fn a_store_that_does_not_own_its_cells_is_not_backed_up() -> Result<()> {
 async fn a_backup_does_not_destroy_that_of_another_store() -> Result<()> {
     let (site, new) = (Site::new(&[])?, Site::new(&[])?);
     push(&site.start().await?, "file.bin", &noise(1, MIB)).await?;
-    new.start().await?;
-    let file = site.back_up().await?;
+    let (node, file) = (new.start().await?, site.back_up().await?);
+    backup_is_refused(&new, &file, "its disk is mounted").await?;
+
+    push(&node, "file.bin", &noise(2, MIB)).await?;
     let earlier = fs::read(&file)?;
     new.run(&["create", &file]).await?;
     let is_kept = |entry: fs::DirEntry| fs::read(entry.path()).is_ok_and(|bytes| bytes == earlier);
