@@ -80,11 +80,18 @@ async fn group_with_a_damaged_leader(spot: Spot) -> Result<(Cluster, [usize; 3])
     Ok((cluster, [0, 1, 2].map(|step| (leader + step) % 3)))
 }
 
+/// A write that an election has dropped does not count.
 async fn lengthen_log(url: &str, entries: usize) -> Result<()> {
     let http = reqwest::Client::builder().no_proxy().build()?;
     let delete = |_| http.post(format!("{url}/v3/kv/deleterange")).body(r#"{"key":"AA=="}"#).send();
-    let replies = stream::iter(0..entries).map(delete).buffer_unordered(50);
-    Ok(replies.try_for_each(async |reply| reply.error_for_status().map(drop)).await?)
+    let mut replies = stream::iter(0..).map(delete).buffer_unordered(50);
+    let mut written = 0;
+    while written < entries
+        && let Some(reply) = replies.try_next().await?
+    {
+        written += usize::from(reply.status().is_success());
+    }
+    Ok(())
 }
 
 /// Whether the note is in this member's own copy.

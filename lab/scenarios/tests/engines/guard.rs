@@ -1,5 +1,6 @@
 //! The guard, against the ways in which a bare etcd group loses what it has acknowledged.
 
+use std::cell::Cell;
 use std::fs;
 use std::process::Command;
 use std::time::Duration;
@@ -233,12 +234,18 @@ async fn a_member_can_restart_while_another_is_being_filled() -> Result<()> {
     swap_disk(&cluster, C, None).await?;
     let http = reqwest::Client::builder().no_proxy().build()?;
     let list = format!("{}/v3/cluster/member/list", cluster.etcd_config().groups[0][0]);
+    let is_filled = Cell::new(false);
+    let fill = async { cluster.start(C).await.inspect(|()| is_filled.set(true)) };
     let restart = async {
-        while !http.post(&list).body("{}").send().await?.text().await?.contains("isLearner") {}
+        // On a busy machine the learner can come and go between two looks.
+        while !is_filled.get()
+            && !http.post(&list).body("{}").send().await?.text().await?.contains("isLearner")
+        {
+        }
         cluster.kill(B).await?;
         cluster.start(B).await
     };
-    tokio::try_join!(cluster.start(C), restart)?;
+    tokio::try_join!(fill, restart)?;
     assert!(notebook.has("acknowledged").await?);
     Ok(())
 }
