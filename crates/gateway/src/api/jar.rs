@@ -9,10 +9,13 @@ use tessera_chunking::Sha256;
 
 use crate::request::Target;
 
-/// Of each kind. Both kinds together stay well within the 8 KiB that proxies allow a header.
+/// Of each kind. Threads that ask at the same moment each add one more. With 64 of them, both kinds
+/// together still fit in the 8 KiB that proxies allow a header.
 const KEPT_COOKIES: usize = 40;
-/// Threads that ask at the same moment may each add a cookie.
+/// A reply's headers are limited too.
 const MOST_DROPPED_AT_ONCE: usize = 8;
+/// Of each hash in a cookie.
+const DIGITS: usize = 10;
 
 /// What a cookie says of its path.
 #[derive(Clone, Copy)]
@@ -26,8 +29,8 @@ pub(super) enum Note {
 impl Note {
     fn prefix(self) -> &'static str {
         match self {
-            Self::Named => "tessera-n-",
-            Self::Given => "tessera-g-",
+            Self::Named => "tn",
+            Self::Given => "tg",
         }
     }
 }
@@ -49,7 +52,7 @@ struct Cookie<'a> {
 impl<'a> Jar<'a> {
     pub(super) fn new(request: &'a HeaderMap, target: &Target, etag: &str) -> Self {
         let Target { name, revision, path } = target;
-        let shorten = |text: &str| Sha256::of(text.as_bytes()).to_string()[..16].to_owned();
+        let shorten = |text: &str| Sha256::of(text.as_bytes()).to_string()[..DIGITS].to_owned();
         let place = shorten(&format!("{name}\0{revision}\0{path}"));
         Self { request, place, content: shorten(etag) }
     }
@@ -66,8 +69,10 @@ impl<'a> Jar<'a> {
         let mut others: Vec<_> = self.cookies(note).filter(|it| it.name != name).collect();
         others.sort_by_key(|it| it.turn);
         let turn = others.last().map_or(0, |newest| newest.turn.saturating_add(1));
-        let excess = (others.len() + 1).saturating_sub(KEPT_COOKIES).min(MOST_DROPPED_AT_ONCE);
-        let dropped = others[..excess].iter().map(|oldest| expired(oldest.name));
+        others.truncate((others.len() + 1).saturating_sub(KEPT_COOKIES));
+        // Threads that send the same cookies must not all drop the same few, or more would come than go.
+        others.sort_by_cached_key(|old| Sha256::of(format!("{name}{}", old.name).as_bytes()).0);
+        let dropped = others.iter().take(MOST_DROPPED_AT_ONCE).map(|old| expired(old.name));
         dropped.chain([format!("{name}={content}.{turn}; Path=/")]).collect()
     }
 
@@ -93,4 +98,34 @@ impl<'a> Jar<'a> {
 
 fn expired(name: &str) -> String {
     format!("{name}=; Path=/; Max-Age=0")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    /// The threads of a process share its cookies, and each sends them before any has an answer.
+    #[test]
+    fn the_cookies_of_many_threads_fit_in_a_header_that_proxies_allow() {
+        let mut kept = BTreeMap::<String, String>::new();
+        for round in 0..50 {
+            let line = Vec::from_iter(kept.iter().map(|(name, value)| format!("{name}={value}")));
+            let line = line.join("; ");
+            assert!(line.len() < 8000, "{} bytes in round {round}", line.len());
+            let request = HeaderMap::from_iter([(COOKIE, line.try_into().unwrap())]);
+            for thread in 0..64 {
+                let (name, path) =
+                    ("models/ada/model".parse().unwrap(), format!("{round}/{thread}"));
+                let jar = Jar::new(&request, &Target { name, revision: "main".into(), path }, "");
+                for cookie in jar.write([Note::Named, Note::Given][round % 2], true) {
+                    match cookie.split(';').next().unwrap().split_once('=').unwrap() {
+                        (name, "") => kept.remove(name),
+                        (name, value) => kept.insert(name.into(), value.into()),
+                    };
+                }
+            }
+        }
+    }
 }
