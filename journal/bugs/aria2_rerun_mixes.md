@@ -6,9 +6,9 @@
 file held.
 
 **Fix.** That cookie is gone. Every reply of the bridge has `Digest: SHA-256=`, and aria2 checks the finished file against it, wherever its
-parts came from. An inline file that is only on the legacy hub has no known SHA-256, so there aria2's ranges are judged by the path's
-history.
+parts came from. An inline file that is only on the legacy hub has no known SHA-256, so the gateway reads it and hashes it for aria2. We
+first judged those ranges by the path's history, but `aria2c -c` sends them to the signed URL, and still joined two versions.
 
-**Test.** `a_second_run_of_aria2_never_joins_two_versions` in `lab/scenarios/tests/clients/overwrites.rs`.
+**Test.** The two tests with `aria2` in their names in `lab/scenarios/tests/clients/overwrites.rs`.
 
 **Cost.** One more header. aria2 reads each file once more, and learns of a mixture only when it has fetched the rest. Not measured.

@@ -32,7 +32,7 @@ pub(super) async fn resolve(
     let resolve = |caller| async move { hub.resolve(&caller, name, revision, path).await };
     let (resolved, caller) = reader.read(hub, resolve).await?;
     let etag = format!("\"{}\"", resolved.file.etag());
-    bridge::refuse_other_version(&headers, &etag)?;
+    bridge::refuse_other_version(&headers, &etag, resolved.file.size)?;
     let asked = Asked {
         hub,
         caller: &caller,

@@ -97,9 +97,8 @@ impl Asked<'_> {
     async fn judge_tool(&self, tool: Client, revision: &str) -> Result<Verdict> {
         let Self { hub, caller, target: Target { name, path, .. }, resolved, .. } = *self;
         let resumes = match (tool, Extent::of(self.headers)) {
-            (_, Extent::Start) => false,
-            // It resumes with either kind of range, and checks the whole if it is sent a digest.
-            (Client::Aria2, _) => hub.content_ticket(&resolved.ticket)?.digest().is_none(),
+            // aria2 checks the whole against the digest that it is sent.
+            (_, Extent::Start) | (Client::Aria2, _) => false,
             (_, Extent::Rest) => true,
             (_, Extent::Closed) => return Ok(Verdict::Serve { cookies: Vec::new() }),
         };
@@ -153,8 +152,7 @@ fn may_mix(client: Client) -> Error {
         Client::Library => {
             "run the download again in a new process, or name a commit as the revision"
         }
-        Client::Aria2 => "download it from its start, or name a commit as the revision",
-        Client::Curl | Client::Wget => {
+        Client::Aria2 | Client::Curl | Client::Wget => {
             "download it from its start, name a commit as the revision, send If-Match, or give the \
              range an end"
         }

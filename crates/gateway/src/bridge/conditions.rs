@@ -4,20 +4,24 @@ use axum::http::header::{IF_MATCH, IF_RANGE, RANGE};
 use axum::http::{HeaderMap, StatusCode};
 use tessera_hub::{ContentTicket, Hub};
 
-use super::Extent;
+use super::{Extent, Wanted};
 use crate::client::Client;
 use crate::error::{Error, Result};
 
 /// Refuses a request that is meant for another version than the one with this quoted `etag`.
-pub(crate) fn refuse_other_version(request: &HeaderMap, etag: &str) -> Result<()> {
+pub(crate) fn refuse_other_version(request: &HeaderMap, etag: &str, size: u64) -> Result<()> {
     let lines = request.get_all(IF_MATCH).into_iter().filter_map(|line| line.to_str().ok());
     let mut tags = lines.flat_map(|line| line.split(',')).map(str::trim);
     let matches = !request.contains_key(IF_MATCH) || tags.any(|tag| tag == etag || tag == "*");
-    // HTTP would send it the whole file. wget then skips as much as it has, and appends the rest.
-    let would_append = Client::of(request) == Some(Client::Wget)
-        && request.contains_key(RANGE)
-        && resumes_another_file(request, etag);
-    if !matches || would_append {
+    // For a stale `If-Range`, HTTP would send the whole file.
+    let keeps_its_start = || match Client::of(request) {
+        // It skips as much as it has, and appends the rest.
+        Some(Client::Wget) => request.contains_key(RANGE),
+        // If it has as many bytes as that, it takes its download for finished.
+        Some(Client::Curl) => matches!(Wanted::of(request, size), Wanted::Nothing),
+        _ => false,
+    };
+    if !matches || resumes_another_file(request, etag) && keeps_its_start() {
         let reason =
             "this file is not the version that the request names: download it from its start";
         return Err(Error::new(StatusCode::PRECONDITION_FAILED, reason));

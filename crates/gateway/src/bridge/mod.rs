@@ -28,6 +28,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tessera_admission::Part;
+use tessera_chunking::{Sha256, Sha256Hasher};
 use tessera_hub::ContentTicket;
 use tessera_store::Form;
 
@@ -36,6 +37,7 @@ pub(crate) use self::body::{Source, respond};
 pub(crate) use self::conditions::refuse_other_version;
 pub(crate) use self::range::{Extent, Wanted, content_range, unsatisfiable};
 pub(crate) use self::steer::{Served, Steerable};
+use crate::client::Client;
 use crate::error::{Error, Result};
 use crate::request::Path;
 use crate::{Gateway, Shared};
@@ -71,11 +73,15 @@ async fn answer(
     request: &HeaderMap,
 ) -> Result<Response> {
     let (size, etag) = (ticket.size, format!("\"{}\"", ticket.etag()));
-    refuse_other_version(request, &etag)?;
+    refuse_other_version(request, &etag, size)?;
     let resumes_another_file = conditions::resumes_another_file(request, &etag);
     if !resumes_another_file {
         conditions::refuse_spoiled_start(&gateway.hub, ticket, request).await?;
     }
+    let digest = match ticket.digest() {
+        None if Client::of(request) == Some(Client::Aria2) => Some(hash(gateway, ticket).await?),
+        known => known,
+    };
     let wanted = if resumes_another_file { Wanted::Whole } else { Wanted::of(request, size) };
     let range = match &wanted {
         // HEAD must not wait for the object store, but should notice that a file was deleted.
@@ -109,15 +115,25 @@ async fn answer(
         }
         Wanted::Several(ranges) => several(gateway, ticket, ranges),
     };
-    describe(ticket, etag, response.headers_mut());
+    describe(ticket, etag, digest, response.headers_mut());
     Ok(response)
 }
 
-fn describe(ticket: &ContentTicket, etag: String, headers: &mut HeaderMap) {
+/// Reads an inline file that is only on the legacy hub, which does not know its SHA-256.
+async fn hash(gateway: &Gateway, ticket: &ContentTicket) -> Result<Sha256> {
+    let mut bytes = gateway.hub.read(ticket, 0..ticket.size).await?;
+    let mut hasher = Sha256Hasher::new();
+    while let Some(piece) = bytes.try_next().await? {
+        hasher.update(&piece);
+    }
+    Ok(hasher.finish())
+}
+
+fn describe(ticket: &ContentTicket, etag: String, digest: Option<Sha256>, headers: &mut HeaderMap) {
     let printable = |text: String| HeaderValue::try_from(text).expect("it is printable ASCII");
     headers.insert(ETAG, printable(etag));
     // aria2 checks its finished file against this, wherever the parts came from.
-    if let Some(sha256) = ticket.digest() {
+    if let Some(sha256) = digest {
         headers.insert("digest", printable(format!("SHA-256={}", STANDARD.encode(sha256.0))));
     }
     headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));

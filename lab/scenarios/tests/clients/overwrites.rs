@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use lab_driver::{Protocol, Repository};
+use lab_driver::{Edit, Protocol, Repository};
 use lab_scenarios::files::{MIB, ensure_same, noise};
 use lab_scenarios::{Deployment, Direction, Fault, Kind, RealClient, Relay, User};
 use lab_tools::python::{RELEASES, XET_1_5, XET_1_8};
@@ -68,6 +68,33 @@ async fn a_second_run_of_aria2_never_joins_two_versions() -> Result<()> {
     ensure_never_joins(Kind::Aria2, &[]).await?;
     let split = ["--split=4", "--max-connection-per-server=4", "--min-split-size=1M"];
     ensure_never_joins(Kind::Aria2, &split).await
+}
+
+#[tokio::test]
+async fn aria2_never_joins_two_versions_of_a_file_that_the_legacy_hub_holds_inline() -> Result<()> {
+    let on = Deployment::before_migration().await?;
+    let (user, model) = with_first_version(&on).await?;
+    let (aria2, old, new) = (RealClient::new(Kind::Aria2, &user)?, noise(1, SIZE), noise(2, SIZE));
+    for version in [&old, &new] {
+        model.commit("main", &[Edit::Inline("inline.bin", version)]).await?;
+    }
+    let finish = |start| aria2.resume_with(&[], (model.id(), "inline.bin"), start);
+    ensure_same(&finish(&new[..MIB]).await?, &new)?;
+    ensure!(finish(&old[..MIB]).await.is_err(), "it joined them");
+    Ok(())
+}
+
+#[tokio::test]
+async fn curl_does_not_take_the_version_that_it_names_for_a_newer_one_of_that_size() -> Result<()> {
+    let on = Deployment::embedded().await?;
+    let (_, model) = with_first_version(&on).await?;
+    let old = model.resolve("main", PATH).await?.etag;
+    push(&model, 2).await?;
+    let path = format!("{}/resolve/main/{PATH}", model.web());
+    let request = model.client().request(Method::GET, &path).header("user-agent", "curl/8.5.0");
+    let request = request.header("range", format!("bytes={SIZE}-"));
+    assert_eq!(request.header("if-range", format!("\"{old}\"")).send().await?.status(), 412);
+    Ok(())
 }
 
 #[tokio::test]
