@@ -9,10 +9,11 @@ kept a switch from counting.
 
 **Fix.** A panic in any log fails the run. A write that a lie denied must have no effect. A lost deletion cannot fall between the
 making of a commit and a later answer that shows it (`history/deletions.rs`), and a log owes every commit since the oldest that it
-shows. A switch counts if no deletion can lie between the two answers that show it. The new fault `restore` moves a cluster to new
+shows. Registers are also judged with that deletion as one write, or it would excuse a loss in every gap between such
+commits. A switch counts if no deletion can lie between the two answers that show it. The new fault `restore` moves a cluster to new
 etcd groups. A lost purge still excuses its own file at any later time.
 
 **Test.** `a_panic_is_found_although_its_process_went_on`, `a_lost_deletion_excuses_nothing_that_went_while_a_commit_stayed`,
-`a_deletion_that_a_lie_denied_has_no_effect` and `every_promise_is_kept_through_restores_on_the_cluster`.
+`a_lost_deletion_excuses_only_one_loss_of_a_file`, `a_deletion_that_a_lie_denied_has_no_effect` and `every_promise_is_kept_through_restores_on_the_cluster`.
 
 **Cost.** One more run on the cluster in the suite.

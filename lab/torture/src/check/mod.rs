@@ -103,7 +103,12 @@ pub fn check<'a>(history: &'a History) -> Vec<Violation> {
         let survivals = Survivals::shown_by(&repository.operations);
         let deletions = repository.operations.iter().flat_map(|it| survivals.deletion_us(it));
         repository.deletions = deletions.collect();
-        violations.extend(linearizable::check(repository, &survivals));
+        let mut unordered = linearizable::check(repository, &survivals);
+        // That lets a lost deletion happen once in each of its times, and this only once in all.
+        if unordered.is_empty() && repository.deletions.iter().any(|it| it.end == u64::MAX) {
+            unordered = linearizable::check(repository, &Survivals::default());
+        }
+        violations.extend(unordered);
         violations.extend(commits::check(repository));
         violations.extend(answers::check(repository, &history.faults));
     }

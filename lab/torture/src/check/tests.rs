@@ -400,6 +400,16 @@ fn a_lost_deletion_excuses_nothing_that_went_while_a_commit_stayed() {
 }
 
 #[test]
+fn a_lost_deletion_excuses_only_one_loss_of_a_file() {
+    let deletion = lost((Call::DeleteRepository, Answer::Done));
+    let again = (Call::CreateRepository, Answer::Done);
+    let lose = [upload(7), with(Answer::NoEntry, locate(7))];
+    let once = [&[deletion][..], &lose, &[again, commit(1), log(&[1])]].concat();
+    assert_eq!(broken(&once), []);
+    assert_eq!(broken(&[&once[..], &lose].concat()), [Promise::Saved]);
+}
+
+#[test]
 fn a_deletion_that_a_lie_denied_has_no_effect() {
     let denied = with(Answer::NoRepository, (Call::DeleteRepository, Answer::Done));
     let steps = [upload(7), denied, with(Answer::NoEntry, locate(7))];

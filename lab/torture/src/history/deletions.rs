@@ -10,6 +10,7 @@ use std::ops::Range;
 use super::{Answer, Call, Id, Operation};
 
 /// The times in which a repository is known to have stood, in order and apart from each other.
+#[derive(Default)]
 pub(crate) struct Survivals(Vec<Range<u64>>);
 
 impl Survivals {
