@@ -11,4 +11,6 @@ receipt has the size that was stated.
 
 **Test.** `a_pointer_with_too_small_a_size_gives_no_truncated_file` in `lab/scenarios/tests/migration/real_hub.rs`.
 
+`a_wrong_size_that_was_told_before_the_copy_gives_no_truncated_file_after` is for a download that spans the copy.
+
 **Cost.** Such a path is not offered by the chunk protocol.

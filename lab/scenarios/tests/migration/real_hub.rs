@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{LEGACY_TOKEN, Liar, Lie, Node};
-use lab_driver::{Client, Content, Edit, Protocol, Repository};
+use lab_driver::{Client, Content, Edit, Protocol, Repository, XetSession};
 use lab_legacy_hub::{GitBackedHub, GitRepository, Options, Quirks};
 use lab_scenarios::{Kind, RealClient, User, eventually};
 use rand::rngs::StdRng;
@@ -373,6 +373,20 @@ for download in (
         client.python(DOWNLOADS, json!(size)).await.map(drop)
     })
     .await
+}
+
+#[tokio::test]
+async fn a_wrong_size_that_was_told_before_the_copy_gives_no_truncated_file_after() -> Result<()> {
+    let (site, git) = Site::start(Quirks::real_hub()).await?;
+    let (bytes, sha256) = (weights(0), git.upload(&weights(0))?);
+    let size = bytes.len() as u64 / 2;
+    git.commit("main").large(WEIGHTS, &bytes).pointer("short.bin", &sha256, size).make()?;
+    let (hash, token_url) = site.model.resolve("main", "short.bin").await?.xet.context("chunks")?;
+    let session = XetSession::open(&site.ada, &token_url).await?;
+    site.node.operator.run(&["migrate", "start"]).await?;
+    site.node.operator.run(&["migrate", "wait"]).await?;
+    ensure!(session.download(&hash, 0..size, &|_, _| {}).await.is_err(), "it was cut short");
+    Ok(())
 }
 
 #[tokio::test]
