@@ -5,6 +5,7 @@ mod commit;
 mod identity;
 mod jar;
 mod json;
+mod late;
 mod lines;
 mod listing;
 mod objects;

@@ -17,8 +17,9 @@ use axum::http::{HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use tessera_runtime::ErrorKind;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
+use super::late::LateAnswers;
 use crate::client::{Client, library_release};
 use crate::error::Error;
 
@@ -37,28 +38,45 @@ const NOWHERE: &str = "http://[";
 /// Wraps all that clients' address serves. `public_url` is as in [`crate::Settings`].
 pub fn guard_caches(router: Router, public_url: Option<&str>) -> Router {
     let base = public_url.and_then(|url| url.parse::<Uri>().ok()).unwrap_or_default();
-    router.layer(from_fn_with_state(base.path().trim_end_matches('/').into(), guard))
+    let root = base.path().trim_end_matches('/').to_owned();
+    router.layer(from_fn_with_state(Arc::new(Guard { root, late: LateAnswers::new() }), guard))
 }
 
-async fn guard(State(root): State<Arc<str>>, request: Request, next: Next) -> Response {
+struct Guard {
+    root: String,
+    late: LateAnswers,
+}
+
+async fn guard(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
     match Question::of(&request) {
         Some(Question::File { round, path }) => {
-            let again = format!("{root}/~/{}/{path}", round.saturating_add(1));
+            let again = format!("{}/~/{}/{path}", guard.root, round.saturating_add(1));
+            // Nothing shows a later round that the answer to a first one is fresh enough.
+            let key = (round > 0).then(|| LateAnswers::key(path, request.headers()));
+            let earlier =
+                async { guard.late.get(key?, ROUND * round.min(LAST_ROUND).into()).await };
             // The HEAD has ten seconds.
-            let mut answer = Box::pin(next.run(request));
-            let response = match timeout(ROUND, &mut answer).await {
-                Ok(response) => response,
-                Err(_) if round >= LAST_ROUND => unknown_version(),
-                Err(_) => {
-                    // It may be about to break a seal, which the next round would wait for anew.
-                    tokio::spawn(timeout(ROUND, answer));
-                    // Only a relative redirect is followed on HEAD. Closing lets a load balancer
-                    // choose another node.
-                    let headers = [(LOCATION, again), (CONNECTION, "close".into())];
-                    return (StatusCode::TEMPORARY_REDIRECT, headers).into_response();
-                }
-            };
-            spoil_file(response)
+            let (began, mut answer) = (Instant::now(), Box::pin(next.run(request)));
+            tokio::select! {
+                biased;
+                response = &mut answer => return spoil_file(response),
+                Some(response) = earlier => return response,
+                () = sleep(ROUND) => {}
+            }
+            if round >= LAST_ROUND {
+                return spoil_file(unknown_version());
+            }
+            // It may also be about to break a seal, which the next round would wait for anew.
+            let rest =
+                async { timeout(ROUND, answer).await.ok().filter(|it| !is_failure(it.status())) };
+            match key {
+                Some(key) => guard.late.keep(key, began, rest),
+                None => drop(tokio::spawn(rest)),
+            }
+            // Only a relative redirect is followed on HEAD. Closing lets a load balancer choose
+            // another node.
+            let headers = [(LOCATION, again), (CONNECTION, "close".into())];
+            (StatusCode::TEMPORARY_REDIRECT, headers).into_response()
         }
         Some(Question::Snapshot) => spoil_snapshot(next.run(request).await),
         None => next.run(request).await,
@@ -134,4 +152,50 @@ fn spoil_snapshot(response: Response) -> Response {
     head.status = StatusCode::TEMPORARY_REDIRECT;
     head.headers.remove(CONTENT_LENGTH);
     (head, "unavailable").into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use tower_service::Service;
+
+    use super::*;
+
+    /// Every answer takes nine seconds, and says when it was asked for.
+    fn slow_node() -> Router {
+        let began = Instant::now();
+        let answer = async move || {
+            let asked = began.elapsed().as_secs();
+            sleep(Duration::from_secs(9)).await;
+            [("asked", asked.to_string())]
+        };
+        guard_caches(Router::new().fallback(answer), None)
+    }
+
+    async fn head(node: &mut Router, round: u8, token: &str) -> Option<u64> {
+        let request = Request::head(format!("/~/{round}/ada/model/resolve/main/file"))
+            .header("user-agent", "hf_hub/1.8.0")
+            .header("x-amzn-trace-id", round.to_string())
+            .header("authorization", token);
+        let response = node.call(request.body(Body::empty()).unwrap()).await.unwrap();
+        response.headers().get("asked")?.to_str().ok()?.parse().ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_that_is_too_late_for_its_round_serves_a_later_one() {
+        let node = &mut slow_node();
+        assert_eq!(head(node, 0, "ada").await, None);
+        assert_eq!(head(node, 1, "ada").await, None);
+        assert_eq!(head(node, 2, "ada").await, Some(7));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn it_serves_no_other_caller_and_no_download_that_began_after_it() {
+        for (pause_s, token) in [(0, "eve"), (8, "ada")] {
+            let node = &mut slow_node();
+            assert_eq!(head(node, 1, "ada").await, None);
+            sleep(Duration::from_secs(pause_s)).await;
+            assert_eq!(head(node, 2, token).await, None);
+        }
+    }
 }
