@@ -24,13 +24,16 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::StatusCode;
+use axum::http::header::SET_COOKIE;
+use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use tessera_admission::Admission;
 use tessera_hub::Hub;
 use tessera_peers::Steering;
 
+use crate::api::forgetful::{Heads, lacks_cookies};
+use crate::api::jar::FIRST_COOKIE;
 use crate::api::stale;
 pub use crate::api::stale::guard_caches;
 use crate::chunk_api::damage::Suspects;
@@ -71,6 +74,7 @@ struct Gateway {
     settings: Settings,
     limits: Limits,
     suspects: Suspects,
+    heads: Heads,
 }
 
 type Shared = Arc<Gateway>;
@@ -78,7 +82,8 @@ type Shared = Arc<Gateway>;
 /// Every route that clients use.
 pub fn router(hub: Hub, settings: Settings) -> Router {
     let limits = Limits::new(settings.request_memory_bytes);
-    let gateway = Arc::new(Gateway { hub, settings, limits, suspects: Suspects::new() });
+    let gateway =
+        Arc::new(Gateway { hub, settings, limits, suspects: Suspects::new(), heads: Heads::new() });
     Router::new()
         .merge(api::routes())
         .merge(lfs::routes())
@@ -103,11 +108,17 @@ async fn around_routes(
     if route.as_str().starts_with("/content/") {
         return next.run(request).await;
     }
+    let needs_cookie = route.as_str().starts_with("/api/") && lacks_cookies(request.headers());
     let state = State(gateway.clone());
     let answer = |request| async move {
         renamed::redirect(state, route, request, next).await.into_response()
     };
     let is_last_round = stale::is_last_round(&request);
     let answer = gateway.limits.apply(request, answer);
-    if is_last_round { Box::pin(stale::in_last_round(answer)).await } else { answer.await }
+    let mut response =
+        if is_last_round { Box::pin(stale::in_last_round(answer)).await } else { answer.await };
+    if needs_cookie {
+        response.headers_mut().append(SET_COOKIE, HeaderValue::from_static(FIRST_COOKIE));
+    }
+    response
 }

@@ -17,6 +17,9 @@ const MOST_DROPPED_AT_ONCE: usize = 8;
 /// Of each hash in a cookie.
 const DIGITS: usize = 10;
 
+/// The value of `Set-Cookie` that only shows that cookies are kept. It counts as the oldest note.
+pub(crate) const FIRST_COOKIE: &str = "tn=none.0; Path=/";
+
 /// What a cookie says of its path.
 #[derive(Clone, Copy)]
 pub(super) enum Note {

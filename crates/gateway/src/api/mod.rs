@@ -2,8 +2,9 @@
 
 mod browse;
 mod commit;
+pub(crate) mod forgetful;
 mod identity;
-mod jar;
+pub(crate) mod jar;
 mod json;
 mod late;
 mod lines;

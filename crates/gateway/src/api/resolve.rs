@@ -35,6 +35,7 @@ pub(super) async fn resolve(
     bridge::refuse_other_version(&headers, &etag, resolved.file.size)?;
     let asked = Asked {
         hub,
+        heads: &gateway.heads,
         caller: &caller,
         method: &method,
         headers: &headers,

@@ -14,6 +14,7 @@ use tessera_catalog::{CommitId, Download};
 use tessera_hub::{Caller, Hub, Resolved, hold};
 use tessera_runtime::ErrorKind;
 
+use super::forgetful::Heads;
 use super::jar::{Jar, Note};
 use crate::bridge::Extent;
 use crate::client::{Client, only_streams_retry};
@@ -28,6 +29,7 @@ const FEWEST_DIGITS: usize = 4;
 /// One request at `resolve`, and its answer.
 pub(super) struct Asked<'a> {
     pub(super) hub: &'a Hub,
+    pub(super) heads: &'a Heads,
     pub(super) caller: &'a Caller,
     pub(super) method: &'a Method,
     pub(super) headers: &'a HeaderMap,
@@ -60,16 +62,18 @@ impl Asked<'_> {
         let jar = Jar::new(self.headers, self.target, &file.etag());
         let (named, given) = (jar.agrees(Note::Named), jar.agrees(Note::Given));
         if self.method == Method::HEAD {
+            self.heads.note(self.headers, self.target, file.etag());
             let may_return = file.xet_hash.is_some() || named.is_some();
             let cookies = if may_return { jar.write(Note::Named, true) } else { Vec::new() };
             return Ok(Verdict::Serve { cookies });
         }
         let extent = Extent::of(self.headers);
-        if extent == Extent::Closed {
+        let was_overtaken = self.heads.was_overtaken(self.headers, self.target, &file.etag());
+        if extent == Extent::Closed && !was_overtaken {
             // It is a read of its own, such as a block of `HfFileSystem`.
             return Ok(Verdict::Serve { cookies: Vec::new() });
         }
-        if named == Some(false) {
+        if named == Some(false) || was_overtaken {
             // The GET may be by `HfFileSystem`, which has nothing to do with that HEAD, and is served
             // when it asks again without the cookie. A download must not ask again.
             let status = match extent == Extent::Start && only_streams_retry(self.headers) {
@@ -78,6 +82,7 @@ impl Asked<'_> {
             };
             let refusal =
                 Error::new(status, "this file has been overwritten: run the download again");
+            self.heads.forget(self.headers, self.target);
             let erased = AppendHeaders([(SET_COOKIE, jar.erase(Note::Named))]);
             return Ok(Verdict::Refuse((erased, refusal).into_response()));
         }

@@ -173,12 +173,32 @@ async fn the_library_never_files_a_newer_version_under_an_older_commit() -> Resu
         .await
 }
 
+#[tokio::test]
+async fn nor_does_it_when_a_failed_connection_has_cost_it_its_cookies() -> Result<()> {
+    const FORGET: &str = "meanwhile = getattr(hub.utils, 'reset_sessions', lambda: None)\n";
+    run_in_every_release_without_xet(&format!("{FORGET}{OVERTAKEN_DOWNLOAD}")).await
+}
+
 /// A known issue, and expected to fail: `journal/bugs/library_without_cookies_misfiles.md`.
 #[tokio::test]
 #[should_panic = "AssertionError: misfiled"]
-async fn nor_does_it_when_a_failed_connection_has_cost_it_its_cookies() {
-    const FORGET: &str = "meanwhile = getattr(hub.utils, 'reset_sessions', lambda: None)\n";
-    run_in_every_release_without_xet(&format!("{FORGET}{OVERTAKEN_DOWNLOAD}")).await.unwrap();
+async fn nor_does_it_when_another_thread_has_been_told_of_the_newer_version() {
+    const ASK: &str = "meanwhile = lambda: hub.get_hf_file_metadata(hub.hf_hub_url(id, path))\n";
+    run_in_every_release_without_xet(&format!("{ASK}{OVERTAKEN_DOWNLOAD}")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_new_process_streams_the_newer_version_after_another_downloaded_the_older() -> Result<()>
+{
+    const PROGRAM: &str = "\
+import subprocess, sys
+hub.hf_hub_download(id, path)
+new = overwrite()
+read = f'hub.HfFileSystem().open(\"{id}/{path}\", block_size=0).read()'
+program = f'import sys, huggingface_hub as hub; sys.stdout.buffer.write({read})'
+assert subprocess.check_output([sys.executable, '-c', program]) == new
+";
+    run_in_every_release_without_xet(PROGRAM).await
 }
 
 #[tokio::test]
