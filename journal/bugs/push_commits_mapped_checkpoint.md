@@ -6,8 +6,9 @@ zeros.
 **Cause.** The push looked only at descriptors.
 
 **Fix.** It also looks for shared, writable mappings. It does so before it reads the files too, because writing to a mapped page need not
-change a file's times.
+change a file's times. A writer that has the file under another of its hard links is found too.
 
-**Test.** `a_push_commits_nothing_while_a_writer_has_only_a_mapping`.
+**Test.** `a_push_commits_nothing_while_a_writer_has_only_a_mapping` and
+`a_push_commits_nothing_while_a_file_is_written_under_another_name`.
 
 **Cost.** A push of large files reads the memory maps of the user's processes twice. This was not timed.

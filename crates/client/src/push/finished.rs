@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs::{self, DirEntry};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use tessera_runtime::compute;
@@ -64,13 +64,25 @@ fn check_no_new_neighbours(files: &[LocalFile]) -> Result<()> {
 fn check_not_held(files: &[LocalFile], held_by: fn(&Path) -> Vec<PathBuf>) -> Result<()> {
     let sources: HashSet<PathBuf> =
         files.iter().filter_map(|file| file.source.canonicalize().ok()).collect();
+    // A writer may know a file by another of its hard links.
+    let linked: HashSet<_> = sources.iter().filter_map(|source| id_if_linked(source)).collect();
+    let is_source = |path: &PathBuf| {
+        sources.contains(path)
+            || (!linked.is_empty() && id_if_linked(path).is_some_and(|id| linked.contains(&id)))
+    };
     for process in entries(Path::new("/proc")).take_while(|_| !sources.is_empty()) {
         let Ok(id) = process.file_name().to_string_lossy().parse() else { continue };
-        if let Some(path) = held_by(&process.path()).into_iter().find(|it| sources.contains(it)) {
+        if let Some(path) = held_by(&process.path()).into_iter().find(is_source) {
             return Err(Error::StillOpen { path, process: id });
         }
     }
     Ok(())
+}
+
+/// The device and the number of a file that has several names.
+fn id_if_linked(path: &Path) -> Option<(u64, u64)> {
+    let file = path.metadata().ok().filter(|file| file.nlink() > 1)?;
+    Some((file.dev(), file.ino()))
 }
 
 /// The files that a process has opened for writing, which the permissions of a descriptor's link show.

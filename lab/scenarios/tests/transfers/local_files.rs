@@ -181,3 +181,14 @@ async fn a_push_commits_nothing_while_a_writer_has_only_a_mapping() -> Result<()
     drop(writer);
     desk.run("push model.bin").await.map(drop)
 }
+
+#[tokio::test]
+async fn a_push_commits_nothing_while_a_file_is_written_under_another_name() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write("running.bin", &noise(1, MIB))?;
+    let writer = fs::File::options().append(true).open(desk.path("running.bin"))?;
+    fs::hard_link(desk.path("running.bin"), desk.path("model.bin"))?;
+    desk.fails("push model.bin", CONFLICT, "open for writing").await?;
+    drop(writer);
+    desk.run("push model.bin").await.map(drop)
+}
