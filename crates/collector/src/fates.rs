@@ -5,7 +5,8 @@
 //!
 //! An upload undoes a purge, and so does a takeover that keeps the file. Each is logged. An entry may
 //! be missing, so each also leaves a sign in the metadata: a root that is newer than the purge, or the
-//! epoch from which the log applies.
+//! epoch from which the log applies. A takeover by an earlier release left neither, so that release's
+//! entries count only if they are later than the records.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -40,12 +41,14 @@ pub(crate) struct Fates {
     revived: HashMap<FileId, Moment>,
     replaced: HashMap<FileId, Vec<Root>>,
     settled_before: u64,
+    date_of_records: Timestamp,
 }
 
 impl Fates {
     pub(crate) async fn read(store: &Store) -> Result<Self> {
         let settled_before = store.metadata().get(&key()).await?.map_or(0, |it| it.value.0);
-        let mut fates = Self { settled_before, ..Self::default() };
+        let date_of_records = store.metadata().date_of_records().await?.unwrap_or_default();
+        let mut fates = Self { settled_before, date_of_records, ..Self::default() };
         for (logged, event) in store.logged_file_events().await? {
             fates.add(logged, event);
         }
@@ -77,6 +80,7 @@ impl Fates {
         removals.into_iter().flatten().any(|removal| {
             removal.epoch >= self.settled_before
                 && removal.at > root.created
+                && (!removal.lacks_epoch || removal.at > self.date_of_records)
                 && self.revived.get(&file).is_none_or(|revival| removal > revival)
         })
     }

@@ -91,6 +91,16 @@ impl TakingOver {
     }
 }
 
+impl Metadata {
+    /// During a takeover, the date up to which the records are believed to have every write.
+    pub async fn date_of_records(&self) -> Result<Option<Timestamp>> {
+        Ok(match self.get(&Origin::key()).await?.map(|origin| origin.value.phase) {
+            Some(Phase::TakingOver(date)) => Some(date),
+            _ => None,
+        })
+    }
+}
+
 async fn raise_stamps(metadata: &Metadata, identity: Identity) -> Result<()> {
     let stamps = metadata.partitions().map(|each| raise_stamp(metadata, each, identity));
     future::try_join_all(stamps).await.map(drop)

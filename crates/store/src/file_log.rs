@@ -39,6 +39,8 @@ pub struct Moment {
     pub epoch: u64,
     /// The time.
     pub at: Timestamp,
+    /// Whether an earlier release logged it, so that its true epoch is unknown.
+    pub lacks_epoch: bool,
 }
 
 impl Moment {
@@ -46,7 +48,8 @@ impl Moment {
     fn of_entry(name: &str) -> Option<Self> {
         let mut parts = name.split('-');
         let at = Timestamp(parts.next()?.parse().ok()?);
-        Some(Self { epoch: parts.nth(1).map_or(Some(0), |epoch| epoch.parse().ok())?, at })
+        let epoch = parts.nth(1).map(str::parse).transpose().ok()?;
+        Some(Self { epoch: epoch.unwrap_or(0), at, lacks_epoch: epoch.is_none() })
     }
 }
 

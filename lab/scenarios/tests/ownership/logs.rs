@@ -6,6 +6,8 @@ use lab_driver::Protocol;
 use lab_s3::{Fault, Request, S3, Verb};
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
+use tessera_metadata::engine::{Change, Engine};
+use tessera_metadata::{Partition, SqliteEngine, Version};
 
 use crate::{COLLECT, Site, ensure_file, model_at, push, refused, succeed};
 
@@ -123,6 +125,34 @@ async fn a_removal_that_a_restore_has_undone_excuses_no_file_in_a_later_one() ->
         Ok(())
     };
     tokio::try_join!(story(true), story(false)).map(drop)
+}
+
+/// An earlier release put no epoch in an entry's name, and kept no record of a takeover.
+#[tokio::test]
+async fn a_purge_that_an_earlier_release_undid_excuses_no_file() -> Result<()> {
+    let cell = S3::start().await?;
+    let (first, second, third) = (Site::new(&[&cell])?, Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let node = first.start().await?;
+    let sha256 = push(&node, "file.bin", &noise(1, MIB)).await?;
+    let earlier = first.back_up().await?;
+    model_at(&node).purge(&sha256).await?;
+    log_removals(node).await?;
+    let is_entry = |key: &String| key.starts_with("markers/files/");
+    let entry = cell.edit(|all| all.clone().into_iter().find(|(key, _)| is_entry(key)));
+    let (name, entry) = entry.context("the purge was not logged")?;
+    second.run(&["restore", &earlier]).await?;
+    let forget = vec![("settled-before/".into(), None)];
+    let forget = Change { version: Version::random(), conditions: vec![], writes: forget };
+    SqliteEngine::open(second.path("metadata.sqlite"))?.commit(Partition(0), forget).await?;
+    let (later, packs) = (second.back_up().await?, cell.packs());
+    cell.edit(|all| {
+        all.retain(|key, _| !is_entry(key) && !packs.contains_key(key));
+        all.insert(name.strip_suffix("-0").unwrap_or(&name).into(), entry)
+    });
+
+    refused(third.run(&["restore", &later]).await, "file.bin")?;
+    // The earlier backup is older than the purge, which therefore still excuses the file.
+    Site::new(&[&cell])?.run(&["restore", &earlier]).await
 }
 
 #[tokio::test]
