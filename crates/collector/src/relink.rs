@@ -147,6 +147,11 @@ impl Relinking<'_> {
         let key = PackRecord::key(self.metadata(), &pack);
         while let Some(Versioned { value: record, version }) = self.metadata().get(&key).await? {
             if record.object == object && !self.is_logged(&object) {
+                // Ceph can list an object that is gone, and not every deletion is in the log.
+                if !self.store.objects().exists(&object).await? {
+                    self.progress.done().relinked.doubtful.insert(pack);
+                    break;
+                }
                 self.settled.lock().insert(fingerprint(&pack));
                 self.progress
                     .done()

@@ -90,6 +90,16 @@ async fn an_entry_that_is_merged_while_a_restore_reads_the_log_is_not_missed() -
     new.start().await?.operator.run(&["check", "--read-data"]).await.map(drop)
 }
 
+#[tokio::test]
+async fn a_pack_that_is_listed_but_gone_does_not_pass_a_restore() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    push(&old.start().await?, "file.bin", &noise(1, MIB)).await?;
+    let backup = old.back_up().await?;
+    cell.misbehave(|it| it.is_for_pack(Verb::Get).then_some(Fault::NotFound));
+    refused(new.run(&["restore", &backup]).await, "file.bin").map(drop)
+}
+
 /// Has a collection log a removal. It sweeps nothing, because the grace is not over.
 async fn log_removals(node: Node) -> Result<()> {
     node.operator.run(&["gc", "run"]).await.map(drop)
