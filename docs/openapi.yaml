@@ -725,6 +725,13 @@ components:
         broken_refs: { type: array, items: { type: string } }
         resumed_from: { type: [integer, "null"] }
         may_lack_writes: { type: boolean }
+        lost_writes:
+          type: [object, "null"]
+          properties:
+            noted: { type: integer }
+            unknown_packs: { type: integer }
+            unknown_bytes: { type: integer }
+            objects: { type: array, items: { type: string } }
     ScrubStatus:
       description: The scrub's pace, and all known damage.
       type: object

@@ -44,7 +44,7 @@ use std::sync::Arc;
 use tessera_catalog::Catalog;
 use tessera_store::Store;
 
-pub use check::{CheckReport, Damage, DamagedFile, Depth};
+pub use check::{CheckReport, Damage, DamagedFile, Depth, LostWrites};
 pub use error::{Error, Result};
 pub use relink::{Relinked, relink};
 pub use report::{MarkCost, Report};

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_runtime::Timestamp;
 
 use crate::engine::Engine;
+use crate::loss::Loss;
 use crate::{Error, Key, Metadata, Partition, Record, Result, Versioned};
 
 /// Creation has three steps, and each may be seen half done once.
@@ -148,6 +149,7 @@ impl Metadata {
     pub async fn release_hold(&self) -> Result<()> {
         match self.get(&Origin::key()).await? {
             Some(origin) if matches!(origin.value.phase, Phase::Held(_)) => {
+                self.delete(&Loss::key()).await?;
                 self.advance(origin, Phase::Open).await
             }
             _ => Ok(()),

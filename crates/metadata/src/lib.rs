@@ -34,6 +34,7 @@ mod identity;
 mod integrity;
 mod key;
 mod keys;
+mod loss;
 mod memory;
 mod position;
 mod record;

@@ -12,6 +12,7 @@
 //! blamed only if it was read again after the failure, and had not changed.
 
 mod lease;
+mod lost_writes;
 mod metadata;
 mod packs;
 mod progress;
@@ -32,6 +33,7 @@ use tessera_runtime::{Throttle, Timestamp};
 use tessera_store::PackRecord;
 use tokio::sync::Semaphore;
 
+pub use self::lost_writes::LostWrites;
 use self::progress::{Progress, Saving, UNSAVED_RECORDS};
 use crate::effort::Effort;
 use crate::run::RECORDS_AT_ONCE;
@@ -81,6 +83,9 @@ pub struct CheckReport {
     /// whole commits, whose files no check can name.
     #[serde(default)]
     pub may_lack_writes: bool,
+    /// Set if it is known to have lost some.
+    #[serde(default)]
+    pub lost_writes: Option<LostWrites>,
 }
 
 /// Roots that are not whole.
@@ -165,6 +170,10 @@ impl Collector {
         report.files = files;
         let hold = patiently(&self.settings, || async { Ok(check.metadata().hold().await?) });
         report.may_lack_writes = hold.await?.is_some();
+        if report.may_lack_writes {
+            report.lost_writes =
+                patiently(&self.settings, || LostWrites::find(&self.store)).await?;
+        }
         report.damage.add(damage);
         report.recovered_packs = check.recovered.load(Relaxed);
         check.discard_progress().await;

@@ -131,6 +131,9 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
             let engines = Engines::configured(&store.settings)?;
             let candidate = Candidate::existing(engines.metadata_engine().await?).await;
             let candidate = candidate.map_err(AdminError::from)?;
+            if engines.is_from_an_old_disk(candidate.identity()).await? {
+                candidate.metadata.note_loss().await.map_err(AdminError::from)?;
+            }
             let value = take_over::run(candidate, &engines, options, output).await?;
             output.result(&value, "This store now owns the cells.");
             return Ok(());

@@ -2,13 +2,13 @@
 
 use anyhow::Result;
 use tessera_admin::routes::collection::NewCheck;
-use tessera_collector::{CheckReport, Damage, DamagedFile};
+use tessera_collector::{CheckReport, Damage, DamagedFile, LostWrites};
 use tessera_runtime::ErrorKind;
 
 use crate::exit::failure;
 use crate::operator::Operator;
 use crate::output::{Output, table};
-use crate::units::{date, parse_rate};
+use crate::units::{bytes, date, parse_rate};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -21,7 +21,8 @@ Examples:
 ///
 /// Every metadata record must match its checksum, and every branch and tag must lead to all its
 /// commits, trees and files. Each pack's object must be there, with its full length and its own table. Damage is recorded,
-/// so that nothing new relies on it, and uploading a damaged file again heals it.
+/// so that nothing new relies on it, and uploading a damaged file again heals it. A store that
+/// went on without acknowledged writes fails the check until `tessera backup release` gives them up.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Args {
@@ -48,7 +49,11 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     if let Some(began) = report.resumed_from {
         text += &format!("Resumed       the check that began at {}\n", date(began));
     }
-    if report.may_lack_writes {
+    if let Some(LostWrites { noted, unknown_packs, unknown_bytes, .. }) = report.lost_writes {
+        let (noted, size) = (date(noted), bytes(unknown_bytes));
+        text += &format!("LOST          writes that were acknowledged before {noted}\n");
+        text += &format!("UNKNOWN       {unknown_packs} packs of {size} that no record names\n");
+    } else if report.may_lack_writes {
         text += "NOT CHECKED   what was written after this store's backup or old disks: no record names it\n";
     }
     if *recovered_packs > 0 {
@@ -66,6 +71,12 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         return Err(failure(ErrorKind::Corrupt, fix));
     }
     match damage.count {
+        0 if report.lost_writes.is_some() => {
+            let fix = "acknowledged writes were lost, and no record is left to name their files; \
+                       have everyone push again what they wrote in that time, and then run \
+                       `tessera backup release`";
+            Err(failure(ErrorKind::Corrupt, fix))
+        }
         0 => Ok(()),
         count => {
             let fix = "if a cell is failing, repair it and check again. Otherwise upload them \

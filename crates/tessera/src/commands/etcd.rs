@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::json;
+use tessera_admin::Error as AdminError;
 use tessera_metadata::guard::{Disk, Error as GuardError, Guard, Peer};
-use tessera_metadata::{EtcdEngine, EtcdTls};
+use tessera_metadata::{Candidate, EtcdEngine, EtcdTls};
 use tessera_runtime::ErrorKind;
 
 use super::backup::StoreSettings;
@@ -128,6 +129,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
             let accepted =
                 EtcdEngine::accept_loss(engines.etcd().ok_or_else(no_etcd)?, group).await;
             accepted.map_err(|error| failure(error.kind(), error))?;
+            note_loss(&engines).await?;
             let text =
                 "The group answers again. Run `tessera backup take-over` before any node starts.";
             output.result(&json!({ "accepted": group }), text);
@@ -144,4 +146,17 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A store that cannot be opened cannot be taken over either. Most likely another of its groups has
+/// gone back too, and the loss is noted when that one's is accepted.
+async fn note_loss(engines: &Engines) -> Result<(), AdminError> {
+    let noted = async {
+        let store = Candidate::existing(engines.metadata_engine().await?).await?;
+        Ok(store.metadata.note_loss().await?)
+    };
+    match noted.await {
+        Err(error @ AdminError { kind: ErrorKind::Retry, .. }) => Err(error),
+        _ => Ok(()),
+    }
 }

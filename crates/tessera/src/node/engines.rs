@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::Result;
 use tessera_admin::Error as AdminError;
 use tessera_metadata::engine::Engine;
-use tessera_metadata::{EtcdEngine, EtcdSettings, Metadata, SqliteEngine};
+use tessera_metadata::{
+    Error as MetadataError, EtcdEngine, EtcdSettings, Identity, Metadata, SqliteEngine,
+};
 use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner, S3Bucket, S3Settings};
 use tessera_ownership::{Location, join};
 use tessera_runtime::ErrorKind;
@@ -104,6 +106,19 @@ impl Engines {
         } else {
             Place::OtherDisk
         }
+    }
+
+    /// Whether this is an embedded store, and its cells have witnessed commits that it lacks. It
+    /// writes nothing, and a cell that cannot tell is no reason to refuse a takeover.
+    pub(crate) async fn is_from_an_old_disk(&self, store: Identity) -> Result<bool, AdminError> {
+        if !self.is_embedded() {
+            return Ok(false);
+        }
+        let owner = Owner { store: store.store, epoch: store.epoch };
+        let objects = Objects::new(owner, self.buckets()?);
+        let witness = CellWitness::new(&objects, self.place_of_objects(), self.data.clone());
+        let compared = self.metadata_engine().await?.use_witness(Arc::new(witness)).await;
+        Ok(matches!(compared, Err(MetadataError::OldDisk { .. } | MetadataError::Diverged)))
     }
 
     /// Opens the store, and proves that it owns its cells and has lost no writes. It waits for as

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future;
 use lab_cluster::{Cluster, Node, Options, Shape};
 use lab_driver::{Client, Protocol, Repository};
@@ -77,6 +77,15 @@ async fn ensure_refuses_to_start(node: &mut Node, group: usize) -> Result<()> {
     Ok(())
 }
 
+/// The second version of every repository's file has been lost, and each had one pack.
+async fn ensure_check_names_the_loss(node: &Node) -> Result<()> {
+    let checked = node.operator.run(&["check", "--read-data"]).await;
+    let said = checked.err().context("the check passed")?.to_string();
+    let expected = ["LOST", &format!("UNKNOWN       {REPOSITORIES} packs"), "Damaged files none"];
+    ensure!(expected.iter().all(|words| said.contains(words)), "{said}");
+    Ok(())
+}
+
 /// Runbook: TesseraMetadataUnsound
 #[tokio::test]
 async fn a_group_that_went_back_answers_nothing_and_resumes_with_its_right_disks() -> Result<()> {
@@ -130,10 +139,11 @@ async fn the_only_group_of_a_store_goes_back_while_no_node_runs_and_the_loss_is_
     run(&accept).await?;
     run(&["backup", "take-over"]).await?;
     node.process.restart().await?;
-    operator.run(&["check", "--read-data"]).await?;
+    ensure_check_names_the_loss(&node).await?;
     ensure_file(&models[0], "main", PATH, &content(0, 0)).await?;
     ensure!(operator.run(COLLECT).await.is_err() && cell.packs() == packs, "there is no hold");
     run(&["backup", "release"]).await?;
+    operator.run(&["check", "--read-data"]).await?;
     push(&models, 2).await
 }
 
@@ -259,5 +269,6 @@ async fn an_embedded_store_with_objects_in_s3_refuses_to_start_from_an_old_disk(
     let take_over = ["backup", "take-over", "--data", &data.to_string_lossy()];
     node.operator.run(&[&take_over[..], &config.arguments()].concat()).await?;
     node.process.restart().await?;
+    ensure_check_names_the_loss(&node).await?;
     ensure_file(&models[0], "main", PATH, &content(0, 0)).await
 }
