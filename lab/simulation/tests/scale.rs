@@ -23,7 +23,7 @@ fn the_first_status_of_a_small_store_is_exact() {
 }
 
 #[test]
-fn a_page_of_large_files_costs_the_same_however_long_the_history() {
+fn a_page_of_large_files_in_use_costs_the_same_however_long_the_history() {
     let (short, long) = (list_large_files(300), list_large_files(1200));
     assert!(long.records < short.records * 5 / 4, "{short:?} {long:?}");
 }

@@ -1,14 +1,20 @@
 //! Lists the objects of a repository that is still on the legacy hub.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use tessera_catalog::{DEFAULT_BRANCH, RefName};
+use futures::future::try_join_all;
+use tessera_catalog::{CommitId, DEFAULT_BRANCH, RefName};
 use tessera_chunking::Sha256;
-use tessera_legacy::{self as legacy, Folder, StoredObject, all_pages};
+use tessera_legacy::{self as legacy, Folder, StoredObject, all_commits, all_pages};
 
 use super::There;
 use crate::{LfsFile, Page, Result};
+
+const COMMITS_PER_PAGE: usize = 1000;
+const COMMITS_AT_ONCE: usize = 8;
+
+type Objects = BTreeMap<Sha256, StoredObject>;
 
 impl There<'_> {
     /// This is asked in the operator's name, so the caller must have been admitted already.
@@ -34,7 +40,7 @@ impl There<'_> {
             page.remove(&purged);
         }
         if !names_refs {
-            self.name_branches(&mut page).await?;
+            self.name_refs(&mut page).await?;
         }
         let items = page.into_values().map(|StoredObject { object, path, reference, pushed }| {
             let legacy::Object { sha256, size } = object;
@@ -43,31 +49,64 @@ impl There<'_> {
         Ok(Page { items: items.collect(), next })
     }
 
-    /// Gives each file that is at the head of a branch that branch, and its path there. Some hubs
-    /// name no refs, and a client would take all their files for abandoned.
-    async fn name_branches(&self, page: &mut BTreeMap<Sha256, StoredObject>) -> Result<()> {
-        let is_done = |page: &BTreeMap<_, StoredObject>| {
-            page.values().all(|stored| stored.path.is_empty() || stored.reference.is_some())
-        };
-        if is_done(page) {
+    /// Gives each file a ref that reaches it, and its path there if it is at that ref's head. Some
+    /// hubs name no refs, and a client would take all their files for abandoned.
+    async fn name_refs(&self, page: &mut Objects) -> Result<()> {
+        if unplaced(page).is_empty() {
             return Ok(());
         }
         let (default, mut refs) =
             futures::try_join!(self.revision(DEFAULT_BRANCH), self.clone().refs())?;
-        refs.retain(|(name, _)| matches!(name, RefName::Branch(_)));
-        refs.sort_by_key(|(name, head)| (Some(*head) != default.commit, *name != RefName::main()));
-        for (name, head) in refs {
-            let theirs = legacy::Repository { commit: Some(head), ..default.clone() };
+        refs.sort_by_key(|(name, head)| {
+            let is_branch = matches!(name, RefName::Branch(_));
+            (!is_branch, Some(*head) != default.commit, *name != RefName::main())
+        });
+        for (name, head) in &refs {
+            let theirs = legacy::Repository { commit: Some(*head), ..default.clone() };
             for (path, file) in self.listing(&theirs, Folder::EVERYTHING).await?.iter() {
-                let stored = file.and_then(|file| page.get_mut(&file.sha256?));
-                if let Some(stored) = stored.filter(|stored| stored.reference.is_none()) {
-                    (stored.path, stored.reference) = (path.clone(), Some(name.short().to_owned()));
-                }
+                place(page, name, path, *file);
             }
-            if is_done(page) {
-                break;
+            if unplaced(page).is_empty() {
+                return Ok(());
+            }
+        }
+        self.search_history(page, &refs).await
+    }
+
+    /// Looks in every older version at the paths which the hub gives for the files that have no ref.
+    async fn search_history(&self, page: &mut Objects, refs: &[(RefName, CommitId)]) -> Result<()> {
+        let (hub, credential, repository) =
+            (self.legacy(), &self.credential, &self.repository.name);
+        let mut seen: BTreeSet<_> = refs.iter().map(|(_, head)| *head).collect();
+        for (name, head) in refs {
+            let mut history = all_commits(hub, credential, repository, *head, 0, COMMITS_PER_PAGE)
+                .try_chunks(COMMITS_AT_ONCE);
+            while let Some(commits) = history.try_next().await.map_err(|failed| failed.1)? {
+                let paths = unplaced(page);
+                if paths.is_empty() {
+                    return Ok(());
+                }
+                let new = commits.iter().filter(|commit| seen.insert(commit.id));
+                let ids: Vec<_> = new.map(|commit| commit.id.to_string()).collect();
+                let looks = ids.iter().map(|id| hub.paths(credential, repository, id, &paths));
+                for entry in try_join_all(looks).await?.into_iter().flatten() {
+                    place(page, name, &entry.path, entry.file);
+                }
             }
         }
         Ok(())
+    }
+}
+
+/// The paths of the files that some commit names, and that have no ref yet.
+fn unplaced(page: &Objects) -> Vec<String> {
+    let files = page.values().filter(|it| !it.path.is_empty() && it.reference.is_none());
+    BTreeSet::from_iter(files.map(|it| &it.path)).into_iter().cloned().collect()
+}
+
+fn place(page: &mut Objects, name: &RefName, path: &str, file: Option<legacy::File>) {
+    let stored = file.and_then(|file| page.get_mut(&file.sha256?));
+    if let Some(stored) = stored.filter(|stored| stored.reference.is_none()) {
+        (stored.path, stored.reference) = (path.to_owned(), Some(name.short().to_owned()));
     }
 }

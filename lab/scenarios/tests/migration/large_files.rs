@@ -86,3 +86,27 @@ async fn a_reader_cannot_find_a_file_that_no_ref_reaches() -> Result<()> {
     assert_eq!(texts(&bob.model("bob/fork").large_files().await?.into(), "filename"), [WEIGHTS]);
     ensure_file(&bob.model("bob/fork"), "main", WEIGHTS, &weights(0)).await
 }
+
+#[tokio::test]
+async fn a_file_that_only_a_tag_or_an_older_version_has_is_not_called_abandoned() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    for (branch, seed) in [("release", 1), ("mistake", 2)] {
+        model.create_branch(branch, "main").await?;
+        model.push(Protocol::WholeFile, branch, &format!("{branch}.bin"), weights(seed)).await?;
+    }
+    model.create_tag("v1", "release").await?;
+    model.delete_branch("release").await?;
+    model.delete_branch("mistake").await?;
+    for seed in [3, 4] {
+        model.push(Protocol::WholeFile, "main", WEIGHTS, weights(seed)).await?;
+    }
+    for _ in ["before the switch", "after it"] {
+        let files = model.large_files().await?;
+        let mut refs: Vec<_> = files.iter().map(|file| file["ref"].as_str()).collect();
+        refs.sort_unstable();
+        assert_eq!(refs, [None, Some("main"), Some("main"), Some("v1"), Some("v1")]);
+        world.switch_all().await?;
+    }
+    Ok(())
+}
