@@ -7,11 +7,12 @@ from the branch. On the plain stand-in hub the same commit left a tree that coul
 and git puts the one in the other's place.
 
 **Fix.** Before a commit is forwarded, the gateway asks what is at its paths and above them, and refuses as the catalog
-would. The plain stand-in refuses such a commit too. The look and the commit are two requests, so of two commits that
-are under way at once, one of `a` and one of `a/b`, a git hub still lets the later replace the earlier, which stays in
-the history.
+would. The plain stand-in refuses such a commit too. A file that the commit puts and then deletes counts as well, and a
+branch that the hub denies is taken for empty only if the repository has no commit. Two commits that are under way at
+once [can still clash](racing_push_deletes_a_folder.md).
 
-**Test.** `a_file_never_takes_the_place_of_a_folder_unless_that_is_deleted` and
+**Test.** `a_file_never_takes_the_place_of_a_folder_unless_that_is_deleted`,
+`a_branch_that_the_hub_denies_is_not_taken_to_have_no_folders` and
 `the_plain_hub_refuses_a_path_that_would_be_both_a_file_and_a_folder`.
 
 **Cost.** One more request to the legacy hub for each 500 paths of a commit, so a push before the start makes ten and

@@ -44,6 +44,22 @@ impl Hub {
         }
     }
 
+    /// Refuses to take a branch that has just been denied for an empty one, unless the repository
+    /// has no commit. What is on the branch may be the reason to refuse a write.
+    pub(crate) async fn require_no_commit(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        branch: &str,
+    ) -> Result<()> {
+        if self.info(caller, name, DEFAULT_BRANCH, false).await?.summary.commit.is_none() {
+            return Ok(());
+        }
+        self.info(caller, name, branch, false).await?;
+        let reason = "it denied a branch that it now shows".into();
+        Err(crate::LegacyError::NotSent { reason }.into())
+    }
+
     async fn info_here(
         &self,
         repository: Repository,

@@ -84,7 +84,10 @@ impl Hub {
         }
         let ticket = match found {
             Err(Error::EntryNotFound { .. }) => return Ok(Bytes::new()),
-            Err(error) if error.is_unborn(revision) => return Ok(Bytes::new()),
+            Err(error) if error.is_unborn(revision) => {
+                self.require_no_commit(caller, name, revision).await?;
+                return Ok(Bytes::new());
+            }
             found => self.content_ticket(&found?.ticket)?,
         };
         if ticket.size > MAX_RULES_BYTES as u64 {

@@ -57,7 +57,7 @@ impl Announced {
     ///
     /// What is at its path now decides too. If a large file came back inline, its object would look
     /// unused, and to purge that would take the inline file with it.
-    fn suits_lfs(&self, current: Option<FileInfo>) -> bool {
+    pub fn suits_lfs(&self, current: Option<FileInfo>) -> bool {
         let extension = self.path.rsplit_once('.').map(|(_, extension)| extension);
         // The sample may end in the middle of a character.
         let is_text = !self.sample.contains(&0)
@@ -140,6 +140,7 @@ impl Hub {
         }
         let (repository, current) = match found {
             Err(error) if error.is_unborn(revision) => {
+                self.require_no_commit(caller, name, revision).await?;
                 (self.open(caller, name, Access::Write).await?.id, vec![None; files.len()])
             }
             found => found?,

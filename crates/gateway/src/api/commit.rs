@@ -57,7 +57,9 @@ pub(super) async fn preupload(
     let (hub, rules) = (&gateway.hub, request.git_ignore.map(Bytes::from));
     let place = || hub.preupload_unless_ignored(&caller, (&name, &revision), &files, rules.clone());
     let answers = files.iter().zip(hold(place).await?).map(|(file, placement)| {
-        let mode = if placement.is_some_and(|it| it.lfs) { "lfs" } else { "regular" };
+        // Old clients know nothing of `shouldIgnore`, and need a true mode for every file.
+        let lfs = placement.map_or_else(|| file.suits_lfs(None), |it| it.lfs);
+        let mode = if lfs { "lfs" } else { "regular" };
         let mut answer =
             json!({ "path": file.path, "uploadMode": mode, "shouldIgnore": placement.is_none() });
         if let Some(current) = placement.and_then(|it| it.current) {

@@ -25,9 +25,9 @@ impl Hub {
             let full_name = format!("refs/heads/{}", proposal.branch);
             let found =
                 match forwarding.full_names.ask((&proposal.branch, &full_name), in_the_way).await {
-                    // The hub will refuse the commit, unless it is the first.
                     Err(Error::Legacy(error)) if error.absent() == Some(Absent::Revision) => {
-                        Ok(BTreeSet::new())
+                        let (name, branch) = (&there.repository.name, &proposal.branch);
+                        self.require_no_commit(caller, name, branch).await.map(|()| BTreeSet::new())
                     }
                     found => found,
                 };
@@ -72,7 +72,8 @@ impl There<'_> {
 }
 
 /// Applies the changes to these files, and refuses if one that was put clashes with another.
-fn require_tree(mut files: BTreeSet<String>, changes: &[Change]) -> Result<()> {
+fn require_tree(before: BTreeSet<String>, changes: &[Change]) -> Result<()> {
+    let mut files = before.clone();
     let beneath = |folder: &str| format!("{folder}/")..format!("{folder}0");
     for change in changes {
         match change {
@@ -81,7 +82,10 @@ fn require_tree(mut files: BTreeSet<String>, changes: &[Change]) -> Result<()> {
             Change::DeleteFolder(path) => files.extract_if(beneath(path), |_| true).for_each(drop),
         }
     }
-    for path in paths_put(changes).filter(|path| files.contains(*path)) {
+    let kept = &before & &files;
+    for path in paths_put(changes) {
+        // A file that is put and then deleted has still pushed aside what was in its way.
+        let files = if files.contains(path) { &files } else { &kept };
         let as_folder = files.range(beneath(path)).next().map(|_| path);
         if let Some(both) = as_folder.or_else(|| folders_of(path).find(|it| files.contains(*it))) {
             return Err(CatalogError::FileAndFolder(both.to_owned()).into());

@@ -40,6 +40,8 @@ async fn a_file_never_takes_the_place_of_a_folder_unless_that_is_deleted() -> Re
         &[put("runs/b/deep/c")],
         &[put("new"), put("new/a")],
         &[Edit::Delete("runs/b"), put("runs")],
+        &[put("runs"), Edit::Delete("runs")],
+        &[put("runs/b/c"), Edit::DeleteFolder("runs/b")],
     ] {
         assert_eq!(status(model.commit("main", edits).await), 400, "{edits:?}");
     }
@@ -50,6 +52,30 @@ async fn a_file_never_takes_the_place_of_a_folder_unless_that_is_deleted() -> Re
         .commit("main", &[Edit::Delete("runs/b/c"), Edit::DeleteFolder("runs/1"), put("runs")])
         .await?;
     ensure_file(&model, "main", "runs", b"text").await
+}
+
+#[tokio::test]
+async fn a_branch_that_the_hub_denies_is_not_taken_to_have_no_folders() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let model = world.old_model(ID).await?;
+    model.commit("main", &[Edit::Inline("runs/a", b"text")]).await?;
+    let deny = || Lie::refuse(|_, path| path.contains("/paths-info/"), 404, "RevisionNotFound");
+    let _under_both_its_names = [liar.tell(deny().once()), liar.tell(deny().once())];
+    assert_eq!(status(model.commit("main", &[Edit::Inline("runs", b"text")]).await), 400);
+    ensure_file(&model, "main", "runs/a", b"text").await
+}
+
+/// A known issue, and expected to fail: `journal/bugs/racing_push_deletes_a_folder.md`.
+#[tokio::test]
+#[should_panic = "the folder was replaced"]
+async fn a_file_does_not_take_the_place_of_a_folder_that_is_made_meanwhile() {
+    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await.unwrap();
+    let (model, direct) = (world.old_model(ID).await.unwrap(), world.direct(ID));
+    let gate = world.gateway.gates.close("write-before-forward").unwrap();
+    let file = async { anyhow::Ok(model.commit("main", &[Edit::Inline("runs", b"a")]).await?) };
+    let folder = async { Ok(direct.commit("main", &[Edit::Inline("runs/a", b"a")]).await?) };
+    let _outcomes = overtake(gate, file, folder).await.unwrap();
+    assert!(model.resolve("main", "runs/a").await.is_ok(), "the folder was replaced");
 }
 
 #[tokio::test]
