@@ -6,6 +6,7 @@
 
 **Fix.** A creation, duplicate, deletion, new branch, purge or change of settings refuses any field that it does not
 know, unless that is null, false or an empty list. History refuses a page number.
+`xetEnabled` is known: it may be true, and is refused if false.
 
 **Test.** `an_option_that_cannot_be_honoured_is_refused`.
 

@@ -33,9 +33,11 @@ pub(super) fn kind_of(given: Option<KindJson>) -> Kind {
 
 /// Older clients say `private`, and newer ones `visibility`.
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub(super) struct Settings {
     private: Option<bool>,
     visibility: Option<Visibility>,
+    xet_enabled: Option<bool>,
     #[serde(flatten)]
     unknown: Unknown,
 }
@@ -50,6 +52,9 @@ enum Visibility {
 impl Settings {
     fn private(&self) -> Result<Option<bool>> {
         self.unknown.refuse()?;
+        if self.xet_enabled == Some(false) {
+            return Err(Error::invalid("Xet cannot be turned off on this hub"));
+        }
         Ok(self.private.max(self.visibility.map(|chosen| chosen == Visibility::Private)))
     }
 }
@@ -100,16 +105,7 @@ pub(super) async fn duplicate(
 ) -> Result<Json<Value>> {
     let (to, private) =
         (RepositoryName::within(from.kind(), &request.repository)?, request.settings.private()?);
-    match gateway.hub.duplicate(&caller, &from, &to, private).await {
-        // Clients take any 409 to mean that the copy exists, and may then delete the original.
-        Err(error)
-            if error.kind() == ErrorKind::Conflict
-                && !matches!(error, HubError::Catalog(CatalogError::RepositoryExists(_))) =>
-        {
-            Err(Error::new(StatusCode::LOCKED, error))
-        }
-        outcome => created(&base, &to, outcome),
-    }
+    created(&base, &to, gateway.hub.duplicate(&caller, &from, &to, private).await)
 }
 
 fn created(
@@ -117,7 +113,14 @@ fn created(
     name: &RepositoryName,
     outcome: Result<(), HubError>,
 ) -> Result<Json<Value>> {
-    outcome.map_err(|error| Error::from(error).with_url(base.web(name)))?;
+    outcome.map_err(|error| {
+        let exists = matches!(error, HubError::Catalog(CatalogError::RepositoryExists(_)));
+        match error.kind() {
+            // Clients take any 409 to mean that it exists, and may then delete its original.
+            ErrorKind::Conflict if !exists => Error::new(StatusCode::LOCKED, error),
+            _ => Error::from(error).with_url(base.web(name)),
+        }
+    })?;
     Ok(Json(json!({ "url": base.web(name), "name": name.owner_and_name() })))
 }
 

@@ -44,6 +44,17 @@ async fn an_option_that_cannot_be_honoured_is_refused() -> Result<()> {
 }
 
 #[tokio::test]
+async fn xet_may_be_asked_for_and_cannot_be_turned_off() -> Result<()> {
+    let world = World::start().await?;
+    let ada = Client::new(&world.gateway.url).token(ADA);
+    for (is_on, expected) in [(false, 400), (true, 200)] {
+        let request = json!({ "name": "model", "xetEnabled": is_on });
+        assert_eq!(status(ada.post(CREATE, &request).await), expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_organisations_private_default_is_not_overruled() -> Result<()> {
     let setup = Setup { legacy: &["--private-by-default=lab"], ..Setup::default() };
     let world = World::with(setup).await?;

@@ -100,7 +100,7 @@ async fn a_denial_after_the_start_blocks_the_migration_until_the_hub_is_right(
         ensure!(collect(&world).await? == stored, "our copy was collected");
         ensure!(texts(&set_aside(&world).await?.into(), "cause") == ["unexplained"]);
         ensure!(
-            model.create(false).await.is_err_and(|error| error.status() == Some(409)),
+            model.create(false).await.is_err_and(|error| error.status() == Some(423)),
             "it was shadowed"
         );
         lying.end();
@@ -528,6 +528,7 @@ async fn an_owner_is_not_told_that_she_may_not_write_when_her_repository_is_made
 -> Result<()> {
     let world = World::start().await?;
     let model = world.old_model(ID).await?;
+    world.direct(ID).create_branch("side", "main").await?;
     world.old_model("ada/other").await?;
     world.migrate(&["start", "--repository", "ada/other"]).await?;
     // The hub is never asked about the operator's token, so it passes the gate.
@@ -540,7 +541,8 @@ async fn an_owner_is_not_told_that_she_may_not_write_when_her_repository_is_made
         asking.open();
         anyhow::Ok(())
     };
-    let (written, made) = tokio::join!(model.create_branch("side", "main"), make_again);
+    // A write that begins with a read would start again if it was held long, and rightly succeed.
+    let (written, made) = tokio::join!(model.delete_branch("side"), make_again);
     made?;
     let refusal = format!("{:#}", written.err().context("its repository was deleted")?);
     ensure!(refusal.contains("404"), "{refusal}");
