@@ -29,7 +29,7 @@ so far, pins it, and writes the record (`store/src/write/resume.rs`).
 - The whole file's SHA-256 is checked at the end as always. If it is wrong the record is deleted, since the wrong bytes may be in the
   saved part. The hub is blamed only after one unbroken reading has failed.
 - No promise rests on the dead worker's pin. It keeps the collector away, but the next worker pins and checks the chunks itself,
-  and starts from the beginning if any has gone.
+  and starts from the beginning if any has gone. It now [reads them back](bugs/resumed_import_inherits_damage.md) too, unless `inspect_reused` is off.
 
 ## At the real size
 

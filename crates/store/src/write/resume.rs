@@ -91,7 +91,10 @@ impl Store {
             return Ok(Some(import));
         };
         let PartialImport { size, prefix, hasher, upload: earlier, .. } = found.value;
-        if let Some(hasher) = Sha256Hasher::from_state(&hasher) {
+        // The saved part may have lain for days, and the legacy hub still has its bytes.
+        if let Some(hasher) = Sha256Hasher::from_state(&hasher)
+            && self.inspect_file(&prefix).await?
+        {
             import.hasher = hasher;
             match import.save(size, Draft::of(prefix)).await {
                 Ok(()) => {}

@@ -9,6 +9,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::Key;
 use tessera_store::{Error, FileId, PackRecord, PartialImport, Pin, Result, Root, Settings, Store};
 
+use crate::damage::flip;
 use crate::fixture::{MIB, assert_reads, noise, records, repository, store, store_with, write};
 
 fn settings() -> Settings {
@@ -94,4 +95,19 @@ async fn an_import_whose_saved_chunks_have_been_swept_starts_again() {
     let (offset, root) = resume(&store, file, &content).await;
     assert_eq!(offset, 0);
     assert_reads(&store, &root.unwrap(), &content).await;
+}
+
+#[tokio::test]
+async fn an_import_whose_saved_chunks_have_rotted_starts_again() {
+    let (store, content) = (store_with(settings()), content());
+    let file = id_of(&content);
+    crash_during_import(&store, file, content.len(), &content[..24 * MIB]).await;
+    let packs = records::<PackRecord>(&store).await;
+    for pack in packs.iter().filter(|pack| pack.plain_bytes as usize > MIB / 2) {
+        flip(&store, pack, &[MIB / 4]).await;
+    }
+
+    let (offset, root) = resume(&store, file, &content).await;
+    assert_reads(&store, &root.unwrap(), &content).await;
+    assert_eq!(offset, 0);
 }
