@@ -18,7 +18,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
 
 use crate::run;
-use crate::settings::settings;
+use crate::settings::{cluster_settings, settings};
 use crate::workload::Access;
 
 const OWNER_TOKEN: &str = "torture-owner-token";
@@ -179,7 +179,8 @@ impl Stage {
     }
 
     fn add_cluster(&mut self, shape: Shape, seed: u64) -> Result<()> {
-        let (legacy, environment) = (Some(self.legacy_url_for_nodes().to_owned()), settings(seed));
+        let (legacy, environment) =
+            (Some(self.legacy_url_for_nodes().to_owned()), cluster_settings(seed));
         // A front needs a choice of two other nodes, or a fault of one would leave it none.
         let fronts = usize::from(shape.nodes >= 3);
         let options = Options { legacy, environment, fronts, ..Options::default() };
