@@ -79,10 +79,7 @@ impl Catalog {
     /// The newest versions are tried first, and the default branch before other refs. A file that is
     /// not among them gets the path at which it was last added.
     pub async fn paths_of(&self, repository: RepositoryId, files: &[Sha256]) -> Result<Paths> {
-        let (mut refs, conventions) =
-            tokio::try_join!(biased; self.refs(repository), self.conventions(repository))?;
-        let default = conventions.default_branch();
-        refs.sort_by_key(|(name, _)| (*name != default, !matches!(name, RefName::Branch(_))));
+        let refs = self.refs_default_first(repository).await?;
         let wanted = files.iter().copied().collect();
         let mut search = Search { catalog: self, repository, refs, wanted, paths: Paths::new() };
         if !search.walk(SHORT_SEARCH_RECORDS).await? {
@@ -90,6 +87,47 @@ impl Catalog {
             search.walk(usize::MAX).await?;
         }
         Ok(search.paths)
+    }
+
+    /// A branch whose head has one of these files inline and nowhere as a large file, and the path.
+    pub async fn find_only_inline(
+        &self,
+        repository: RepositoryId,
+        files: &BTreeSet<Sha256>,
+    ) -> Result<Option<(RefName, String)>> {
+        let mut seen = BTreeSet::new();
+        for (name, head) in self.refs_default_first(repository).await? {
+            let RefName::Branch(_) = name else { break };
+            let (tree, mut inline) = (self.tree(repository, head.tree), BTreeMap::new());
+            tree.visit_unseen(&mut seen, usize::MAX, |path, file| {
+                if !file.lfs && files.contains(&file.sha256) {
+                    inline.insert(file.sha256, path.to_owned());
+                }
+            })
+            .await?;
+            if inline.is_empty() {
+                continue;
+            }
+            tree.visit_unseen(&mut BTreeSet::new(), usize::MAX, |_, file| {
+                if file.lfs {
+                    inline.remove(&file.sha256);
+                }
+            })
+            .await?;
+            if let Some((_, path)) = inline.pop_first() {
+                return Ok(Some((name, path)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The default branch, then the other branches, then the rest.
+    async fn refs_default_first(&self, repository: RepositoryId) -> Result<Vec<(RefName, Head)>> {
+        let (mut refs, conventions) =
+            tokio::try_join!(biased; self.refs(repository), self.conventions(repository))?;
+        let default = conventions.default_branch();
+        refs.sort_by_key(|(name, _)| (*name != default, !matches!(name, RefName::Branch(_))));
+        Ok(refs)
     }
 }
 

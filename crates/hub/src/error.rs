@@ -49,6 +49,10 @@ pub enum Error {
         "{0:?} is the text of a Git LFS pointer, and the legacy hub would serve another file in its place: upload it with Git LFS or Xet, as preupload advises"
     )]
     ResemblesAPointer(String),
+    #[error(
+        "nothing was deleted, because {path:?} on {branch} has the bytes of one of these objects, and would go with it: leave that object out, or delete the file from the branch first"
+    )]
+    InUseInline { branch: String, path: String },
     #[error("parentCommit must be 5 to 40 hex digits of a commit's id")]
     InvalidParent,
     #[error("{what} is limited to {limit}: {advice}")]
@@ -95,7 +99,7 @@ impl Error {
             Self::PassOnlyReads | Self::CopyAllowanceSpent(_) => ErrorKind::Denied,
             Self::StaleChunks(_) | Self::ResemblesAPointer(_) => ErrorKind::Invalid,
             Self::TokenUnconfirmed => ErrorKind::Retry,
-            Self::NotYetSwitched(_) => ErrorKind::Conflict,
+            Self::NotYetSwitched(_) | Self::InUseInline { .. } => ErrorKind::Conflict,
             Self::NoLegacyHub => ErrorKind::Internal,
             Self::DamagedOnLegacy(_) => ErrorKind::Corrupt,
             Self::Legacy(error) => error.kind(),

@@ -1,13 +1,17 @@
 //! A repository's uploaded objects: listing them, and deleting them for good.
 
+use std::collections::BTreeSet;
+
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_migration::OldCopies;
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Root};
 
 use crate::forwarded::There;
-use crate::{Hub, LfsFile, Page, Result, hold};
+use crate::{Error, Hub, LfsFile, MAX_INLINE_BYTES, Page, Result, hold};
+
+const ROOTS_AT_ONCE: usize = 1000;
 
 impl Hub {
     /// Objects in order of hash, committed or not. A cursor is the last hash that was read.
@@ -68,6 +72,9 @@ impl Hub {
         let migration = self.forwarding_for(Some(&repository))?.map(|it| &it.migration);
         if let Some(migration) = migration {
             hold(|| migration.prepare_to_purge(&repository, files)).await?;
+        } else {
+            let spared = hold(|| self.spare_inline_files(repository.id, files)).await;
+            self.believe_refusal(&repository, spared).await?;
         }
         self.store.purge(repository.id, files).await?;
         if let Some(migration) = migration {
@@ -81,6 +88,24 @@ impl Hub {
         let old_copies = old_copies?;
         if let Some(migration) = self.migration() {
             hold(|| migration.index_purge(&repository, &old_copies, files)).await?;
+        }
+        Ok(())
+    }
+
+    /// A purge goes by content. So one of an object that a branch seems not to use is refused, if
+    /// that branch has the same bytes inline.
+    async fn spare_inline_files(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
+        let is_a_small_object = |root: &Root| !root.inline && root.size <= MAX_INLINE_BYTES as u64;
+        let mut small = BTreeSet::new();
+        for batch in files.chunks(ROOTS_AT_ONCE) {
+            let roots = batch.iter().zip(self.store.roots(repository, batch).await?);
+            let roots = roots.filter(|(_, root)| root.as_ref().is_some_and(is_a_small_object));
+            small.extend(roots.map(|(sha256, _)| *sha256));
+        }
+        if !small.is_empty()
+            && let Some((branch, path)) = self.catalog.find_only_inline(repository, &small).await?
+        {
+            return Err(Error::InUseInline { branch: branch.short().to_owned(), path });
         }
         Ok(())
     }

@@ -89,3 +89,20 @@ async fn short_text_that_is_kept_as_a_large_file_stays_one() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn an_object_that_looks_unused_is_not_purged_while_a_branch_has_it_inline() -> Result<()> {
+    let world = World::start().await?;
+    let (model, text) = (world.old_model(ID).await?, b"{}\n".repeat(500));
+    let object = model.push(Protocol::WholeFile, "main", "old.json", &text[..]).await?.pointer;
+    world.switch_all().await?;
+    model.commit("main", &[Edit::Inline("new.json", &text), Edit::Delete("old.json")]).await?;
+    ensure!(model.purge(&object.sha256).await.is_err_and(|error| error.status() == Some(409)));
+    ensure_file(&model, "main", "new.json", &text).await?;
+
+    // Whoever purges an object that the branch does use means its bytes to go.
+    model.push(Protocol::WholeFile, "main", "old.json", &text[..]).await?;
+    model.purge(&object.sha256).await?;
+    ensure!(model.resolve("main", "new.json").await.is_err());
+    Ok(())
+}
