@@ -8,7 +8,8 @@
 brought back just before it, once the commit has been rehearsed and is known to fit the quota. Before the switch all come back
 first, if the legacy hub shows the branch, the parent and the large files that the commit needs.
 
-**Test.** `purged_files_are_back_by_the_time_that_their_branch_moves` and
+**Test.** `known-issues/wrong/refused_commit_undoes_purge.py` shows what remains, and is expected to fail. The fix is tested by
+`purged_files_are_back_by_the_time_that_their_branch_moves` and
 `a_purged_file_is_back_by_the_time_that_the_legacy_hub_has_its_commit`.
 
 **Cost.** Files that come back before the commit stay back if it is then refused after all, as after an upload by LFS. Before the
