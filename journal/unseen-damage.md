@@ -24,7 +24,7 @@ Every way of being acknowledged without storing bytes needed its own case (`stor
 - **"Already exists"** reads the file back. If that takes over 20 s, the client is asked for the bytes.
 
 Imports were exempt at first, [which was a bug](bugs/import_inherits_unseen_damage.md).
-A fork is exempt, as it has no bytes to offer. And a client that sees its file's hash on the branch sends nothing.
+[So were forks](bugs/copy_inherits_unseen_damage.md). A client that sees its file's hash on the branch sends nothing.
 
 ## What it costs
 

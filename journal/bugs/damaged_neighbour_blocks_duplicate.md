@@ -9,4 +9,4 @@ once.
 
 **Test.** `a_file_can_be_copied_out_of_a_damaged_pack_if_its_own_chunks_are_sound`.
 
-**Cost.** A copy reads what it needs of packs that are marked as damaged.
+**Cost.** A copy reads what it needs of packs that are marked as damaged, even if `inspect_reused` is off.

@@ -7,8 +7,8 @@ acknowledged on it, and the file read as an error.
 failed to read back, unless the damage had reached the pack's record.
 
 **Fix.** It is on by default everywhere, and the setting remains. An earlier root with other packs is kept only if it reads back
-within 10 s; otherwise the upload's own, which has been read back, takes its place. A copy between repositories still reads
-nothing back, as nobody has sent its bytes and it is no worse off than its source.
+within 10 s; otherwise the upload's own, which has been read back, takes its place. [Copies](copy_inherits_unseen_damage.md) are
+read back too.
 
 **Test.** `by_default_neither_an_upload_nor_an_import_inherits_unseen_damage`.
 

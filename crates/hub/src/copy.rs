@@ -1,7 +1,9 @@
-//! Copies between repositories. They share packs, so no bytes move.
+//! Copies between repositories. They share packs, which are read back, and not stored again.
 //!
 //! Invariant (reachable): every new root comes from `Store::copy`, which pins and checks the packs
 //! as an upload would. The source may be deleted at any moment.
+
+use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Caller};
@@ -24,12 +26,28 @@ impl Hub {
     ) -> Result<Vec<Sha256>> {
         let to = self.open(caller, to, Access::Write).await?;
         let from = self.open_switched(caller, from, Access::Read).await?;
+        hold(|| self.inspect_objects(from.id, to.id, files)).await?;
         let missing = self.copy_roots(from.id, to.id, files).await?;
         self.mirror(to.id, files).await?;
         match missing.len() == files.len() {
             true => self.believe(&from, Ok(missing)).await,
             false => Ok(missing),
         }
+    }
+
+    async fn inspect_objects(
+        &self,
+        from: RepositoryId,
+        to: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<()> {
+        let roots = stream::iter(files.iter().copied())
+            .then(|sha256| async move {
+                Ok(self.store.root(from, &sha256).await?.map(|root| (sha256, root)))
+            })
+            .try_filter_map(|found| ready(Ok(found)))
+            .boxed();
+        Ok(self.store.inspect_before_copying(from, to, roots).await?)
     }
 
     /// Returns the files that `from` lacks.

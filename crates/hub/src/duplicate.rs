@@ -1,4 +1,4 @@
-//! Duplicates a repository, with its refs, history and objects. No bytes move.
+//! Duplicates a repository, with its refs, history and objects. No bytes are stored again.
 //!
 //! The copy is filled as a pending incarnation, which nobody else can reach, and is named last. So
 //! filling it cannot undo a user's write, and a failure leaves no repository behind.
@@ -8,6 +8,7 @@
 //! If a file was purged meanwhile, the roots are copied again.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 
 use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller};
@@ -79,6 +80,7 @@ impl Duplicate<'_> {
                 let (commits, files) = hold(|| catalog.reached(self.source.id, &refs)).await?;
                 (commits, Some(files))
             };
+            hold(|| self.inspect_files(only.as_ref())).await?;
             repeat(|| self.copy_files(only.as_ref())).await?;
             repeat(|| async {
                 catalog.copy_history(self.source.id, self.id, &commits).await?;
@@ -97,6 +99,14 @@ impl Duplicate<'_> {
         fault::gate("duplicate-before-naming").await;
         self.require_free_name().await?;
         hold(|| catalog.name_pending(self.name, self.id, private)).await.map(drop)
+    }
+
+    /// A root that this misses is newer, and was read back as it was made.
+    async fn inspect_files(&self, only: Option<&BTreeSet<Sha256>>) -> Result<()> {
+        let (store, from) = (&self.hub.store, self.source.id);
+        let roots = (store.all_roots(from))
+            .try_filter(|(sha256, _)| ready(only.is_none_or(|files| files.contains(sha256))));
+        Ok(store.inspect_before_copying(from, self.id, roots).await?)
     }
 
     /// Copies the roots and the tombstones. It fails, to be repeated, if a purge came in between.

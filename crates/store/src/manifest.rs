@@ -43,7 +43,7 @@ pub(crate) struct Draft {
     pub(crate) pages: Option<Pack>,
     /// The manifest's pin covers this pack too, which for most files saves a pin of its own.
     pub(crate) last_pack: Option<Pack>,
-    /// Whether it is another root's manifest, whose bytes nobody has sent or read back.
+    /// Whether it is another root's manifest, whose bytes nobody has sent.
     pub(crate) is_a_copy: bool,
 }
 

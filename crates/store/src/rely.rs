@@ -517,7 +517,7 @@ impl Store {
         if inspection.await.unwrap_or(Ok(false))? {
             return Ok(true);
         }
-        // A copy has not been read back either, so it replaces only what is known to be damaged.
+        // A copy may not have been read back either, so it replaces only what is known to be damaged.
         Ok(self.heal(earlier, &new.root).await? && new.is_a_copy)
     }
 
@@ -526,7 +526,8 @@ impl Store {
         self.unpin(secured.own_pin.as_slice()).await;
     }
 
-    /// Gives `to` a file of `from`, sharing its chunks. The caller has checked the right to read it.
+    /// Gives `to` a file of `from`, sharing its chunks. The caller has checked the right to read it,
+    /// and has called [`Self::inspect_before_copying`].
     pub async fn copy(
         &self,
         from: RepositoryId,

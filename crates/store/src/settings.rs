@@ -34,7 +34,7 @@ pub struct Settings {
     pub resume_bytes: u64,
     /// The fragmentation cap may store chunks again, up to this share of a whole file's new bytes.
     pub rewrite_percent: u8,
-    /// Whether an upload or an import reads back the stored chunks that it reuses.
+    /// Whether an upload, a copy or an import reads back the stored chunks that it reuses.
     pub inspect_reused: bool,
     /// How much of its predecessors one dedup answer describes to a client that sends chunks.
     pub instalment_bytes: u64,

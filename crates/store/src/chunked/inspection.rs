@@ -1,31 +1,62 @@
-//! Reads back the chunks that a shard names and its upload did not send.
+//! Reads back the chunks that a shard names and its upload did not send, and those of a copy.
 //!
 //! That can take longer than a client waits, and its next attempt may come to another gateway. So
 //! what has been read is marked with empty pins, which any gateway sees and which end with the upload.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES, Sha256};
 use tessera_formats::ChunkSet;
 use tessera_metadata::Key;
+use tessera_runtime::ErrorKind;
 use tokio::time::Instant;
 
-use super::Upload;
 use super::accept::READ_BYTES;
+use super::{Grantee, Upload};
 use crate::silence::Waiting;
-use crate::{Error, Pin, Pinned, Result, Root, Store};
+use crate::{Error, FileId, Pin, Pinned, RepositoryId, Result, Root, Store, UploadId};
 
+const FILES_AT_ONCE: usize = 8;
 const PACKS_AT_ONCE: usize = 4;
 /// Most shards are over by this time, and so write no marks.
 const MARKING_AFTER: Duration = Duration::from_millis(500);
 
-/// One attempt at one shard.
+impl Store {
+    /// Reads back `files` of `from`, which are about to be copied to `to`. Fails if one is damaged.
+    ///
+    /// Each attempt at a duplicate has another `to`, so the marks lie in `from`, under `to`'s account.
+    pub async fn inspect_before_copying(
+        &self,
+        from: RepositoryId,
+        to: RepositoryId,
+        files: impl Stream<Item = Result<(Sha256, Root)>> + Send,
+    ) -> Result<()> {
+        if !self.0.settings.inspect_reused {
+            return Ok(());
+        }
+        let id = *Sha256::of(to.account()).as_bytes().first_chunk().expect("a hash is longer");
+        let upload = Upload { repository: from, id: UploadId(id), grantee: Grantee(id) };
+        let earlier = self.pins_of(&upload).await?.into_iter().map(|(key, _)| key).collect();
+        let inspection = Inspection { reader: to, ..Inspection::new(self, &upload, &earlier) };
+        let inspect = |(sha256, root)| inspection.of_source(sha256, root);
+        let outcome = files.try_for_each_concurrent(FILES_AT_ONCE, inspect).boxed().await;
+        if !outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry) {
+            let marks = inspection.take_marks();
+            self.unpin(&Vec::from_iter(marks.into_iter().chain(earlier))).await;
+        }
+        outcome
+    }
+}
+
+/// One attempt at one shard, or at one copy.
 pub(super) struct Inspection<'a> {
     store: &'a Store,
     upload: &'a Upload,
+    /// Whose share of memory the reads take.
+    reader: RepositoryId,
     /// The keys of the pins that the upload had when the attempt began.
     pins: &'a BTreeSet<Key<Pin>>,
     began: Instant,
@@ -34,7 +65,8 @@ pub(super) struct Inspection<'a> {
 
 impl<'a> Inspection<'a> {
     pub(super) fn new(store: &'a Store, upload: &'a Upload, pins: &'a BTreeSet<Key<Pin>>) -> Self {
-        Self { store, upload, pins, began: Instant::now(), marks: Mutex::default() }
+        let reader = upload.repository;
+        Self { store, upload, reader, pins, began: Instant::now(), marks: Mutex::default() }
     }
 
     /// The digest may come from caches. If a pack fails, the client's next upload sends its bytes.
@@ -42,14 +74,29 @@ impl<'a> Inspection<'a> {
         if !self.store.0.settings.inspect_reused {
             return Ok(());
         }
-        let listed = self.store.listed_chunks(&root.manifest).await?;
-        let packs = stream::iter(listed).map(|(pack, chunks)| self.of_pack(pack, chunks));
-        packs.buffer_unordered(PACKS_AT_ONCE).boxed().try_collect().await
+        self.of_packs(self.store.listed_chunks(&root.manifest).await?).await
     }
 
     /// Hands the duty of dropping this attempt's marks to the caller.
     pub(super) fn take_marks(&self) -> BTreeSet<Key<Pin>> {
         std::mem::take(&mut self.marks.lock())
+    }
+
+    /// Nothing pins the source of a copy, so it counts only while it is still that file's root. A
+    /// root that takes its place has just been read back.
+    async fn of_source(&self, sha256: Sha256, root: Root) -> Result<()> {
+        let Self { store, upload, .. } = self;
+        let read = async { self.of_packs(store.needed_chunks(&root.manifest).await?).await };
+        let Err(error) = read.await else { return Ok(()) };
+        match store.live_root(FileId { repository: upload.repository, sha256 }).await? {
+            Some(now) if now.value.manifest == root.manifest => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    async fn of_packs(&self, needed: BTreeMap<Hash, ChunkSet>) -> Result<()> {
+        let packs = stream::iter(needed).map(|(pack, chunks)| self.of_pack(pack, chunks));
+        packs.buffer_unordered(PACKS_AT_ONCE).boxed().try_collect().await
     }
 
     async fn of_pack(&self, pack: Hash, chunks: ChunkSet) -> Result<()> {
@@ -61,7 +108,7 @@ impl<'a> Inspection<'a> {
             return Ok(());
         }
         let bytes = READ_BYTES.min((chunks.len() * MAX_CHUNK_BYTES) as u64);
-        let memory = store.0.verifying.memory(upload.repository, bytes).await;
+        let memory = store.0.verifying.memory(self.reader, bytes).await;
         if !store.inspect_pack(&pack, &chunks, Waiting::ForWritableCells).await? {
             return Err(Error::damaged(&pack, "it does not read back"));
         }

@@ -2,9 +2,9 @@
 //!
 //! Invariant (saved): a pack gets a record only after its object was read back as it was written.
 //!
-//! Invariant (saved): unless [`Settings::inspect_reused`](crate::Settings) is off, an upload or an
-//! import makes a root only if each chunk that it reuses was read from its object, past every cache
-//! and since it began, and had its checksum. So it cannot inherit damage that nobody has found.
+//! Invariant (saved): unless [`Settings::inspect_reused`](crate::Settings) is off, an upload, a copy
+//! or an import makes a root only if each chunk that it reuses was read from its object, past every
+//! cache and since it began, and had its checksum. So it cannot inherit damage that nobody has found.
 
 use std::collections::BTreeMap;
 use std::future::ready;

@@ -170,6 +170,26 @@ async fn a_shard_that_is_sent_again_goes_on_reading_back_where_any_node_stopped(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_that_is_asked_for_again_goes_on_reading_back_where_any_node_stopped() {
+    let _threads = on_this_thread();
+    let (bucket, store) = on_one_cell(Settings { pack_bytes: MIB as u64 / 4, ..inspecting() });
+    let source = repository("a");
+    write(&store, source, &noise(1, 12 * MIB)).await;
+
+    *bucket.each_get_takes.lock() = Duration::from_millis(500);
+    for attempt in 0.. {
+        assert!(attempt < 12, "it never ends");
+        let node = store.reopen(inspecting());
+        let read = node.inspect_before_copying(source, repository("b"), node.all_roots(source));
+        if let Ok(read) = timeout(Duration::from_secs(10), read).await {
+            assert!(read.is_ok() && attempt > 0);
+            break;
+        }
+    }
+    assert!(records::<Pin>(&store).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_lies_in_a_silent_cell_is_stored_anew_without_a_long_wait() {
     let _threads = on_this_thread();
     let (owner, first) = (repository("a"), noise(1, 2 * MIB));

@@ -190,8 +190,8 @@ pub(crate) struct Limits {
     /// that it is read in fewer requests
     #[arg(long, env = "TESSERA_REWRITE_PERCENT", value_name = "PERCENT", default_value = "0")]
     pub(crate) rewrite_percent: u8,
-    /// Whether uploads and imports read back the stored chunks that they reuse. Without that, one can
-    /// be acknowledged on damage that nobody has found yet
+    /// Whether uploads, copies and imports read back the stored chunks that they reuse. Without that,
+    /// one can be acknowledged on damage that nobody has found yet
     #[arg(long, env = "TESSERA_INSPECT_REUSED", value_name = "BOOL", default_value_t = true)]
     #[arg(action = clap::ArgAction::Set)]
     pub(crate) inspect_reused: bool,

@@ -7,7 +7,8 @@ use lab_cluster::Node;
 use lab_driver::{Content, Protocol};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{ensure_file, eventually};
-use serde_json::Value;
+use reqwest::Method;
+use serde_json::{Value, json};
 
 use crate::{PATH, Site, flip_bit, push_scattered};
 
@@ -185,5 +186,27 @@ async fn a_later_version_takes_over_the_hints_of_a_purged_one() -> Result<()> {
     let mut upload = bob.xet_upload("main").await?;
     upload.add(&second.pointer().await, &second).await?;
     assert_eq!(upload.sent_bytes, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_copy_is_acknowledged_on_damage_that_nobody_has_found() -> Result<()> {
+    for is_whole_repository in [true, false] {
+        let (site, bytes) = (Site::start().await?, noise(1, MIB));
+        let (source, pointer) = site.model_with("source", &bytes).await?;
+        let target = json!({ "type": "model", "name": site.model("target").await?.id() });
+        let files = json!([{ "sha256": pointer.sha256, "filename": PATH }]);
+        let (route, body) = match is_whole_repository {
+            true => ("duplicate", json!({ "repository": "ada/fork" })),
+            false => ("lfs-files/duplicate", json!({ "target": target, "files": files })),
+        };
+        let copy = || site.client.request(Method::POST, &source.api(route)).json(&body).send();
+
+        flip_bit(&site.only_object()?, 50)?;
+        assert_eq!(copy().await?.status(), 500, "{route}");
+        source.push(Protocol::WholeFile, "main", "again", &bytes[..]).await?;
+        assert_eq!(copy().await?.status(), 200, "{route}");
+        site.check().await?;
+    }
     Ok(())
 }
