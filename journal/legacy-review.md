@@ -66,7 +66,8 @@ two seconds. The simulation showed a 404 for a repository that existed, after a 
 silence would stop the creation of repositories whenever the hub is down. Now an empty listing vouches for nothing, and
 the hub counts as silent only if it also fails to answer `whoami`. The simulation had been given an excuse for this 404, and
 no longer has it. With the hub off, each request for a missing name then waited two seconds. So a node that has just
-found the hub silent gives it only a tenth of a second, for the next half minute.
+found the hub silent gives it only a tenth of a second, for the next half minute. Silence now counts
+[only once `verify` has passed](bugs/silence_hides_unlisted_repository.md).
 
 **A `verify` that passed without proof of the token** stopped gateways from asking the hub about unknown names, although it
 did not allow the hub to be turned off. After a round against an empty hub, every repository was therefore hidden when the

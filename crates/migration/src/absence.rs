@@ -2,6 +2,9 @@
 //!
 //! Only questions that a client can do without come here: whose an unknown token is, what the legacy
 //! hub would list, and whether it has a repository that its finished listing did not hold.
+//!
+//! Invariant (kept): until `verify` has passed, only the hub's own word shows that a name is free.
+//! A listing may have left a repository out, and a node that was frozen finds every hub silent.
 
 use std::time::Duration;
 
@@ -30,12 +33,15 @@ impl Migration {
         }
     }
 
-    /// The answer to `question`, or `None` if the legacy hub answers nothing at all. A hub that is
-    /// slow with this one question, or fails it, is still there, so that is not taken for a no.
+    /// The answer to `question`, or `None` if `verify` has passed and the legacy hub answers nothing
+    /// at all. A hub that is slow with this one question, or fails it, is still there.
     pub(crate) async fn unless_silent<T>(
         &self,
         question: impl Future<Output = Result<T>>,
     ) -> Result<Option<T>> {
+        if !self.is_verified().await? {
+            return question.await.map(Some);
+        }
         let falls_silent = async {
             let last = *self.found_silent.lock();
             if last.is_some_and(|last| last.elapsed() < SILENCE_REMEMBERED)

@@ -45,18 +45,9 @@ impl Migration {
             let is_current = repository.seen_since_start;
             return if is_current { Ok(seen) } else { self.reconcile_from(name, seen).await };
         }
-        let control = self.recent_control().await?;
-        if control.hub_is_released() {
+        if self.recent_control().await?.hub_is_released() {
             return Ok(seen);
         }
-        // A repository that is set aside may return, so no silence may pass for its absence
-        // until `verify` has accounted for it.
-        if !control.listing_is_believed()
-            || control.verified.is_none() && self.is_set_aside(seen.as_ref()).await?
-        {
-            return self.reconcile(name).await;
-        }
-        // Only a write that bypassed the gateways can have made it, and `verify` looks for those.
         match self.unless_silent(self.reconcile(name)).await? {
             Some(record) => Ok(record),
             None => Ok(self.catalog.lookup(name).await?),
@@ -157,10 +148,10 @@ impl Migration {
         }
     }
 
-    /// Where the legacy hub redirects a name that stands for nothing here. Once its listing is
-    /// complete the hub may have been turned off, and is no longer waited for.
+    /// Where the legacy hub redirects a name that stands for nothing here. Once `verify` has
+    /// passed the hub may have been turned off, and is no longer waited for.
     pub async fn learn_alias(&self, name: &RepositoryName) -> Result<Option<Alias>> {
-        match self.recent_control().await?.listing_is_believed() {
+        match self.is_verified().await? {
             true => self.aliases.learn_unless_silent(name).await,
             false => self.aliases.learn(name).await,
         }

@@ -69,7 +69,7 @@ impl Control {
         self.listings_done > 0
     }
 
-    /// Whether a name with no record may be taken to be free when the legacy hub is silent.
+    /// Whether the workers' listing bears out the legacy hub's denial of a name with no record.
     pub(crate) fn listing_is_believed(&self) -> bool {
         self.estate_is_known() && !self.listed_nothing || self.verified.is_some()
     }

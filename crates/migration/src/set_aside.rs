@@ -262,13 +262,6 @@ impl Migration {
         Err(Error::Contended)
     }
 
-    /// Whether this tombstone took the place of a repository that is still set aside.
-    pub(crate) async fn is_set_aside(&self, tombstone: Option<&Repository>) -> Result<bool> {
-        let Some(tombstone) = tombstone else { return Ok(false) };
-        let key = self.former_key(&tombstone.name, tombstone.authority.legacy_id().unwrap_or(""));
-        Ok(self.metadata.get(&key).await?.is_some_and(|former| !former.value.deleted))
-    }
-
     /// The incarnations that this name stood for earlier, both deleted and set aside.
     pub(crate) async fn formers(&self, name: &RepositoryName) -> Result<Vec<Versioned<Former>>> {
         let formers = self.metadata.scan_all(self.by_name::<Former>(name));

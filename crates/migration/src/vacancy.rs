@@ -34,7 +34,7 @@ impl Migration {
         let shown = if control.hub_is_released() {
             None
         } else if control.listing_is_believed() {
-            // The finished listing did not hold it, and the hub may have been turned off since.
+            // The finished listing did not hold it, so no other is made.
             let asked = async {
                 let (shown, credible) = tokio::join!(biased;
                     self.shown_to(creator, name),

@@ -9,7 +9,8 @@ use reqwest::Method;
 use serde_json::Value;
 
 use crate::world::{
-    BOB, NOTE, Setup, WEIGHTS, World, catching, ensure_file, texts, weights, write_note_meanwhile,
+    BOB, NOTE, Setup, WEIGHTS, World, catching, ensure_file, status, texts, weights,
+    write_note_meanwhile,
 };
 
 const ID: &str = "ada/model";
@@ -111,6 +112,24 @@ async fn a_denial_after_the_start_blocks_the_migration_until_the_hub_is_right(
         ensure_as_it_was(&model).await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_silent_hub_is_not_taken_to_lack_a_repository_that_it_did_not_list() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("ada/listed").await?;
+    let model = world.old_model(ID).await?;
+    let _unlisted = liar.tell(Lie::unlisted(ID));
+    world.switch_all().await?;
+    // This makes the gateway learn that the listing has ended.
+    world.model("ada/new").create(false).await?;
+
+    let silence = liar.tell(Lie::refuse(|_, _| true, 503, "Unavailable"));
+    let (read, created) = tokio::join!(model.refs(), model.create(false));
+    let statuses = [status(read), status(created)];
+    ensure!(statuses == [503, 503], "the name was taken to be free: {statuses:?}");
+    silence.end();
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
 }
 
 #[tokio::test]
