@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
-use tessera_catalog::{Commit, CommitId, FewestDigits, PinnedCommit, Repository};
+use tessera_catalog::{Commit, CommitId, FewestDigits, PinnedCommit, Repository, RepositoryName};
 use tessera_metadata::Transaction;
 use tessera_store::RepositoryId;
 
@@ -51,9 +51,7 @@ impl Migration {
         let keys: Vec<_> = commits.iter().map(|commit| Commit::key(ours.id, *commit)).collect();
         let mut obstacles = Vec::new();
         for (commit, stored) in commits.into_iter().zip(self.metadata.get_many(&keys).await?) {
-            if stored.is_none()
-                && self.commit_there(&ours.name, &commit.to_string()).await? == Some(commit)
-            {
+            if stored.is_none() && self.is_served_there(&ours.name, commit).await? {
                 let detail = format!(
                     "commit {commit} has been read by its id, and no ref reaches it. If its owner \
                      wants to keep it, tag it on the legacy hub and verify again"
@@ -62,5 +60,12 @@ impl Migration {
             }
         }
         Ok(obstacles)
+    }
+
+    /// Two routes are asked, so that one false denial does not lose the commit.
+    async fn is_served_there(&self, name: &RepositoryName, commit: CommitId) -> Result<bool> {
+        let id = commit.to_string();
+        Ok(self.commit_there(name, &id).await? == Some(commit)
+            || self.log_down_to(name, &id, commit).await?.contains(&commit))
     }
 }

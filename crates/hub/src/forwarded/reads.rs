@@ -186,7 +186,10 @@ impl There<'_> {
         let large: Vec<_> = entries.iter().filter_map(|entry| entry.file?.sha256).collect();
         self.hub.confirm_if_purged(&self.repository, &large).await?;
         let is_enough = |file: legacy::File| file.sha256.is_some() || !has_purges;
-        if entries.iter().all(|entry| entry.file.is_some_and(is_enough)) {
+        // A commit that is read by a part of its id is noted for `verify` only once it is looked up.
+        let may_be_short_id = revision.parse::<CommitId>().is_err()
+            && revision.bytes().all(|byte| byte.is_ascii_hexdigit());
+        if !may_be_short_id && entries.iter().all(|entry| entry.file.is_some_and(is_enough)) {
             return self.entries(None, entries).await;
         }
         // A folder's id is made from its commit's, and an inline file is read at a commit. This

@@ -2,12 +2,14 @@
 //! is owed goes with it, and never with its name.
 
 use anyhow::{Result, ensure};
+use lab_cluster::Lie;
 use lab_driver::{Content, Edit, Protocol};
 use lab_legacy_hub::{GitRepository, Quirks};
 use lab_scenarios::overtake;
+use serde_json::json;
 
 use crate::real_hub::{ID, Site};
-use crate::world::{WEIGHTS, ensure_file, ensure_refused, first_large_file, weights};
+use crate::world::{Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, weights};
 
 /// Makes two repositories with the same commit, as a clone has, in one second or in two.
 async fn clones(site: &Site, in_one_second: bool) -> Result<[String; 2]> {
@@ -136,7 +138,7 @@ async fn verify_imports_a_commit_that_the_old_name_acknowledged_after_the_switch
 
 #[tokio::test]
 async fn verify_names_a_commit_that_was_read_by_its_id_and_that_no_ref_reaches() -> Result<()> {
-    for read in ["file", "short id", "description", "history"] {
+    for read in ["file", "short id", "paths", "description", "history"] {
         let (mut site, git) = Site::start(Quirks::real_hub()).await?;
         let kept = git.commit("main").text("a", "kept").make()?;
         let squashed = git.commit("main").text("a", "pinned").make()?;
@@ -145,6 +147,10 @@ async fn verify_names_a_commit_that_was_read_by_its_id_and_that_no_ref_reaches()
         match read {
             "file" => drop(site.model.resolve(&squashed, "a").await?),
             "short id" => drop(site.model.resolve(&squashed[..8], "a").await?),
+            "paths" => {
+                let route = format!("/api/models/{ID}/paths-info/{}", &squashed[..8]);
+                site.ada.post(&route, &json!({ "paths": ["a"] })).await?;
+            }
             "description" => drop(site.model.info(&squashed).await?),
             _ => drop(site.model.commits(&squashed).await?),
         }
@@ -163,4 +169,20 @@ async fn verify_names_a_commit_that_was_read_by_its_id_and_that_no_ref_reaches()
         ensure!(site.ada.model(id).resolve(&squashed, "a").await.is_ok() == is_wanted);
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn one_route_that_denies_a_commit_read_by_its_id_does_not_let_verify_pass() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    direct.create_branch("brief", "main").await?;
+    let pinned = direct.commit("brief", &[Edit::Inline("a", b"pinned")]).await?;
+    direct.delete_branch("brief").await?;
+    model.resolve(&pinned, "a").await?;
+    world.switch_all().await?;
+
+    let route = format!("/revision/{pinned}");
+    let _denial =
+        liar.tell(Lie::refuse(move |_, path| path.ends_with(&route), 404, "RevisionNotFound"));
+    ensure_refused(world.migrate(&["verify"]).await, &["pinned-commit", &pinned])
 }
