@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessera_metadata::{Key, Version, Versioned};
+use tessera_metadata::Key;
+use tessera_runtime::Timestamp;
 use tokio::time::Instant;
 
 use super::Job;
@@ -19,8 +20,9 @@ const LEASES_REMEMBERED: u32 = 10;
 
 pub(super) struct Contested {
     lease: Duration,
-    /// The version of each such job, and when it was first seen.
-    watched: BTreeMap<Key<Job>, (Version, Instant)>,
+    /// The end of each such job's lease, and when that was first seen. The job's version would not do,
+    /// since gateways change it every second while users pull from its repository.
+    watched: BTreeMap<Key<Job>, (Timestamp, Instant)>,
 }
 
 impl Contested {
@@ -29,17 +31,17 @@ impl Contested {
     }
 
     /// Whether a job that is due by its date may be taken.
-    pub(super) fn may_take(&mut self, key: &Key<Job>, job: &Versioned<Job>) -> bool {
-        if job.value.holder.is_none() || job.value.turns < UNCONTESTED_TURNS {
+    pub(super) fn may_take(&mut self, key: &Key<Job>, job: &Job) -> bool {
+        if job.holder.is_none() || job.turns < UNCONTESTED_TURNS {
             return true;
         }
         match self.watched.get(key) {
             // A holder renews three times in each lease.
-            Some((version, since)) if *version == job.version => since.elapsed() >= self.lease / 2,
+            Some((due, since)) if *due == job.due => since.elapsed() >= self.lease / 2,
             _ => {
                 self.watched
                     .retain(|_, (_, since)| since.elapsed() < self.lease * LEASES_REMEMBERED);
-                self.watched.insert(key.clone(), (job.version, Instant::now()));
+                self.watched.insert(key.clone(), (job.due, Instant::now()));
                 false
             }
         }

@@ -199,7 +199,7 @@ impl<'a> Search<'a> {
                     |(other, version, _): &(_, _, _)| (other, *version) == (key, job.version);
                 job.value.is_due()
                     && !self.handed_out.iter().any(is_handed_out)
-                    && self.contested.may_take(key, job)
+                    && self.contested.may_take(key, &job.value)
             });
             self.candidates.extend(due.take(JOBS_PER_ACCOUNT).cloned());
             cursor = Some(match self.candidates.len() == before {

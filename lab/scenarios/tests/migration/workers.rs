@@ -163,3 +163,24 @@ async fn workers_whose_clocks_are_hours_apart_let_each_other_finish() -> Result<
     let verified = timeout(Duration::from_secs(120), world.migrate(&["verify"])).await;
     verified.context("verify did not end")?.map(drop)
 }
+
+#[tokio::test]
+async fn a_job_that_has_outlived_several_workers_is_taken_while_users_pull() -> Result<()> {
+    let mut world =
+        World::with(Setup { nodes: &["--migration-lease=4s"], ..Setup::default() }).await?;
+    let direct = world.direct("ada/hot");
+    direct.create(false).await?;
+    direct.push(Protocol::WholeFile, "main", WEIGHTS, noise(1, 32 * MIB)).await?;
+    world.migrate(&["start", "--rate=200kB/s"]).await?;
+    let url = format!("{}/ada/hot/resolve/main/{WEIGHTS}", world.gateway.url);
+    let client = reqwest::Client::new();
+    for turn in 1..=4 {
+        eventually(&format!("worker {turn} has taken the job"), async || {
+            client.get(&url).header("range", "bytes=0-9").send().await?.bytes().await?;
+            Ok(counted(&world.worker, "copied_bytes").await? > 0)
+        })
+        .await?;
+        world.worker.process.restart().await?;
+    }
+    Ok(())
+}
