@@ -154,10 +154,38 @@ impl Vouched {
     }
 }
 
+/// Takes from `new` what a token's record has lost between `before` and `now`.
+fn keep_losses(new: &mut Token, before: Option<&Token>, now: Option<&Token>) -> Option<()> {
+    let (before, now, adoption) = (before?, now?, new.adoption.as_mut()?);
+    let (had, has) = (before.adoption.as_ref()?, now.adoption.as_ref()?);
+    adoption.disowned = has.disowned && !had.disowned;
+    for (organisation, role) in had.roles().iter() {
+        if has.role_in(organisation) < Some(role) {
+            adoption.lower(organisation, has.role_in(organisation));
+            adoption.left.extend(has.left.get(organisation).cloned());
+        }
+    }
+    if now.scope.access < before.scope.access {
+        new.scope.access = now.scope.access;
+    }
+    Some(())
+}
+
 impl Accounts {
     /// Records what the legacy hub says of the token with this hash.
     pub async fn adopt(&self, hash: Sha256, vouched: &Vouched) -> Result<()> {
         self.record(hash, vouched, |_, _| ()).await
+    }
+
+    /// The same, for an answer that was asked for when the token's record was `before`. What the token
+    /// has lost since then stays lost, because that may be the hub's later word.
+    pub async fn adopt_as_of(
+        &self,
+        before: Option<&Token>,
+        hash: Sha256,
+        vouched: &Vouched,
+    ) -> Result<()> {
+        self.record(hash, vouched, |new, now| _ = keep_losses(new, before, now)).await
     }
 
     /// Records what is said of a token, as `amend` corrects it in the light of the old record. A token
@@ -166,7 +194,7 @@ impl Accounts {
         &self,
         hash: Sha256,
         vouched: &Vouched,
-        amend: fn(&mut Token, Option<&Token>),
+        amend: impl Fn(&mut Token, Option<&Token>),
     ) -> Result<()> {
         let id = TokenId::of(hash);
         let unshared = self.unshared_names(vouched, self.token(id).await?).await?;

@@ -23,6 +23,9 @@ pub enum Error {
         /// What the network or the hub said.
         reason: String,
     },
+    /// The hub answered in full, but did not say whose a token is in any form that we know.
+    #[error("the legacy hub does not say whose the token is; try again")]
+    Unintelligible,
     /// The hub does not accept the operator's token. Nothing changed.
     #[error("the legacy hub rejects the operator's token: correct TESSERA_LEGACY_TOKEN")]
     OperatorRejected,

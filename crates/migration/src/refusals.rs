@@ -9,12 +9,17 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, TokenId};
-use tessera_catalog::RepositoryName;
-use tessera_legacy::{LegacyHub, Probe, Role};
+use tessera_catalog::{Kind, RepositoryName};
+use tessera_legacy::{Error as LegacyError, LegacyHub, Probe, Role};
 use tessera_metadata::{Key, Metadata, Record};
+use tokio::time::timeout;
 
 use crate::Result;
+use crate::absence::CLAIM_TIMEOUT;
 use crate::control::HOME;
+
+/// An owner whose repositories cost the hub nothing to list.
+const NOBODY: &str = "tessera-made-this-up";
 
 /// Some of its user's own repositories in which the hub has given a token this access.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -55,8 +60,13 @@ impl Refusals {
     /// Whether the hub no longer knows the operator's token. If so it has probably lost all its
     /// tokens, and its not knowing a user's token does not mean that this one was revoked.
     pub(crate) async fn forgets_operator(&self) -> Result<bool> {
-        Ok(self.metadata.get(&self.operator_key()).await?.is_some()
-            && self.legacy.operator().await?.is_none())
+        if self.metadata.get(&self.operator_key()).await?.is_some() {
+            return Ok(self.legacy.operator().await?.is_none());
+        }
+        // A hub that never names the operator shows it by refusing even an empty listing.
+        let listing = self.legacy.repositories(Kind::Model, Some(NOBODY), None);
+        let Ok(Err(error)) = timeout(CLAIM_TIMEOUT, listing).await else { return Ok(false) };
+        Ok(matches!(error, LegacyError::OperatorRejected) || error.status() == Some(403))
     }
 
     /// Whether the hub refuses a token in all of its user's own repositories that `own` tried,

@@ -122,7 +122,7 @@ impl Migration {
         if !self.is_news(token, identity.as_ref()) && !is_doubted {
             return Ok(());
         }
-        match self.examine(secret, identity, is_doubted.then_some(name)).await {
+        match self.examine(secret, Some(token), identity, is_doubted.then_some(name)).await {
             // The answer has been heeded, and deleting is how a full store gets room again.
             Err(error) if error.kind() == ErrorKind::Full => Ok(()),
             outcome => outcome.map(drop),
@@ -188,7 +188,7 @@ impl Migration {
         let identity = asking.await.map_err(|_| Error::TokenUnconfirmed(id))??;
         // A token that has ended is still asked about, because that refusal may have been false.
         if self.is_news(&token, identity.as_ref()) {
-            self.examine(secret, identity, None).await?;
+            self.examine(secret, Some(&token), identity, None).await?;
         }
         self.questions.rechecked.insert(id, began);
         Ok(())

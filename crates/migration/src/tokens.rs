@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
-use tessera_accounts::{Access, Caller, Extent, Token, TokenId, Vouched};
+use tessera_accounts::{Access, Adoption, Caller, Extent, Token, TokenId, Vouched};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{Credential, Identity, Listed, Probe, Role};
@@ -22,6 +22,8 @@ const OUR_PREFIX: &str = "tsr_";
 const PROBE_LIFETIMES: u32 = 20;
 /// The same, if the owner had no repository to try it on.
 const EMPTY_PROBE_LIFETIMES: u32 = 4;
+/// How often the hub is asked again when it has ended a token.
+const SECOND_CHANCES: usize = 2;
 /// How many of an owner's records are looked through for one that came from the legacy hub.
 const RECORDS_TRIED: usize = 100;
 
@@ -65,13 +67,15 @@ impl Migration {
         secret: &str,
         also: Option<&RepositoryName>,
     ) -> Result<BTreeSet<String>> {
-        self.examine(secret, self.legacy.whoami(secret).await?, also).await
+        let before = self.accounts.token(TokenId::of(Sha256::of(secret.as_bytes()))).await?;
+        self.examine(secret, before.as_ref(), self.legacy.whoami(secret).await?, also).await
     }
 
-    /// The same, given what the hub says of the token.
+    /// The same, given what the hub says of the token, and its record from `before` the hub was asked.
     pub(crate) async fn examine(
         &self,
         secret: &str,
+        before: Option<&Token>,
         identity: Option<Identity>,
         also: Option<&RepositoryName>,
     ) -> Result<BTreeSet<String>> {
@@ -88,12 +92,19 @@ impl Migration {
             }
             heed(None);
             self.accounts.disown(id).await?;
+            if record.as_ref().is_some_and(Token::is_valid) {
+                return Box::pin(self.ask_again(secret, id, also)).await;
+            }
             return Ok(BTreeSet::new());
         };
         heed(Some(&as_stated(&identity)));
         let owners = [&identity.user].into_iter().chain(identity.organisations.keys());
+        let record = record.as_ref();
         let probes = owners.map(|owner| async move {
             let also = also.filter(|name| name.owner() == owner);
+            if record.is_some_and(|record| !writes_under(record, owner)) {
+                self.forget_leave_to_write(id, owner);
+            }
             let (probe, is_fresh) = self.probe(secret, owner, also).await?;
             Result::<_>::Ok((owner.as_str(), probe, is_fresh))
         });
@@ -133,7 +144,7 @@ impl Migration {
         for owner in vouched.names() {
             self.kept_tokens.keep(owner, secret).await?;
         }
-        self.accounts.adopt(hash, &vouched).await?;
+        self.accounts.adopt_as_of(before, hash, &vouched).await?;
         let mut untried = BTreeSet::new();
         for (owner, probe, is_fresh) in probes {
             match probe.role {
@@ -143,6 +154,30 @@ impl Migration {
             }
         }
         Ok(untried)
+    }
+
+    /// Gives the hub the chance to take back a refusal that has just ended a token. It may be false, and
+    /// the hub may be turned off before anyone else asks.
+    async fn ask_again(
+        &self,
+        secret: &str,
+        id: TokenId,
+        also: Option<&RepositoryName>,
+    ) -> Result<BTreeSet<String>> {
+        let ended = self.accounts.token(id).await?;
+        for _ in 0..SECOND_CHANCES {
+            let answer = timeout(CLAIM_TIMEOUT, self.legacy.whoami(secret)).await;
+            if let Ok(Ok(identity @ Some(_))) = answer {
+                return self.examine(secret, ended.as_ref(), identity, also).await;
+            }
+        }
+        Ok(BTreeSet::new())
+    }
+
+    /// Forgets a trial that let a token write, since another node may have been refused after it.
+    fn forget_leave_to_write(&self, id: TokenId, owner: &str) {
+        let writes = Some(Role::Everywhere(Access::Write));
+        self.tokens_probed.remove_if(&(id, owner.to_owned()), |(probe, _)| probe.role == writes);
     }
 
     /// What trying a token on one owner's repositories shows. Each node tries it now and then, and
@@ -202,10 +237,15 @@ impl Migration {
                     let identity = match timeout(CLAIM_TIMEOUT, self.legacy.whoami(&secret)).await {
                         Ok(Ok(identity)) => identity,
                         _ => Some(
-                            token.and_then(last_identity).ok_or(Error::TokenUntried(kept.id))?,
+                            token
+                                .clone()
+                                .and_then(last_identity)
+                                .ok_or(Error::TokenUntried(kept.id))?,
                         ),
                     };
-                    if self.examine(&secret, identity, Some(name)).await?.contains(name.owner()) {
+                    let untried =
+                        self.examine(&secret, token.as_ref(), identity, Some(name)).await?;
+                    if untried.contains(name.owner()) {
                         return Err(Error::TokenUntried(kept.id));
                     }
                 }
@@ -293,6 +333,13 @@ impl Migration {
         }
         Ok(owners.into_iter().collect())
     }
+}
+
+/// Whether an adopted token's record lets it write to this owner's repositories.
+fn writes_under(token: &Token, owner: &str) -> bool {
+    let roles = token.adoption.as_ref().map(Adoption::roles).unwrap_or_default();
+    let is_writer = roles.iter().any(|role| role == (owner, Access::Write));
+    token.scope.access == Access::Write && (token.user == owner || is_writer)
 }
 
 /// What the record of an adopted token implies that the hub last said of it, if it still works.

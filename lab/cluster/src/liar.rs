@@ -28,6 +28,8 @@ pub struct Lie {
     covers: Covers,
     falsehood: Falsehood,
     most_times: u64,
+    /// The `Authorization` header of those who are told the truth.
+    spared: Option<String>,
 }
 
 enum Falsehood {
@@ -137,6 +139,12 @@ impl Lie {
         Self { most_times: 1, ..self }
     }
 
+    /// Tells the truth to requests that carry this token.
+    #[must_use]
+    pub fn sparing(self, token: &str) -> Self {
+        Self { spared: Some(format!("Bearer {token}")), ..self }
+    }
+
     fn route(id: &str, route: &'static str, answer: Value) -> Self {
         let id = id.to_owned();
         Self::edit(
@@ -146,7 +154,7 @@ impl Lie {
     }
 
     fn new(covers: Covers, falsehood: Falsehood) -> Self {
-        Self { covers, falsehood, most_times: u64::MAX }
+        Self { covers, falsehood, most_times: u64::MAX, spared: None }
     }
 }
 
@@ -238,8 +246,10 @@ impl Drop for Lying {
 }
 
 async fn answer(State(shared): State<Arc<Shared>>, mut request: Request) -> Response {
+    let shown = request.headers().get(header::AUTHORIZATION);
     let applies = |standing: &&Arc<Standing>| {
         (standing.lie.covers)(request.method(), request.uri().path())
+            && standing.lie.spared.as_ref().is_none_or(|it| shown.is_none_or(|shown| shown != it))
             && standing.times.fetch_add(1, Ordering::SeqCst) < standing.lie.most_times
     };
     let standing = shared.lies.lock().iter().find(applies).cloned();

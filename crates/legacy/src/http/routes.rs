@@ -34,9 +34,12 @@ impl LegacyHub for HttpHub {
             return Ok(None);
         }
         let credential = Credential::User(token.to_owned());
-        match self.get::<wire::Whoami>(&credential, self.url(&["api", "whoami-v2"])).await {
+        match self.get::<Value>(&credential, self.url(&["api", "whoami-v2"])).await {
             Err(error) if matches!(error.status(), Some(401 | 403)) => Ok(None),
-            answer => Ok(Some(answer?.into())),
+            answer => match serde_json::from_value::<wire::Whoami>(answer?) {
+                Ok(whoami) => Ok(Some(whoami.into())),
+                Err(_) => Err(Error::Unintelligible),
+            },
         }
     }
 

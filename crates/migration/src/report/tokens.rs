@@ -5,6 +5,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::TokenId;
+use tessera_legacy::Error as LegacyError;
 use tessera_runtime::patiently;
 
 use super::verdict::Verdict;
@@ -51,9 +52,10 @@ impl Migration {
     }
 
     /// Whether the hub is up, and yet its `whoami` does not even refuse a token that nobody has. To
-    /// wait for its word on a real one would then be to wait for ever.
+    /// wait for its word on a real one would then be to wait for ever. An outage of that route is no such case.
     async fn tells_no_tokens_apart(&self) -> Result<bool> {
-        Ok(self.legacy.whoami(MADE_UP_TOKEN).await.is_err()
+        let answer = self.legacy.whoami(MADE_UP_TOKEN).await;
+        Ok(matches!(answer, Err(LegacyError::Unintelligible | LegacyError::Refused(_)))
             && !self.refusals.forgets_operator().await?
             && !self.is_silent(CONFIRMATION_TIMEOUT).await)
     }

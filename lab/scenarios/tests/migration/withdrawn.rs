@@ -2,16 +2,18 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use lab_cluster::{Liar, Lie};
+use lab_cluster::{LEGACY_TOKEN, Liar, Lie};
 use lab_driver::{Content, Protocol};
-use lab_scenarios::eventually;
+use lab_scenarios::{eventually, overtake};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 use crate::rights::{SHORT_MEMORY, ensure_closed, ensure_readable, is_refused, secret, through};
-use crate::world::{ADA, BOB, Setup, WEIGHTS, World, first_large_file, weights};
+use crate::world::{
+    ADA, BOB, Setup, WEIGHTS, World, ensure_refused, first_large_file, weights, write_note,
+};
 
 /// The token of `cat`, who belongs to `lab`.
 pub(crate) const CAT: &str = "hf_cat";
@@ -210,5 +212,70 @@ async fn a_revocation_counts_although_it_cannot_be_recorded() -> Result<()> {
         let (model, _told) = (through(&world, token, "lab/one"), liar.tell(lie));
         eventually("it is refused", async || Ok(is_refused(model.refs().await))).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_slow_yes_does_not_undo_a_later_no() -> Result<()> {
+    let (world, liar) = with_cat(LONG_MEMORY).await?;
+    let storing = world.worker.gates.close("token-before-storing")?;
+    // This leaves Cat's as the only token that the worker can be storing.
+    let tokens = world.gateway.operator.json(&["token", "list", "ada"]).await?;
+    let ada = tokens[0]["id"].as_str().context("no token")?;
+    world.gateway.operator.run(&["token", "revoke", ada]).await?;
+    let revoke = async {
+        let revoked = liar.tell(Lie::demoted(CAT, "hf_unknown"));
+        ensure!(is_refused(through(&world, CAT, "lab/one").delete().await));
+        Ok(revoked)
+    };
+    let (verified, _revoked) = overtake(storing, world.migrate(&["verify"]), revoke).await?;
+    verified?;
+    ensure!(!is_listed_as_valid(&world, "cat").await?, "the token works again");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_gateways_old_trial_does_not_undo_a_demotion_that_verify_found() -> Result<()> {
+    let (mut world, liar) = with_cat(&["--legacy-token-lifetime=2s"]).await?;
+    world.legacy.process.launch.arguments.push("--reading-members=cat:lab".into());
+    world.legacy.process.restart().await?;
+    world.migrate(&["verify"]).await?;
+    world.worker.process.kill();
+    let (model, asked) = (through(&world, CAT, "lab/one"), liar.tell(Lie::edit(is_whoami, |_| ())));
+    eventually("the gateway has asked twice", async || {
+        model.refs().await?;
+        Ok(asked.times() > 1)
+    })
+    .await?;
+    ensure!(is_refused(write_note(&model, "mine").await), "Cat may write again");
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_does_not_pass_while_whoami_is_down_for_users() -> Result<()> {
+    let (world, liar) = with_cat(LONG_MEMORY).await?;
+    let _down = liar.tell(Lie::refuse(is_whoami, 503, "").sparing(LEGACY_TOKEN));
+    ensure_refused(world.migrate(&["verify"]).await, &["does not say whether token"])
+}
+
+#[tokio::test]
+async fn one_false_refusal_in_the_last_verify_locks_nobody_out() -> Result<()> {
+    let (mut world, liar) = with_cat(LONG_MEMORY).await?;
+    let mistake = liar.tell(Lie::refuse(is_whoami, 401, "").sparing(LEGACY_TOKEN).once());
+    world.turn_off().await?;
+    ensure!(mistake.times() == 1);
+    for user in ["ada", "cat"] {
+        ensure!(is_listed_as_valid(&world, user).await?, "{user} is locked out");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hub_that_is_retired_behind_a_403_ends_no_token_though_it_never_named_the_operator()
+-> Result<()> {
+    let (world, liar) = World::with_liar(Setup { nodes: SHORT_MEMORY, ..Setup::default() }).await?;
+    let retired = liar.tell(Lie::refuse(|_, _| true, 403, ""));
+    retired.told(16).await?;
+    ensure!(is_listed_as_valid(&world, "ada").await?, "Ada is locked out");
     Ok(())
 }
