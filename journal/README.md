@@ -4,6 +4,8 @@ One file for each key decision: the problem and how we knew, the options with th
 what we got wrong. Figures are of the commit that the entry describes. The present ones are in
 [performance](../docs/performance.md) and [space](../docs/space.md).
 
+[`bugs/`](bugs) has a page for each recent bug: how it showed, its cause, its fix, its test and what the fix cost. [`bugs.md`](bugs.md) lists the earlier ones.
+
 | About | Entry | What we had wrong |
 |---|---|---|
 | Measuring | [The main job](main-job.md), [its data](checkpoint-data.md), [the baseline](baseline.md) | That processor time is steady on a shared machine. |

@@ -226,6 +226,15 @@ async fn a_node_that_restarts_notices_the_loss_of_its_own_last_writes() -> Resul
     Ok(())
 }
 
+/// A known issue, and expected to fail: `journal/bugs/rollback_without_a_trace.md`.
+#[tokio::test]
+#[should_panic = "the rollback went unnoticed"]
+async fn a_rollback_is_noticed_although_no_node_or_cell_remembers_the_lost_writes() {
+    let (_cluster, _cell, mut node, _config) = lose_unwitnessed_uploads(1).await.unwrap();
+    run_files(&node).unwrap().keys().try_for_each(fs::remove_file).unwrap();
+    assert!(node.process.restart().await.is_err(), "the rollback went unnoticed");
+}
+
 /// With two groups, some of the packs keep their records and lose only their pins and roots.
 #[tokio::test]
 async fn the_objects_of_lost_uploads_stay_until_the_operator_gives_them_up() -> Result<()> {
