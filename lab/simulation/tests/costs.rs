@@ -19,7 +19,7 @@ fn pushes_and_migrated_files_keep_to_their_calls() {
                 (Protocol::WholeFile, true) => (25, 230),
                 (Protocol::Xet, true) => (32, 240),
                 (Protocol::WholeFile, false) => (36, 320),
-                (Protocol::Xet, false) => (42, 340),
+                (Protocol::Xet, false) => (42, 320),
             };
             assert!(cost.count(Call::is_of_metadata) <= calls, "too many calls:\n{cost}");
             assert!(cost.count(is_commit) <= 9, "too many commits:\n{cost}");
