@@ -55,6 +55,21 @@ async fn every_way_to_store_is_refused_at_the_quota_until_something_is_deleted()
 }
 
 #[tokio::test]
+async fn a_file_whose_hash_was_purged_first_takes_room_like_any_other() -> Result<()> {
+    let scene = Scene::start().await?;
+    scene.node.operator.run(&["quota", "set", "ada", "2560KiB"]).await?;
+    let purge_and_commit = async |seed| {
+        let (bytes, _, pointer) = file(seed, MIB).await;
+        scene.model.purge(&pointer.sha256).await?;
+        scene.model.commit("main", &[Edit::Inline(&format!("{seed}"), &bytes)]).await
+    };
+    purge_and_commit(1).await?;
+    purge_and_commit(2).await?;
+    assert_refused(purge_and_commit(3).await, 403, EXCEEDED);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_quota_never_stops_migration() -> Result<()> {
     let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
     let model = Client::new(&legacy.url).token("hf_ada").model("ada/model");
