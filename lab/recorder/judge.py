@@ -367,7 +367,7 @@ class Judge:
         made = {e["repo"]: e for e in self.by_op["duplicate"]}
         for e in made.values():
             self.counts["P23 duplicates made"] += ok(e)
-            if (e["status"] == 409 and e["t0"] < self.switched.get(e["source"], math.inf) and kind(e["source"]) == "shelf") or (e["status"] == 404 and self.removed_during({**e, "repo": e["source"]})):
+            if (e["status"] == 423 and e["t0"] < self.switched.get(e["source"], math.inf) and kind(e["source"]) == "shelf") or (e["status"] == 404 and self.removed_during({**e, "repo": e["source"]})):
                 self.allow(e)
         for e in self.ops("resolve", "revision", "tree", "log"):
             if not (duplicate := made.get(e["repo"])):
