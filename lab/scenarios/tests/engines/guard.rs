@@ -231,21 +231,25 @@ async fn a_member_can_restart_while_another_is_being_filled() -> Result<()> {
     let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
     let notebook = Notebook::open(&cluster).await?;
     notebook.write("acknowledged").await?;
-    swap_disk(&cluster, C, None).await?;
     let http = reqwest::Client::builder().no_proxy().build()?;
     let list = format!("{}/v3/cluster/member/list", cluster.etcd_config().groups[0][0]);
-    let is_filled = Cell::new(false);
-    let fill = async { cluster.start(C).await.inspect(|()| is_filled.set(true)) };
-    let restart = async {
-        // On a busy machine the learner can come and go between two looks.
-        while !is_filled.get()
-            && !http.post(&list).body("{}").send().await?.text().await?.contains("isLearner")
-        {
-        }
-        cluster.kill(B).await?;
-        cluster.start(B).await
-    };
-    tokio::try_join!(fill, restart)?;
+    // On a busy machine the learner can come and go between two looks, and that shows nothing.
+    let mut has_restarted = false;
+    while !has_restarted {
+        swap_disk(&cluster, C, None).await?;
+        let is_filled = Cell::new(false);
+        let fill = async { cluster.start(C).await.inspect(|()| is_filled.set(true)) };
+        let restart = async {
+            while !http.post(&list).body("{}").send().await?.text().await?.contains("isLearner") {
+                if is_filled.get() {
+                    return Ok(false);
+                }
+            }
+            cluster.kill(B).await?;
+            cluster.start(B).await.map(|()| true)
+        };
+        ((), has_restarted) = tokio::try_join!(fill, restart)?;
+    }
     assert!(notebook.has("acknowledged").await?);
     Ok(())
 }
