@@ -16,5 +16,5 @@ once [can still clash](racing_push_deletes_a_folder.md).
 `the_plain_hub_refuses_a_path_that_would_be_both_a_file_and_a_folder`.
 
 **Cost.** One more request to the legacy hub for each 500 paths of a commit, so a push before the start makes ten and
-not nine. In the simulation, whose hub refuses full names, a push before the switch waits 20 ms longer, and the limits of
-`pushes_and_migrated_files_keep_to_their_calls` were raised by as much.
+not nine. In the simulation, whose hub refuses full names, a push before the switch waits 20 ms longer, and the limit for
+whole files in `pushes_and_migrated_files_keep_to_their_calls` was raised by as much.
