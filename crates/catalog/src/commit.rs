@@ -6,7 +6,7 @@
 //! Invariant (fresh): a proposal takes effect at most once. Its id is stored in the transaction
 //! that moves the branch, and every attempt first looks for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -62,6 +62,9 @@ pub struct Proposal {
     /// Inline files that have been purged, and come back with the commit. There may be at most
     /// [`Returning::MAX_FILES`](tessera_store::Returning::MAX_FILES).
     pub returning: BTreeMap<Sha256, Bytes>,
+    /// Inline files that were brought back for this commit, ahead of it. If one has been purged again
+    /// since, that purge counts as later than the commit, which is made without the file's root.
+    pub brought_back: BTreeSet<Sha256>,
 }
 
 impl Catalog {
@@ -244,8 +247,10 @@ impl Catalog {
         proposal: &Proposal,
         seen: &BTreeMap<Sha256, &Option<Root>>,
     ) -> Result<bool> {
-        let needs_root =
-            |(_, file): &(&str, File)| file.lfs || !proposal.returning.contains_key(&file.sha256);
+        let needs_root = |(_, File { lfs, sha256, .. }): &(&str, File)| {
+            *lfs || !proposal.returning.contains_key(sha256)
+                && !proposal.brought_back.contains(sha256)
+        };
         let added: Vec<(&str, File)> = edit.puts("").filter(needs_root).collect();
         for batch in added.chunks(ROOTS_AT_ONCE) {
             let files = batch.iter().map(|(_, file)| file.sha256);

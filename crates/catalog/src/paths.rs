@@ -117,6 +117,8 @@ impl Catalog {
             if let Some((_, path)) = inline.pop_first() {
                 return Ok(Some((name, path)));
             }
+            // A later branch may share the part that has the twin, and lack the large file.
+            seen.clear();
         }
         Ok(None)
     }

@@ -3,7 +3,7 @@
 //! Inline files wait in memory until the commit is known to be sound, so a refused commit leaves
 //! nothing behind. Only one with more than [`BUFFER_BYTES`] of them must store some earlier.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -105,6 +105,7 @@ impl Hub {
             author: caller.name().to_owned(),
             changes: Vec::new(),
             returning: BTreeMap::new(),
+            brought_back: BTreeSet::new(),
         };
         Ok(Draft {
             caller: caller.clone(),
@@ -236,9 +237,12 @@ impl Hub {
         hold(|| self.store.require_room(draft.repository.id, &sizes)).await
     }
 
-    /// To commit a purged file inline is to upload it again.
+    /// To commit a purged file inline is to upload it again. That is done once, even if the commit
+    /// is applied anew after a switch, or else it would undo a purge that came in between.
     pub(crate) async fn bring_back_purged(&self, draft: &mut Draft) -> Result<()> {
         let files = std::mem::take(&mut draft.purged);
+        draft.unstored.retain(|sha256, _| !files.contains_key(sha256));
+        draft.proposal.brought_back.extend(files.keys());
         match self.write_inline(draft.repository.id, files, Origin::User).await {
             // The repository has been deleted, and it is for the commit to say whether it came first.
             Ok(_) | Err(Error::Store(StoreError::Retired)) => Ok(()),

@@ -73,6 +73,7 @@ fn put(path: &str, file: File) -> Change {
 fn proposal(changes: impl IntoIterator<Item = Change>) -> Proposal {
     Proposal {
         returning: Default::default(),
+        brought_back: Default::default(),
         id: CommitId::random(),
         branch: "main".to_owned(),
         parent: None,

@@ -97,6 +97,7 @@ async fn commit(
         author: "ada".into(),
         changes: futures::future::try_join_all((0..folders).map(add)).await?,
         returning: Default::default(),
+        brought_back: Default::default(),
     };
     Ok(catalog.commit(repository, &proposal).await.map(drop)?)
 }

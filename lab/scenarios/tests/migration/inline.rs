@@ -21,6 +21,24 @@ async fn a_purged_file_is_back_by_the_time_that_the_legacy_hub_has_its_commit() 
 }
 
 #[tokio::test]
+async fn a_commit_that_is_applied_anew_does_not_bring_its_file_back_a_second_time() -> Result<()> {
+    let world = World::start().await?;
+    let (model, secret) = (world.old_model(ID).await?, weights(0));
+    let sha256 = Content::from(secret.clone()).pointer().await.sha256;
+    model.purge(&sha256).await?;
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let purge_again_and_switch = async {
+        ensure_file(&model, "main", WEIGHTS, &secret).await?;
+        model.purge(&sha256).await?;
+        world.switch_all().await
+    };
+    let edits = [Edit::Inline("copy", &secret), Edit::Inline("other", b"other")];
+    overtake(on_its_way, model.commit("main", &edits), purge_again_and_switch).await?.0?;
+    ensure!(model.resolve("main", WEIGHTS).await.is_err(), "the second purge was undone");
+    ensure_file(&model, "main", "other", b"other").await
+}
+
+#[tokio::test]
 async fn purged_files_are_back_by_the_time_that_their_branch_moves() -> Result<()> {
     let world = World::start().await?;
     let model = world.old_model(ID).await?;
@@ -88,6 +106,20 @@ async fn short_text_that_is_kept_as_a_large_file_stays_one() -> Result<()> {
         ensure!(model.preupload("main", "other.json", &text).await?["uploadMode"] == "regular");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_finds_an_inline_twin_in_a_part_of_the_tree_that_branches_share() -> Result<()> {
+    let world = World::start().await?;
+    let (model, text) = (world.old_model(ID).await?, b"{}\n".repeat(500));
+    world.switch_all().await?;
+    let others = Vec::from_iter((0..900).map(|number| format!("m/{number}.txt")));
+    let mut edits = Vec::from_iter(others.iter().map(|path| Edit::Inline(path, b"other")));
+    edits.push(Edit::Inline("a.json", &text));
+    model.create_branch("side", &model.commit("main", &edits).await?).await?;
+    let object = model.push(Protocol::WholeFile, "main", "z.json", &text[..]).await?.pointer;
+    ensure!(model.purge(&object.sha256).await.is_err_and(|error| error.status() == Some(409)));
+    ensure_file(&model, "side", "a.json", &text).await
 }
 
 #[tokio::test]

@@ -31,6 +31,7 @@ pub fn list_large_files(commits: u32) -> Reads {
                 author: "ada".into(),
                 changes: vec![Change::Put(path, file)],
                 returning: Default::default(),
+                brought_back: Default::default(),
             };
             catalog.commit(&repository, &proposal).await.expect("no faults");
         }

@@ -1,0 +1,15 @@
+# A commit that was applied anew undid a purge
+
+**How it showed.** The simulation's `files-at-switch` story failed in its 5,015th fresh schedule. An inline commit brought a
+purged file back, a reader saw it, and it was purged again. The commit then missed the switch, and the file came back a second
+time.
+
+**Cause.** Since [another fix](commit_of_purged_inline_is_half_applied.md), such files come back before their commit is forwarded.
+Applying the commit anew stored its inline files once more.
+
+**Fix.** A commit remembers what it has brought back, and neither stores that again nor needs its root. The purge then counts as
+later than the commit, as it does if the commit lands on the legacy hub.
+
+**Test.** `a_commit_that_is_applied_anew_does_not_bring_its_file_back_a_second_time`.
+
+**Cost.** None.
