@@ -5,19 +5,29 @@
 //!
 //! Invariant (kept): a write is acknowledged only after its effect has been recorded here. A
 //! deletion, and the creation of a ref, are also recorded before they are sent, so that whoever
-//! sees their effect finds the explanation.
+//! sees their effect finds the explanation. Once a deletion's record is withdrawn, no earlier
+//! attempt to write it can land.
 
 use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
 use tessera_catalog::{
     Acknowledged, CommitId, EarlyPurge, ForwardedCommit, RefChange, RefName, Repository, SentCommit,
 };
 use tessera_legacy::Write;
-use tessera_metadata::{Key, Transaction};
+use tessera_metadata::{Key, Record, Transaction, Version};
 use tessera_runtime::{fault, random};
 use tessera_store::RepositoryId;
 
 use crate::set_aside::Deletion;
 use crate::{Migration, Result};
+
+/// Rewritten whenever the record of a deletion under one name is withdrawn.
+#[derive(Serialize, Deserialize)]
+struct Withdrawals;
+
+impl Record for Withdrawals {
+    const TABLE: &'static str = "migration-withdrawals";
+}
 
 /// The records of one attempt to forward one write.
 pub(crate) struct LogEntry {
@@ -31,6 +41,8 @@ pub(crate) struct LogEntry {
     commit: Option<CommitId>,
     /// Set if the write deletes the repository.
     deletion: Option<Key<Deletion>>,
+    /// Set if it deletes that or a ref. Its records are written on condition of this version.
+    withdrawals: Option<(Key<Withdrawals>, Option<Version>)>,
     /// Set for a commit that could block the switch if it were taken for a direct push (`purges.rs`).
     sent: Option<(Key<SentCommit>, SentCommit)>,
 }
@@ -44,8 +56,14 @@ impl Migration {
             change: None,
             commit: None,
             deletion: None,
+            withdrawals: None,
             sent: None,
         };
+        if matches!(write, Write::Delete | Write::DeleteRef(_)) {
+            let key = self.by_name(&to.name);
+            let seen = self.metadata.get(&key).await?;
+            entry.withdrawals = Some((key, seen.map(|seen| seen.version)));
+        }
         let (name, creates) = match write {
             Write::Create { .. } => return Ok(entry),
             Write::Delete => {
@@ -109,10 +127,7 @@ impl Migration {
     /// Removes what was recorded of a write that is known to have had no effect. If this fails,
     /// the write stays on record as one whose outcome is unknown.
     pub(crate) async fn withdraw(&self, entry: &LogEntry) {
-        let mut transaction = Transaction::new(entry.repository.partition());
-        entry.change.iter().for_each(|(key, _)| transaction.delete(key));
-        entry.deletion.iter().for_each(|key| transaction.delete(key));
-        entry.sent.iter().for_each(|(key, _)| transaction.delete(key));
+        let transaction = entry.withdrawal();
         if !transaction.is_empty() {
             self.metadata.commit(transaction).await.ok();
         }
@@ -126,8 +141,18 @@ impl LogEntry {
         self.commit = head;
     }
 
+    fn withdrawal(&self) -> Transaction {
+        let mut transaction = Transaction::new(self.repository.partition());
+        self.change.iter().for_each(|(key, _)| transaction.delete(key));
+        self.deletion.iter().for_each(|key| transaction.delete(key));
+        self.sent.iter().for_each(|(key, _)| transaction.delete(key));
+        self.withdrawals.iter().for_each(|(key, _)| transaction.put(key, &Withdrawals));
+        transaction
+    }
+
     /// Adds to `transaction` what must be on record before the write is sent.
     pub(crate) fn before_sending(&self, transaction: &mut Transaction) {
+        self.withdrawals.iter().for_each(|(key, seen)| transaction.require(key, *seen));
         self.deletion.iter().for_each(|key| transaction.put(key, &Deletion));
         if !fault::planted("BUG_DELETION_RECORDED_LATE") {
             self.put_change(transaction, false);
@@ -177,5 +202,32 @@ impl LogEntry {
         let key = self.repository.key::<Acknowledged>().with(commit.0);
         let key = key.with(random::<u64>().to_be_bytes());
         transaction.put(&key, &Acknowledged { name: name.clone(), commit, deletions_ended });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_metadata::{Metadata, Partition};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_attempt_that_lands_late_does_not_bring_a_withdrawn_deletion_back() -> Result<()> {
+        let (metadata, partition) = (Metadata::in_memory(1), Partition(0));
+        let entry = LogEntry {
+            repository: RepositoryId::new(partition, "ada"),
+            reference: None,
+            change: None,
+            commit: None,
+            deletion: Some(Key::new(partition)),
+            withdrawals: Some((Key::new(partition), None)),
+            sent: None,
+        };
+        let mut attempt = Transaction::new(partition);
+        entry.before_sending(&mut attempt);
+        assert!(metadata.commit(attempt.clone()).await?.is_committed());
+        assert!(metadata.commit(entry.withdrawal()).await?.is_committed());
+        assert!(!metadata.commit(attempt).await?.is_committed());
+        Ok(())
     }
 }
