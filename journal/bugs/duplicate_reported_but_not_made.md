@@ -5,10 +5,8 @@ original.
 
 **Cause.** The refusal was a 409 with the copy's URL, which is how the protocol says that the copy exists.
 
-**Fix.** A duplicate gets a 409 only if its name is in use. Every other conflict is a 423 with no URL. The same
-holds for a creation, whose name may be set aside: `create_repo(exist_ok=True)` took that for success too.
+**Fix.** A duplicate gets a 409 only if its name is in use. Every other conflict is a 423 with no URL.
 
-**Test.** `a_copy_that_was_not_made_is_not_said_to_exist`, and the creation of a name that is set aside in
-`migration/denials.rs`.
+**Test.** `a_copy_that_was_not_made_is_not_said_to_exist`.
 
 **Cost.** The protocol has one more status.

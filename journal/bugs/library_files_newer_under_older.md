@@ -15,7 +15,7 @@ its cookie [cannot be protected](../../docs/promises.md#what-no-server-can-do).
 **Test.** `the_library_never_files_a_newer_version_under_an_older_commit` and `another_head_in_the_process_does_not_let_a_stream_resume` in
 `lab/scenarios/tests/clients/overwrites.rs`. Two more tests there guard against refusing a stream, and against too many cookies.
 
-**Cost.** Up to 2.5 KB of cookies on each request, and 60 bytes more for each thread. If a process has downloaded a path that is then overwritten, its next
+**Cost.** A download that an overwrite overtakes can fail, and must be run again. Up to 2.5 KB of cookies on each request, and 60 bytes more for each thread. If a process has downloaded a path that is then overwritten, its next
 `HfFileSystem.get_file` of that path fails once, and in releases 0.35 to 1.7 so does a stream. A process that was given two versions of a
 path cannot resume there. Not measured.
 

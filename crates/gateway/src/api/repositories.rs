@@ -105,7 +105,16 @@ pub(super) async fn duplicate(
 ) -> Result<Json<Value>> {
     let (to, private) =
         (RepositoryName::within(from.kind(), &request.repository)?, request.settings.private()?);
-    created(&base, &to, gateway.hub.duplicate(&caller, &from, &to, private).await)
+    match gateway.hub.duplicate(&caller, &from, &to, private).await {
+        // Clients take any 409 to mean that the copy exists, and may then delete the original.
+        Err(error)
+            if error.kind() == ErrorKind::Conflict
+                && !matches!(error, HubError::Catalog(CatalogError::RepositoryExists(_))) =>
+        {
+            Err(Error::new(StatusCode::LOCKED, error))
+        }
+        outcome => created(&base, &to, outcome),
+    }
 }
 
 fn created(
@@ -113,14 +122,7 @@ fn created(
     name: &RepositoryName,
     outcome: Result<(), HubError>,
 ) -> Result<Json<Value>> {
-    outcome.map_err(|error| {
-        let exists = matches!(error, HubError::Catalog(CatalogError::RepositoryExists(_)));
-        match error.kind() {
-            // Clients take any 409 to mean that it exists, and may then delete its original.
-            ErrorKind::Conflict if !exists => Error::new(StatusCode::LOCKED, error),
-            _ => Error::from(error).with_url(base.web(name)),
-        }
-    })?;
+    outcome.map_err(|error| Error::from(error).with_url(base.web(name)))?;
     Ok(Json(json!({ "url": base.web(name), "name": name.owner_and_name() })))
 }
 

@@ -101,7 +101,7 @@ async fn a_denial_after_the_start_blocks_the_migration_until_the_hub_is_right(
         ensure!(collect(&world).await? == stored, "our copy was collected");
         ensure!(texts(&set_aside(&world).await?.into(), "cause") == ["unexplained"]);
         ensure!(
-            model.create(false).await.is_err_and(|error| error.status() == Some(423)),
+            model.create(false).await.is_err_and(|error| error.status() == Some(409)),
             "it was shadowed"
         );
         lying.end();
