@@ -13,3 +13,7 @@ later than the commit, as it does if the commit lands on the legacy hub.
 **Test.** `a_commit_that_is_applied_anew_does_not_bring_its_file_back_a_second_time`.
 
 **Cost.** None.
+
+**A bug of this fix.** At first it also applied to a switched repository's commit of over 62 purged files, which was then acknowledged without
+a file that had been purged again. That commit is refused, as before: `a_large_commit_is_refused_if_a_file_that_it_brought_back_is_purged_again`.
+What remains is `known-issues/lost/purge_overtakes_inline_commit.py`: had the commit really come first, the purge would have got a 409.

@@ -62,7 +62,7 @@ pub struct Proposal {
     /// Inline files that have been purged, and come back with the commit. There may be at most
     /// [`Returning::MAX_FILES`](tessera_store::Returning::MAX_FILES).
     pub returning: BTreeMap<Sha256, Bytes>,
-    /// Inline files that were brought back for this commit, ahead of it. If one has been purged again
+    /// Inline files that were brought back before this commit was forwarded. If one has been purged again
     /// since, that purge counts as later than the commit, which is made without the file's root.
     pub brought_back: BTreeSet<Sha256>,
 }

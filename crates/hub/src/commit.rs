@@ -237,12 +237,9 @@ impl Hub {
         hold(|| self.store.require_room(draft.repository.id, &sizes)).await
     }
 
-    /// To commit a purged file inline is to upload it again. That is done once, even if the commit
-    /// is applied anew after a switch, or else it would undo a purge that came in between.
+    /// To commit a purged file inline is to upload it again.
     pub(crate) async fn bring_back_purged(&self, draft: &mut Draft) -> Result<()> {
         let files = std::mem::take(&mut draft.purged);
-        draft.unstored.retain(|sha256, _| !files.contains_key(sha256));
-        draft.proposal.brought_back.extend(files.keys());
         match self.write_inline(draft.repository.id, files, Origin::User).await {
             // The repository has been deleted, and it is for the commit to say whether it came first.
             Ok(_) | Err(Error::Store(StoreError::Retired)) => Ok(()),

@@ -235,6 +235,9 @@ impl Hub {
         if !draft.purged.is_empty() {
             self.require_room_for_purged(&draft).await?;
             if hold(|| forwarding.would_take(&draft)).await? {
+                // If the commit is applied anew, it must not undo a purge that came in between.
+                draft.unstored.retain(|sha256, _| !draft.purged.contains_key(sha256));
+                draft.proposal.brought_back.extend(draft.purged.keys());
                 self.bring_back_purged(&mut draft).await?;
             }
         }

@@ -39,6 +39,26 @@ async fn a_commit_that_is_applied_anew_does_not_bring_its_file_back_a_second_tim
 }
 
 #[tokio::test]
+async fn a_large_commit_is_refused_if_a_file_that_it_brought_back_is_purged_again() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.switch_all().await?;
+    let (texts, mut hashes) = (Vec::from_iter((0..70).map(|n| format!("text-{n}"))), Vec::new());
+    for text in &texts {
+        hashes.push(Content::from(text.as_bytes()).pointer().await.sha256);
+    }
+    futures::future::try_join_all(hashes.iter().map(|sha256| model.purge(sha256))).await?;
+    // Those with the highest hashes do not fit in the commit's transaction, and come back first.
+    hashes.sort();
+    let edits = Vec::from_iter(texts.iter().map(|text| Edit::Inline(text, text.as_bytes())));
+    let last_step = world.gateway.gates.close("commit-before-ref")?;
+    let purge = async { Ok(model.purge(&hashes[69]).await?) };
+    let (made, ()) = overtake(last_step, model.commit("main", &edits), purge).await?;
+    ensure!(made.is_err(), "a commit was acknowledged without one of its files");
+    Ok(())
+}
+
+#[tokio::test]
 async fn purged_files_are_back_by_the_time_that_their_branch_moves() -> Result<()> {
     let world = World::start().await?;
     let model = world.old_model(ID).await?;
