@@ -1,13 +1,12 @@
-# hf_xet slept on a damaged chunk
+# hf_xet sleeps on a damaged chunk (open)
 
-**How it showed.** A stored chunk was damaged. huggingface_hub 0.36 and 1.8 neither failed nor asked again.
+**How it showed.** hf_xet hangs when a chunk that it fetches is damaged.
 
-**Cause.** The fetch got a 500 every time, and two errors that can be retried put those releases to sleep for hours.
+**Cause.** It retries the 500, and then sleeps for hours.
 
-**Fix.** It gets a 422 (`gateway/src/chunk_api/damage.rs`). Damage that shows after the body has begun still breaks the connection, so the
-node notes the segment, and reads it through before it answers the retry. A retry that reaches another gateway can still be broken off a
-second time.
+**Fix.** A 422 was tried in ecdf0c5, and undone. Embedded torture (seed 2007762990) then failed: no client retries that status, so
+a download of a saved file was refused for good.
 
-**Test.** `the_second_xet_fetch_of_damaged_bytes_is_refused_for_good` in `lab/scenarios/tests/store/damage.rs`.
+**Test.** `known-issues/stuck/xet_sleeps_on_damage.py`, which is expected to fail.
 
-**Cost.** These failures are not counted among the 5xx. A cell that fails three reads in a row now fails the download, and is not retried.
+**Cost.** None.

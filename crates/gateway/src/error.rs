@@ -62,10 +62,6 @@ impl Error {
         Self { code, ..Self::new(status, message) }
     }
 
-    pub(crate) fn with_status(self, status: StatusCode) -> Self {
-        Self { status, ..self }
-    }
-
     pub(crate) fn with_url(self, url: String) -> Self {
         Self { url: Some(url), ..self }
     }

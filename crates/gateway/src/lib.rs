@@ -36,7 +36,6 @@ use crate::api::forgetful::{Heads, lacks_cookies};
 use crate::api::jar::FIRST_COOKIE;
 use crate::api::stale;
 pub use crate::api::stale::guard_caches;
-use crate::chunk_api::damage::Suspects;
 use crate::error::Error;
 use crate::limits::Limits;
 pub use crate::request::shown_token;
@@ -73,7 +72,6 @@ struct Gateway {
     hub: Hub,
     settings: Settings,
     limits: Limits,
-    suspects: Suspects,
     heads: Heads,
 }
 
@@ -82,8 +80,7 @@ type Shared = Arc<Gateway>;
 /// Every route that clients use.
 pub fn router(hub: Hub, settings: Settings) -> Router {
     let limits = Limits::new(settings.request_memory_bytes);
-    let gateway =
-        Arc::new(Gateway { hub, settings, limits, suspects: Suspects::new(), heads: Heads::new() });
+    let gateway = Arc::new(Gateway { hub, settings, limits, heads: Heads::new() });
     Router::new()
         .merge(api::routes())
         .merge(lfs::routes())

@@ -11,7 +11,6 @@ use tessera_store::Form;
 use tessera_xet::reconstruction::{FetchV1, Term, V1, V2};
 
 use super::Named;
-use super::damage::make_final;
 use super::framing::Segment;
 use super::pass::Shown;
 use crate::Shared;
@@ -100,16 +99,12 @@ pub(super) async fn fetch(
     };
     let range = segment.in_file(&Segment::chunks_in(&wire));
     let steerable = steerable.for_xet(part_marked_in(&last_part));
-    let (name, suspects) = (segment.name(&ticket.sha256), &gateway.suspects);
-    let served = steerable.read(&gateway, &ticket, range.clone(), Form::Plain).await;
-    let plain = match served.map_err(make_final)? {
-        Served::Here(plain) => suspects.watch(name, plain),
+    let plain = match steerable.read(&gateway, &ticket, range, Form::Plain).await? {
+        Served::Here(plain) => plain,
         Served::Elsewhere(redirect) => return Ok(redirect),
     };
-    let tried = Box::pin(suspects.try_out(name, &gateway.hub, (&ticket, range)));
-    tried.await.map_err(make_final)?;
-    let body = segment.frame(wire.clone(), plain);
-    let mut response = respond(status, wire.end - wire.start, body).await.map_err(make_final)?;
+    let mut response =
+        respond(status, wire.end - wire.start, segment.frame(wire.clone(), plain)).await?;
     if status == StatusCode::PARTIAL_CONTENT {
         response.headers_mut().insert(CONTENT_RANGE, content_range(&wire, segment.wire_bytes()));
     }

@@ -163,20 +163,3 @@ async fn a_flipped_bit_in_the_metadata_is_not_believed() -> Result<()> {
     }
     Ok(())
 }
-
-/// Some releases of hf_xet sleep for hours after a second error that they would retry.
-#[tokio::test]
-async fn the_second_xet_fetch_of_damaged_bytes_is_refused_for_good() -> Result<()> {
-    for place in [20_000, 7 * MIB] {
-        let mut scene = Scene::start().await?;
-        scene.model.push(Protocol::WholeFile, "main", "weights", noise(1, 8 * MIB)).await?;
-        let (path, mut stored) = pack(&scene)?;
-        stored[place] ^= 1;
-        fs::write(path, stored)?;
-        scene.node.process.restart().await?;
-        let pull = || scene.model.pull(Protocol::Xet, "main", "weights");
-        assert!(pull().await.is_err());
-        assert_eq!(pull().await.unwrap_err().status(), Some(422), "at byte {place}");
-    }
-    Ok(())
-}
