@@ -15,6 +15,7 @@ paths:
   /api/status:
     get:
       summary: Count what is stored, and list the nodes
+      description: An unready node is given as live, with its objection, and is named among the problems.
       parameters:
         - { name: recount, in: query, schema: { type: boolean } }
       responses:
@@ -508,7 +509,9 @@ components:
         url: { type: [string, "null"] }
         direct_url: { type: [string, "null"] }
         overloaded: { type: boolean }
-        state: { type: string, enum: [live, draining, silent] }
+        unreached: { type: [array, "null"], items: { type: string } }
+        objection: { type: [string, "null"] }
+        state: { type: string, enum: [live, draining, silent, unready] }
         started_at: { type: integer }
         seen_at: { type: integer }
         traffic: { $ref: "#/components/schemas/Sample" }
@@ -889,7 +892,8 @@ components:
         accounts: { type: array, items: { type: string } }
         repositories: { type: array, items: { type: string } }
         inventory: { type: [array, "null"], items: { type: string } }
-        reread_all: { type: boolean }
+        reread_all: { type: boolean, description: Read every file even if the round cannot release the legacy hub. }
+        trust_earlier_reads: { type: boolean, description: Release the legacy hub without reading again the files that earlier rounds have read. }
     Basis:
       description: Why a round believes that it has seen all that the legacy hub holds.
       type: object
@@ -943,10 +947,11 @@ components:
         accept_loss: { type: boolean }
     Salvaged:
       type: object
-      required: [has_history, lost_commits, lost_files]
+      required: [has_history, lost_commits, stale_refs, lost_files]
       properties:
         has_history: { type: boolean }
         lost_commits: { type: integer }
+        stale_refs: { type: integer }
         lost_files: { type: integer }
     Dropped:
       description: A repository that is set aside, by its name and its id on the legacy hub.

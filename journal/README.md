@@ -10,6 +10,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 |---|---|---|
 | Measuring | [The main job](main-job.md), [its data](checkpoint-data.md), [the baseline](baseline.md) | That processor time is steady on a shared machine. |
 | | [From 16 machines to 128](scaling.md) | That a busy etcd was what held migration back. |
+| | [What the fixes have cost](cost-of-fixes.md) | |
 | Storing | [Chunking](chunking.md) | That our four-lane scan beat the library's. |
 | | [The stored formats](formats.md), [the codec](codec.md), [trees](trees.md) | That serving as stored would at least be quicker for Xet clients. |
 | | [Finding earlier chunks](deduplication.md) | That an account's latest files are what a new one resembles. |

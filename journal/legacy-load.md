@@ -37,7 +37,7 @@ Three runs of each on an idle machine, in turn. The hub by itself had every pull
 | Repositories switched in those ten seconds | | 40, 40, 40 | 24, 32, 35 |
 | Seconds until all had switched | | 36.5, 36.1, 36.5 | 35.7, 35.3, 35.6 |
 
-This is one gateway, and 99% of the operations are reads. A push before the start still cost the hub nine requests, and [now costs ten](bugs/push_deletes_a_folder.md).
+This is one gateway, and 99% of the operations are reads. A push before the start still cost the hub nine requests, and [now costs twelve](bugs/false_answer_deletes_a_folder.md).
 
 ## Enrolling repositories gradually
 

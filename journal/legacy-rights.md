@@ -36,9 +36,8 @@ seconds, which gave that pattern by chance, and an owner was locked out of their
 hub briefly refuses all users and not the operator. So the mark also names the repositories that refused the token, and ends when the hub
 gives it its usual rights in all of them. [Some refusals are not believed at all](second-answers.md).
 
-A sample proves nothing about the other repositories. A token that is refused only in a repository that it was never tried on,
-and that the hub neither calls fine-grained nor leaves out of its listing, gains that repository at the switch. Only the operator
-can know of such a token, and `import-tokens --only` is how they say so.
+A sample proves nothing about the other repositories. So each token is also [tried on each repository](bugs/hidden_token_limit_lost_at_switch.md), and
+[has no rights where that has not been done](bugs/failed_trial_widens_late_token.md).
 
 ## A token with no repository to try it on
 

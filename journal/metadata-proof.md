@@ -53,8 +53,8 @@ That costs an outage and a takeover, and no data.
 The confirmation is free if another member has already answered at that revision. Otherwise it is one more round trip, which touches no disk, and only reads that
 were not unanimous pay it. While a member is down, that is every read.
 
-The verdict on a commit's conditions still comes from one member. Confirming it would add a round trip to every commit. A writer has nearly always just read the
-same keys, which exposes a damaged member, and such a member is given no more commits.
+At first the verdict on a commit's conditions still came from one member, since a writer has nearly always just read the same keys, which exposes a damaged one.
+But damage can come between the read and the write. So [a second member now confirms that too](bugs/damaged_member_judges_a_write.md), for one more round trip.
 
 The guard now compares hashes of the databases after every start, once the member has caught up. etcd's own check is
 skipped whenever the others have compacted, and [has since been turned off](bugs/healthy_member_is_wiped.md). Our first version skipped it too in an idle group, because etcd refuses to hash the very revision that it has

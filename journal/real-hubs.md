@@ -88,14 +88,14 @@ source of changes only, with history still taken from the API.
 ## Revisions
 
 Short ids need no index, because commits are keyed by their ids. The default branch is the one that stands at the `sha` which
-the hub gives when no revision is named. Whether a tag hides a branch is asked of the hub, once, if a repository has such a pair.
+the hub gives when no revision is named. If several do, [git is asked](bugs/default_branch_guessed_wrongly.md). Whether a tag hides a branch is asked of the hub, once, if a repository has such a pair.
 Both are stored at the switch, and only if they are unusual. We weighed blocking such repositories instead, but nobody could
 then have cleared the block without changing an answer. A read by branch, tag or full id makes no more calls than it did.
 
 ## Names
 
-No route lists old names. So a gateway stores an alias whenever the hub redirects a name, and from then on redirects it itself,
-as the hub does. We weighed serving the old name in place. But rights, tickets and the audit log all go by name, and a redirect
+No route lists old names. So a gateway stores an alias whenever the hub redirects a name, and redirects it itself,
+as the hub does. It [goes on asking](bugs/old_name_leads_to_wrong_repository.md) until `verify` has passed. We weighed serving the old name in place. But rights, tickets and the audit log all go by name, and a redirect
 leaves one name for each repository. An alias is read only after a name has been found missing. An old name that nobody uses
 while the hub is on cannot be known: [the guide](../docs/migration.md) says how to add it. If the hub ignores case, which we find by trying,
 each repository gets one alias that covers every spelling.

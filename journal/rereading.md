@@ -25,7 +25,7 @@ and the pages of a long manifest.
 
 We first meant to probe only the two ends of each object, as `check` does. That misses an object that was overwritten with as many
 bytes, and a stamp costs half as many requests. What a stamp cannot show is decay of the disk itself. So the report says how many
-files rest on earlier reads and how old those are, and `--reread-all` remains.
+files rest on earlier reads and how old those are, and a round [reads those too](bugs/second_verify_misses_decay.md) before it releases the hub.
 
 Two orders matter:
 
@@ -56,6 +56,7 @@ workers are all busy only from 16 files on.
 
 `tessera-lab measure verification --files 8,16,32`, with files of 128 MB, counts the bytes that workers read from the object store.
 Before, by construction, the second run read as much as the first, a crash at 80% made it 1.8, and one worker read everything.
+The second run is now one with `--trust-earlier-reads`.
 
 | Files | First run | Second run, over that | Killed at 80%, over that | The busiest of four workers, over that |
 |---|---|---|---|---|

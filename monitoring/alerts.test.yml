@@ -5,6 +5,7 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'up{job="tessera", instance="a"}', values: 1x10 0x3000 }
+      - { series: tessera_node_unready, values: 0x10 1x3000 }
       - { series: 'tessera_http_requests_total{status="200"}', values: 0+1000x3010 }
       - { series: 'tessera_http_requests_total{status="507"}', values: 0x10 20+20x3000 }
       - { series: tessera_http_failed_bodies_total, values: 0x10 1+1x3000 }
@@ -28,4 +29,4 @@ tests:
       - { eval_time: 10m, expr: 'ALERTS{alertstate="firing"}', exp_samples: [] }
       - eval_time: 50h
         expr: count(ALERTS{alertstate="firing"})
-        exp_samples: [{ labels: "{}", value: 15 }]
+        exp_samples: [{ labels: "{}", value: 16 }]

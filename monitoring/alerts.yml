@@ -12,6 +12,15 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           runbook_url: docs/runbooks.md#tesseranodedown
 
+      - alert: TesseraNodeUnready
+        expr: >
+          tessera_node_unready > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but says that clients should not be sent to it."
+          runbook_url: docs/runbooks.md#tesseranodeunready
+
       - alert: TesseraRequestsFailing
         expr: >
           sum(rate(tessera_http_requests_total{status=~"5.."}[5m]))

@@ -2,6 +2,8 @@
 
 **How it showed.** aria2 was stopped, the path was overwritten with as many bytes, and aria2 was run again. It exited with 0 and a mixture.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Every run begins with a GET of the whole file. We answered that with a cookie, and took the cookie as proof of what the partial
 file held.
 

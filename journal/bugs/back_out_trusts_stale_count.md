@@ -3,6 +3,8 @@
 **How it showed.** With over 10,000 repositories, `tessera status --recount` said that none had switched, ten seconds after a user
 had made one that only Tessera had. The guide then says to stop the nodes.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The migration keeps a count of its own, which a large estate serves from memory. `--recount` did not reach it, and
 `counted_at` was the time of another count.
 

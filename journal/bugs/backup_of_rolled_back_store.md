@@ -3,6 +3,8 @@
 **How it showed.** The metadata came back from an old snapshot. The node refused it, but the daily backup wrote its records over a
 good backup, with that day's date.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** `backup create` opened the metadata alone, and never asked the cells how far it had come.
 
 **Fix.** It opens the store as a node does, on either engine, and copies through that same connection.

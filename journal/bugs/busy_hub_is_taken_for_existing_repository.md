@@ -3,6 +3,8 @@
 **How it showed.** `create_repo(private=True, exist_ok=True)` succeeded and made nothing. The next upload made the
 repository, in public.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Every 409 of the legacy hub was turned into "already exists", but the hub also sends one while it is busy
 with a name.
 

@@ -3,6 +3,8 @@
 **How it showed.** After `etcd accept-loss` and `backup take-over`, `check` reported no damage. The runbook said that it names the files
 that must be uploaded again. An embedded store that was taken over on an old disk did the same.
 
+**Found by.** Not recorded. It came to light during the work on other fixes.
+
 **Cause.** The commit, its path and its root were all among the lost writes, so what remained was a sound, older store. Nothing recorded
 that there had been a loss.
 

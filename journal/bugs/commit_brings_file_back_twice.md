@@ -4,16 +4,18 @@
 purged file back, a reader saw it, and it was purged again. The commit then missed the switch, and the file came back a second
 time.
 
+**Found by.** The simulation.
+
 **Cause.** Since [another fix](commit_of_purged_inline_is_half_applied.md), such files come back before their commit is forwarded.
 Applying the commit anew stored its inline files once more.
 
 **Fix.** A commit remembers what it has brought back, and neither stores that again nor needs its root. The purge then counts as
 later than the commit, as it does if the commit lands on the legacy hub.
 
-**Test.** `a_commit_that_is_applied_anew_does_not_bring_its_file_back_a_second_time`.
+**Test.** Now `a_commit_that_is_applied_anew_brings_its_file_back_only_then`.
 
 **Cost.** None.
 
 **A bug of this fix.** At first it also applied to a switched repository's commit of over 62 purged files, which was then acknowledged without
 a file that had been purged again. That commit is refused, as before: `a_large_commit_is_refused_if_a_file_that_it_brought_back_is_purged_again`.
-What remains is `known-issues/lost/purge_overtakes_inline_commit.py`: had the commit really come first, the purge would have got a 409.
+That mechanism [lost a file](purge_overtakes_inline_commit.md), and has been replaced, together with its first test.

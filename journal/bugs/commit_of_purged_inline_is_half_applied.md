@@ -2,13 +2,15 @@
 
 **How it showed.** Readers saw the new commit without its files. After a hang-up the branch had 19 of its 1,500 files, for good.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** So that a refused commit should bring no purged file back, the branch moved first and the files were stored afterwards.
 
 **Fix.** Up to 62 such files get their roots in the transaction that moves the branch (`store/src/returning.rs`). Any more are
 brought back just before it, once the commit has been rehearsed and is known to fit the quota. Before the switch all come back
 first, if the legacy hub shows the branch, the parent and the large files that the commit needs.
 
-**Test.** `known-issues/wrong/refused_commit_undoes_purge.py` shows what remains, and is expected to fail. The fix is tested by
+**Test.** The rule before the switch [has since changed](refused_commit_undoes_purge.md). The fix is tested by
 `purged_files_are_back_by_the_time_that_their_branch_moves` and
 `a_purged_file_is_back_by_the_time_that_the_legacy_hub_has_its_commit`.
 

@@ -3,6 +3,8 @@
 **How it showed.** With the image's variables, `tessera config` showed `data` as `/var/lib/tessera` although the file named another folder.
 The store would lie in an anonymous volume. A file's `admin_listen = "127.0.0.1:…"` was likewise opened to every address.
 
+**Found by.** Not recorded. It came to light during the work on other fixes.
+
 **Cause.** The image set three variables as if they were defaults, and a variable overrides the file.
 
 **Fix.** The image sets only `TESSERA_IN_CONTAINER`, which changes the defaults of those three settings.

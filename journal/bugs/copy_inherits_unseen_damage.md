@@ -3,6 +3,8 @@
 **How it showed.** A bucket lost an object, or a bit of one, and no read had noticed. A duplicate of the repository, and a copy of
 the file to another, were both acknowledged, and the copies read as errors. Their owner might have deleted a sound original elsewhere.
 
+**Found by.** Not recorded. It came to light during the work on other fixes.
+
 **Cause.** A copy read back only packs that were already marked as damaged.
 
 **Fix.** Both read back every file first, unless `inspect_reused` is off (`store/src/chunked/inspection.rs`). Damage is recorded, and

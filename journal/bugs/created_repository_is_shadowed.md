@@ -4,6 +4,8 @@
 149057389452, 20269482733, 158769147976 and 160305682716. A gateway forwarded a creation before `migrate start`, and acknowledged it.
 A later creation of the same name was then born in Tessera, and hid the hub's repository.
 
+**Found by.** The simulation.
+
 **Cause.** The hub's answer to a creation holds no `_id`, so the gateway asks for it. If that one answer was a false 404, the name kept
 its tombstone, and nothing recorded that the hub had it.
 

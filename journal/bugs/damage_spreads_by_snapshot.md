@@ -3,6 +3,8 @@
 **How it showed.** A damaged leader sent its database to a member that had been paused. Nodes believed those two, and named the
 good member as the damaged one. The runbook then emptied it.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Nodes and the guard counted members, as though damage to each were independent.
 
 **Fix.** Two members outvote the third at once only if their answer passes its checksums, and the third holds no sound record that

@@ -2,6 +2,8 @@
 
 **How it showed.** One bit flipped in a member's index of applied entries. It voted, applied no write, and stayed so.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The guard compared a member with the others only after a write through it, which never ended.
 
 **Fix.** A member that has kept up with the log for five steps of three seconds, and has still answered no write, is stopped. It

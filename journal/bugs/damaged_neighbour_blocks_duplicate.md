@@ -2,6 +2,8 @@
 
 **How it showed.** `check` found every file whole, yet a duplicate waited two minutes and failed, every time.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A copy refused any pack that was marked as damaged, and has no bytes with which to store its chunks anew.
 
 **Fix.** A copy reads back the chunks that it needs of such a pack, and goes on if they are sound. If they are not, it fails at

@@ -3,6 +3,8 @@
 **How it showed.** A member was dead, and health, status and the alerts said nothing. A restart of a second member, as the guide
 described for an upgrade, then stopped the store.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The inspection left out a member that did not answer.
 
 **Fix.** A member that has been asked for ten seconds without answering is a problem of its group. Health, status and

@@ -3,6 +3,8 @@
 **How it showed.** Mallory uploaded two halves of a guess, and asked about the chunks of her second. They had hints only if nobody
 else held the guess.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A chunk got no hint if it lay in a pack of which an earlier file of the repository used any part. Which pack a chunk
 lies in depends on other tenants.
 

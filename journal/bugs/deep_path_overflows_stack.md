@@ -3,6 +3,8 @@
 **How it showed.** A path of 7,000 folders on the legacy hub, in a tree of over 1,000 files, aborted each node that imported it,
 again after each restart.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** To skip unchanged folders, a worker computes git's id of each and enters those that differ. Both recursed once for each
 level.
 

@@ -3,6 +3,8 @@
 **How it showed.** An owner deleted an annotated tag through a gateway before the switch. Every import then failed with "history contradicts
 itself", which no waiver covers.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A gateway records where a ref stood before its deletion, so that its commits are imported. The hub lists an annotated tag by the tag's
 own id, and that id was recorded as a commit.
 

@@ -3,6 +3,8 @@
 **How it showed.** After `tessera org add lab bob --role read`, the token that Bob had from the hub overwrote a file and deleted the
 repository.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Of the hub's role and the operator's, the greater counted.
 
 **Fix.** The operator's role replaces the hub's, unless the user or the organisation is a local account, and so is not the hub's.

@@ -3,6 +3,8 @@
 **How it showed.** The simulation's `lies` story failed on 89b5310 with the seeds 517605092480 and 613149100110. The true list then lacked
 an imported ref, so the repository never switched. Under a seal, the same stale list brought the deleted ref back for good.
 
+**Found by.** The simulation.
+
 **Cause.** A deletion from before the start was not held against a listing, since a direct client may have made the ref again.
 
 **Fix.** If a listing has such a ref, the hub is asked for it by another route, [as for other early writes](false_refs_pass_the_switch.md).

@@ -3,6 +3,8 @@
 **How it showed.** The metadata was lost. A node made a new store and refused to serve from it, and the daily backup wrote that
 store over a good backup.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** `backup create` never asked whether the store owned its cells.
 
 **Fix.** It [opens the store as a node does](backup_of_rolled_back_store.md). A node whose whole disk is missing makes a new store

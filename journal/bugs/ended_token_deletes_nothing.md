@@ -2,6 +2,8 @@
 
 **How it showed.** `delete_repo(missing_ok=True)` returned without an error, and the private repository stayed.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A token that does not work counted as none, and so got `RepoNotFound`, which the library takes for "already gone".
 
 **Fix.** Such a token still reads what is public. For anything else it gets a 401 with no code, in the words that the library knows for a

@@ -2,6 +2,8 @@
 
 **How it showed.** Every download by huggingface_hub failed, and no metric showed a 5xx.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A failure was disguised as a 307 before it was counted.
 
 **Fix.** The guard is now [outside everything else](stale_cache_under_old_name.md), so the true status is counted and logged. In the last

@@ -3,6 +3,8 @@
 **How it showed.** One false 401 during the last `verify` ended a token, and no import brought it back once the hub was off. And when a hub that never
 named the operator was retired behind a front door that answers 403, the workers ended every token.
 
+**Found by.** Not recorded. It came to light during the work on other fixes.
+
 **Cause.** A refusal is put right by the next question, and there was none. A hub that had lost all its tokens was recognised only by
 `whoami` of the operator's.
 

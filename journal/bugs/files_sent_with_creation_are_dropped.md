@@ -2,6 +2,8 @@
 
 **How it showed.** A creation with `files`, as the JavaScript client sends it, got a 200 and an empty repository.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Fields that a route did not know were skipped.
 
 **Fix.** A creation, duplicate, deletion, new branch, purge or change of settings refuses any field that it does not

@@ -3,6 +3,8 @@
 **How it showed.** Before `migrate start`, a delayed commit to a gated repository landed in the next repository of that
 name, which anyone could read.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Only a private repository's commit was tied to the head of its branch.
 
 **Fix.** A gated repository's is too.

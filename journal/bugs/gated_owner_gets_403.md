@@ -3,6 +3,8 @@
 **How it showed.** A gated repository was deleted on the legacy hub while a gateway asked whether its owner may write. She got a 403 about
 the gate, and not a 404.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The hub's refusal was taken for the gate's, although it refuses everything about a repository that it no longer has.
 
 **Fix.** That refusal is now confirmed as a refusal to write already was: the hub must still have the same incarnation.

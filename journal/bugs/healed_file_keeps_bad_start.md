@@ -3,6 +3,8 @@
 **How it showed.** A download of a file that had rotted on the legacy hub was cut short at its end. The owner uploaded the file again, and
 the same download then resumed and succeeded, with the wrong bytes in its start.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The mark of a failed hash meant nothing once the file had a root, but the partial file was still on the client's disk.
 
 **Fix.** A failed hash also leaves a mark that lasts as long as the repository (`catalog/src/spoiled.rs`). A range without an end of such a

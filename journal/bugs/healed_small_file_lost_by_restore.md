@@ -3,6 +3,8 @@
 **How it showed.** The simulation's `mistakes` found it at seed 683050871990. A file of 900 bytes was pushed as chunks, backed up, found
 damaged and uploaded whole. After a collection, the backup could be restored only by giving the file up.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A whole upload keeps a small file's bytes in its root. The file log leaves such roots out, so that no bytes outlast a purge. The
 healed file was thus in none of the cells.
 

@@ -3,6 +3,8 @@
 **How it showed.** One bit flipped in the leader's database. The operator restarted the members one at a time, and each healthy
 one was emptied and filled from the leader. The file then read 404, and a collection deleted it.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** etcd's own check at a start ends a member whose hash differs from that of any one peer. The guard took that exit for
 proof of a bad disk.
 

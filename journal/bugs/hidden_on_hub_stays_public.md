@@ -3,6 +3,8 @@
 **How it showed.** An owner hid her repository directly on the hub. While the hub was down, anyone could fetch her new file by its hash. If
 the repository had switched, it stayed public and `verify` passed.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A gateway took an error, a denial or a second of silence for "still public". `verify` did not compare visibility.
 
 **Fix.** Only the hub's answer makes a repository public before its switch. Likewise an old yes to a token no longer stands in for an

@@ -1,13 +1,34 @@
 # Some ranges of a huge file on the legacy hub are not verified (open)
 
-**How it showed.** A file of over 256 MiB has rotted on the legacy hub, and has not been copied yet. A range of under 8 MiB is relayed with
-the wrong bytes. So is every range if the hub cannot send the file in a minute, and then hf_xet and hf_transfer report success.
+**How it showed.** A file of over 256 MiB had rotted on the legacy hub, and had not been copied yet. A range of under 8 MiB was relayed with
+the wrong bytes. So was every range if the hub could not send the file in a minute, and then hf_xet and hf_transfer reported success.
 
-**Cause.** The hub has only the whole file's hash, and clients do not wait for a longer read.
+**Found by.** Not recorded. It came to light during the work on other fixes.
 
-**Fix.** None beyond [the check](library_whole_download_unverified.md). Waiting for any size would make a file of 200 GB unreadable until it
-was copied. It ends for each file once migration has copied it, or once any whole reading has failed.
+**Cause.** The hub has only the whole file's hash, and clients do not wait in silence for [a longer check](library_whole_download_unverified.md).
 
-**Test.** `no_short_range_of_a_huge_file_is_wrong` in `lab/scenarios/tests/migration/ranges.rs` is expected to fail.
+**Fix.** For downloads of the whole file (`hub/src/forwarded/last_part.rs`). A client succeeds only once it has every part, and waits for as long as
+bytes keep coming. So a gateway that has been asked for eight long parts of a file sends the end of the last long one at a byte every two seconds, while it
+reads the file whole. The rest follows only if the hash is right.
 
-**Cost.** None.
+At first the whole of that range waited, and eight requests were enough, even if nobody read their answers. So the ninth reader who asked for all the rest of a file and
+wanted a little stood still, and anyone could have the hub send 200 GB. Now only the last 32 MiB wait, and only if clients have taken a sixteenth of
+what the file has beyond 4 GiB.
+
+Each gateway also counted alone, so behind a load balancer with over 16 of them, none took enough to hold the last part. They now add their parts up in the metadata
+(`hub/src/forwarded/tally.rs`), and count alone only while that is full.
+
+**What remains, and why.** A reader of single ranges is done as soon as it has them. SHA-256 says nothing of any byte until all have been read, and the hub
+has no other hash. So such a range is either sent unverified or sent after the whole file has been read, which makes the footer of a 200 GB file take half an hour at
+100 MB/s. Nothing lies between. For the same reason a gateway must guess which ranges are a download, and lets the last part through if too little has been served, as when a client fetches the end first.
+The reading shows that the hub's copy was sound then, and not that each part came unharmed. All this ends for a file once migration has copied it, or once any whole reading has failed.
+
+**Test.** `a_download_in_parts_does_not_end_until_a_slow_hub_has_sent_a_sound_file` and
+`a_reader_that_asks_for_all_the_rest_and_takes_a_little_does_not_wait_for_the_whole_file` in `lab/scenarios/tests/migration/ranges.rs` pass,
+and so does `nor_does_it_end_if_its_last_part_comes_through_another_gateway`.
+`no_short_range_of_a_huge_file_is_wrong` is expected to fail.
+
+**Cost.** The first such download through each gateway takes longer, by the time that the hub needs to send the file on one connection, and the hub sends it once
+more. A proxy that buffers bodies or limits a request's time breaks that download. Someone who reads only the last 16 MiB, in a long range, waits too if
+others have read that much there. A gateway reads 16 files at a time, and other downloads wait their turn. Each long part of such a file costs a read of metadata or more, and a write until the count is
+reached. A sixteenth of a file now lets a client that keeps waiting have it read by every gateway, and not by one. Not measured.

@@ -2,6 +2,8 @@
 
 **How it showed.** A client that named the version which it held in `If-Match` was given a range of another.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Only `If-Range` was read.
 
 **Fix.** `resolve` and the signed URL both answer 412 unless a listed tag is the content's, or is `*` (`gateway/src/bridge/conditions.rs`).

@@ -2,6 +2,8 @@
 
 **How it showed.** `upload_folder` committed an ignored `.env` and a private key to a public repository.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The library sends the rules to preupload and obeys `shouldIgnore`. The gateway dropped them, and always
 answered false.
 

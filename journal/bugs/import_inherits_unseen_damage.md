@@ -3,6 +3,8 @@
 **How it showed.** A sound legacy file deduplicated against a rotten pack of another owner. Its repository switched, and the file
 then read as an error.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Imports were exempt from reading back, on the ground that `verify` reads them. But the switch does not wait for
 `verify`.
 

@@ -3,6 +3,8 @@
 **How it showed.** A gateway had recorded that the hub no longer knew a token. Importing an older list made it work again. A line without
 organisations also stripped the token's roles.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** An import was recorded as a new answer from the hub.
 
 **Fix.** An import keeps whether the token has ended, when the hub last spoke, and the roles that it does not name. It does not give back a

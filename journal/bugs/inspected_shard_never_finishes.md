@@ -2,6 +2,8 @@
 
 **How it showed.** A client that hung up and sent its shard again was never answered, however often it tried.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Each attempt read the reused chunks back from the start.
 
 **Fix.** Once an attempt has taken half a second, it marks each pack that it has read with an empty pin of its upload

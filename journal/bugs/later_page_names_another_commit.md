@@ -3,6 +3,8 @@
 **How it showed.** After a commit between two pages of a tree, the second gave the new head as `lastCommit` of the old
 files.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** `lastCommit` was read from the branch, after the files and apart from them.
 
 **Fix.** The commit is found first, from the cursor if there is one, and the files are listed at its id. `paths-info`

@@ -3,6 +3,8 @@
 **How it showed.** The weights on `main` were listed under a path of a deleted branch, whose name had been used again,
 and a purge by path destroyed them.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The index of paths was believed if a ref of the same name was high enough. And in a large tree the search
 gave up before it had seen the files that were in use.
 

@@ -3,6 +3,8 @@
 **How it showed.** With a legacy hub that lists large files in the order of their upload, the library left out some and
 listed others twice.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Our cursor is a hash, and the hub's list was taken to be in the order of hashes. The search for a file's size
 took it so too.
 

@@ -3,13 +3,15 @@
 **How it showed.** With Xet switched off, the path was overwritten between the library's HEAD and its GET. The library kept the new bytes
 under the old hash and commit. Also, a HEAD by any thread let a stream of an older version resume.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The library ignores the signed URL of a HEAD that has Xet headers, and asks for the path again. We believed that nothing marked
 that GET, although it carries the HEAD's cookie. There was one cookie for all paths, and it said only what had last been named.
 
 **Fix.** Each path has two cookies (`gateway/src/api/jar.rs`). One says what the last HEAD named, and a GET of other content is refused and
 loses that cookie. The other says what the process has been given, and decides whether it may resume. The refused GET may be a stream of
 `HfFileSystem`, so the status is a 503 in the releases where only streams repeat one. We first sent a 503 to all, and 0.36 repeated its
-download. A process keeps the cookies of its last 40 paths, since the library copies all its cookies for each request. A GET that has lost
+download. A process keeps the cookies of its last 36 paths, since the library copies all its cookies for each request. A GET that has lost
 its cookie [cannot be protected](../../docs/promises.md#what-no-server-can-do).
 
 **Test.** `the_library_never_files_a_newer_version_under_an_older_commit` and `another_head_in_the_process_does_not_let_a_stream_resume` in

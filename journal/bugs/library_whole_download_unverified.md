@@ -3,6 +3,8 @@
 **How it showed.** One bit of a 60 MiB file had flipped on the legacy hub. `hf_hub_download` succeeded, and cached the wrong bytes under the
 right hash.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Only a request for a whole file was checked, and both clients fetch whole files as ranges.
 
 **Fix.** A gateway reads the file whole before it sends a range, keeps a hash of each block, and sends only blocks that still have theirs

@@ -3,6 +3,8 @@
 **How it showed.** Torture failed at seed 36151370. Ceph listed an entry of the deletion log that had been deleted, and answered a GET for
 it with a 404. Every collection, restore and takeover then failed. The restore had claimed the cells by then, so neither store could start.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A 404 was believed only if a listing agreed, and this listing never would. Nothing in the cells told such a ghost from an entry
 that is falsely denied.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A bucket listed a pack's object and answered every GET for it with a 404. The restore exited with 0, and named no file.
 
+**Found by.** Not recorded. It came to light during the work on other fixes.
+
 **Cause.** A restore took a listing for proof that an object exists, unless the deletion log named it. Ceph can list a deleted object for
 ever, and the log lacks what version 0.1 or a full store deleted, and what is older than 90 days.
 

@@ -3,6 +3,8 @@
 **How it showed.** `list_models(filter="scratch")` gave every model, and a clean-up deleted them all. `sort` was ignored
 too.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The gateway read `author` and the first `search`, and skipped the rest.
 
 **Fix.** A listing honours every `search`, `gated`, and `sort` by either date. It refuses any other condition, and an

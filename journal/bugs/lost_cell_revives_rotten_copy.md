@@ -3,6 +3,8 @@
 **How it showed.** A rotten pack was stored again in another cell, and that cell was lost. The takeover did not list the file, `check`
 exited with 0, and new uploads were acknowledged on the rotten bytes.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A record was pointed at any object that had the right table and length, with its mark of damage cleared.
 
 **Fix.** Every object is read before a record comes to name it, and the record says if it is damaged. So each later attempt lists the same

@@ -2,6 +2,8 @@
 
 **How it showed.** A restore exited with 0 and its file read. Then a DELETE of the replaced store arrived, and took the only copy.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The reader listed the log once, and took an entry that had gone since for one whose objects were gone. But one false 404 lets a
 collection merge an entry whose DELETE is still on its way.
 

@@ -3,6 +3,8 @@
 **How it showed.** A clean-up that kept the two newest checkpoints by `pushedAt` kept the two oldest after the switch. A
 duplicate reset the dates too.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** `pushedAt` was the date of the file's root, which is made when the file is copied.
 
 **Fix.** Once a repository's files have been copied, the hub's date for each is kept in a record beside its root. A

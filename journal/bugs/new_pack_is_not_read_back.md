@@ -3,6 +3,8 @@
 **How it showed.** A bucket answered 200 to a PUT and kept nothing, half, or a changed bit. The upload was acknowledged, and
 nobody could read the file.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Only an object that replaced another was read back.
 
 **Fix.** Every object of a pack is compared with the bytes that were sent, in ranges of about 2 MiB, before any record may name it

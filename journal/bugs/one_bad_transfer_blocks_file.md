@@ -3,6 +3,8 @@
 **How it showed.** One bit flipped on the way from the legacy hub. From then on every range of that file was refused, so `tessera pull` and
 hf_xet could not get it.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Only a whole download removed the mark of a failed hash, and those clients never make one.
 
 **Fix.** A range of a marked file starts [a check](library_whole_download_unverified.md), whatever the file's size, and a check that passes

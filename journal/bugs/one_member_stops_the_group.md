@@ -3,6 +3,8 @@
 **How it showed.** One bit flipped in one member's count of the group's progress. A node believed it, found the group behind, and
 stopped it on all three members.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The least progress that a node demands, the checkpoint that it gives to the cells, and its count of its own batches
 were each taken from one member's answer.
 

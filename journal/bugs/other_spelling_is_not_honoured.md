@@ -3,6 +3,8 @@
 **How it showed.** A duplicate to `ada/Secret` made a public repository that took the uploads of the private
 `ada/secret`. A deletion by that spelling deleted nothing.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Another spelling was handled by a redirect and by creation. A name in the body of any other request was taken
 to the letter.
 

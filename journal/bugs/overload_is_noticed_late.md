@@ -3,6 +3,8 @@
 **How it showed.** Commit f542d69 left the first five seconds of an overload out of the admission test. With them, 83% of short
 downloads' bytes are on time on the slowest link, where the test asks for 90%.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A gateway holds downloads only once their number keeps growing and the same downloads have slowed. In the model that
 took 4.5 to 5.5 s.
 

@@ -3,6 +3,8 @@
 **How it showed.** One member was stopped, a second came back from an old disk, and the third had panicked on a malformed read.
 The first two elected a leader without an acknowledged commit, and the third was emptied.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** After any panic the guard reported that it had no log, so both others counted as ahead of it.
 
 **Fix.** After a panic the guard reports its real log, and starts etcd again on the same disk. It considers a replacement only

@@ -3,6 +3,8 @@
 **How it showed.** A public repository was deleted directly on the legacy hub, and a private one took its name. For a second after the
 gateway had noticed, a stranger still got a pass to the first. Commit 7461f03 had changed the test to accept that.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A gateway remembers for a second where a token has resolved a path. A deletion through a gateway waits for that second to pass,
 but one on the legacy hub does not.
 

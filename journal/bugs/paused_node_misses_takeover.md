@@ -3,6 +3,8 @@
 **How it showed.** A node with eight cells was paused for twenty seconds. Long afterwards it went on acknowledging writes after a
 restore had ended.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Each cell's timer ran from its last question. The pause made all fall due together, and from then on the node asked
 nothing for sixteen seconds at a time.
 

@@ -3,6 +3,8 @@
 **How it showed.** An owner had squashed her history, and the hub went on serving an old commit by its id, also through gateways. It was a 404
 after the switch, and `verify` said that the hub could be turned off.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The import follows refs, and no route lists the commits that no ref reaches. Gateways kept no note of those that they served.
 
 **Fix.** A gateway notes each commit that it serves by its id. `verify` fails with `pinned-commit` for each that the hub has and we lack. The

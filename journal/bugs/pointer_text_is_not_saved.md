@@ -3,6 +3,8 @@
 **How it showed.** Before the switch, such a file was acknowledged. It then read as the object that it named, or as a 404 that
 blocked the switch.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Preupload advised sending it inline, and a legacy hub that is built on git takes such a file for a pointer.
 
 **Fix.** Preupload advises LFS for it, so that it gets a pointer of its own. A forwarded commit that carries it inline all the

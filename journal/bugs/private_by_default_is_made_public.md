@@ -3,6 +3,8 @@
 **How it showed.** A creation with no `private` made a public repository in an organisation whose default on the legacy
 hub is private. `resourceGroupId` was dropped.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The gateway took a missing field for false, and forwarded that.
 
 **Fix.** The field is forwarded only if it was given. After `migrate start` the hub cannot be asked for the default, so

@@ -3,6 +3,8 @@
 **How it showed.** `flock` failed, as it does on Lustre without its option. Two pulls of different commits wrote to one partial file, and
 the first said that it was verified.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The client went on without a lock, and hashed bytes as it wrote them, not afterwards.
 
 **Fix.** Without a lock that can be trusted, a pull writes only to a file that it has created itself. It removes the partial file that it

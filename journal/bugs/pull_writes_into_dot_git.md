@@ -3,6 +3,8 @@
 **How it showed.** A repository that was imported from the legacy hub listed `.git/config`. A pull into a clone replaced that file, whose
 settings name commands that Git runs.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Gateways refuse the name in a new commit, but the client checked only for `..`, and trusted any server with the rest.
 
 **Fix.** A pull refuses, before it writes anything, a path with a part that any common disk takes for `.git`.

@@ -3,6 +3,8 @@
 **How it showed.** Before `migrate start` an owner renamed a repository, made a new one under its name, and purged a file there. When she
 gave the first one its name back, it had lost that file too, and `verify` passed.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A purge was made in every copy that was set aside under the name, in case the hub was showing a false `_id`.
 
 **Fix.** `identity.rs` has one rule for whether two ids are one repository. They must have the same time of creation, the hub must have the

@@ -2,6 +2,8 @@
 
 **How it showed.** The restore exited with 6, and giving the file up brought it back as a damaged one.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Any upload in the file log outweighed any purge, whichever came first.
 
 **Fix.** An upload outweighs only the purges before it. It names the tombstone that it lifts, so a wrong clock cannot make that purge look

@@ -3,6 +3,8 @@
 **How it showed.** A writer mapped its file, closed the descriptor and filled half of it. The push committed a file whose second half was
 zeros.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The push looked only at descriptors.
 
 **Fix.** It also looks for shared, writable mappings. It does so before it reads the files too, because writing to a mapped page need not

@@ -2,6 +2,8 @@
 
 **How it showed.** She purged the hash of each file before she committed it inline, and stored 80 MB under a quota of 10.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** An inline file with a tombstone counted as one that comes back, and its draft gave its room back once it was known to
 fit.
 

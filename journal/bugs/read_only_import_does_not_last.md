@@ -2,6 +2,8 @@
 
 **How it showed.** A token that was imported to read wrote again one lifetime later, and still did with the hub off.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The limit was stored as if the hub had said it, so the hub's next answer replaced it. So was `ORG:read`. And `--only` did not
 limit reading before the switch.
 

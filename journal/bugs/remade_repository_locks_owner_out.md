@@ -3,6 +3,8 @@
 **How it showed.** A repository was deleted, made and deleted again while a gateway tried its owner's token on it. None of her repositories
 could switch afterwards.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The user was refused, the operator was let in, and the user was refused again. That was taken to show that the repository was
 there throughout.
 

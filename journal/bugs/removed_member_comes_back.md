@@ -3,6 +3,8 @@
 **How it showed.** One token lifetime after `tessera org remove`, the member read the organisation's private files again, and deleted a
 repository.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The command changed only the token's record, which the hub's next answer overwrote.
 
 **Fix.** A removal is a record of its own, which is applied whenever a token is read. It also covers tokens that are seen later, and

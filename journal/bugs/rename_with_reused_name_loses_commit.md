@@ -3,6 +3,8 @@
 **How it showed.** A gateway acknowledged a commit, and its branch was deleted. The repository was then renamed, and either its old name was
 used again, or its new name had been another's. The commit read by its id until the switch and never after it, and `verify` passed.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The commits were handed over only by following the old name's redirect, and only if the new name's record was free or right.
 
 **Fix.** The new name's job finds its old copies by the hub's `_id`, and takes their commits before it imports. `verify` does so once more,

@@ -2,6 +2,8 @@
 
 **How it showed.** One member had an empty disk and was a learner. A second was restarted, and its guard waited for ever.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** With only two voters no write can be committed without the one that is stopped. Its only other ground for a start is
 the report of a stopped member, and the learner was running.
 

@@ -3,6 +3,8 @@
 **How it showed.** curl began a file on the legacy hub, or under another `User-Agent`. The path was overwritten, and `curl -C -` through a
 gateway exited with 0 and a mixture.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The guard knew only what gateways had handed out to the tools that they recognise.
 
 **Fix.** An open range from curl or wget is also refused if any ancestor of the commit has other content at that path, purged or not

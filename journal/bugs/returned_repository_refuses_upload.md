@@ -3,6 +3,8 @@
 **How it showed.** The simulation's `lies` story failed on 89b5310 with the seed 460259017122. An honest upload got a 403, which said
 that its repository had been deleted.
 
+**Found by.** The simulation.
+
 **Cause.** `bring_back` read the name's tombstone, and then looked for the copy that was set aside. Another request brought the copy back
 in between, so the two reads together showed a repository that was neither there nor set aside. It also gave up without asking the hub if
 the name stood for another copy, as it does after a false `_id`.

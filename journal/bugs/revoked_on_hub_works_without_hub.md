@@ -3,6 +3,8 @@
 **How it showed.** Thirty lifetimes after their revocation, tokens deleted a repository while the hub was slow, and read new files while it
 was down and after it was off.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The hub was asked about a token only when that was shown, so its holder chose the moment.
 
 **Fix.** Every legacy token is kept encrypted, as untried ones were, until a node goes without the hub. That is later than the first

@@ -3,6 +3,8 @@
 **How it showed.** A user sent the heads of four requests, lost her token, and then sent their bodies. She read, overwrote, published and
 deleted.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A caller's rights were read once, when the head arrived.
 
 **Fix.** Each door in `access.rs` reads the caller's rights again, unless they are the very ones that the node still has cached. A commit

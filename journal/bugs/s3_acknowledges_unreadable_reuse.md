@@ -3,6 +3,8 @@
 **How it showed.** A bucket lost an object, or a bit of one. A whole file, a shard and "already exists" were then each
 acknowledged on it, and the file read as an error.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** `inspect_reused` was off by default on S3. Also, an upload of a file that had a root kept that root even if it had just
 failed to read back, unless the damage had reached the pack's record.
 

@@ -3,6 +3,8 @@
 **How it showed.** A takeover was interrupted, and was run again with one etcd group of the old store and one of a restored store.
 Seven of twelve repositories went back, and `check` passed.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** During a takeover the partitions may bear stamps of two epochs, so a second attempt compared only the store's id. A
 repeated restore had the same fault, since its partitions bore the very stamp of the store that was backed up.
 

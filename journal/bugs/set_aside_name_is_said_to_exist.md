@@ -1,13 +1,15 @@
-# A name that is set aside is said to exist (open)
+# A name that was set aside was said to exist
 
-**How it showed.** `create_repo(exist_ok=True)` succeeds for a name whose repository the legacy hub denies, and the next request
-gets a 404. Nothing is lost.
+**How it showed.** `create_repo(exist_ok=True)` succeeded for a name whose repository the legacy hub denies, and the next request got a 404.
+Nothing was lost.
 
-**Cause.** The refusal is a 409, which clients take to mean that the repository exists.
+**Found by.** Not recorded. It came to light during the work on other fixes.
 
-**Fix.** A 423 was tried, and undone. Torture with a lying hub (seed 2580512299) then failed 975 times: the denial was false and
-passed, but no client retries a 423. A 503 that is not held has yet to be tried.
+**Cause.** The refusal was a 409, which clients take to mean that the repository exists.
 
-**Test.** `known-issues/wrong/set_aside_name_is_said_to_exist.py`, which is expected to fail.
+**Fix.** It is a 503, which is sent at once and says what the operator can do. A 423 was tried first, and undone: torture with a lying hub
+(seed 2580512299) failed 975 times, because the denial was false and passed, but no client retries a 423.
 
-**Cost.** None.
+**Test.** `a_name_that_is_set_aside_is_not_said_to_exist`, in `lab/scenarios/tests/migration/creation.rs`.
+
+**Cost.** A status changed. If the repository is really gone, a client that retries does so in vain until the operator drops the copy.

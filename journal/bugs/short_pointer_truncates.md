@@ -3,6 +3,8 @@
 **How it showed.** A hand-written pointer had the right hash and too small a size. After the switch, hf_xet fetched only that many bytes and
 reported success. On the legacy hub the library had failed its check of the length.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The pointer's size was stated beside a Xet hash, in a resolve and in listings, and hf_xet believes it.
 
 **Fix.** A Xet hash is given only beside the file's own size (`XetFile` in `catalog/src/locate.rs`). Without it the library fetches the

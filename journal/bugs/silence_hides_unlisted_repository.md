@@ -3,6 +3,8 @@
 **How it showed.** In the simulation's `lies` story, the hub left a repository out of the workers' listing. A gateway then froze for 4.6 s
 while it asked about that repository, and answered a commit with a 404.
 
+**Found by.** The simulation.
+
 **Cause.** Once a listing had ended, a name with no record was taken to be free if the hub answered nothing for two seconds, or refused two
 connections. That rested on a clock, and on one listing. A creation could take the name in the same way, and an old name lost its redirect.
 

@@ -3,6 +3,8 @@
 **How it showed.** The legacy hub took 4.5 s to resolve a path. huggingface_hub worked against it directly, and through a gateway failed
 after two minutes.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The gateway gave up its first request after 3 s, and the second needed 4.5 s more. After 7 s the client was sent round to begin
 again.
 

@@ -3,6 +3,8 @@
 **How it showed.** One bit flipped in the leader's copy of a root's key. Each follower was restarted in turn, and missed more writes than
 etcd keeps in its log. The file then read 404, and health was green.
 
+**Found by.** Not recorded. It came to light during the work on other fixes.
+
 **Cause.** The guard chose a sound leader only before it filled an empty disk. A member that is far behind is filled from the leader
 too, by etcd itself, and then agreed with it.
 

@@ -3,6 +3,8 @@
 **How it showed.** The legacy hub was slow. A HEAD under a renamed repository's old name met ten seconds of silence, and the library
 returned the version before an acknowledged overwrite.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The guard was around one route's handler. Old names are looked up outside it, and so are refusals for lack of memory.
 
 **Fix.** The guard is around everything that the clients' address serves (`gateway/src/api/stale.rs`). It also covers the statuses 408, 409,

@@ -3,6 +3,8 @@
 **How it showed.** Release 2.9 was asked for a new commit in a folder that held the one before. `/tree/` got a 503, and it returned the
 folder as a success. Likewise its `resolve_revision` gave the cached commit for the default branch.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Only `/revision/` was guarded. That release lists `/tree/` too, and for a commit it asks nothing else. For the default branch it
 asks the repository's own route.
 

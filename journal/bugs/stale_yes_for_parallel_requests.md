@@ -3,6 +3,8 @@
 **How it showed.** With a healthy hub, a revoked token deleted a repository and a former guest read a new file, by sending several requests
 at once.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The first request noted that it had just asked, and the others took that note for an answer.
 
 **Fix.** Requests share the question and all wait for it. A permit is noted only once the hub has given it.

@@ -3,6 +3,8 @@
 **How it showed.** After the switch, the missing revision `5193` served the weights of a commit whose id began with
 those digits.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Four digits named a commit here, where the legacy hub took seven.
 
 **Fix.** Seven are needed. Before a repository switches, the hub is tried with fewer, and if it takes them the

@@ -3,6 +3,8 @@
 **How it showed.** A panic during a fault passed for a broken connection. With many deletions, the checker missed 14 to 22% of
 files that were made to vanish from the audit, and some runs failed for having no switch. No run restored a cluster.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Nobody read the logs. A deletion whose answer was lost, or that a lie had denied, could take effect at any later time,
 and in each register by itself: so it excused one missing file in a repository that was otherwise whole. And any earlier deletion
 kept a switch from counting.

@@ -3,6 +3,8 @@
 **How it showed.** A commit to a public repository was refused, and anyone got its large file's hash from `lfs-files`,
 and then its bytes.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Reading sufficed to list a repository's objects. A reader could also duplicate the repository, and list them
 in the copy.
 

@@ -3,6 +3,8 @@
 **How it showed.** A repository was deleted by mistake, and brought back by a restore. A later restore found files of it unreadable. It
 neither recovered nor listed them, but purged them and exited with 0, even files that were uploaded after the mistake.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The file log had no order. Any deletion or purge of the last 90 days excused a file, and an excused file was not even looked for.
 
 **Fix.** An entry's name now has its writer's epoch. A takeover records its own epoch in the metadata, and a later one ignores what earlier

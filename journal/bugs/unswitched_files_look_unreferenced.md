@@ -3,6 +3,8 @@
 **How it showed.** A clean-up that purged the files with no `ref` destroyed the weights on `main` of an unswitched
 repository.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** The gateway dropped the `ref` that the legacy hub gave, and said null.
 
 **Fix.** It passes the hub's `ref` on. If the hub names none at all, each file at the head of a branch or a tag is

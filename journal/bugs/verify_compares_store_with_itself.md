@@ -3,6 +3,8 @@
 **How it showed.** `--legacy` named the hub's public host, as the README's example did, and that name was then pointed at the
 gateways. `verify` passed, although a late commit existed only on the real hub.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** A gateway speaks the hub's protocol, takes its operator's token, and has the same repositories with the same ids.
 Nothing told it from the hub.
 

@@ -4,6 +4,8 @@
 verify --json` and `migrate status` said, with no condition, that the legacy hub could be turned off. After an upgrade, `status`
 also repeated the verdict of version 0.1, which had asked for even less.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** Commit 5e35920 moved the need for evidence from the verdict into one sentence of the printed report, and changed two
 tests to match.
 

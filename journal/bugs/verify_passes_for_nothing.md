@@ -3,6 +3,8 @@
 **How it showed.** With `--account Lab` for `lab`, or a dataset named as a model, `start`, `wait` and `verify` all exited 0. The
 last said that these repositories no longer needed the legacy hub.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** No work was left, and no problem was found, in an empty set.
 
 **Fix.** Each name in a selection must stand for a repository that the hub lists or the catalog knows

@@ -3,6 +3,8 @@
 **How it showed.** `wget -c` with `--content-disposition` or `-N`, or with the `If-Range` that our own refusal advised, exited with 0 and a
 mixture.
 
+**Found by.** The review of 89b5310.
+
 **Cause.** With those options wget follows the redirect with a HEAD, and sends its range only to the signed URL, which knows nothing of the
 path. And if a stale `If-Range` gets the whole file, wget skips what it has and appends the rest.
 

@@ -3,6 +3,8 @@
 **How it showed.** In the recorder's act `upgrade`, with nodes whose clocks were two hours early, right and two hours late,
 `migrate verify` never ended, in two runs of two. Nothing was lost.
 
+**Found by.** The recorder.
+
 **Cause.** A lease is a date. To each worker the others' leases had either ended or were impossibly long, so it took their jobs at
 its next look. A worker that had lost its lease could not strike the job off, so no job that outlasted one look ever ended.
 

@@ -1,12 +1,27 @@
-# hf_xet sleeps on a damaged chunk (open)
+# hf_xet slept on a damaged chunk
 
-**How it showed.** hf_xet hangs when a chunk that it fetches is damaged.
+**How it showed.** A stored chunk was damaged. huggingface_hub 0.36 and 1.8 neither failed nor asked again.
 
-**Cause.** It retries the 500, and then sleeps for hours.
+**Found by.** The review of 89b5310.
 
-**Fix.** A 422 was tried in ecdf0c5, and undone. Embedded torture (seed 2007762990) then failed: no client retries that status, so
-a download of a saved file was refused for good.
+**Cause.** The fetch got a 500 every time, and a second error that can be retried puts those releases to sleep for hours.
 
-**Test.** `known-issues/stuck/xet_sleeps_on_damage.py`, which is expected to fail.
+**Fix.** The first fetch fails as before, but first leaves a memo about the file in the metadata (`gateway/src/chunk_api/damage.rs`). For ten minutes, every gateway reads a fetch
+of that file through before it answers. If the bytes are damaged, the fetch is held, and they are read every two seconds. It is served if they come back, and gets a 422 if they are still damaged after 30 s.
+The memo then says so, and later fetches that find damage in that file are refused without a wait.
 
-**Cost.** None.
+At first the note was one node's, so a retry that reached another gateway failed a second time. That can now happen only while the metadata is full or [memos come in a flood](memo_holds_up_a_download.md), or if
+newer memos have pushed this one out between the two tries. The script `unshared_damage_hangs_xet` shows it with a flood, and is expected to fail. No fix has been tried:
+the second gateway cannot know that it was not told, so it would have to read every fetch through before it answers.
+
+**What was tried.** A 422 at once, in ecdf0c5, was undone: torture damages chunks for a few seconds (seed 2007762990), and a download that a
+retry would have saved was refused for good. A 501 is final only for hf_xet 1.5.2 and later. We saw 1.1.3 to 1.4.3 retry it.
+
+Torture's damage lasts for at most 7.5 s, so its held fetches are served. It gives up after 30 s, and cannot see the 422: only the test below does.
+
+**Test.** `a_second_xet_fetch_of_damaged_bytes_waits_for_them_and_is_then_refused_for_good` in `lab/scenarios/tests/store/damage.rs`.
+`a_second_xet_fetch_of_damaged_bytes_is_refused_for_good_by_another_gateway` is beside it.
+
+**Cost.** A new status, which is not counted among the 5xx; the first failure is. A download of a damaged file takes half a minute to fail,
+and reads the damaged part some 15 times. Every Xet fetch, of up to 16 MiB, costs one more read of metadata, and the sound parts of a file that
+has shown damage are read twice for ten minutes. Not measured.

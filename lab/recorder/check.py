@@ -3,7 +3,7 @@
 
     TESSERA_TOOLS=DIR python3 check.py BIN_DIR --seed N [--embedded] [--acts NAME...] [--out DIR]
 
-It needs root, `unshare` and `nft`. It exits with 0 only if every promise held, each act did enough, and the judges caught each
+It needs root, `unshare`, `nft` and loop devices. It exits with 0 only if every promise held, each act did enough, and the judges caught each
 wrong answer that was then planted in a copy of the record. README.md says more.
 """
 import argparse
@@ -15,10 +15,14 @@ import tempfile
 import programs
 import stage
 import verdict
-from acts import attacks, cuts, damage, full, lies, load, mistakes, names, oddities, restores, rights, upgrade
+from acts import (attacks, clones, copies, cuts, damage, full, lies, load, markers, memory, mistakes, mixed, names, oddities, power, refusals, rejoins, rescues,
+                  restores, rights, space, upgrade)
 
-SHORT_ACTS = {act.__name__.removeprefix("acts."): act.play for act in (names, oddities, lies, rights, damage, cuts, restores, mistakes, full, attacks, upgrade)}
+SHORT_ACTS = {act.__name__.removeprefix("acts."): act.play
+              for act in (names, oddities, lies, rescues, rights, damage, cuts, power, restores, mistakes, clones, full, attacks, memory, upgrade,
+                          mixed, markers, copies, rejoins, refusals, space)}
 ACTS = ["load", *SHORT_ACTS]
+LEFT_OUT = {("clones", "cluster"): "only the embedded store has one disk to clone", ("rejoins", "embedded"): "only the cluster has etcd members"}
 
 
 def parse_options():
@@ -27,7 +31,7 @@ def parse_options():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--embedded", action="store_true", help="three nodes on SQLite and a directory, and not on etcd and Ceph")
     parser.add_argument("--acts", nargs="+", choices=ACTS, default=ACTS, metavar="NAME", help=f"some of: {', '.join(ACTS)} [default: all]")
-    parser.add_argument("--older", type=os.path.abspath, help="the binaries that `upgrade` begins with [default: the same]")
+    parser.add_argument("--older", type=os.path.abspath, help="the binaries that `upgrade` and `mixed` begin with [default: the same]")
     parser.add_argument("--out", type=os.path.abspath, help="where to keep the records and the logs [default: a new temporary folder]")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     long_act = parser.add_argument_group("for the act `load`")
@@ -58,8 +62,8 @@ def main():
         return load.run(options, options.inside) if act == "load" else stage.run(act, SHORT_ACTS[act], options, options.inside)
     out, summary, failed = options.out or tempfile.mkdtemp(prefix="promises-"), [], False
     for act in options.acts:
-        if act == "full" and not options.embedded:
-            summary.append("full: left out, since only the embedded store has one disk to fill")
+        if reason := LEFT_OUT.get((act, "embedded" if options.embedded else "cluster")):
+            summary.append(f"{act}: left out, since {reason}")
             continue
         print(f"\n== {act}", flush=True)
         crashed = record(act, f"{out}/{act}")

@@ -1,11 +1,13 @@
 """Reaches behind the nodes' backs: into the cell's objects, and into the disks of the metadata."""
 import glob
+import json
 import os
 import re
 import shutil
 import subprocess
 
 from estate import Stuck
+from programs import TOOLS
 from wire import now, send
 
 LARGE = 2_500_000  # so that the pack of such a file is larger than any other in a short act
@@ -17,33 +19,50 @@ class Cell:
     def __init__(self, estate):
         self.folder = estate.embedded and f"{estate.store[1]}/objects"
         self.bucket = None if estate.embedded else estate.settings()["cells"][0]
+        self.ceph_settings = f"{estate.cluster}/run/cell-0.conf"
+
+    def administer(self, *words):
+        root = f"{TOOLS}/ceph/root"
+        libraries = [folder for pattern in ("lib/*-linux-gnu", "usr/lib/*-linux-gnu", "usr/lib/*-linux-gnu/ceph", "usr/lib") for folder in glob.glob(f"{root}/{pattern}")]
+        subprocess.run([f"{root}/usr/bin/radosgw-admin", *words], env={"CEPH_CONF": self.ceph_settings, "LD_LIBRARY_PATH": ":".join(libraries)}, check=True)
 
     def s3(self, method, target, body=None):
         cell = self.bucket
         endpoint = re.search(r"http://[\d.]+:\d+", str(cell["endpoint"]))[0]
         signed = ["--aws-sigv4", "aws:amz:us-east-1:s3", "-Hx-amz-content-sha256:UNSIGNED-PAYLOAD", "--user", f"{cell['access_key_id']}:{cell['secret_access_key']}"]
-        upload = ["-HContent-Type:application/octet-stream", "--data-binary", "@-"] * bool(body)
+        upload = ["-HContent-Type:application/octet-stream", "--data-binary", "@-"] * (body is not None)
         return subprocess.run(["curl", "-fsS", "--noproxy", "*", "-X", method, *signed, *upload, f"{endpoint}/{cell['bucket']}{target}"], input=body, capture_output=True, check=True).stdout
 
-    def large_objects(self):
+    def sizes(self):
         if self.folder:
-            listing = subprocess.run(["find", self.folder, "-type", "f", "-size", f"+{LARGE // 2}c"], capture_output=True, text=True).stdout
-            return set(listing.splitlines())
-        found, marker = set(), ""
+            listing = subprocess.run(["find", self.folder, "-type", "f", "-printf", r"%P %s\n"], capture_output=True, text=True).stdout
+            return {key: int(size) for key, size in map(str.split, listing.splitlines())}
+        found, marker = {}, ""
         while page := re.findall(r"<Key>(.*?)</Key>.*?<Size>(\d+)</Size>", self.s3("GET", f"?marker={marker.replace('/', '%2F')}").decode()):
-            found |= {key for key, size in page if int(size) > LARGE // 2}
+            found |= {key: int(size) for key, size in page}
             marker = page[-1][0]
         return found
 
+    def large_objects(self):
+        return {key for key, size in self.sizes().items() if size > LARGE // 2}
+
     def lose(self, key):
-        os.remove(key) if self.folder else self.s3("DELETE", f"/{key}")
+        os.remove(f"{self.folder}/{key}") if self.folder else self.s3("DELETE", f"/{key}")
+
+    def rewrite(self, key, change):
+        if not self.folder:
+            return self.s3("PUT", f"/{key}", change(self.s3("GET", f"/{key}")))
+        with open(f"{self.folder}/{key}", "r+b") as file:
+            data = change(file.read())
+            os.pwrite(file.fileno(), data, 0)
+            file.truncate(len(data))
 
     def rot(self, key):
-        if self.folder:
-            return flip_bits(key, [os.path.getsize(key) // 2])
-        data = bytearray(self.s3("GET", f"/{key}"))
-        data[len(data) // 2] ^= 1
-        self.s3("PUT", f"/{key}", bytes(data))
+        self.rewrite(key, lambda data: flipped(data, len(data) // 2 * 8))
+
+
+def flipped(data, bit):
+    return data[:bit // 8] + bytes([data[bit // 8] ^ 1 << bit % 8]) + data[bit // 8 + 1:]
 
 
 def flip_bits(path, places):
@@ -77,6 +96,13 @@ def etcd_members(estate):
 
 def leads(url):
     return b"\netcd_server_is_leader 1" in send("GET", url + "/metrics").body
+
+
+def set_full(url, full):
+    """Raises or clears the alarm by which a group refuses writes at its quota."""
+    member = json.loads(send("POST", url + "/v3/maintenance/status", b"{}").body)["header"]["member_id"]
+    answer = send("POST", url + "/v3/maintenance/alarm", {"action": "ACTIVATE" if full else "DEACTIVATE", "memberID": member, "alarm": "NOSPACE"})
+    assert answer.status == 200, answer
 
 
 def sqlite_files(estate):

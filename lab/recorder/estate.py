@@ -134,8 +134,7 @@ class Estate:
     # Disks. The process is down.
 
     def empty_disk(self, name):
-        shutil.rmtree(f"{self.cluster}/{name}")
-        os.mkdir(f"{self.cluster}/{name}", 0o700)
+        subprocess.run(["find", f"{self.cluster}/{name}", "-mindepth", "1", "-delete"], check=True)  # it may be a mount point
 
     def copy_disk(self, name):
         shutil.rmtree(f"{self.folder}/old-{name}", ignore_errors=True)

@@ -221,7 +221,7 @@ class Judge:
             else:
                 heapq.heappush(ending, (e["t1"], fresh[0], e["line"]))
             if e.get("cached_as") and e["cached_as"] not in e["files"].values():
-                self.weakened.append(("P4", "huggingface_hub keeps one version under another's name", e))
+                self.breach("P4", e, "huggingface_hub keeps one version under another's name")
         return dict(zip(ids, trees))
 
     # P1, P8, P20, P21, P24, P44: whether a repository has a file is a register.
@@ -304,9 +304,6 @@ class Judge:
         for e in self.requests:
             if "tool" in e and ok(e):
                 self.counts[f"P11 {e['tool']} " + ("writes" if e["op"] in ("commit", "put") else "reads")] += 1
-            if e.get("tool") == "huggingface_hub" and e["op"] == "fetch" and not e.get("resumed") and "force_download=True" in (e["error"] or ""):
-                self.allow(e)
-                self.weakened.append(("P10", "huggingface_hub without Xet failed its size check, as it does if the path is overwritten between its HEAD and its GET", e))
             turned_away = e.get("resumed") and not ok(e) and re.search(r"\b412\b", e["error"])
             self.counts["P4 downloads resumed across an overwrite"] += bool(e.get("overwritten") and (ok(e) or turned_away))
             if turned_away:

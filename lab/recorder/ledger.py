@@ -17,7 +17,17 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
          "mistakes": {"P39 restores": 1, "P41 saved files read": 10, "P40 saved files read": 10},
          "full": {"refusals that were fair": 3, "P42 saved files read": 10},
          "attacks": {"P47 forbidden requests judged": 10, "P48 modes of secrets": 1},
-         "upgrade": {"P53 saved files read": 30}}
+         "rescues": {"P32 runs of migrate salvage judged": 4, "P32 saved files read": 30, "P43 forbidden requests judged": 12},
+         "power": {"P53 disks that dropped an unsynced file": 7, "P53 saved files read": 100},
+         "clones": {"P40 runs of backup judged": 6, "P40 runs of serve judged": 1, "P40 saved files read": 20, "refusals that were fair": 18},
+         "memory": {"P47 peaks of memory judged": 1, "P47 saved files read": 20},
+         "upgrade": {"P53 saved files read": 30},
+         "mixed": {"P53 saved files read": 100, "P53 runs of gc run judged": 6, "acknowledged purge": 6},
+         "markers": {"P38 amounts judged": 12, "P39 restores": 3, "P38 saved files read": 30},
+         "copies": {"P28 amounts judged": 3, "P28 saved files read": 3},
+         "rejoins": {"P53 disks that dropped an unsynced file": 12, "P13 saved files read": 100},
+         "refusals": {"P24 forbidden requests judged": 25, "P24 answers compared": 75, "P50 runs of push judged": 4, "P50 amounts judged": 3},
+         "space": {"P36 amounts judged": 4, "P36 saved files read": 10}}
 
 
 def effects(e):
@@ -35,7 +45,7 @@ def effects(e):
 
 class Ledger(Judge):
     def checks(self):
-        return self.presence, self.contents, self.answers, self.attempts, self.commands, self.outcomes, self.modes, self.tolerances, self.failures
+        return self.presence, self.contents, self.answers, self.attempts, self.commands, self.outcomes, self.modes, self.memory, self.amounts, self.tolerances, self.failures
 
     def faults_during(self, e, before=0):
         """A full disk excuses the load beside the act, and nothing of the act's own."""
@@ -97,7 +107,7 @@ class Ledger(Judge):
                 elif not self.faults_during(e):
                     self.breach("P38", e, "this file was acknowledged or imported after the damage, and cannot be read")
 
-    # P17, P34: a gateway answers as the legacy hub does, before the switch and after it.
+    # P17, P34: a gateway answers as the legacy hub does, before the switch and after it. P24: a refusal changes no answer.
 
     def answers(self):
         first = {}
@@ -105,9 +115,10 @@ class Ledger(Judge):
             if "value" in e:
                 self.allow(e)
                 earlier = first.setdefault(e["question"], e)
-                self.counts["P34 answers compared"] += earlier is not e
+                promise = e.get("kept_by", "P34")
+                self.counts[f"{promise} answers compared"] += earlier is not e
                 if e["value"] != earlier["value"]:
-                    self.breach("P34", e, f"the answer {e['moment']} is not the one {earlier['moment']} (line {earlier['line']})")
+                    self.breach(promise, e, f"the answer {e['moment']} is not the one {earlier['moment']} (line {earlier['line']})")
 
     # P43, P45, P47: what is forbidden is refused.
 
@@ -148,11 +159,24 @@ class Ledger(Judge):
             if e["mode"] & 0o077:
                 self.breach("P48", e, "others can read this secret")
 
+    def memory(self):
+        for e in self.by_op["memory"]:
+            self.counts["P47 peaks of memory judged"] += 1
+            if e["peak"] > e["allowed"]:
+                self.breach("P47", e, "the node held more memory than its settings allow")
+
+    def amounts(self):
+        for e in self.by_op["amount"]:
+            self.counts[f"{e['promise']} amounts judged"] += 1
+            if not e["least"] <= e["found"] <= e["most"]:
+                self.breach(e["promise"], e, f"{e['what']} is out of bounds")
+
     def tolerances(self):
+        self.counts["P53 disks that dropped an unsynced file"] = sum(e["dropped"] for e in self.by_op["power"])
         self.counts["P32 lies told"] = len(self.by_op["lie"])
         for e in self.requests:
             self.counts[f"acknowledged {e['op']}"] += ok(e) and e["op"] in ("rename", "purge", "delete")
-            if e["status"] in e.get("tolerated", ()):
+            if e["status"] in e.get("tolerated", ()) and e.get("tolerated_code") in (None, e.get("code")):
                 self.allow(e)
                 self.counts["refusals that were fair"] += 1
 

@@ -32,7 +32,7 @@ class Owner(Client):
 
     @contextlib.contextmanager
     def noting(self, **notes):
-        """`tolerated` lists the refusals that are fair just now."""
+        """`tolerated` lists the refusals that are fair just now. With `tolerated_code`, they must also carry that error code."""
         before, self.notes = self.notes, {**self.notes, **notes}
         yield
         self.notes = before

@@ -98,8 +98,10 @@ def missed_plants_in_act(entries):
     oldest = next((e["commit"] for e in entries if e["op"] == "commit" and ok(e) and e["commit"] in kept), "none")
     plants = {"a file vanishes": ("read", lambda e: ok(e) and e["commit"] == oldest, dict(status=404)),
               "a byte is wrong": ("read", lambda e: ok(e) and not e.get("last"), dict(digest="0" * 64)),
-              "an answer changes": ("answer", lambda e: ok(e) and e["moment"] == "after the switch", dict(value="another")),
+              "an answer changes": ("answer", lambda e: ok(e) and e["moment"].startswith("after"), dict(value="another")),
               "a forbidden request passes": ("attempt", lambda e: e["forbidden"] and not ok(e), dict(status=200)),
+              "a node swells": ("memory", lambda e: True, dict(peak=1 << 20)),
+              "an amount is wrong": ("amount", lambda e: True, dict(found=-1)),
               "a command ends otherwise": ("command", lambda e: e.get("expect") == e["exit"], dict(exit=99))}
     planted, missed = 0, []
     for name, (op, test, change) in plants.items():

@@ -81,6 +81,9 @@ class Stage:
     def together(self, task, arguments):
         together(self.shared, [lambda a=argument: task(a) for argument in arguments])
 
+    def measure(self, promise, what, found, least=0, most=2 ** 62):
+        self.record.add(op="amount", promise=promise, what=what, found=found, least=least, most=most)
+
     # The operator.
 
     def command(self, *words, **more):

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
 
-use crate::{Access, Accounts, Limit, Result, Roles, Scope, Token, TokenId};
+use crate::{Access, Accounts, Limit, Result, Roles, Scope, Token, TokenId, Untried};
 
 /// What the legacy hub last said of one of its tokens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,15 @@ pub struct Adoption {
     pub refused_in: BTreeSet<String>,
     /// The organisations in which the hub has taken the user's role away, and not given it back.
     pub(crate) left: BTreeSet<String>,
+    /// The names that were another account's on the hub first, each with the id that it has for this token, if any.
+    pub namesakes: BTreeMap<String, String>,
+    /// Whether its rights have been tried on the repositories that had switched when it got them, except
+    /// as `untried` says. They have not if an import or an earlier release wrote them.
+    pub was_tried: bool,
+    /// Where they have yet to be tried.
+    pub untried: Untried,
+    /// When it came by each name that it did not have when it was first seen.
+    pub(crate) gained_at: BTreeMap<String, Timestamp>,
 }
 
 /// How well an adopted token's scope and roles describe what the legacy hub lets it do.
@@ -61,6 +70,11 @@ pub struct Vouched {
     pub allowed_in: BTreeSet<String>,
     /// The accounts and repositories to which the operator says that it is limited, if any.
     pub limits: Vec<Limit>,
+    /// The names whose holder has been found out: with the token's id for the name if it is a namesake's,
+    /// and `None` if not. Under any other name the token stays what it was.
+    pub namesakes: BTreeMap<String, Option<String>>,
+    /// See [`Adoption::was_tried`].
+    pub was_tried: bool,
 }
 
 impl Adoption {
@@ -93,7 +107,12 @@ impl Vouched {
     }
 
     /// The record of a token of which this is said, given the one that it had.
-    fn applied_to(&self, hash: Sha256, old: Option<&Token>, unshared: BTreeSet<String>) -> Token {
+    pub(crate) fn applied_to(
+        &self,
+        hash: Sha256,
+        old: Option<&Token>,
+        unshared: BTreeSet<String>,
+    ) -> Token {
         let before = old.and_then(|old| old.adoption.as_ref());
         let mut roles = Roles::default();
         for (name, role) in &self.roles {
@@ -132,7 +151,14 @@ impl Vouched {
         let mut left = before.map(|before| before.left.clone()).unwrap_or_default();
         left.extend(before.iter().flat_map(|it| it.writes.union(&it.reads)).cloned());
         left.retain(|name| !self.roles.contains_key(name));
+        let namesakes = self.names().filter_map(|name| {
+            let earlier = || before?.namesakes.get(name).cloned();
+            Some((name.to_owned(), self.namesakes.get(name).cloned().unwrap_or_else(earlier)?))
+        });
         let (now, Roles { writes, reads }) = (Timestamp::now(), roles);
+        let mut gained_at = before.map(|before| before.gained_at.clone()).unwrap_or_default();
+        let is_new = |name: &&str| old.is_some_and(|old| old.access_under(name).is_none());
+        gained_at.extend(self.names().filter(is_new).map(|name| (name.to_owned(), now)));
         let adoption = Adoption {
             writes,
             checked_at: now,
@@ -142,6 +168,10 @@ impl Vouched {
             extent,
             refused_in,
             left,
+            namesakes: namesakes.collect(),
+            was_tried: self.was_tried,
+            untried: before.map(|before| before.untried.clone()).unwrap_or_default(),
+            gained_at,
         };
         Token {
             hash,
@@ -165,6 +195,8 @@ fn keep_losses(new: &mut Token, before: Option<&Token>, now: Option<&Token>) -> 
             adoption.left.extend(has.left.get(organisation).cloned());
         }
     }
+    let newly_doubted = has.namesakes.iter().filter(|(name, _)| !had.namesakes.contains_key(*name));
+    adoption.namesakes.extend(newly_doubted.map(|(name, id)| (name.clone(), id.clone())));
     if now.scope.access < before.scope.access {
         new.scope.access = now.scope.access;
     }
@@ -203,6 +235,9 @@ impl Accounts {
             old => {
                 let mut new = vouched.applied_to(hash, old.as_ref(), unshared.clone());
                 amend(&mut new, old.as_ref());
+                if vouched.was_tried {
+                    new.note_gains(old.as_ref());
+                }
                 Some(new)
             }
         })
@@ -225,7 +260,11 @@ impl Accounts {
         Ok(())
     }
 
-    async fn change_adoption(&self, id: TokenId, change: impl Fn(&mut Adoption)) -> Result<()> {
+    pub(crate) async fn change_adoption(
+        &self,
+        id: TokenId,
+        change: impl Fn(&mut Adoption),
+    ) -> Result<()> {
         self.change_token(id, |old| {
             let mut token = old?;
             change(token.adoption.as_mut()?);

@@ -53,12 +53,19 @@ fn day_prefix(metadata: &Metadata, day: u64) -> Key<AuditEntry> {
 pub struct AuditLog {
     metadata: Metadata,
     node: Arc<str>,
+    keeps_refusals: bool,
 }
 
 impl AuditLog {
     /// The log in this metadata store, for the node of this name.
     pub fn new(metadata: Metadata, node: &str) -> Self {
-        Self { metadata, node: node.into() }
+        Self { metadata, node: node.into(), keeps_refusals: false }
+    }
+
+    /// The same log, for work that may have changed something although it ends in a refusal.
+    #[must_use]
+    pub fn keeping_refusals(self) -> Self {
+        Self { keeps_refusals: true, ..self }
     }
 
     /// Runs `work` between two records of it, with an entry for each of `details`. `status` reads
@@ -84,7 +91,7 @@ impl AuditLog {
         join_all(entries.iter().map(|(key, entry)| self.write(key, entry, true))).await;
         let outcome = work.await;
         let status = status(&outcome);
-        let is_kept = caller.is_operator() || !(400..500).contains(&status);
+        let is_kept = self.keeps_refusals || caller.is_operator() || !(400..500).contains(&status);
         entries.iter_mut().for_each(|(_, entry)| entry.status = Some(status));
         join_all(entries.iter().map(|(key, entry)| self.write(key, entry, is_kept))).await;
         outcome

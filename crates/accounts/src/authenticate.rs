@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::caller::{Member, Who};
 use crate::heard::Heard;
-use crate::{Accounts, Caller, Result, TokenId};
+use crate::{Accounts, Caller, Result, TokenId, Vouched};
 
 /// For how long a node may go on trusting a token that was revoked through another node.
 pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
@@ -79,6 +79,27 @@ impl Accounts {
         Ok(who.map(|who| Caller { who, secret: None }))
     }
 
+    /// The holder of a legacy token that there is no room to store, which has no rights unless the hub
+    /// confirms them. It is remembered as briefly as any other. `None` if the token has a record after all.
+    pub async fn unrecorded_caller(
+        &self,
+        secret: &str,
+        vouched: &Vouched,
+    ) -> Result<Option<Caller>> {
+        assert!(vouched.is_limited, "it has not been tried");
+        let (hash, read_at) = (Sha256::of(secret.as_bytes()), Instant::now());
+        if self.token(TokenId::of(hash)).await?.is_some() {
+            return Ok(None);
+        }
+        let token = vouched.applied_to(hash, None, vouched.names().map(str::to_owned).collect());
+        let removals = self.metadata.get(&self.removals_key(&token.user)).await?;
+        let mut member = Member::new(token, None, removals.map(|it| it.value).unwrap_or_default());
+        member.is_recorded = false;
+        let member = Arc::new(member);
+        self.recent.members.insert(TokenId::of(hash), (member.clone(), read_at));
+        Ok(Some(Caller { who: Who::User(member), secret: Some(secret.into()) }))
+    }
+
     /// Whether a caller who was authenticated earlier is sure to be given the same rights now.
     pub fn is_current(&self, caller: &Caller) -> bool {
         let Who::User(member) = &caller.who else { return true };
@@ -87,6 +108,11 @@ impl Accounts {
                 && read_at.elapsed() < REVOCATION_DELAY
                 && member.token.is_valid()
         })
+    }
+
+    /// Has the next request with this token read its record, which another node may have changed.
+    pub fn read_again(&self, id: TokenId) {
+        self.recent.forget(id);
     }
 
     async fn member(&self, id: TokenId) -> Result<Option<Arc<Member>>> {

@@ -114,6 +114,8 @@ pub(crate) struct Member {
     /// Which of those, and of the user's own name, are local accounts.
     pub(crate) local: BTreeSet<String>,
     removals: Removals,
+    /// False if there is no room to store the token, so that its rights here are not known.
+    pub(crate) is_recorded: bool,
 }
 
 impl Member {
@@ -132,11 +134,13 @@ impl Member {
                 adoption.lower(organisation, None);
             }
             // The hub's user gains nothing from our account of the same name.
-            if adoption.unshared.contains(&token.user) {
+            if adoption.unshared.contains(&token.user)
+                || adoption.namesakes.contains_key(&token.user)
+            {
                 (joined, local) = Default::default();
             }
         }
-        Self { token, joined, local, removals }
+        Self { token, joined, local, removals, is_recorded: true }
     }
 
     /// Whether the token's scope covers a repository, which is written `models/OWNER/NAME`.
@@ -179,6 +183,11 @@ impl Caller {
     /// Whether they showed a token that does not work.
     pub fn has_bad_token(&self) -> bool {
         matches!(self.who, Who::Anonymous { has_bad_token: true })
+    }
+
+    /// Whether their token could not be stored. A refusal by our own rules may then be false.
+    pub fn is_unrecorded(&self) -> bool {
+        self.member().is_some_and(|member| !member.is_recorded)
     }
 
     /// Whether they showed no valid token.
@@ -230,12 +239,18 @@ impl Caller {
     /// Whether they have this access to `repository`, written `models/OWNER/NAME`, even if it is
     /// private. To create or delete it they must be able to write.
     pub fn may(&self, access: Access, repository: &str, origin: Origin) -> bool {
-        !self.token().is_some_and(Token::has_unknown_limits)
+        let is_sure = |(member, owner): (&Member, &str)| {
+            // A role that the operator gave is in the account that we know by that name.
+            !member.token.has_unknown_limits()
+                && (!member.token.is_namesake_of(owner)
+                    || member.joined_role(owner, origin) >= Some(access))
+        };
+        self.member().zip(repository.split('/').nth(1)).is_none_or(is_sure)
             && self.may_at_most(access, repository, origin)
     }
 
-    /// Like [`Self::may`], but ignores limits that only the legacy hub knows. So a yes counts only
-    /// if that hub is asked too.
+    /// Like [`Self::may`], but ignores limits that only the legacy hub knows, and that a name has
+    /// changed hands there. So a yes counts only if that hub is asked too.
     pub fn may_at_most(&self, access: Access, repository: &str, origin: Origin) -> bool {
         let (Some(member), Some(owner)) = (self.member(), repository.split('/').nth(1)) else {
             return matches!(self.who, Who::Operator(_) | Who::LegacyOperator(_));
@@ -243,6 +258,25 @@ impl Caller {
         member.role(owner, origin) >= Some(access)
             && access <= member.token.scope.access
             && member.is_in_scope(owner, repository)
+    }
+
+    /// Whether this access to `repository`, if that has switched, must wait for a trial of their token.
+    pub fn awaits_trial(&self, access: Access, repository: &str, origin: Origin) -> bool {
+        let (Some(member), Some(owner)) = (self.member(), repository.split('/').nth(1)) else {
+            return false;
+        };
+        let named = (origin != Origin::Here).then_some(repository);
+        member.token.untried().is_some_and(|it| it.limit(owner, named) < Some(access))
+            && member.joined_role(owner, origin) < Some(access)
+    }
+
+    /// Whether their token lacks this access to what was rescued under `owner`, since it may be a copy
+    /// in which a trial showed less.
+    pub fn is_untried_in_rescued(&self, access: Access, owner: &str, origin: Origin) -> bool {
+        self.member().is_some_and(|member| {
+            member.token.limit_after_rescue(owner) < Some(access)
+                && member.joined_role(owner, origin) < Some(access)
+        })
     }
 
     /// Whether their token is the legacy hub's, and this access to `repository` could only come from

@@ -8,13 +8,17 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
 
-use crate::{Access, Accounts, Error, MAX_ATTEMPTS, Result, Token, TokenId, Vouched};
+use crate::{
+    Access, Accounts, Error, Extent, Limit, MAX_ATTEMPTS, Result, Token, TokenId, Vouched,
+};
 
-/// Where the operator has said that one token may only read.
+/// Where the operator has said that one token may only read, or may work at all.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TokenCeiling {
     reads_only: bool,
     reads_only_in: BTreeSet<String>,
+    /// Empty if its scope has not been stated.
+    limits: Vec<Limit>,
 }
 
 impl Record for TokenCeiling {
@@ -26,6 +30,10 @@ impl TokenCeiling {
         let Some(adoption) = &mut token.adoption else { return };
         for organisation in &self.reads_only_in {
             adoption.lower(organisation, Some(Access::Read));
+        }
+        if !self.limits.is_empty() {
+            adoption.extent = Extent::Stated;
+            token.scope.limits.clone_from(&self.limits);
         }
         if self.reads_only {
             token.scope.access = Access::Read;
@@ -42,12 +50,15 @@ impl Record for Removals {
 }
 
 impl Accounts {
-    /// Makes it last wherever the operator says of a token that it may only read.
+    /// Makes it last wherever the operator says of a token that it may only read, or may work at all.
     pub(crate) async fn lower_ceiling(&self, id: TokenId, stated: &Vouched) -> Result<()> {
         self.change_ceiling(&self.ceiling_key(id), |ceiling| {
             ceiling.reads_only |= stated.access == Some(Access::Read);
             let readers = stated.roles.iter().filter(|(_, role)| **role == Some(Access::Read));
             ceiling.reads_only_in.extend(readers.map(|(name, _)| name.clone()));
+            if !stated.limits.is_empty() {
+                ceiling.limits.clone_from(&stated.limits);
+            }
         })
         .await
     }

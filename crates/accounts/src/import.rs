@@ -31,6 +31,8 @@ fn keep_what_was_known(new: &mut Token, old: Option<&Token>) {
         if adoption.role_in(organisation).is_none() {
             adoption.set_role(organisation, Some(role));
             adoption.unshared.extend(before.unshared.get(organisation).cloned());
+            let namesake = before.namesakes.get(organisation);
+            adoption.namesakes.extend(namesake.map(|id| (organisation.to_owned(), id.clone())));
         }
     }
 }

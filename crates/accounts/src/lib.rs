@@ -13,17 +13,19 @@ mod caller;
 mod ceilings;
 mod error;
 mod heard;
+mod holders;
 mod import;
 mod names;
 mod roles;
 mod sealed;
 mod signer;
 mod token;
+mod untried;
 
 use std::sync::Arc;
 
 use tessera_chunking::Sha256;
-use tessera_metadata::Metadata;
+use tessera_metadata::{Metadata, Record};
 
 pub use account::Account;
 pub use adoption::{Adoption, Extent, Vouched};
@@ -35,6 +37,7 @@ pub use roles::Roles;
 pub use sealed::{KeptToken, SealedText, SealedToken};
 pub use signer::Signer;
 pub use token::{Token, TokenId};
+pub use untried::{MOST_UNTRIED, Shown, Untried};
 
 /// The accounts and their tokens. Clones are cheap, and share one cache.
 #[derive(Clone)]
@@ -48,6 +51,17 @@ pub struct Accounts {
 }
 
 impl Accounts {
+    /// The table of tokens, and then those whose records are written before a token's, or a repository's,
+    /// relies on them. A backup copies them last, and in this order.
+    pub const TABLES: [&str; 6] = [
+        Token::TABLE,
+        ceilings::TokenCeiling::TABLE,
+        holders::Holder::TABLE,
+        names::KeptName::TABLE,
+        names::SharedName::TABLE,
+        Account::TABLE,
+    ];
+
     /// `operator_tokens` may do anything. They come from a node's settings, and are never stored.
     pub fn new<'a>(metadata: Metadata, operator_tokens: impl IntoIterator<Item = &'a str>) -> Self {
         let operators = operator_tokens.into_iter().filter(|secret| !secret.is_empty());

@@ -10,6 +10,9 @@
 //!   new, is in between. That token is for whoever has the name, so it works in the hub's repositories
 //!   too. But the hub's tokens have no rights in those that are made here.
 //!
+//! A name under which the operator has made a repository is *kept* in the same way, although it may have
+//! no account at all.
+//!
 //! Invariant: a local account becomes shared only on the operator's word. It is never made under a
 //! name that an adopted token already has rights in, because each of the two is written on condition
 //! that the other is absent.
@@ -30,7 +33,31 @@ impl Record for SharedName {
     const REPEATABLE: bool = true;
 }
 
+/// Says that the operator made a repository under a name which the legacy hub was not known to have.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KeptName;
+
+impl Record for KeptName {
+    const TABLE: &'static str = "kept-name";
+    const REPEATABLE: bool = true;
+}
+
 impl Accounts {
+    /// Whether this name means an account here, and is not left to whoever registers it on the legacy hub.
+    pub async fn is_our_name(&self, name: &str) -> Result<bool> {
+        let keys = (self.account_key(name), self.kept_key(name));
+        let (account, kept) = self.metadata.get_together(keys).await?;
+        Ok(account.is_some() || kept.is_some())
+    }
+
+    /// Keeps a name from whoever registers it on the legacy hub, unless it is shared already.
+    pub async fn keep_name(&self, name: &str) -> Result<()> {
+        let mut transaction = Transaction::new(self.kept_key(name).partition());
+        transaction.require(&self.shared_key(name), None);
+        transaction.put(&self.kept_key(name), &KeptName);
+        Ok(self.metadata.commit(transaction).await.map(drop)?)
+    }
+
     /// Whether a token of the legacy hub has had rights under this name.
     pub async fn is_shared_name(&self, name: &str) -> Result<bool> {
         Ok(self.metadata.get(&self.shared_key(name)).await?.is_some())
@@ -83,16 +110,22 @@ impl Accounts {
         Ok(unshared)
     }
 
-    /// Whether the hub's tokens have rights under this name, as they do if it has no account here.
+    /// Whether the hub's tokens have rights under this name, as they do if it is not ours.
     async fn reserve(&self, name: &str, was_shared: bool) -> Result<bool> {
         let (shared, account) = (self.shared_key(name), self.account_key(name));
+        let kept = self.kept_key(name);
         for _ in 0..MAX_ATTEMPTS {
-            let seen = match self.metadata.get_together((&shared, &account)).await? {
-                (Some(_), _) => return Ok(true),
-                (None, Some(seen)) if seen.value.is_local(name) || !was_shared => return Ok(false),
-                (None, seen) => seen,
-            };
+            let (seen, is_kept) =
+                match self.metadata.get_together((&shared, &account, &kept)).await? {
+                    (Some(_), ..) => return Ok(true),
+                    (None, seen, is_kept) => (seen, is_kept),
+                };
+            let is_ours = seen.is_some() || is_kept.is_some();
+            if is_ours && !was_shared || seen.as_ref().is_some_and(|it| it.value.is_local(name)) {
+                return Ok(false);
+            }
             let mut transaction = Transaction::new(shared.partition());
+            transaction.require(&kept, is_kept.map(|it| it.version));
             transaction.require(&account, seen.map(|seen| seen.version));
             transaction.put(&shared, &SharedName);
             if self.metadata.commit(transaction).await?.is_committed() {
@@ -100,6 +133,10 @@ impl Accounts {
             }
         }
         Err(Error::Contended)
+    }
+
+    fn kept_key(&self, name: &str) -> Key<KeptName> {
+        Key::new(self.account_key(name).partition()).with(name)
     }
 
     pub(crate) fn shared_key(&self, name: &str) -> Key<SharedName> {

@@ -90,6 +90,11 @@ impl Token {
         self.adoption.as_ref().is_some_and(|adoption| adoption.extent == Extent::Unknown)
     }
 
+    /// Whether it has this name only since another account of the legacy hub gave it up.
+    pub fn is_namesake_of(&self, name: &str) -> bool {
+        self.adoption.as_ref().is_some_and(|adoption| adoption.namesakes.contains_key(name))
+    }
+
     /// Whether presenting it now would work.
     pub fn is_valid(&self) -> bool {
         !self.revoked

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use proptest::prelude::{any, prop_assert, proptest};
 use tessera_accounts::{
-    Access, Accounts, Error, Origin, REVOCATION_DELAY, Scope, Signer, TokenId, Vouched,
+    Access, Accounts, Error, Origin, REVOCATION_DELAY, Scope, Signer, Token, TokenId, Vouched,
 };
 use tessera_chunking::Sha256;
-use tessera_metadata::Metadata;
+use tessera_metadata::{Key, Metadata};
 use tessera_runtime::{Timestamp, simulation};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -97,6 +97,26 @@ async fn adoption_undoes_disowning_but_neither_removal_nor_revocation() {
     accounts.revoke(TokenId::of(hash)).await.unwrap();
     adopt().await.unwrap();
     assert_eq!(may_write().await, None);
+}
+
+#[tokio::test]
+async fn a_stated_limit_outlasts_a_release_that_rewrites_the_token_without_it() {
+    let metadata = Metadata::in_memory(4);
+    let accounts = Accounts::new(metadata.clone(), []);
+    let (hash, whole) =
+        (Sha256::of(b"hf_old"), Vouched { user: "ada".into(), ..Vouched::default() });
+    let id = TokenId::of(hash);
+    accounts.adopt(hash, &whole).await.unwrap();
+    let unlimited = accounts.token(id).await.unwrap().unwrap();
+    let limits = vec!["ada/allowed".parse().unwrap()];
+    accounts.import(hash, &Vouched { limits, ..whole }).await.unwrap();
+
+    let key = Key::<Token>::new(metadata.partition_of(&id.0)).with(id);
+    assert!(metadata.get(&key).await.unwrap().is_some());
+    metadata.put(&key, &unlimited).await.unwrap();
+    let caller = accounts.authenticate("hf_old").await.unwrap().unwrap();
+    assert!(caller.may(Access::Write, "models/ada/allowed", Origin::Legacy));
+    assert!(!caller.may(Access::Read, "models/ada/secret", Origin::Legacy));
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ import { call } from "./api.js";
 import { dot, element, figures, note, paceControls, show, table } from "./dom.js";
 import { bytes, count, counted, duration, rate, since } from "./units.js";
 
-const STATE_COLOURS = { live: "green", draining: "amber", silent: "red" };
+const STATE_COLOURS = { live: "green", draining: "amber", silent: "red", unready: "red" };
 
 const controls = (job) => paceControls(job,
   (paused) => call(`pace/${job}`, { paused }),
@@ -27,7 +27,8 @@ export async function refreshNodes() {
     ["In", perSecond("received_bytes"), "number"],
     ["Open", (node) => count(node.traffic.open_requests), "number"]));
   const silent = nodes.filter((node) => node.state === "silent").length;
-  return [...problems, silent && `${counted(silent, "node has", "nodes have")} gone silent.`];
+  const unready = nodes.filter((node) => node.state === "unready").length;
+  return [...problems, unready && `${counted(unready, "node is", "nodes are")} not ready.`, silent && `${counted(silent, "node has", "nodes have")} gone silent.`];
 }
 
 export async function refreshCollection() {

@@ -5,6 +5,8 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::middleware::map_response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures::future;
 use tessera_metadata::{Key, Partition};
@@ -26,12 +28,23 @@ pub(crate) fn probes() -> Router<Admin> {
     Router::new().route("/health/live", get(async || "live\n")).route("/health/ready", get(ready))
 }
 
+/// The same on the clients' address, without the reasons. Those name engines and the legacy hub.
+pub(crate) fn probes_for_clients() -> Router<Admin> {
+    probes().layer(map_response(async |answer: Response| match answer.status() {
+        StatusCode::SERVICE_UNAVAILABLE => {
+            refusal("not ready: the same probe on the admin address says why").into_response()
+        }
+        _ => answer,
+    }))
+}
+
 /// The probes that look at the whole store, on the admin address only.
 pub(crate) fn cluster_probes() -> Router<Admin> {
     Router::new().route("/health/cluster", get(cluster)).route("/health/removable", get(removable))
 }
 
 async fn ready(State(admin): State<Admin>) -> Verdict {
+    admin.watch.check().await.map_err(refusal)?;
     // Only a node without a legacy hub can become wrong because another node has started.
     if admin.migration.is_none() {
         let _last_result_stands = timeout(SHORT_PATIENCE, admin.attachment.check()).await;
@@ -54,8 +67,8 @@ async fn removable(State(admin): State<Admin>) -> Verdict {
     let is_covered = |role| nodes.iter().any(|node| node.name != this.name && node.is_live(role));
     match this.roles.iter().find(|&&role| !is_covered(role)) {
         None => Ok("removable\n"),
-        Some(Role::Gateway) => Err(refusal("this is the only live gateway")),
-        Some(Role::Worker) => Err(refusal("this is the only live worker")),
+        Some(Role::Gateway) => Err(refusal("no other gateway is ready")),
+        Some(Role::Worker) => Err(refusal("no other worker is ready")),
     }
 }
 
@@ -67,12 +80,15 @@ impl Admin {
     /// Why clients should not be sent to this node, as far as it knows without asking an engine.
     pub fn objection(&self) -> Option<String> {
         let draining = self.is_draining().then(|| "this node is draining".to_owned());
-        draining.or_else(|| self.name_problem()).or_else(|| self.attachment.objection())
+        draining
+            .or_else(|| self.watch.check_confirmed().err().map(|error| error.to_string()))
+            .or_else(|| self.name_problem())
+            .or_else(|| self.attachment.objection())
     }
 
     /// Fails unless the metadata store answers. One partition is enough: if an etcd group is down,
     /// no other node would do any better.
-    pub async fn reach_metadata(&self) -> Result<(), String> {
+    async fn reach_metadata(&self) -> Result<(), String> {
         let partitions = self.store.metadata().partitions().take(TRIED_PARTITIONS);
         let reads = partitions.map(|partition| Box::pin(self.read_from(partition)));
         future::select_ok(reads).await.map(drop)
@@ -121,7 +137,8 @@ impl Admin {
         problems
     }
 
-    async fn read_from(&self, partition: Partition) -> Result<(), String> {
+    /// Fails unless this partition answers in a few seconds.
+    pub async fn read_from(&self, partition: Partition) -> Result<(), String> {
         match timeout(PATIENCE, self.store.metadata().get(&Key::<Node>::new(partition))).await {
             Ok(read) => read.map(drop).map_err(|error| error.to_string()),
             Err(_) => Err("the metadata store does not answer".to_owned()),

@@ -55,6 +55,8 @@ pub struct Services {
     pub migration: Option<tessera_migration::Migration>,
     /// Whether the node's legacy hub, or its lack of one, agrees with the store's.
     pub attachment: Arc<tessera_migration::Attachment>,
+    /// Whether the store still owns its cells.
+    pub watch: tessera_ownership::Watch,
 }
 
 /// The state of every route. It dereferences to the node's [`Services`].

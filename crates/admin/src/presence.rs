@@ -11,16 +11,19 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Partition, Record, Version};
 use tessera_runtime::Timestamp;
-use tokio::time::{Instant, MissedTickBehavior, timeout};
+use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
 use crate::{Admin, Result, Sample};
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
+/// How often a node looks whether it must tell the others of a change before its next heartbeat.
+const LOOK: Duration = Duration::from_millis(100);
 const SILENT_AFTER: Duration = Duration::from_secs(20);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
 const PARTITION: Partition = Partition(0);
@@ -45,6 +48,9 @@ pub enum NodeState {
     Draining,
     /// It has missed several heartbeats.
     Silent,
+    /// It runs, but says that clients should not be sent to it. Earlier releases could not read
+    /// this in a heartbeat, so it follows from [`Node::objection`] and is never stored.
+    Unready,
 }
 
 /// A node, as of its last heartbeat.
@@ -69,7 +75,12 @@ pub struct Node {
     /// Where clients can reach it directly, if downloads may be steered to it.
     pub direct_url: Option<String>,
     /// Whether it cannot serve all downloads on time, and holds some.
+    #[serde(default)]
     pub overloaded: bool,
+    /// Why clients should not be sent to it, if they should not.
+    pub objection: Option<String>,
+    /// The cells and etcd groups that do not answer it, if it takes part in steering.
+    pub unreached: Option<Vec<String>>,
 }
 
 impl Record for Node {
@@ -93,7 +104,33 @@ impl Node {
             traffic,
             direct_url: None,
             overloaded: false,
+            objection: None,
+            unreached: None,
         }
+    }
+
+    /// The same node, in the state that its heartbeat amounts to.
+    fn judged(self) -> Self {
+        let state = if self.seen_at.age() > SILENT_AFTER { NodeState::Silent } else { self.state };
+        Self { state, ..self }.with_readiness()
+    }
+
+    /// The same node, which is unready if it is live and objects.
+    pub fn with_readiness(self) -> Self {
+        let is_unready = self.state == NodeState::Live && self.objection.is_some();
+        Self { state: if is_unready { NodeState::Unready } else { self.state }, ..self }
+    }
+
+    /// Undoes [`Self::with_readiness`], for a reader that may be of an earlier release.
+    pub(crate) fn without_readiness(self) -> Self {
+        let is_unready = self.state == NodeState::Unready;
+        Self { state: if is_unready { NodeState::Live } else { self.state }, ..self }
+    }
+
+    /// Says so if it is unready.
+    pub fn problem(&self) -> Option<String> {
+        let reason = self.objection.as_ref().filter(|_| self.state == NodeState::Unready)?;
+        Some(format!("{} is not ready: {reason}", self.name))
     }
 
     pub(crate) fn is_live(&self, role: Role) -> bool {
@@ -116,13 +153,18 @@ pub(crate) struct Presence {
     /// The version of this name's record when it was last read, and since when it has had it.
     last_read: Mutex<Option<(Option<Version>, Instant)>>,
     name_is_taken: AtomicBool,
+    unready: Gauge,
 }
 
 impl Presence {
     pub(crate) fn new(node: Node, registry: &mut Registry) -> Self {
         let labels = vec![("name", node.name.clone()), ("version", node.version.clone())];
         registry.register("node", "This node's name and release", Info::new(labels));
-        Self { node: Mutex::new(node), last_read: Mutex::default(), name_is_taken: false.into() }
+        let unready = Gauge::default();
+        let help = "1 if this node says that clients should not be sent to it, and is not draining";
+        registry.register("node_unready", help, unready.clone());
+        let (last_read, name_is_taken) = Default::default();
+        Self { node: Mutex::new(node), last_read, name_is_taken, unready }
     }
 }
 
@@ -132,8 +174,13 @@ impl Admin {
         let mut ticks = tokio::time::interval(HEARTBEAT);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut before, mut since) = (Sample::default(), Instant::now() - HEARTBEAT);
+        let mut announced = self.state();
         loop {
-            ticks.tick().await;
+            tokio::select! {
+                _ = ticks.tick() => {}
+                () = self.until_no_longer(announced) => {}
+            }
+            announced = self.state();
             let (read_bytes, missed_bytes) = (self.store.read_bytes(), self.store.missed_bytes());
             let totals = Sample { read_bytes, missed_bytes, ..self.0.traffic.take_sample() };
             self.0.presence.node.lock().traffic = Sample {
@@ -157,9 +204,28 @@ impl Admin {
         }
     }
 
+    fn state(&self) -> NodeState {
+        self.this_node().judged().state
+    }
+
+    async fn until_no_longer(&self, state: NodeState) {
+        while self.state() == state {
+            sleep(LOOK).await;
+        }
+    }
+
+    pub(crate) fn update_readiness_gauge(&self) {
+        self.0.presence.unready.set((self.state() == NodeState::Unready).into());
+    }
+
     /// Says in the next heartbeats whether this gateway is overloaded.
     pub fn set_overloaded(&self, is_overloaded: bool) {
         self.0.presence.node.lock().overloaded = is_overloaded;
+    }
+
+    /// Says in the next heartbeats which cells and etcd groups do not answer this gateway.
+    pub fn set_unreached(&self, parts: Vec<String>) {
+        self.0.presence.node.lock().unreached = Some(parts);
     }
 
     /// Fails the readiness probe from now on.
@@ -181,31 +247,31 @@ impl Admin {
     }
 
     pub(crate) fn this_node(&self) -> Node {
-        Node { seen_at: Timestamp::now(), ..self.0.presence.node.lock().clone() }
+        let objection = self.objection();
+        Node { seen_at: Timestamp::now(), objection, ..self.0.presence.node.lock().clone() }
     }
 
-    /// The gateways that are at work, and how many workers there are.
+    /// The gateways that run, and how many workers are at work. One that is not ready may still
+    /// have something to give from its cache.
     pub async fn live_nodes(&self) -> Result<(Vec<Node>, usize)> {
         let mut nodes = self.nodes().await?;
         let workers = nodes.iter().filter(|node| node.is_live(Role::Worker)).count();
-        nodes.retain(|node| node.is_live(Role::Gateway));
+        let runs = |node: &Node| matches!(node.state, NodeState::Live | NodeState::Unready);
+        nodes.retain(|node| runs(node) && node.roles.contains(&Role::Gateway));
         Ok((nodes, workers))
     }
 
     /// Every node that has been heard from lately, by name.
     pub(crate) async fn nodes(&self) -> Result<Vec<Node>> {
         let metadata = self.store.metadata();
-        let mut nodes = vec![self.this_node()];
+        let mut nodes = vec![self.this_node().judged()];
         let mut records = metadata.scan_all(Key::<Node>::new(PARTITION));
         while let Some((key, record)) = records.try_next().await? {
-            let mut node = record.value;
+            let node = record.value;
             if node.seen_at.age() > FORGOTTEN_AFTER {
                 let _ = metadata.delete_if(&key, record.version).await?;
             } else if node.name != nodes[0].name {
-                if node.seen_at.age() > SILENT_AFTER {
-                    node.state = NodeState::Silent;
-                }
-                nodes.push(node);
+                nodes.push(node.judged());
             }
         }
         nodes.sort_by(|left, right| left.name.cmp(&right.name));
@@ -215,7 +281,7 @@ impl Admin {
     /// Says so if another running node has this one's name.
     pub(crate) fn name_problem(&self) -> Option<String> {
         self.0.presence.name_is_taken.load(Ordering::Relaxed).then(|| {
-            let name = self.this_node().name;
+            let name = self.0.presence.node.lock().name.clone();
             format!("another running node is called {name:?}; give this one its own `name`")
         })
     }
@@ -243,5 +309,18 @@ impl Admin {
         }
         *presence.last_read.lock() = Some((version, since));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_understood_as_version_0_1_describes_it() {
+        let mut json = serde_json::json!(Node::starting("old".to_owned(), vec![], None));
+        let later = ["direct_url", "overloaded", "objection", "unreached"];
+        json.as_object_mut().unwrap().retain(|field, _| !later.contains(&field.as_str()));
+        assert!(!serde_json::from_value::<Node>(json).unwrap().overloaded);
     }
 }

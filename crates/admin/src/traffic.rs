@@ -133,6 +133,10 @@ impl Traffic {
     }
 }
 
+/// The objection itself names the hub's address, so it is only for the log and for operators.
+const WRONG_LEGACY_HUB: &str =
+    "this node was not given its store's legacy hub with --legacy: try again, and tell an operator";
+
 impl Admin {
     /// The gateway's routes as clients meet them: counted, logged, and beside the health probes.
     pub fn observe(&self, gateway: Router) -> Router {
@@ -140,7 +144,7 @@ impl Admin {
         let observe = |State(admin): State<Admin>, request, next: middleware::Next| {
             with_id(async move |id| {
                 let answer = async |request| match admin.attachment.objection() {
-                    Some(objection) => Error::new(ErrorKind::Retry, objection).into_response(),
+                    Some(_) => Error::new(ErrorKind::Retry, WRONG_LEGACY_HUB).into_response(),
                     None => next.run(request).await,
                 };
                 count(&admin.0.traffic, id, request, answer).await
@@ -148,7 +152,7 @@ impl Admin {
         };
         gateway
             .layer(middleware::from_fn_with_state(self.clone(), observe))
-            .merge(crate::health::probes().with_state(self.clone()))
+            .merge(crate::health::probes_for_clients().with_state(self.clone()))
     }
 }
 

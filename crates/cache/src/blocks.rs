@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
@@ -12,6 +13,7 @@ use tessera_chunking::Hash;
 use tessera_objects::{Error, NoDeleting, ObjectKey, Objects};
 use tessera_runtime::Buffer;
 use tessera_runtime::phase::{Phase, inherit, timed};
+use tokio::time::Instant;
 
 use crate::{DiskCache, Flights, MemoryCache, Promised};
 
@@ -53,6 +55,12 @@ pub trait Keepers: Send + Sync + 'static {
     /// Exactly the bytes of a span, from the keeper of its object. `None` if that is this node, or
     /// if the keeper does not answer: nobody waits for a peer.
     fn ask<'a>(&'a self, span: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>>;
+
+    /// Says how long this node then took to get the span by itself, which shows whether the keeper
+    /// or the object store was at fault.
+    fn note_own_fetch(&self, span: &Span, took: Duration) {
+        let _ = (span, took);
+    }
 }
 
 /// Reads objects through the cache. Clones share it.
@@ -107,13 +115,17 @@ impl BlockCache {
             // The reader caches the decoded chunks, and nobody else will ask for these blocks.
             return Ok(vec![self.get_uncached(&span.object, span.range.clone()).await?]);
         }
-        if let Some(keepers) = keepers.filter(|_| is_shared)
-            && let Some(pieces) = timed(Phase::Peer, keepers.ask(span)).await
-        {
+        let Some(keepers) = keepers.filter(|_| is_shared) else {
+            return self.get_as_keeper(span).await;
+        };
+        if let Some(pieces) = timed(Phase::Peer, keepers.ask(span)).await {
             self.0.from_peers.inc_by(span.range.end - span.range.start);
             return Ok(pieces);
         }
-        self.get_as_keeper(span).await
+        let began = Instant::now();
+        let pieces = self.get_as_keeper(span).await?;
+        keepers.note_own_fetch(span, began.elapsed());
+        Ok(pieces)
     }
 
     /// Like [`Self::get`], but never asks a peer, so nodes that disagree cannot chase each other.

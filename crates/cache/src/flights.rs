@@ -73,10 +73,26 @@ impl<F: Eq + Hash, E, N> Flights<F, E, N> {
         key: K,
         fetched: Result<Bytes, E>,
     ) {
+        // The cache comes first, so that nobody begins another flight for the same bytes.
         if let Ok(bytes) = &fetched {
             cache.insert(key, bytes.clone());
         }
-        let (arrival, _) = self.0.lock().remove(flight).expect("only its landing ends a flight");
-        arrival.set(fetched).ok();
+        self.close(flight).land(fetched);
+    }
+
+    /// Lets nobody else join a flight. Those who have are still waiting for it.
+    pub fn close(&self, flight: &F) -> Closed<E> {
+        Closed(self.0.lock().remove(flight).expect("a flight is closed once").0)
+    }
+}
+
+/// A flight that has yet to land, and that nobody can join.
+#[must_use = "its readers wait until it lands"]
+pub struct Closed<E>(Arrival<E>);
+
+impl<E> Closed<E> {
+    /// Hands what was fetched to whoever waits for it.
+    pub fn land(self, fetched: Result<Bytes, E>) {
+        self.0.set(fetched).ok();
     }
 }

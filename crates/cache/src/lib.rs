@@ -20,5 +20,5 @@ mod memory;
 
 pub use blocks::{BlockCache, Keepers, Span};
 pub use disk::DiskCache;
-pub use flights::{Flights, Promised};
+pub use flights::{Closed, Flights, Promised};
 pub use memory::MemoryCache;

@@ -3,10 +3,11 @@
 //! An alias is looked for only after a name has been found to stand for nothing, so it costs an
 //! ordinary request nothing, and a repository that is later given that name hides it.
 
+use futures::{Stream, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Record};
+use tessera_metadata::{Key, Partition, Record, Transaction, Versioned};
 
-use crate::{Catalog, RepositoryName, Result};
+use crate::{Catalog, Error, MAX_ATTEMPTS, RepositoryName, Result};
 
 /// Where a name leads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,10 +16,26 @@ pub struct Alias {
     pub to: RepositoryName,
     /// Its `_id` on the legacy hub. The alias does not lead to a later repository of that name.
     pub legacy_id: String,
+    /// Whether the name still leads there.
+    pub state: AliasState,
+    /// Whether the hub has redirected it since `migrate start`, after which only gateways could end it.
+    pub seen_since_start: bool,
+}
+
+/// An alias is never deleted, because the answer that ends it may be false.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AliasState {
+    /// The legacy hub redirected the name when it was last asked.
+    Redirected,
+    /// The legacy hub has stopped redirecting it, and may be asked again.
+    Lapsed,
+    /// The name has been given to another repository, whose fate the hub does not hear of.
+    Reused,
 }
 
 impl Record for Alias {
     const TABLE: &'static str = "name-alias";
+    /// Each write is on condition of the versions that were read before it was decided on.
     const REPEATABLE: bool = true;
 }
 
@@ -31,17 +48,80 @@ pub enum Case {
     Any,
 }
 
-impl Catalog {
-    /// Makes `from` lead to another repository.
-    pub async fn put_alias(&self, from: &RepositoryName, case: Case, alias: &Alias) -> Result<()> {
-        Ok(self.metadata.put(&self.alias_key(from, case), alias).await?)
+const CASES: [Case; 2] = [Case::Exact, Case::Any];
+
+/// The records that cover one name, as they were read.
+pub struct StoredAliases {
+    from: RepositoryName,
+    /// One for each of `CASES`.
+    records: Vec<Option<Versioned<Alias>>>,
+}
+
+impl StoredAliases {
+    /// The name's alias, in whatever state.
+    pub fn latest(&self) -> Option<&Alias> {
+        self.records.iter().flatten().map(|it| &it.value).find(|alias| alias.to != self.from)
     }
 
-    /// Where this name leads, if anywhere.
-    pub async fn alias(&self, from: &RepositoryName) -> Result<Option<Alias>> {
-        let keys = [Case::Exact, Case::Any].map(|case| self.alias_key(from, case));
-        let found = self.metadata.get_many(&keys).await?.into_iter().flatten();
-        Ok(found.map(|found| found.value).find(|alias| alias.to != *from))
+    /// The name's alias, unless that has ended.
+    pub fn current(&self) -> Option<&Alias> {
+        self.latest().filter(|alias| alias.state == AliasState::Redirected)
+    }
+}
+
+impl Catalog {
+    /// What is stored of where this name leads.
+    pub async fn aliases(&self, from: &RepositoryName) -> Result<StoredAliases> {
+        let keys = CASES.map(|case| self.alias_key(from, case));
+        Ok(StoredAliases { from: from.clone(), records: self.metadata.get_many(&keys).await? })
+    }
+
+    /// Replaces each alias that was `seen`, and adds one for `case` if that is given. Returns false
+    /// if any has changed since.
+    pub async fn replace_aliases(
+        &self,
+        seen: &StoredAliases,
+        case: Option<Case>,
+        alias: &Alias,
+    ) -> Result<bool> {
+        let keys = CASES.map(|case| self.alias_key(&seen.from, case));
+        let (mut transaction, mut is_news) = (Transaction::new(keys[0].partition()), false);
+        for ((each, key), stored) in CASES.into_iter().zip(&keys).zip(&seen.records) {
+            transaction.require(key, stored.as_ref().map(|it| it.version));
+            let stored = stored.as_ref().map(|it| &it.value);
+            let is_meant = Some(each) == case || stored.is_some_and(|it| it.to != seen.from);
+            if is_meant && stored != Some(alias) {
+                transaction.put(key, alias);
+                is_news = true;
+            }
+        }
+        Ok(!is_news || self.metadata.commit(transaction).await?.is_committed())
+    }
+
+    /// Ends an old name for good, because a switched repository has it now. Otherwise it
+    /// would lead to the earlier one again once the new one is deleted.
+    pub async fn reuse_old_name(&self, name: &RepositoryName) -> Result<()> {
+        for _ in 0..MAX_ATTEMPTS {
+            let seen = self.aliases(name).await?;
+            let Some(old) = seen.latest() else { return Ok(()) };
+            let ended = Alias { state: AliasState::Reused, ..old.clone() };
+            if self.replace_aliases(&seen, None, &ended).await? {
+                return Ok(());
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// Every alias in a partition, with its name. One that covers all spellings comes in lower case.
+    pub fn all_aliases(
+        &self,
+        partition: Partition,
+    ) -> impl Stream<Item = Result<(RepositoryName, Alias)>> + Send + '_ {
+        let records = self.metadata.scan_all(Key::<Alias>::new(partition)).err_into();
+        records.and_then(|(key, found)| {
+            let name = String::from_utf8_lossy(&key.suffix()[1..]).parse();
+            std::future::ready(name.map(|name| (name, found.value)))
+        })
     }
 
     fn alias_key(&self, name: &RepositoryName, case: Case) -> Key<Alias> {

@@ -84,9 +84,9 @@ impl Stored {
     async fn read(metadata: &Metadata, id: RepositoryId) -> Result<Self> {
         let mut known_files = files_in::<Root>(metadata, id).await?;
         known_files.extend(files_in::<Purged>(metadata, id).await?);
-        let commits = metadata.scan_all(id.key::<Commit>()).map_ok(|(key, commit)| {
-            (key, (commit.value.parent.into_iter().collect(), commit.value.tree))
-        });
+        let commits = metadata
+            .scan_all(id.key::<Commit>())
+            .map_ok(|(key, commit)| (key, (commit.value.ancestors().collect(), commit.value.tree)));
         let outline = |node| match node {
             Node::Branch(children) => {
                 let children = children.into_iter().map(|(_, child)| child).collect();

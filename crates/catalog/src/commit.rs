@@ -1,7 +1,7 @@
 //! Making a commit: the one write that changes what a path names.
 //!
 //! Invariant (saved): the branch moves only if every file that the commit adds had a root, and
-//! nothing has been purged since. Or else it gets one in the same transaction: [`Proposal::returning`].
+//! nothing has been purged since. Or else it gets one in the same transaction: [`Proposal::inline`].
 //!
 //! Invariant (fresh): a proposal takes effect at most once. Its id is stored in the transaction
 //! that moves the branch, and every attempt first looks for it.
@@ -9,12 +9,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
+use futures::FutureExt;
+use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::Version;
+use tessera_metadata::{Key, MAX_BYTES, Record, Transaction, Version, Versioned};
 use tessera_runtime::{Timestamp, fault, random};
-use tessera_store::{RepositoryId, Retired, Root, Witness};
+use tessera_store::{Precedence, RepositoryId, Retired, Returning, Root, Unrooted, Witness};
+use tokio::time::Instant;
 
+use crate::precedence::Race;
 use crate::{
     Catalog, Commit, CommitId, Edit, Error, File, Head, MAX_ATTEMPTS, RefName, Repository, Result,
     Tree, check_path,
@@ -59,40 +62,100 @@ pub struct Proposal {
     pub author: String,
     /// What to change.
     pub changes: Vec<Change>,
-    /// Inline files that have been purged, and come back with the commit. There may be at most
-    /// [`Returning::MAX_FILES`](tessera_store::Returning::MAX_FILES).
-    pub returning: BTreeMap<Sha256, Bytes>,
-    /// Inline files that were brought back before this commit was forwarded. If one has been purged again
-    /// since, that purge counts as later than the commit, which is made without the file's root.
-    pub brought_back: BTreeSet<Sha256>,
+    /// Its inline files. Those that have no roots get them with the commit.
+    pub inline: Unrooted,
+}
+
+/// Rewritten by every commit that adds an inline file, before that is acknowledged. A purge that
+/// has searched the branches for inline files is made on condition of its version.
+///
+/// There is one for each size, so that a stream of other files does not hold a purge up, and one
+/// that stands for all sizes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InlineAdded;
+
+impl Record for InlineAdded {
+    const TABLE: &'static str = "inline-added";
+}
+
+impl InlineAdded {
+    /// A commit's transaction has room for this many.
+    const MAX_SIZES: usize = 32;
+
+    /// Where the record for one size is, or the one for all.
+    pub fn key(repository: RepositoryId, size: Option<u64>) -> Key<Self> {
+        size.map_or(repository.key(), |size| repository.key().with(size.to_be_bytes()))
+    }
+
+    /// Makes `transaction` say that inline files of these sizes have been added.
+    pub fn note(
+        transaction: &mut Transaction,
+        repository: RepositoryId,
+        sizes: impl Iterator<Item = u64>,
+    ) {
+        let mut sizes = BTreeSet::from_iter(sizes.map(Some));
+        if sizes.len() > Self::MAX_SIZES {
+            sizes = BTreeSet::from([None]);
+        }
+        sizes.into_iter().for_each(|size| transaction.put(&Self::key(repository, size), &Self));
+    }
 }
 
 impl Catalog {
     /// Makes a commit. Safe to repeat with the same proposal, whatever became of the last try.
     pub async fn commit(&self, repository: &Repository, proposal: &Proposal) -> Result<Head> {
         let branch = RefName::Branch(proposal.branch.clone());
-        let _turn = self.memory.turns.take(repository.id, &branch).await;
+        let _turn = self.memory.turns.take((repository.id, branch.clone())).await;
         let puts = proposal.changes.iter().filter_map(|change| match change {
             Change::Put(_, file) => Some(file.sha256),
             Change::DeleteFile(_) | Change::DeleteFolder(_) => None,
         });
         let first_files: Vec<_> = puts.take(Witness::FILES_IN_ONE_READ).collect();
+        let race = Race::new(self, repository.id, proposal);
         for attempt in 1..=MAX_ATTEMPTS {
-            let (standing, first) = self.standing_with(repository, proposal, &first_files).await?;
+            let began = Instant::now();
+            let (standing, first, claim) =
+                self.standing_with(repository, proposal, &first_files).await?;
             let (parent, version) = match standing {
                 Standing::Landed(head) => return Ok(head),
                 Standing::At(parent, version) => (parent, version),
             };
+            let is_next = claim.as_ref().is_some_and(|it| it.value.commit == proposal.id.0);
+            // Its client may have gone on to other commits, and this must not land over those.
+            if !is_next && proposal.inline.rooting.is_unattended() {
+                return Err(Error::Abandoned);
+            }
+            if let Some(claim) = claim.as_ref().filter(|_| !is_next) {
+                self.store.give_way(&race.key, claim).await?;
+                continue;
+            }
+            let own_claim = claim.map(|claim| claim.version);
             let drafted = async {
-                let (tree, edit) =
+                let (tree, edit, clears_the_way) =
                     self.draft_tree(repository.id, parent, &proposal.changes).await?;
                 let seen = first_files.iter().copied().zip(&first.roots).collect();
-                let adds_files = self.require_roots(repository.id, &edit, proposal, &seen).await?;
-                let returning = self.store.prepare_return(repository.id, &proposal.returning);
-                Ok((tree, edit, adds_files, Box::pin(returning).await?))
+                let (relies_on_roots, rootless) =
+                    self.require_roots(repository.id, &edit, proposal, &seen).await?;
+                let mut conditions = Transaction::new(repository.id.partition());
+                conditions.require(&branch.key(repository.id), version);
+                // If nothing was purged since the first roots were read, nothing was since the others were.
+                // Nor has a purged file come back.
+                if relies_on_roots || clears_the_way {
+                    first.require(&mut conditions);
+                }
+                if rootless.len() > Returning::MAX_FILES {
+                    conditions.include(&race.conditions_now(own_claim).await?);
+                    if !race.make_roots(&rootless, conditions).boxed().await? {
+                        race.lose(attempt, began.elapsed()).await;
+                    }
+                    return Ok(None);
+                }
+                let roots = self.store.prepare_roots(repository.id, &proposal.inline, &rootless);
+                Ok(Some((tree, edit, conditions, roots.boxed().await?)))
             };
-            let (tree, edit, adds_files, returning) = match drafted.await {
-                Ok(drafted) => drafted,
+            let (tree, edit, conditions, returning) = match drafted.await {
+                Ok(Some(drafted)) => drafted,
+                Ok(None) => continue,
                 // What is missing may have been cleared away with the whole repository.
                 Err(error) => match self.standing(repository, proposal).await? {
                     Standing::Landed(head) => return Ok(head),
@@ -112,14 +175,21 @@ impl Catalog {
             let mut transaction = tree.save().await?;
             self.index_paths(&mut transaction, repository.id, proposal.id, Some(&branch), &edit)
                 .await?;
-            self.store.require_alive(&mut transaction, repository.id);
-            // If nothing was purged since the first roots were read, nothing was since the others were.
-            if adds_files {
-                first.require(&mut transaction);
+            // The commit's message needs room too.
+            if transaction.bytes() + returning.transaction().bytes() > MAX_BYTES * 3 / 4 {
+                let empty = Transaction::new(repository.id.partition());
+                let nodes = std::mem::replace(&mut transaction, empty);
+                self.commit_while_alive(repository.id, nodes).await?;
             }
-            transaction.require(&branch.key(repository.id), version);
+            transaction.include(&conditions);
+            transaction.include(&race.conditions_now(own_claim).await?);
+            let inline = edit.puts("").filter(|(_, file)| !file.lfs).map(|(_, file)| file.size);
+            InlineAdded::note(&mut transaction, repository.id, inline);
             let head = commit.put(&mut transaction, repository.id, proposal.id);
             branch.put(&mut transaction, repository.id, Some(head));
+            if own_claim.is_some() {
+                transaction.delete(&race.key);
+            }
             transaction.include(returning.transaction());
 
             fault::gate("commit-before-ref").await;
@@ -128,6 +198,7 @@ impl Catalog {
             if is_committed {
                 return Ok(head);
             }
+            race.lose(attempt, began.elapsed()).await;
             // Another node won. A random pause keeps the same one from winning every time.
             let longest_pause = Duration::from_millis(2 * u64::from(attempt));
             tokio::time::sleep(longest_pause.mul_f64(random())).await;
@@ -147,13 +218,13 @@ impl Catalog {
         Ok(self.standing_with(repository, proposal, &[]).await?.0)
     }
 
-    /// Also reads the roots of `files`, in the same call.
+    /// Also reads the roots of `files` and any claim to go next, in the same call.
     async fn standing_with(
         &self,
         repository: &Repository,
         proposal: &Proposal,
         files: &[Sha256],
-    ) -> Result<(Standing, Witness)> {
+    ) -> Result<(Standing, Witness, Option<Versioned<Precedence>>)> {
         let branch = RefName::Branch(proposal.branch.clone());
         let no_branch = || Error::RevisionNotFound(proposal.branch.clone());
         if !branch.fits_a_key() {
@@ -161,18 +232,19 @@ impl Catalog {
         }
         let id = repository.id;
         let keys = (Commit::key(id, proposal.id), id.key::<Retired>(), branch.key(id));
-        let (found, roots) = self.metadata.get_together((keys, Witness::keys(id, files))).await?;
+        let keys = (keys, Witness::keys(id, files), Precedence::key(id, &proposal.branch));
+        let (found, roots, claim) = self.metadata.get_together(keys).await?;
         let witness = Witness::read(id, roots);
         let seen = match found {
             (Some(ours), ..) => {
-                return Ok((Standing::Landed(ours.value.head(proposal.id)), witness));
+                return Ok((Standing::Landed(ours.value.head(proposal.id)), witness, claim));
             }
             (None, Some(_), _) => return Err(repository.not_found()),
             // A legacy repository may have come with no commit at all.
             (None, None, None) if branch == RefName::main() && proposal.parent.is_none() => {
                 let is_the_default = self.conventions(id).await?.default_branch() == branch;
                 return is_the_default
-                    .then_some((Standing::At(None, None), witness))
+                    .then_some((Standing::At(None, None), witness, claim))
                     .ok_or_else(no_branch);
             }
             (None, None, seen) => seen.ok_or_else(no_branch)?,
@@ -182,19 +254,20 @@ impl Catalog {
             Some(digits) if !head.commit.to_string().starts_with(&digits.to_ascii_lowercase()) => {
                 Err(Error::StaleParent(head.commit))
             }
-            _ => Ok((Standing::At(Some(head), Some(seen.version)), witness)),
+            _ => Ok((Standing::At(Some(head), Some(seen.version)), witness, claim)),
         }
     }
 
-    /// Checks the changes against the parent's tree, and applies them in memory.
+    /// Checks the changes against the parent's tree, and applies them in memory. Also returns
+    /// whether that takes purged files out of their way.
     async fn draft_tree(
         &self,
         repository: RepositoryId,
         parent: Option<Head>,
         changes: &[Change],
-    ) -> Result<(Tree<'_>, Edit)> {
-        let mut tree = self.tree(repository, parent.map(|parent| parent.tree).unwrap_or_default());
-        let mut edit = Edit::default();
+    ) -> Result<(Tree<'_>, Edit, bool)> {
+        let parents_tree = || self.tree(repository, parent.map(|it| it.tree).unwrap_or_default());
+        let (mut tree, mut edit) = (parents_tree(), Edit::default());
         for change in changes {
             // Whatever an import let in can be deleted, so only new paths are checked. A path that
             // this commit has already deleted may be deleted again, as when a folder and its files
@@ -222,36 +295,27 @@ impl Catalog {
         }
         tree.apply(&edit).await?;
 
-        let added: Vec<&str> = edit.puts("").map(|(path, _)| path).collect();
-        let mut previous = "";
-        for path in added {
-            for (end, _) in path.match_indices('/') {
-                if !previous.starts_with(&path[..=end]) && tree.get(&path[..end]).await?.is_some() {
-                    return Err(Error::FileAndFolder(path[..end].to_owned()));
-                }
-            }
-            if tree.is_folder(path).await? {
-                return Err(Error::FileAndFolder(path.to_owned()));
-            }
-            previous = path;
+        let purged = self.purged_in_the_way(repository, &tree, &edit).await?;
+        let clears_the_way = !purged.is_empty();
+        if clears_the_way {
+            purged.into_iter().for_each(|path| edit.delete(path));
+            tree = parents_tree();
+            tree.apply(&edit).await?;
         }
-        Ok((tree, edit))
+        Ok((tree, edit, clears_the_way))
     }
 
     /// Sees a root for every file that the edit adds, reading those that have not been `seen`.
-    /// Returns whether it adds any.
+    /// Returns whether it saw any, and the proposal's inline files that have none.
     async fn require_roots(
         &self,
         repository: RepositoryId,
         edit: &Edit,
         proposal: &Proposal,
         seen: &BTreeMap<Sha256, &Option<Root>>,
-    ) -> Result<bool> {
-        let needs_root = |(_, File { lfs, sha256, .. }): &(&str, File)| {
-            *lfs || !proposal.returning.contains_key(sha256)
-                && !proposal.brought_back.contains(sha256)
-        };
-        let added: Vec<(&str, File)> = edit.puts("").filter(needs_root).collect();
+    ) -> Result<(bool, Vec<Sha256>)> {
+        let (mut has_seen_any, mut rootless) = (false, BTreeSet::new());
+        let added: Vec<(&str, File)> = edit.puts("").collect();
         for batch in added.chunks(ROOTS_AT_ONCE) {
             let files = batch.iter().map(|(_, file)| file.sha256);
             let unseen: Vec<_> = files.filter(|sha256| !seen.contains_key(sha256)).collect();
@@ -259,6 +323,11 @@ impl Catalog {
             let read: BTreeMap<_, _> = unseen.into_iter().zip(&roots).collect();
             for &(path, file) in batch {
                 let root = seen.get(&file.sha256).unwrap_or_else(|| &read[&file.sha256]);
+                if root.is_none() && !file.lfs && proposal.inline.get(&file.sha256).is_some() {
+                    rootless.insert(file.sha256);
+                    continue;
+                }
+                has_seen_any = true;
                 let stored = root.as_ref().ok_or_else(|| Error::NotUploaded(path.to_owned()))?.size;
                 if stored != file.size {
                     let path = path.to_owned();
@@ -266,7 +335,7 @@ impl Catalog {
                 }
             }
         }
-        Ok(!added.is_empty())
+        Ok((has_seen_any, Vec::from_iter(rootless)))
     }
 }
 

@@ -27,7 +27,9 @@ pub enum Error {
     InvalidId,
     #[error("this cursor is not one that a listing gave out: list again from the start")]
     InvalidCursor,
-    #[error("{0:?} would be both a file and a folder: delete the one that is in the way")]
+    #[error(
+        "{0:?} would be both a file and a folder: delete the one that is in the way, even if it has been purged"
+    )]
     FileAndFolder(String),
     #[error("the default branch cannot be deleted")]
     MainBranch,
@@ -51,6 +53,8 @@ pub enum Error {
     RefExists(RefName),
     #[error("the branch has moved on to {0}: commit again with that as the parent")]
     StaleParent(CommitId),
+    #[error("this commit has lost both its client and its turn: send it again")]
+    Abandoned,
     #[error("too many writers are changing this repository at once: try again")]
     Contended,
 
@@ -78,9 +82,10 @@ impl Error {
             Self::RepositoryNotFound(_) | Self::RevisionNotFound(_) | Self::PathNotFound(_) => {
                 ErrorKind::NotFound
             }
-            Self::RepositoryExists(_) | Self::RefExists(_) | Self::StaleParent(_) => {
-                ErrorKind::Conflict
-            }
+            Self::RepositoryExists(_)
+            | Self::RefExists(_)
+            | Self::StaleParent(_)
+            | Self::Abandoned => ErrorKind::Conflict,
             Self::Contended => ErrorKind::Retry,
             Self::BrokenHistory => ErrorKind::Corrupt,
             Self::Metadata(error) => error.kind(),

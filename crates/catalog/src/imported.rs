@@ -1,19 +1,22 @@
 //! What migration remembers of an incarnation's time on the legacy hub. It is kept here so that it
 //! is cleared with the rest.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
 use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
-use crate::{CommitId, Head, RefName};
+use crate::{BlobId, CommitId, Head, RefName};
 
 /// A copy of a ref that only workers write. The switch freezes it, while the ref itself moves on.
 ///
-/// The number is how many forwarded deletions of the ref had ended before it was listed.
+/// The first number is how many forwarded deletions of the ref had ended before it was listed. The
+/// second is the store's epoch at that time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ImportedRef(pub RefName, pub Head, pub u64);
+pub struct ImportedRef(pub RefName, pub Head, pub u64, pub u64);
 
 impl Record for ImportedRef {
     const TABLE: &'static str = "imported-ref";
@@ -49,6 +52,28 @@ impl AppliedAnew {
     }
 }
 
+/// What became of a legacy commit that the switch missed, if it was not applied anew. Its gateway
+/// and `verify` may both be at it, and the first to write this decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LateCommit {
+    /// Its sender is told that it had no effect, so it is never imported.
+    Refused,
+    /// It is imported, so its sender is never told that it had no effect.
+    Imported,
+}
+
+impl Record for LateCommit {
+    const TABLE: &'static str = "late-commit";
+    const REPEATABLE: bool = true;
+}
+
+impl LateCommit {
+    /// Where its record is.
+    pub fn key(repository: RepositoryId, commit: CommitId) -> Key<Self> {
+        repository.key().with(commit.0)
+    }
+}
+
 /// Marks a legacy commit that was made through a gateway, and so has obeyed every purge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForwardedCommit;
@@ -61,6 +86,44 @@ impl ForwardedCommit {
     /// Where its record is.
     pub fn key(repository: RepositoryId, commit: CommitId) -> Key<Self> {
         repository.key().with(commit.0)
+    }
+}
+
+/// The gateways whose commits are waiting for one branch of the legacy hub. It only spares work.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BranchQueue {
+    /// One for each gateway. The first has its turn.
+    pub places: Vec<Place>,
+    /// The commit that was made in the last turn, if any was.
+    pub head: Option<CommitId>,
+}
+
+/// A place in a [`BranchQueue`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// A random number.
+    pub id: u64,
+    /// How long its turn may last.
+    pub length: Duration,
+}
+
+impl Record for BranchQueue {
+    const TABLE: &'static str = "branch-queue";
+    const REPEATABLE: bool = true;
+}
+
+impl BranchQueue {
+    /// Where its record is.
+    pub fn key(repository: RepositoryId, branch: &str) -> Key<Self> {
+        repository.key().with(Sha256::of(branch.as_bytes()).as_bytes())
+    }
+
+    /// Removes a place, whose commit has `made` this.
+    pub fn leave(&mut self, place: Place, made: Option<CommitId>) {
+        if self.places.first() == Some(&place) {
+            self.head = made;
+        }
+        self.places.retain(|other| *other != place);
     }
 }
 
@@ -80,6 +143,36 @@ impl SentCommit {
     }
 }
 
+/// A purged file that a forwarded commit carries inline, and how to tell that the commit has landed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExpectedReturn {
+    /// The commit's branch.
+    pub branch: String,
+    /// Where that stood before the commit was sent.
+    pub head: Option<CommitId>,
+    /// Always `None` now. An earlier release looks for a commit of this title, which may be another.
+    pub title: Option<SentCommit>,
+    /// Where the commit puts the file.
+    pub path: String,
+    /// The file, as git knows it.
+    pub blob: BlobId,
+    /// The file, as a purge knows it.
+    pub sha256: Sha256,
+    /// The mark that the commit is sent with. An earlier release gave it none.
+    pub mark: Option<CommitId>,
+}
+
+impl Record for ExpectedReturn {
+    const TABLE: &'static str = "expected-return";
+}
+
+impl ExpectedReturn {
+    /// What the keys of one proposal's files start with. A SHA-256 completes each.
+    pub fn prefix(repository: RepositoryId, proposal: CommitId) -> Key<Self> {
+        repository.key().with(proposal.0)
+    }
+}
+
 /// A commit that a gateway has seen a legacy ref reach, and that no worker has accounted for yet.
 /// It must be imported, even if the ref is deleted first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +184,8 @@ pub struct Acknowledged {
     /// How many forwarded deletions of the ref had ended before then. `None` if the ref need not
     /// reach the commit any more: it was about to be deleted, or direct writes were still allowed.
     pub deletions_ended: Option<u64>,
+    /// The store's epoch when this was recorded.
+    pub epoch: u64,
 }
 
 impl Record for Acknowledged {
@@ -119,6 +214,8 @@ pub struct RefChange {
     pub creations_ended: Option<u64>,
     /// The commit at which the ref is created, or at which it stood before its deletion.
     pub commit: Option<CommitId>,
+    /// The store's epoch when this was recorded.
+    pub epoch: u64,
 }
 
 impl Record for RefChange {
@@ -130,6 +227,22 @@ impl RefChange {
     pub fn prefix(repository: RepositoryId, name: &RefName) -> Key<Self> {
         repository.key().with(Sha256::of(name.to_string().as_bytes()).as_bytes())
     }
+}
+
+/// A commit that a ref had before a restore, and that the legacy hub was believed to have taken from it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DroppedCommit(pub RefName, pub CommitId);
+
+impl Record for DroppedCommit {
+    const TABLE: &'static str = "dropped-commit";
+}
+
+/// A ref that was deleted before a restore, and that was believed to have been made again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevivedRef(pub RefName);
+
+impl Record for RevivedRef {
+    const TABLE: &'static str = "revived-ref";
 }
 
 /// Where the legacy hub's refs stood when a file was purged, if that was before `migrate start`.

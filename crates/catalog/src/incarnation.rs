@@ -3,15 +3,17 @@
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
-use tessera_store::{RepositoryId, Retired};
+use tessera_store::{Claimed, Precedence, RepositoryId, Retired, Tenure};
 
-use crate::paths::{IndexedFromStart, LastAdded};
+use crate::paths::{IndexedFromStart, LastAdded, LastForwarded};
 use crate::pushed::Pushed;
 use crate::tree::{Node, is_half_full};
 use crate::{
-    Acknowledged, AppliedAnew, Catalog, Commit, Conventions, EarlyPurge, FewestDigits,
-    ForwardedCommit, ImportedRef, PinnedCommit, PointerLength, ReadBack, Ref, RefChange,
-    RefsWritten, RepositoryName, RepositoryRecord, Result, SentCommit, Spoiled, TagObject,
+    Acknowledged, AppliedAnew, BranchQueue, Catalog, Commit, Conventions, DroppedCommit,
+    EarlyPurge, ExpectedReturn, FewestDigits, ForwardedCommit, ImportedRef, InlineAdded,
+    LateCommit, Pending, PinnedCommit, PointerLength, ReadBack, Ref, RefChange, RefsWritten,
+    RepositoryName, RepositoryRecord, Result, RevivedRef, SentCommit, Spoiled, TagMessage,
+    TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -48,6 +50,7 @@ impl Catalog {
     ) -> Result<()> {
         self.copy_table::<Conventions>(from, to, |_| true).await?;
         self.copy_table::<FewestDigits>(from, to, |_| true).await?;
+        self.copy_table::<TagMessage>(from, to, |_| true).await?;
         self.copy_table::<TagObject>(from, to, |_| true).await?;
         self.copy_table::<PointerLength>(from, to, |_| true).await?;
         self.copy_table::<IndexedFromStart>(from, to, |_| true).await?;
@@ -66,20 +69,30 @@ impl Catalog {
         self.metadata.delete_all(id.key::<ImportedRef>()).await?;
         self.metadata.delete_all(id.key::<RefsWritten>()).await?;
         self.metadata.delete_all(id.key::<AppliedAnew>()).await?;
+        self.metadata.delete_all(id.key::<LateCommit>()).await?;
         self.metadata.delete_all(id.key::<ReadBack>()).await?;
         self.metadata.delete_all(id.key::<Conventions>()).await?;
         self.metadata.delete_all(id.key::<FewestDigits>()).await?;
+        self.metadata.delete_all(id.key::<TagMessage>()).await?;
         self.metadata.delete_all(id.key::<TagObject>()).await?;
         self.metadata.delete_all(id.key::<PointerLength>()).await?;
         self.metadata.delete_all(id.key::<Spoiled>()).await?;
         self.metadata.delete_all(id.key::<Acknowledged>()).await?;
         self.metadata.delete_all(id.key::<ForwardedCommit>()).await?;
         self.metadata.delete_all(id.key::<PinnedCommit>()).await?;
+        self.metadata.delete_all(id.key::<DroppedCommit>()).await?;
+        self.metadata.delete_all(id.key::<RevivedRef>()).await?;
         self.metadata.delete_all(id.key::<SentCommit>()).await?;
+        self.metadata.delete_all(id.key::<BranchQueue>()).await?;
         self.metadata.delete_all(id.key::<RefChange>()).await?;
         self.metadata.delete_all(id.key::<EarlyPurge>()).await?;
+        self.metadata.delete_all(id.key::<ExpectedReturn>()).await?;
+        self.metadata.delete_all(id.key::<InlineAdded>()).await?;
         self.metadata.delete_all(id.key::<IndexedFromStart>()).await?;
         self.metadata.delete_all(id.key::<LastAdded>()).await?;
+        self.metadata.delete_all(id.key::<LastForwarded>()).await?;
+        self.metadata.delete_all(id.key::<Precedence>()).await?;
+        self.metadata.delete_all(id.key::<Claimed>()).await?;
         self.metadata.delete_all(id.key::<Pushed>()).await?;
         self.metadata.delete_all(id.key::<Commit>()).await?;
         self.metadata.delete_all(id.key::<Node>()).await?;
@@ -117,4 +130,20 @@ pub(crate) async fn is_public(
     let record = glance.get(&RepositoryRecord::key(metadata, &name.value.0)).await?;
     let record = record.map(|record| record.value);
     Ok(record.is_some_and(|it| it.id == id && !it.deleted && !it.private && !it.gated))
+}
+
+/// Whose quota each incarnation's files count against.
+pub(crate) async fn tenures(
+    metadata: &Metadata,
+    ids: &[RepositoryId],
+) -> tessera_store::Result<Vec<Tenure>> {
+    let names: Vec<_> = ids.iter().map(RepositoryId::key::<Incarnation>).collect();
+    let pending: Vec<_> = ids.iter().map(RepositoryId::key::<Pending>).collect();
+    let (names, pending) =
+        futures::try_join!(metadata.get_many(&names), metadata.get_many(&pending))?;
+    let tenures = names.into_iter().zip(pending).map(|(name, pending)| Tenure {
+        owner: name.map(|name| name.value.0.owner().to_owned()),
+        is_broken_off: pending.is_some_and(|pending| pending.value.is_broken_off()),
+    });
+    Ok(tenures.collect())
 }

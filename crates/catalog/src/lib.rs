@@ -13,52 +13,62 @@ mod check;
 mod commit;
 mod downloaded;
 mod error;
+mod first_release;
+mod forwarded_tag;
 mod history;
 mod id;
 mod imported;
 mod incarnation;
 mod listing;
 mod locate;
+mod memos;
 mod name;
+mod obstacles;
 mod paths;
 mod pending;
 mod pointer;
+mod precedence;
 mod pushed;
 mod reach;
 mod refs;
 mod repository;
 mod revision;
 mod spoiled;
+mod tag_message;
 mod tree;
-mod turns;
 
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Metadata, Transaction, Version};
+use tessera_runtime::Turns;
 use tessera_store::{RepositoryId, Store};
 
-pub use alias::{Alias, Case};
+pub use alias::{Alias, AliasState, Case, StoredAliases};
 pub use check::Flaw;
-pub use commit::{Change, Proposal};
+pub use commit::{Change, InlineAdded, Proposal};
 pub use downloaded::Download;
 pub use error::{Error, Result};
+pub use forwarded_tag::ForwardedTag;
 pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, lfs_pointer};
 pub use imported::{
-    Acknowledged, AppliedAnew, EarlyPurge, ForwardedCommit, ImportedRef, PinnedCommit, ReadBack,
-    ReadProgress, RefChange, RefsWritten, SentCommit,
+    Acknowledged, AppliedAnew, BranchQueue, DroppedCommit, EarlyPurge, ExpectedReturn,
+    ForwardedCommit, ImportedRef, LateCommit, PinnedCommit, Place, ReadBack, ReadProgress,
+    RefChange, RefsWritten, RevivedRef, SentCommit,
 };
 pub use locate::{Located, Snapshot, XetFile};
+pub use memos::Subject;
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};
-pub use paths::IndexedFromStart;
+pub use paths::{IndexedFromStart, Twin};
 pub use pending::Pending;
 pub use pointer::PointerLength;
 pub use refs::{Head, Ref};
 pub use repository::{Authority, Repository, RepositoryRecord};
 pub use revision::{Conventions, DEFAULT_BRANCH, FewestDigits, TagObject};
 pub use spoiled::Spoiled;
+pub use tag_message::TagMessage;
 pub use tree::{Edit, Entry, File, Tree, TreeId};
 
 /// How often a read-then-write is tried while others keep getting in between.
@@ -87,15 +97,21 @@ struct Memory {
     likely_ids: Cache<RepositoryName, RepositoryId>,
     /// Roots seen while their repository's record of purges had that version.
     file_hashes: Cache<(RepositoryId, Option<Version>, Sha256), XetFile>,
+    /// When the tombstones of each purge were first read.
+    tombstones_seen: Cache<Version, tokio::time::Instant>,
     /// What has been handed out for a path, as last read or written.
     downloaded: Cache<Sha256, downloaded::Downloaded>,
-    turns: turns::Turns,
+    /// Memos that the metadata has not taken.
+    unshared_memos: Cache<Subject, memos::Memo>,
+    memo_writes: memos::Writes,
+    turns: Turns<(RepositoryId, RefName)>,
 }
 
 impl Catalog {
     /// The catalog of the files in this store.
     pub fn new(store: Store) -> Self {
         store.learn_visibility(|metadata, id| Box::pin(incarnation::is_public(metadata, id)));
+        store.learn_tenures(|metadata, ids| Box::pin(incarnation::tenures(metadata, ids)));
         let memory = Memory {
             nodes: Cache::with_weighter(CACHED_ITEMS / 4, NODE_CACHE_BYTES, tree::ByWeight),
             heads: Cache::new(CACHED_ITEMS),
@@ -103,8 +119,11 @@ impl Catalog {
             conventions: Cache::new(CACHED_ITEMS),
             likely_ids: Cache::new(CACHED_ITEMS),
             file_hashes: Cache::new(CACHED_ITEMS),
+            tombstones_seen: Cache::new(CACHED_ITEMS),
             downloaded: Cache::new(CACHED_ITEMS),
-            turns: turns::Turns::default(),
+            unshared_memos: Cache::new(CACHED_ITEMS),
+            memo_writes: memos::Writes::default(),
+            turns: Turns::default(),
         };
         Self { metadata: store.metadata().clone(), store, memory: Arc::new(memory) }
     }

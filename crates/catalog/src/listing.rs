@@ -46,6 +46,30 @@ impl Catalog {
         }
     }
 
+    /// The first `limit` of an owner's records that are `wanted`, **tombstones included**. It may
+    /// read them all.
+    pub async fn select(
+        &self,
+        owner: &str,
+        limit: usize,
+        wanted: impl Fn(&Repository) -> bool,
+    ) -> Result<Vec<Repository>> {
+        const PAGE_RECORDS: usize = 256;
+        let mut found = Vec::new();
+        for kind in Kind::ALL {
+            let mut after = None;
+            while found.len() < limit {
+                let page = self.list_owner(kind, owner, after.as_ref(), PAGE_RECORDS).await?;
+                after = page.get(PAGE_RECORDS - 1).map(|last| last.name.clone());
+                found.extend(page.into_iter().filter(&wanted).take(limit - found.len()));
+                if after.is_none() {
+                    break;
+                }
+            }
+        }
+        Ok(found)
+    }
+
     async fn list_owner(
         &self,
         kind: Kind,

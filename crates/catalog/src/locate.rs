@@ -5,7 +5,8 @@
 
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::Version;
-use tessera_store::{Purges, RepositoryId, Root};
+use tessera_store::{Purged, Purges, RepositoryId, Root};
+use tokio::time::Instant;
 
 use crate::{
     Catalog, CommitId, DEFAULT_BRANCH, Error, Head, MAX_ATTEMPTS, RefName, Repository,
@@ -28,7 +29,10 @@ pub struct Snapshot {
     pub repository: RepositoryId,
     /// The commit.
     pub head: Head,
-    purges: Option<Version>,
+    /// The version of the repository's [`Purges`] at that instant.
+    pub purges: Option<Version>,
+    /// If a branch or a tag led to the commit, its [`fingerprint`] and a moment before it was read.
+    via: Option<(Sha256, Instant)>,
 }
 
 impl Snapshot {
@@ -65,7 +69,7 @@ impl Catalog {
     /// or [`DEFAULT_BRANCH`]. This takes one call, or two the first time that a node meets the
     /// name. The revisions of `revision.rs` take more.
     pub async fn locate(&self, name: &RepositoryName, revision: &str) -> Result<Option<Located>> {
-        let (commit, [mut first, mut second]) = meanings(revision);
+        let (began, (commit, [mut first, mut second])) = (Instant::now(), meanings(revision));
         let mut means_default = revision == DEFAULT_BRANCH;
         let name_key = self.name_key(name);
         let mut guess = self.memory.likely_ids.get(name);
@@ -105,6 +109,7 @@ impl Catalog {
                 None => None,
             };
             let named = [first_found, second_found].map(|found| found?.value.0);
+            let is_by_ref = pinned.is_none() && named.iter().any(Option::is_some);
             let head = match (pinned, named) {
                 (None, [Some(branch), Some(tag)]) if branch != tag => {
                     Some(if self.conventions_of(&repository).await?.tags_first {
@@ -123,7 +128,9 @@ impl Catalog {
                 },
                 (pinned, [first, second]) => pinned.or(first).or(second),
             };
-            let snapshot = head.map(|head| Snapshot { repository: id, head, purges });
+            let leading = if named[0] == head { &first } else { &second };
+            let via = is_by_ref.then(|| (fingerprint(leading), began));
+            let snapshot = head.map(|head| Snapshot { repository: id, head, purges, via });
             return Ok(Some(Located { repository, snapshot }));
         }
         Err(Error::Contended)
@@ -150,7 +157,39 @@ impl Catalog {
                 hashes[*index].inspect(|hash| cache.insert(key(files[*index]), *hash));
             }
         }
+        let hidden = files.iter().zip(&hashes).filter(|(_, hash)| hash.is_none());
+        self.confirm_hidden(snapshot, &Vec::from_iter(hidden.map(|(sha256, _)| *sha256))).await?;
         Ok(hashes)
+    }
+
+    /// Fails, to be repeated with a new snapshot, if any of these files may have been purged after this
+    /// one was taken, and its ref has moved on. That may never have lacked a file at those paths.
+    pub async fn confirm_hidden(&self, snapshot: &Snapshot, files: &[Sha256]) -> Result<()> {
+        let Snapshot { repository, purges, head, via: Some((via, taken)), .. } = *snapshot else {
+            return Ok(());
+        };
+        // If that record has gone, so has the repository, as the caller will find.
+        let is_unchanged = |now: Option<Version>| now.is_none() || now == purges;
+        if files.is_empty() || is_unchanged(self.store.purges_version(repository).await?) {
+            return Ok(());
+        }
+        // Tombstones that an earlier try has seen are older, so purges of other files starve nobody.
+        let keys = Vec::from_iter(files.iter().map(|sha256| Purged::key(repository, sha256)));
+        let (tombstones, seen) =
+            (self.metadata.get_many(&keys).await?, &self.memory.tombstones_seen);
+        let is_older = |version: Option<Version>| {
+            let Some(version) = version else { return false };
+            let first_seen = seen.get(&version).unwrap_or_else(Instant::now);
+            seen.insert(version, first_seen);
+            first_seen < taken
+        };
+        let versions = tombstones.into_iter().map(|found| Some(found?.version));
+        if versions.filter(|version| !is_older(*version)).count() == 0 {
+            return Ok(());
+        }
+        let refs = self.refs(repository).await?;
+        let has_stayed = refs.iter().any(|(name, now)| *now == head && fingerprint(name) == via);
+        has_stayed.then_some(()).ok_or(Error::Contended)
     }
 
     /// What [`Self::file_hashes`] would say of a file that is not purged, if that needs no read.
@@ -189,6 +228,11 @@ impl RefName {
         let (commit, refs) = meanings(self.short());
         self.fits_a_key() && commit.is_none() && refs.contains(self)
     }
+}
+
+/// Stands for a ref's name, in a fixed size.
+fn fingerprint(name: &RefName) -> Sha256 {
+    Sha256::of(format!("{name:?}").as_bytes())
 }
 
 /// What a revision may mean, in order of precedence.

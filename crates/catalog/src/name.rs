@@ -81,6 +81,11 @@ impl RepositoryName {
         &self.name
     }
 
+    /// Whether the two differ at most in the case of their letters.
+    pub fn is_spelling_of(&self, other: &Self) -> bool {
+        self.to_string().eq_ignore_ascii_case(&other.to_string())
+    }
+
     /// `OWNER/NAME`.
     pub fn owner_and_name(&self) -> String {
         format!("{}/{}", self.owner, self.name)

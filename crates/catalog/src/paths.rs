@@ -10,11 +10,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction};
+use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
 use crate::tree::is_half_full;
-use crate::{Catalog, CommitId, Edit, Head, RefName, Result};
+use crate::{Catalog, Commit, CommitId, Edit, Head, RefName, Result};
 
 /// How many commits and tree nodes the short search reads.
 const SHORT_SEARCH_RECORDS: usize = 128;
@@ -42,14 +43,40 @@ impl LastAdded {
     }
 }
 
+/// When a commit with a large file last went to the legacy hub. The index learns of it only by an import.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LastForwarded(Timestamp);
+
+impl Record for LastForwarded {
+    const TABLE: &'static str = "last-forwarded";
+    const REPEATABLE: bool = true;
+}
+
+impl LastForwarded {
+    fn key(repository: RepositoryId, sha256: &Sha256) -> Key<Self> {
+        repository.key().with(sha256.as_bytes())
+    }
+}
+
 /// Says that a repository's files have been indexed since its first commit, so a file that the
-/// index lacks was never committed. Repositories from version 0.1 do not have it.
+/// index lacks was never committed. Repositories from version 0.1 do not have it, and it is not
+/// believed in a store that they share, since a node of that version may have committed to any.
 #[derive(Serialize, Deserialize)]
 pub struct IndexedFromStart;
 
 impl Record for IndexedFromStart {
     const TABLE: &'static str = "indexed";
     const REPEATABLE: bool = true;
+}
+
+/// An inline file that has the bytes of an object.
+pub struct Twin {
+    /// The hash of both.
+    pub sha256: Sha256,
+    /// The branch whose head has the file.
+    pub branch: RefName,
+    /// Where it is there.
+    pub path: String,
 }
 
 impl Catalog {
@@ -89,12 +116,41 @@ impl Catalog {
         Ok(search.paths)
     }
 
-    /// A branch whose head has one of these files inline and nowhere as a large file, and the path.
+    /// Notes that the legacy hub has just made a commit of these large files, or may have.
+    pub async fn note_forwarded(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
+        let now = LastForwarded(Timestamp::now());
+        for files in files.chunks(MAX_OPERATIONS) {
+            let mut batch = Transaction::new(repository.partition());
+            files.iter().for_each(|file| batch.put(&LastForwarded::key(repository, file), &now));
+            self.commit_while_alive(repository, batch).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a commit is known to have added one of these files since that time, on either side.
+    pub async fn has_committed_since(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+        since: Timestamp,
+    ) -> Result<bool> {
+        let keys: Vec<_> = files.iter().map(|file| LastForwarded::key(repository, file)).collect();
+        if self.metadata.get_many(&keys).await?.iter().flatten().any(|it| it.value.0 >= since) {
+            return Ok(true);
+        }
+        let keys: Vec<_> = files.iter().map(|file| LastAdded::key(repository, file)).collect();
+        let added = self.metadata.get_many(&keys).await?.into_iter().flatten();
+        let keys: Vec<_> = added.map(|it| Commit::key(repository, it.value.commit)).collect();
+        let commits = self.metadata.get_many(&keys).await?;
+        Ok(commits.iter().flatten().any(|commit| commit.value.date >= since))
+    }
+
+    /// One of these files that the head of a branch has inline, and nowhere as a large file.
     pub async fn find_only_inline(
         &self,
         repository: RepositoryId,
         files: &BTreeSet<Sha256>,
-    ) -> Result<Option<(RefName, String)>> {
+    ) -> Result<Option<Twin>> {
         let mut seen = BTreeSet::new();
         for (name, head) in self.refs_default_first(repository).await? {
             let RefName::Branch(_) = name else { break };
@@ -114,8 +170,8 @@ impl Catalog {
                 }
             })
             .await?;
-            if let Some((_, path)) = inline.pop_first() {
-                return Ok(Some((name, path)));
+            if let Some((sha256, path)) = inline.pop_first() {
+                return Ok(Some(Twin { sha256, branch: name, path }));
             }
             // A later branch may share the part that has the twin, and lack the large file.
             seen.clear();
@@ -182,7 +238,8 @@ impl Search<'_> {
     /// Settles the wanted files for which the index can be believed.
     async fn ask_index(&mut self) -> Result<()> {
         let (metadata, repository) = (&self.catalog.metadata, self.repository);
-        let is_complete = metadata.get(&repository.key::<IndexedFromStart>()).await?.is_some();
+        let is_complete = metadata.get(&repository.key::<IndexedFromStart>()).await?.is_some()
+            && !self.catalog.was_served_by_first_release().await?;
         let files: Vec<_> = self.wanted.iter().copied().collect();
         let keys: Vec<_> = files.iter().map(|file| LastAdded::key(repository, file)).collect();
         let mut entries = Vec::new();

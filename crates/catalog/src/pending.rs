@@ -6,6 +6,8 @@
 //! Invariant (kept): an incarnation is either named or abandoned, never both. Naming it requires
 //! that it is alive, and deletes its [`Pending`] record. Abandoning it requires that record.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Error as MetadataError, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::Timestamp;
@@ -19,6 +21,16 @@ use crate::{Catalog, Head, RefName, Repository, RepositoryName, Result};
 pub struct Pending {
     /// When it was last worked on.
     pub since: Timestamp,
+}
+
+impl Pending {
+    /// How often whoever fills the incarnation renews this.
+    pub const RENEWAL: Duration = Duration::from_secs(10);
+
+    /// Whether its node seems to have died. It then takes no room in its owner's quota.
+    pub(crate) fn is_broken_off(&self) -> bool {
+        self.since.age() > 6 * Self::RENEWAL
+    }
 }
 
 impl Record for Pending {

@@ -7,9 +7,11 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::Timestamp;
-use tessera_store::{RepositoryId, Retired};
+use tessera_store::{Precedence, RepositoryId, Retired};
 
-use crate::{Catalog, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, Result, TreeId};
+use crate::{
+    Catalog, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, Result, TagMessage, TreeId,
+};
 
 /// A commit, with as much of it as a read needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,8 +79,19 @@ impl Catalog {
         name: &RefName,
         head: Head,
     ) -> Result<()> {
+        self.create_ref_with(repository, name, head, "").await
+    }
+
+    /// The same, with a message for a tag.
+    pub async fn create_ref_with(
+        &self,
+        repository: &Repository,
+        name: &RefName,
+        head: Head,
+        message: &str,
+    ) -> Result<()> {
         name.check()?;
-        self.toggle_ref(repository, name, Some(head)).await
+        self.toggle_ref(repository, name, Some(head), TagMessage::of(head.commit, message)).await
     }
 
     /// Deletes a branch or tag. Its commits stay, and can still be read by their ids.
@@ -89,7 +102,7 @@ impl Catalog {
         if !name.fits_a_key() {
             return Err(Error::RevisionNotFound(name.short().to_owned()));
         }
-        self.toggle_ref(repository, name, None).await
+        self.toggle_ref(repository, name, None, None).await
     }
 
     /// Creates a ref that is absent, or deletes one that is present.
@@ -98,10 +111,15 @@ impl Catalog {
         repository: &Repository,
         name: &RefName,
         head: Option<Head>,
+        message: Option<TagMessage>,
     ) -> Result<()> {
         let (key, retired) = (name.key(repository.id), repository.id.key::<Retired>());
-        for _ in 0..MAX_ATTEMPTS {
-            let (seen, None) = self.metadata.get_together((&key, &retired)).await? else {
+        let is_branch = matches!(name, RefName::Branch(_));
+        let claim_key = is_branch.then(|| Precedence::key(repository.id, name.short()));
+        let mut conflicts = 0;
+        while conflicts < MAX_ATTEMPTS {
+            let keys = (&key, &retired, claim_key.clone());
+            let (seen, None, claim) = self.metadata.get_together(keys).await? else {
                 return Err(repository.not_found());
             };
             match (seen.as_ref().and_then(|seen| seen.value.0), head) {
@@ -111,13 +129,20 @@ impl Catalog {
                 }
                 _ => {}
             }
+            if let Some((key, claim)) = claim_key.as_ref().zip(claim.flatten()) {
+                self.store.give_way(key, &claim).await?;
+                continue;
+            }
             let mut transaction = Transaction::new(key.partition());
+            claim_key.iter().for_each(|key| transaction.require(key, None));
             self.store.require_alive(&mut transaction, repository.id);
             transaction.require(&key, seen.map(|seen| seen.version));
             name.put(&mut transaction, repository.id, head);
+            TagMessage::set(&mut transaction, repository.id, name, message.as_ref());
             if self.metadata.commit(transaction).await?.is_committed() {
                 return Ok(());
             }
+            conflicts += 1;
         }
         Err(Error::Contended)
     }

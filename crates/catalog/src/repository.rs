@@ -17,6 +17,8 @@ use crate::{
     Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, RefName, RepositoryName, Result, TreeId,
 };
 
+const NO_VERSION: Version = Version([0; 16]);
+
 /// Whose word is final on a repository's refs. It only moves forward, except that a seal may break.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Authority {
@@ -77,6 +79,9 @@ pub struct RepositoryRecord {
     pub gated: bool,
     /// Whether a gateway made it on the legacy hub for an account that exists only in Tessera.
     pub made_for_local: bool,
+    /// Whether it was salvaged or recovered. It has no id on the legacy hub then, but it belongs to
+    /// that hub's account of its owner's name all the same.
+    pub is_rescued: bool,
 }
 
 impl Record for RepositoryRecord {
@@ -84,6 +89,11 @@ impl Record for RepositoryRecord {
 }
 
 impl RepositoryRecord {
+    /// Whether it was made on the legacy hub, and not in Tessera.
+    pub fn is_from_the_hub(&self) -> bool {
+        self.authority.legacy_id().is_some() || self.is_rescued
+    }
+
     pub(crate) fn key(metadata: &Metadata, name: &RepositoryName) -> Key<Self> {
         let name = name.to_string();
         Key::new(metadata.partition_of(name.as_bytes())).with(name)
@@ -115,6 +125,16 @@ impl Repository {
         Self { name: name.clone(), record: found.value, version: found.version }
     }
 
+    /// A stand-in for a record that there is no room to store. No transaction can require it.
+    pub fn unrecorded(name: &RepositoryName, record: RepositoryRecord) -> Self {
+        Self { name: name.clone(), record, version: NO_VERSION }
+    }
+
+    /// Whether it is not such a stand-in.
+    pub fn is_recorded(&self) -> bool {
+        self.version != NO_VERSION
+    }
+
     pub(crate) fn not_found(&self) -> Error {
         Error::RepositoryNotFound(self.name.clone())
     }
@@ -128,7 +148,9 @@ impl Catalog {
 
     /// An id for a new incarnation of `name`.
     pub fn new_id(&self, name: &RepositoryName) -> RepositoryId {
-        RepositoryId::new(self.name_key(name).partition(), name.owner())
+        let id = RepositoryId::new(self.name_key(name).partition(), name.owner());
+        self.store.note_owner(id, name.owner());
+        id
     }
 
     /// A name's record, **which may be a tombstone**, by a linearizable read.
@@ -155,6 +177,7 @@ impl Catalog {
         found: Option<Versioned<RepositoryRecord>>,
     ) -> Option<Repository> {
         if let Some(record) = found.as_ref().filter(|record| !record.value.deleted) {
+            self.store.note_owner(record.value.id, name.owner());
             self.memory.names.insert(record.value.id, name.clone());
             self.memory.likely_ids.insert(name.clone(), record.value.id);
         }
@@ -261,6 +284,7 @@ impl Catalog {
                 seen_since_start: false,
                 gated: false,
                 made_for_local: false,
+                is_rescued: false,
             };
             let mut transaction = self.replacing(name, seen.as_ref(), &record);
             self.store.require_alive(&mut transaction, id);
@@ -294,6 +318,13 @@ impl Catalog {
             Err(Error::Metadata(error)) => Err(error.repeatable().into()),
             result => result,
         }
+    }
+
+    /// Records that this incarnation is to hold a repository of the legacy hub's. Until now another
+    /// account may have had it, and have published it, so that is undone too.
+    pub async fn note_rescued(&self, repository: &Repository) -> Result<()> {
+        let private = repository.private;
+        self.change(repository, |it| (it.is_rescued, it.private) = (true, private)).await
     }
 
     async fn change(

@@ -9,6 +9,7 @@ use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
 use tessera_xet::{DedupAnswer, ListedChunk, Shard};
 use tokio::sync::Mutex;
 
+use crate::transport::BodyKind;
 use crate::transport::Transport;
 use crate::{Client, Error, Result};
 
@@ -97,7 +98,7 @@ impl ChunkApi {
         let transport = &self.client.transport;
         let attempt = || async {
             let request = self.request(Method::POST, &format!("/v1/xorbs/default/{pack}")).await?;
-            match transport.send_body(request, body, true).await {
+            match transport.send_body(request, body, BodyKind::Pack).await {
                 // We made the pack, so it was sound when it left.
                 Err(error) if error.status() == Some(400) => {
                     Err(Error::Mismatch(format!("a pack, as the hub received it ({error}),")))
@@ -113,7 +114,7 @@ impl ChunkApi {
         let (transport, body) = (&self.client.transport, [Bytes::from(shard.encode())]);
         let attempt = || async {
             let request = self.request(Method::POST, "/v2/shards").await?;
-            let mut answer = match transport.send_body(request, &body, false).await {
+            let mut answer = match transport.send_body(request, &body, BodyKind::Shard).await {
                 Err(Error::Answer { status: 400 | 404 | 409 | 410, message }) => {
                     return Err(Error::Refused(message));
                 }

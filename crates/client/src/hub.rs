@@ -1,5 +1,7 @@
 //! The hub's API: history, trees and the creation of repositories.
 
+use std::sync::atomic::AtomicU32;
+
 use reqwest::header::{HeaderMap, LINK};
 use reqwest::{Method, Url};
 use serde::de::DeserializeOwned;
@@ -133,6 +135,17 @@ impl Client {
         }
     }
 
+    /// Whether a repository has no commit at all, as on some legacy hubs. Fails if it does not exist.
+    pub(crate) async fn is_empty(&self, repository: &Repository) -> Result<bool> {
+        let (transport, url) = (&self.transport, self.api_url(repository, &[]));
+        let attempt = || async {
+            transport
+                .json::<Value>(transport.send(transport.request(Method::GET, &url)).await?)
+                .await
+        };
+        Ok(transport.retry("looking for the repository", attempt).await?["sha"].is_null())
+    }
+
     /// The entries of those of `paths` that `commit` has.
     pub(crate) async fn entries(
         &self,
@@ -178,9 +191,15 @@ impl Client {
     ) -> Result<Vec<T>> {
         let transport = &self.transport;
         let (mut items, mut next) = (Vec::new(), Some(first));
+        // Before the switch, a gateway reads a whole tree from the legacy hub before its first page.
+        let patience = AtomicU32::new(1);
         while let Some(url) = next.filter(|_| items.len() < limit) {
             let attempt = || async {
-                let answer = transport.send(transport.request(Method::GET, &url)).await?;
+                let request = transport.request(Method::GET, &url);
+                let answer = match limit {
+                    usize::MAX => transport.send_patiently(request, &patience).await?,
+                    _ => transport.send(request).await?,
+                };
                 Ok((next_page(&url, answer.headers())?, transport.json::<Vec<T>>(answer).await?))
             };
             let page;
@@ -217,5 +236,16 @@ mod tests {
         assert_eq!(found.unwrap().as_str(), "http://hub/tree?after=%C3%A9");
         assert!(next(&["<http://[>; rel=\"next\""]).is_err());
         assert!(next(&[]).unwrap().is_none());
+    }
+
+    #[tokio::test]
+    async fn a_listing_that_stalls_is_waited_for_longer_each_time() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let settings = crate::Settings::new(&format!("http://{}", silent.local_addr().unwrap()));
+        let stall_timeout = std::time::Duration::from_millis(10);
+        let client =
+            Client::new(crate::Settings { stall_timeout, attempts: 3, ..settings }).unwrap();
+        let listed = client.list(&"ada/model".parse().unwrap(), "main", "", true).await;
+        assert!(matches!(listed, Err(Error::Stalled(waited)) if waited == 4 * stall_timeout));
     }
 }

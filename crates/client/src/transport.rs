@@ -1,15 +1,17 @@
 //! Requests that never hang silently.
 //!
 //! Invariant: every wait on the network ends within the stall timeout of the last byte that moved,
-//! and every failure is either reported to `on_retry` or returned.
+//! or a multiple of it for a listing or a commit of very many files. Every failure is either reported
+//! to `on_retry` or returned.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use reqwest::header::CONTENT_LENGTH;
+use reqwest::header::{CONTENT_LENGTH, LOCATION};
 use reqwest::redirect::{Attempt, Policy};
 use reqwest::{Body, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
@@ -26,7 +28,21 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 const ATTEMPTS_AFTER_MISMATCH: u32 = 3;
 /// A body is handed over in slices, each of which shows that the connection is alive.
 const SLICE_BYTES: usize = 128 << 10;
+/// The longest wait for a listing, in stall timeouts.
+const MOST_PATIENCE: u32 = 8;
+const MAX_REDIRECTS: usize = 8;
 const MAX_ANSWER_BYTES: usize = 1 << 30;
+/// A busy node committed ten times as many in the default timeout.
+const FILES_FOR_EACH_TIMEOUT: usize = 5000;
+
+/// What a long body is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BodyKind {
+    Pack,
+    Shard,
+    /// Each of its parts is a line.
+    Commit,
+}
 
 #[derive(Debug)]
 pub(crate) struct Transport {
@@ -106,13 +122,60 @@ impl Transport {
         self.check(self.in_time(request.send()).await?).await
     }
 
+    /// The same for an answer that the hub may need long to begin. Each stall doubles `patience`.
+    pub(crate) async fn send_patiently(
+        &self,
+        request: RequestBuilder,
+        patience: &AtomicU32,
+    ) -> Result<Response> {
+        let factor = patience.load(Relaxed);
+        let limit = self.settings.stall_timeout.saturating_mul(factor);
+        let Ok(answer) = timeout(limit, request.send()).await else {
+            patience.store(MOST_PATIENCE.min(2 * factor), Relaxed);
+            return Err(Error::Stalled(limit));
+        };
+        self.check(answer?).await
+    }
+
     /// Sends a long body once. It may take any time, as long as it keeps moving.
+    ///
+    /// The HTTP library cannot follow a redirect with such a body, and a renamed repository gives one.
     pub(crate) async fn send_body(
+        &self,
+        mut request: RequestBuilder,
+        parts: &[Bytes],
+        kind: BodyKind,
+    ) -> Result<Response> {
+        for _ in 0..=MAX_REDIRECTS {
+            let copy = request.try_clone().expect("it has no body yet");
+            let answer = self.stream_body(copy, parts, kind).await?;
+            if answer.status() != StatusCode::TEMPORARY_REDIRECT {
+                return Ok(answer);
+            }
+            let location = answer.headers().get(LOCATION).and_then(|it| it.to_str().ok());
+            let target = location.and_then(|location| answer.url().join(location).ok());
+            // The request carries a token, so it follows no redirect to another server.
+            let Some(target) = target.filter(|it| it.origin() == answer.url().origin()) else {
+                break;
+            };
+            let mut moved = request.build()?;
+            *moved.url_mut() = target;
+            request = RequestBuilder::from_parts(self.http.clone(), moved);
+        }
+        let message = "the hub redirects this request to another server, or without end".to_owned();
+        Err(Error::Answer { status: StatusCode::TEMPORARY_REDIRECT.as_u16(), message })
+    }
+
+    async fn stream_body(
         &self,
         request: RequestBuilder,
         parts: &[Bytes],
-        is_content: bool,
+        kind: BodyKind,
     ) -> Result<Response> {
+        let patience = match kind {
+            BodyKind::Commit => self.patience_for(parts.len()),
+            BodyKind::Pack | BodyKind::Shard => self.settings.stall_timeout,
+        };
         let mut slices = Vec::new();
         for part in parts {
             slices.extend(part.chunks(SLICE_BYTES).map(|slice| part.slice_ref(slice)));
@@ -122,19 +185,22 @@ impl Transport {
         let (moved, progress) = (moving.clone(), self.progress.clone());
         let body = futures::stream::iter(slices).map(move |slice: Bytes| {
             moved.notify_one();
-            progress.transfer(if is_content { slice.len() } else { 0 });
+            progress.transfer(if kind == BodyKind::Pack { slice.len() } else { 0 });
             Ok::<_, std::convert::Infallible>(slice)
         });
-        let stalled = async {
-            while timeout(self.settings.stall_timeout, moving.notified()).await.is_ok() {}
-        };
+        let stalled = async { while timeout(patience, moving.notified()).await.is_ok() {} };
         tokio::select! {
             biased;
             answer = request.header(CONTENT_LENGTH, length).body(Body::wrap_stream(body)).send() => {
                 self.check(answer?).await
             }
-            () = stalled => Err(Error::Stalled(self.settings.stall_timeout)),
+            () = stalled => Err(Error::Stalled(patience)),
         }
+    }
+
+    /// How long the hub may be silent while it commits so many files. To hang up would end its work.
+    fn patience_for(&self, files: usize) -> Duration {
+        self.settings.stall_timeout.saturating_mul(1 + (files / FILES_FOR_EACH_TIMEOUT) as u32)
     }
 
     /// The next piece of an answer's body.

@@ -52,6 +52,7 @@ impl Run<'_> {
             staged => staged?,
         };
         fault::gate("gc-before-swap").await;
+        self.wait_while_paused().await;
         if self.store.publish(&staged, Some(&noted)).await? != Published::Yes {
             self.store.discard(staged).await;
             return Ok(());

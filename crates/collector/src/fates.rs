@@ -39,7 +39,10 @@ pub(crate) struct Fates {
     purged: HashMap<FileId, Moment>,
     deleted: HashMap<RepositoryId, Moment>,
     revived: HashMap<FileId, Moment>,
+    revived_in_root: HashMap<FileId, Moment>,
     replaced: HashMap<FileId, Vec<Root>>,
+    /// The times of the purges that uploads have undone.
+    undone: Vec<(FileId, Timestamp)>,
     settled_before: u64,
     date_of_records: Timestamp,
 }
@@ -60,7 +63,12 @@ impl Fates {
             FileEvent::Purged(file, at) => advance(&mut self.purged, file, Moment { at, ..logged }),
             FileEvent::Deleted(repository) => advance(&mut self.deleted, repository, logged),
             FileEvent::Revived(file, at) => {
+                self.undone.push((file, at));
                 advance(&mut self.revived, file, Moment { at, ..logged })
+            }
+            FileEvent::RevivedInRoot(file, at) => {
+                self.undone.push((file, at));
+                advance(&mut self.revived_in_root, file, logged.max(Moment { at, ..logged }))
             }
             FileEvent::Replaced(file, root) => {
                 advance(&mut self.revived, file, logged);
@@ -72,6 +80,13 @@ impl Fates {
     /// The roots that uploads have given a file.
     pub(crate) fn replacements(&self, file: FileId) -> &[Root] {
         self.replaced.get(&file).map_or(&[], Vec::as_slice)
+    }
+
+    /// Each purge that was undone, by its time, unless the file is known to have been purged again.
+    pub(crate) fn undone_purges(&self) -> impl Iterator<Item = (FileId, Timestamp)> {
+        self.undone.iter().copied().filter(|(file, _)| {
+            self.purged.get(file) <= self.revived.get(file).max(self.revived_in_root.get(file))
+        })
     }
 
     /// Whether the file that has this root in our records was purged or deleted afterwards, for good.

@@ -36,6 +36,7 @@ mod strays;
 mod takeover_progress;
 mod tidy;
 mod trash;
+mod undone_purges;
 mod unreadable;
 mod worker;
 

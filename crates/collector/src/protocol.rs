@@ -208,6 +208,7 @@ impl Run<'_> {
         transaction.require(&key, Some(record.version));
         transaction.delete(&key);
         transaction.put(&entry.key(self.metadata()), &entry);
+        self.wait_while_paused().await;
         let is_swept = self.metadata().commit(transaction).await?.is_committed();
         self.report.lock().swept_packs += u64::from(is_swept);
         Ok(is_swept.then_some(entry))

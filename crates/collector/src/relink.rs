@@ -84,7 +84,7 @@ async fn remove_damaged_records(metadata: &Metadata, progress: &TakeoverProgress
         while let Some((key, record)) = records.try_next().await? {
             progress.effort.add_records(1);
             if record.is_none() {
-                metadata.delete(&key).await?;
+                metadata.delete_damaged(&key).await?;
             }
         }
         progress.done().mended_partitions += 1;
@@ -224,9 +224,15 @@ impl Relinking<'_> {
             return Ok(None);
         };
         let name = format!("{}{:032x}", Intent::prefix_of(pack), random::<u128>());
-        let copy = ObjectKey { cell: object.cell, name };
-        objects.put(&copy, content.into()).await?;
-        Ok(Some(copy))
+        let others = objects.cells().filter(|cell| *cell != object.cell);
+        for cell in std::iter::once(object.cell).chain(others) {
+            let copy = ObjectKey { cell, name: name.clone() };
+            match objects.put(&copy, content.clone().into()).await {
+                Err(ObjectsError::Full) => {}
+                stored => return Ok(stored.map(|()| Some(copy))?),
+            }
+        }
+        Err(ObjectsError::Full.into())
     }
 
     /// Finds out what became of a pack that no listing showed. A listing may be late, so the

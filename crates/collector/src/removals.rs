@@ -66,7 +66,8 @@ impl Run<'_> {
         let mut deletions = self.metadata().scan_all(Key::<Retired>::new(partition));
         while let Some((key, retired)) = deletions.try_next().await? {
             let event = FileEvent::Deleted(repository_of(&key));
-            events.extend(is_new(retired.value.at).then_some(event));
+            // A restore would purge a copy's files, and so keep them from being copied again.
+            events.extend((is_new(retired.value.at) && !retired.value.was_a_copy).then_some(event));
         }
         Ok(events)
     }

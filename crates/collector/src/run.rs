@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -51,6 +51,7 @@ pub(crate) struct Run<'a> {
     pub(crate) progress: Mutex<Progress>,
     pub(crate) saving: tokio::sync::Mutex<Saving>,
     pub(crate) effort: Effort,
+    pub(crate) has_met_a_pause: AtomicBool,
     may_delete: Allowance,
     may_waste: Allowance,
 }
@@ -98,6 +99,7 @@ impl<'a> Run<'a> {
             progress: Mutex::default(),
             saving: Saving::Off.into(),
             effort: Effort::new(collector.settings.unsaved_records),
+            has_met_a_pause: AtomicBool::new(false),
             may_delete: Allowance(0.into()),
             may_waste: Allowance(UNPROFITABLE_BYTES.into()),
         }

@@ -45,7 +45,8 @@ impl Collector {
         options: &Options,
         throttle: &Throttle,
     ) -> Result<Option<Report>> {
-        let options = Options { start: Start::ResumeIfStalled, ..options.clone() };
+        let options =
+            Options { start: Start::ResumeIfStalled, obeys_pause: true, ..options.clone() };
         match self.take_turn(interval).await? {
             true => self.collect(&options, throttle).await.map(Some),
             false => Ok(None),

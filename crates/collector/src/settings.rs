@@ -20,6 +20,8 @@ pub struct Options {
     pub dry_run: bool,
     /// Whether to go on with a run that was interrupted.
     pub start: Start,
+    /// Whether it stands still while the operator has paused collection, as a scheduled run does.
+    pub obeys_pause: bool,
 }
 
 /// Where a collection begins.
@@ -41,6 +43,7 @@ impl Default for Options {
             cap: DeletionCap::Proportional,
             dry_run: false,
             start: Start::Afresh,
+            obeys_pause: false,
         }
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use tessera_catalog::Pending;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
+use tessera_runtime::Timestamp;
 use tessera_store::{
     Expected, FileHashAlias, Grant, Importing, PartialImport, Pin, Purged, Purges, Recent,
     RepositoryId, Retired, Root, UploadId,
@@ -63,21 +64,38 @@ impl Run<'_> {
         Ok(metadata.commit(transaction).await.map(drop)?)
     }
 
-    /// Deletes the pins of every upload that has written none for too long.
+    /// Deletes the pins of every upload that has written none for too long, and the offers of one
+    /// that has written none since its commit.
     pub(crate) async fn end_abandoned_uploads(&self, partition: Partition) -> Result<()> {
         let mut pins = self.metadata().scan_all(Key::<Pin>::new(partition));
         let mut next = pins.try_next().await?;
         while let Some(upload) = next.as_ref().map(|(key, _)| key.suffix()[..UPLOAD_BYTES].to_vec())
         {
             let (mut its_pins, mut is_idle) = (Vec::new(), true);
+            let (mut stubs, mut offers, mut newest) =
+                (Vec::new(), Vec::new(), Timestamp::default());
             while let Some((key, pin)) = next.take_if(|(key, _)| key.suffix().starts_with(&upload))
             {
                 is_idle &= self.is_idle(pin.value.since, Duration::MAX);
+                newest = newest.max(pin.value.since);
+                let stub = pin.value.stub_of(&key);
+                // The pin of a pack that was sent stays, since a shard has yet to name some of it.
+                if stub.is_some() || pin.value.offer.is_some() {
+                    offers.push((key.clone(), pin.version));
+                }
+                stubs.extend(stub);
                 its_pins.push((key, pin.version));
                 next = pins.try_next().await?;
             }
-            if is_idle && (self.options.dry_run || self.delete_unchanged(&its_pins).await?) {
-                self.report.lock().ended_uploads += 1;
+            let (catalog, repository) = (&self.collector.catalog, repository_of(&its_pins[0].0));
+            if is_idle {
+                if self.options.dry_run || self.delete_unchanged(&its_pins).await? {
+                    self.report.lock().ended_uploads += 1;
+                }
+            } else if !self.options.dry_run
+                && catalog.has_committed_since(repository, &stubs, newest).await?
+            {
+                self.delete_unchanged(&offers).await?;
             }
         }
         Ok(())

@@ -90,7 +90,9 @@ impl Run<'_> {
                 if fault::planted("BUG_TRASH_IGNORES_MARKS") { ChunkSet::new() } else { needed };
             Garbage::Trashed { entry, grace: self.options.grace, needed }
         };
-        let deleted = self.store.delete(batch.iter().cloned().map(garbage).collect()).await?;
+        let batch = || batch.iter().cloned().map(garbage).collect();
+        let delete = || self.store.delete_in_turn(batch(), || self.wait_while_paused());
+        let deleted = self.restarting_after_pauses(delete).await?;
         Ok(deleted.iter().map(|entry| entry.bytes).sum())
     }
 

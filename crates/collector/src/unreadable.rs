@@ -68,6 +68,7 @@ impl Collector {
     ) -> Result<Unreadable> {
         let (store, metadata) = (&self.store, self.store.metadata());
         let fates = Fates::read(store).await?;
+        self.doubt_undone_purges(&fates).await?;
         let search = &Search { store, fates, doubtful: &doubtful, unread: Default::default() };
         let mut found = Unreadable::default();
         let mut lost = BTreeMap::<RepositoryId, BTreeMap<Sha256, String>>::new();
@@ -130,7 +131,7 @@ impl Collector {
         let (store, metadata) = (&self.store, self.store.metadata());
         // A damaged root would stop every collection, and its file could not be uploaded again.
         for key in &files.damaged_roots {
-            metadata.delete(key).await?;
+            metadata.delete_damaged(key).await?;
         }
         for (repository, files) in &files.removed {
             store.purge(*repository, files).await?;

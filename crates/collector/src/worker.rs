@@ -1,5 +1,6 @@
 //! The background work of a node: scheduled collections, help with others' marks, and the scrub.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -7,10 +8,14 @@ use tessera_metadata::{Key, Partition, Record};
 use tessera_runtime::{Throttle, random};
 use tokio::time::sleep;
 
+use crate::run::Run;
 use crate::{Collector, Options, Result};
 
 /// How soon a worker notices a new pace, or a mark that it can help with.
 const POLL: Duration = Duration::from_secs(5);
+
+/// How soon deletions that are waiting to be sent notice a pause.
+const LOOKOUT: Duration = Duration::from_millis(100);
 
 /// The longest wait before a worker looks again whether a job is due.
 const LONGEST_WAIT: Duration = Duration::from_secs(600);
@@ -84,7 +89,8 @@ impl Collector {
         Ok(pace.map(|pace| pace.value).unwrap_or_default())
     }
 
-    /// Changes a job's pace on every worker within seconds, in the middle of a round too.
+    /// Changes a job's pace on every worker within seconds, in the middle of a round too. A pause
+    /// stops a collection's sweeps and deletions at once, but for those that are on their way.
     pub async fn set_pace(&self, job: Job, change: impl Fn(&mut Pace)) -> Result<Pace> {
         loop {
             let seen = self.store.metadata().get(&job.key()).await?;
@@ -124,6 +130,47 @@ impl Collector {
             if !has_worked {
                 sleep((interval / 4).min(LONGEST_WAIT).mul_f64(0.5 + random::<f64>())).await;
             }
+        }
+    }
+}
+
+impl Run<'_> {
+    /// Call it just before each step that destroys something. The throttle learns of a pause only
+    /// seconds later, and has admitted whole batches by then.
+    pub(crate) async fn wait_while_paused(&self) {
+        if !self.options.obeys_pause {
+            return;
+        }
+        loop {
+            match self.collector.pace(Job::Collection).await {
+                Ok(Pace { paused: false, .. }) => break,
+                Ok(_) if self.has_met_a_pause.swap(true, Ordering::Relaxed) => {}
+                Ok(_) => tracing::info!("collection is paused in the middle of a run"),
+                Err(error) => tracing::debug!(%error, "collection waits, since it may be paused"),
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Drops a step when collection is paused, and does it again afterwards. Its requests may be
+    /// waiting for a connection, or to be sent again, long after they have looked for a pause.
+    pub(crate) async fn restarting_after_pauses<F: Future>(
+        &self,
+        step: impl Fn() -> F,
+    ) -> F::Output {
+        loop {
+            let pause = async {
+                sleep(LOOKOUT).await;
+                while !self.collector.pace(Job::Collection).await.is_ok_and(|pace| pace.paused) {
+                    sleep(LOOKOUT).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                outcome = step() => return outcome,
+                () = pause, if self.options.obeys_pause => {}
+            }
+            self.wait_while_paused().await;
         }
     }
 }

@@ -40,13 +40,45 @@ impl Audit {
         subjects: impl IntoIterator<Item = Value>,
         action: impl Future<Output = Result<(), HubError>>,
     ) -> Result<()> {
+        if self.log.is_some() {
+            self.admit(caller, admission).await?;
+        }
+        self.run(caller, subjects, action).await
+    }
+
+    /// The same for an action in steps, which keeps its entries even if a later step refuses it.
+    /// Whatever can be refused without any effect belongs in `admission`.
+    pub(crate) async fn record_steps<T, F: Future<Output = Result<(), HubError>>>(
+        mut self,
+        caller: &Caller,
+        admission: impl Future<Output = Result<T, HubError>>,
+        subjects: impl IntoIterator<Item = Value>,
+        action: impl FnOnce(T) -> F,
+    ) -> Result<()> {
+        let admitted = Reserve::open_to(self.admit(caller, admission)).await?;
+        self.log = self.log.map(AuditLog::keeping_refusals);
+        self.run(caller, subjects, action(admitted)).await
+    }
+
+    async fn admit<T>(
+        &self,
+        caller: &Caller,
+        admission: impl Future<Output = Result<T, HubError>>,
+    ) -> Result<T> {
+        admission.await.map_err(Error::from).inspect_err(|refusal| {
+            let status = refusal.status.as_u16();
+            self.log.iter().for_each(|log| log.note_refusal(caller, &self.action, status));
+        })
+    }
+
+    async fn run(
+        self,
+        caller: &Caller,
+        subjects: impl IntoIterator<Item = Value>,
+        action: impl Future<Output = Result<(), HubError>>,
+    ) -> Result<()> {
         let details = subjects.into_iter().map(|subject| subject.to_string()).collect();
         let Some(log) = self.log else { return Ok(action.await?) };
-        if let Err(refusal) = admission.await {
-            let refusal = Error::from(refusal);
-            log.note_refusal(caller, &self.action, refusal.status.as_u16());
-            return Err(refusal);
-        }
         let action = async { Ok::<_, Error>(action.await?) };
         let status =
             |outcome: &Result<()>| outcome.as_ref().map_or_else(|it| it.status.as_u16(), |()| 200);

@@ -62,6 +62,10 @@ impl Error {
         Self { code, ..Self::new(status, message) }
     }
 
+    pub(crate) fn with_status(self, status: StatusCode) -> Self {
+        Self { status, ..self }
+    }
+
     pub(crate) fn with_url(self, url: String) -> Self {
         Self { url: Some(url), ..self }
     }
@@ -69,7 +73,11 @@ impl Error {
 
 impl From<HubError> for Error {
     fn from(error: HubError) -> Self {
-        let mut reply = Self::of_kind(error.kind(), &error);
+        let told = error.for_users();
+        if told != error.to_string() {
+            tracing::warn!(%error, "a user is not told this cause");
+        }
+        let mut reply = Self::of_kind(error.kind(), told);
         match error {
             HubError::Legacy(LegacyError::Refused(refusal)) => {
                 reply.status = StatusCode::from_u16(refusal.status).unwrap_or(reply.status);

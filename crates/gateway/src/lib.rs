@@ -32,7 +32,7 @@ use tessera_admission::Admission;
 use tessera_hub::Hub;
 use tessera_peers::Steering;
 
-use crate::api::forgetful::{Heads, lacks_cookies};
+use crate::api::forgetful::lacks_cookies;
 use crate::api::jar::FIRST_COOKIE;
 use crate::api::stale;
 pub use crate::api::stale::guard_caches;
@@ -72,7 +72,6 @@ struct Gateway {
     hub: Hub,
     settings: Settings,
     limits: Limits,
-    heads: Heads,
 }
 
 type Shared = Arc<Gateway>;
@@ -80,7 +79,7 @@ type Shared = Arc<Gateway>;
 /// Every route that clients use.
 pub fn router(hub: Hub, settings: Settings) -> Router {
     let limits = Limits::new(settings.request_memory_bytes);
-    let gateway = Arc::new(Gateway { hub, settings, limits, heads: Heads::new() });
+    let gateway = Arc::new(Gateway { hub, settings, limits });
     Router::new()
         .merge(api::routes())
         .merge(lfs::routes())

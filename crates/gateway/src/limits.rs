@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::{FutureExt, pending, poll, stream};
 use serde::Serialize;
 use tessera_runtime::{
-    Budget, Meter, OverBudget, Pool, SharedHolder, background_threads, charge, in_place,
+    Budget, Meter, OverBudget, Pool, Share, SharedHolder, background_threads, charge, in_place,
     in_place_giving_way,
 };
 use tokio::sync::mpsc;
@@ -37,16 +37,32 @@ const PACE_BYTES: f64 = (256 << 10) as f64;
 const SHORT_STEPS: u64 = 16;
 const SHORT_STEP: Duration = Duration::from_micros(500);
 
+/// With this many batches of its packs queued for each thread, one holder can keep all threads busy.
+pub(crate) const BATCHES_PER_THREAD: u32 = 2;
+
 pub(crate) struct Limits {
     memory: Budget,
     /// Heavy requests run on a quarter of the threads at most, and their holders take turns.
     heavy_turns: Pool,
+    /// All uploads' work waits in one queue, and a few bytes of a pack can be a whole batch of it.
+    decoding_turns: Pool,
 }
 
 impl Limits {
     pub(crate) fn new(memory_bytes: u64) -> Self {
         let threads = background_threads().div_ceil(4) as u32;
-        Self { memory: Budget::new(memory_bytes), heavy_turns: Pool::new(threads) }
+        let batches = BATCHES_PER_THREAD * background_threads() as u32;
+        Self {
+            memory: Budget::new(memory_bytes),
+            heavy_turns: Pool::new(threads),
+            decoding_turns: Pool::with_most_for_one(u32::MAX, batches),
+        }
+    }
+
+    /// The current request's right to have a batch of a pack decoded and compressed again.
+    pub(crate) async fn turn_to_decode(&self) -> Share {
+        let holder = Meter::current().map(|meter| meter.holder().get()).unwrap_or_default();
+        self.decoding_turns.take(&holder.to_bytes(), 1).await
     }
 
     /// Answers a request under a meter of its own.

@@ -16,9 +16,11 @@ use tessera_catalog::{
 };
 use tessera_metadata::Keys;
 use tessera_migration::Permit;
+use tessera_runtime::ErrorKind;
 use tessera_store::RepositoryId;
 
 use crate::forwarded::{Side, There};
+use crate::hold::read_anew;
 use crate::{Error, Hub, Result, hold};
 
 /// The token for which a pass or a URL was signed.
@@ -132,9 +134,28 @@ impl Hub {
         access: Access,
     ) -> Result<Repository> {
         if let Some(forwarding) = self.forwarding_for(found.as_ref())? {
-            found = hold(|| forwarding.migration.confirm(name, found.clone())).await?;
+            let confirmed = hold(|| forwarding.migration.confirm(name, found.clone())).await;
+            found = self.conceal_lack_of_room(caller, name, confirmed).await?;
         }
         self.admit(caller, name, found, access).await
+    }
+
+    /// Only a name that exists needs room for its record. So that there is none is told only to someone
+    /// who may know that it exists.
+    pub(crate) async fn conceal_lack_of_room<T>(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        outcome: Result<T>,
+    ) -> Result<T> {
+        let is_full = outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::Full);
+        if let Some(migration) = self.migration().filter(|_| is_full) {
+            let theirs = Box::pin(hold(|| migration.would_record(name))).await?;
+            if theirs.as_ref().is_none_or(|it| it.private) {
+                Box::pin(self.admit(caller, name, theirs, Access::Read)).await?;
+            }
+        }
+        outcome
     }
 
     /// Refuses unless the caller may see `found`, and has this access to it.
@@ -146,6 +167,9 @@ impl Hub {
         access: Access,
     ) -> Result<Repository> {
         let caller = &self.as_of_now(caller).await?;
+        if access == Access::Write {
+            require_recorded(caller)?;
+        }
         // Before the start, opening a repository confirms its record.
         if let Some(unconfirmed) = found.take_if(|it| it.seen_since_start) {
             found = Some(self.recheck_if_public(caller, unconfirmed).await?);
@@ -158,7 +182,7 @@ impl Hub {
         let Some((repository, migration)) =
             found.as_ref().filter(is_for_the_hub).zip(self.migration())
         else {
-            return admit_by_our_rules(caller, name, found, access);
+            return self.admit_here(caller, name, found, access).await;
         };
         tessera_runtime::fault::gate("admit-before-asking").await;
         let is_restricted = repository.private || repository.gated;
@@ -187,15 +211,64 @@ impl Hub {
                     return unless_gone(Error::MayNotWrite(name.clone())).await;
                 }
                 Permit::Refused => {}
+                Permit::Unasked => return Err(Error::TokenNotShown),
                 Permit::Ours(now) => {
                     let same = Some(now).filter(|now| now.id == repository.id);
-                    return admit_by_our_rules(caller, name, same, access);
+                    return self.admit_here(caller, name, same, access).await;
                 }
             }
         }
         match repository.private {
             true => Err(hidden(caller, name)),
             false => unless_gone(refusal_to_read(caller, repository)).await,
+        }
+    }
+
+    /// Like [`Self::admit`], where Tessera has authority. A legacy token must have been tried there.
+    async fn admit_here(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        found: Option<Repository>,
+        access: Access,
+    ) -> Result<Repository> {
+        let repository = admit_by_our_rules(caller, name, found, access)?;
+        if !awaits_trial(caller, &repository, access) {
+            return Ok(repository);
+        }
+        let Some(migration) = self.migration() else {
+            return Err(match awaits_trial(caller, &repository, Access::Read) {
+                true => hidden(caller, name),
+                false => refusal_to_write(caller, name),
+            });
+        };
+        let trial = hold(|| migration.try_for_request(caller, &repository, access));
+        let is_let_in = Box::pin(trial).await?;
+        if is_let_in == Some(true) {
+            return Ok(repository);
+        }
+        let caller = &self.as_of_now(caller).await?;
+        let repository = admit_by_our_rules(caller, name, Some(repository), access)?;
+        let refusal = if is_let_in.is_some() { Error::TokenNotLetIn } else { Error::TokenUntried };
+        (!awaits_trial(caller, &repository, access)).then_some(repository).ok_or(refusal)
+    }
+
+    /// Whether a listing may show a private repository to the caller. While their token's trials are
+    /// under way that is not known, and a listing without it would be a wrong answer.
+    pub(crate) fn may_list(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        origin: Origin,
+        switched: Option<&RepositoryRecord>,
+    ) -> Result<bool> {
+        let is_untried = switched.is_some_and(|it| is_untried(caller, name, it, Access::Read));
+        let name = name.to_string();
+        let is_under_way =
+            switched.is_some() && caller.awaits_trial(Access::Read, &name, Origin::Here);
+        match caller.may(Access::Read, &name, origin) {
+            true if is_under_way && self.migration().is_some() => Err(Error::TokenUntried),
+            may => Ok(may && !is_untried),
         }
     }
 
@@ -217,7 +290,12 @@ impl Hub {
     /// The present rights of the token for which something was signed. A legacy token is checked
     /// with the legacy hub just as if the request had shown it.
     pub(crate) async fn recognise(&self, Holder(id, sealed): Holder<'_>) -> Result<Caller> {
-        let caller = match self.migration().zip(self.signer.unseal(id, sealed)) {
+        let secret = match (self.signer.unseal(id, sealed), self.migration()) {
+            // Version 0.1 sealed no token into what it signed.
+            (None, Some(migration)) => Box::pin(hold(|| migration.kept_text(id))).await?,
+            (secret, _) => secret,
+        };
+        let caller = match self.migration().zip(secret) {
             Some((migration, secret)) => hold(|| migration.authenticate(&secret)).await?,
             None => hold(|| self.accounts.caller(id)).await?,
         };
@@ -315,18 +393,21 @@ impl Hub {
         place: (&RepositoryName, &str),
         access: Access,
         there: impl Fn(There<'a>) -> F,
-        here: impl FnOnce(Repository, Snapshot) -> G,
+        here: impl Fn(Repository, Snapshot) -> G,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
         G: Future<Output = Result<T>>,
     {
-        match self.open_at(caller, place, access, there, ready).await? {
-            Side::There(answer) => Ok(answer),
-            Side::Here((repository, snapshot)) => {
-                self.believe(&repository, here(repository.clone(), snapshot).await).await
+        read_anew(|| async {
+            match self.open_at(caller, place, access, &there, ready).await? {
+                Side::There(answer) => Ok(answer),
+                Side::Here((repository, snapshot)) => {
+                    self.believe(&repository, here(repository.clone(), snapshot).await).await
+                }
             }
-        }
+        })
+        .await
     }
 
     /// Opens a repository at a revision, with one read, or has the legacy hub answer `question`.
@@ -361,7 +442,8 @@ impl Hub {
         }
         let (found, snapshot) =
             located.map(|located| (located.repository, located.snapshot)).unzip();
-        let repository = admit_by_our_rules(&self.as_of_now(caller).await?, name, found, access)?;
+        let repository =
+            self.admit_here(&self.as_of_now(caller).await?, name, found, access).await?;
         let missing = || CatalogError::RevisionNotFound(revision.chars().take(255).collect());
         let snapshot = snapshot.flatten().ok_or_else(|| missing().into());
         let snapshot = self.believe_refusal(&repository, snapshot).await?;
@@ -391,7 +473,7 @@ impl Hub {
         }
         let found = found.filter(|found| found.authority.is_switched());
         let repository =
-            admit_by_our_rules(&self.as_of_now(caller).await?, name, found, Access::Read)?;
+            self.admit_here(&self.as_of_now(caller).await?, name, found, Access::Read).await?;
         self.believe(&repository, here(repository.id).await).await
     }
 
@@ -409,7 +491,24 @@ impl Hub {
     }
 }
 
-/// Like [`Hub::admit`], where the legacy hub has no say. Only its owners pass a repository's gate.
+pub(crate) fn awaits_trial(caller: &Caller, repository: &Repository, access: Access) -> bool {
+    (repository.private || access == Access::Write)
+        && repository.authority.is_switched()
+        && is_untried(caller, &repository.name, repository, access)
+}
+
+fn is_untried(
+    caller: &Caller,
+    name: &RepositoryName,
+    record: &RepositoryRecord,
+    access: Access,
+) -> bool {
+    let origin = origin_of(record);
+    caller.awaits_trial(access, &name.to_string(), origin)
+        || record.is_rescued && caller.is_untried_in_rescued(access, name.owner(), origin)
+}
+
+/// Judges by the caller's stored rights alone. Only its owners pass a repository's gate.
 fn admit_by_our_rules(
     caller: &Caller,
     name: &RepositoryName,
@@ -419,6 +518,7 @@ fn admit_by_our_rules(
     let repository = found.filter(|found| !found.deleted).ok_or_else(|| hidden(caller, name))?;
     let may = |access| caller.may(access, &name.to_string(), origin_of(&repository));
     if (repository.private || repository.gated) && !may(Access::Read) {
+        require_recorded(caller)?;
         return Err(refusal_to_read(caller, &repository));
     }
     if access == Access::Write && !may(access) {
@@ -430,22 +530,25 @@ fn admit_by_our_rules(
 /// Refuses unless the caller may make a repository of this name here, whether or not it is in use.
 pub(crate) fn admit_writer(caller: &Caller, name: &RepositoryName) -> Result<()> {
     match caller.may(Access::Write, &name.to_string(), Origin::Here) {
+        true if caller.awaits_trial(Access::Write, &name.to_string(), Origin::Here) => {
+            Err(Error::TokenUntried)
+        }
         true => Ok(()),
         false => Err(refusal_to_write(caller, name)),
     }
 }
 
-/// Whether a listing may show a repository to the caller.
+/// Whether the caller's stored rights let them see a repository.
 pub(crate) fn is_visible(caller: &Caller, repository: &Repository) -> bool {
     let may_read = || caller.may(Access::Read, &repository.name.to_string(), origin_of(repository));
     !repository.deleted && (!repository.private || may_read())
 }
 
 pub(crate) fn origin_of(record: &RepositoryRecord) -> Origin {
-    match record.authority.legacy_id() {
-        None => Origin::Here,
-        Some(_) if record.made_for_local => Origin::Both,
-        Some(_) => Origin::Legacy,
+    match record.is_from_the_hub() {
+        false => Origin::Here,
+        true if record.made_for_local => Origin::Both,
+        true => Origin::Legacy,
     }
 }
 
@@ -457,7 +560,16 @@ fn refusal_to_read(caller: &Caller, repository: &Repository) -> Error {
 }
 
 fn refusal_to_write(caller: &Caller, name: &RepositoryName) -> Error {
-    if caller.is_anonymous() { Error::TokenNeeded } else { Error::MayNotWrite(name.clone()) }
+    match caller.is_anonymous() {
+        true => Error::TokenNeeded,
+        false if caller.is_unrecorded() => Error::TokenUnrecorded,
+        false => Error::MayNotWrite(name.clone()),
+    }
+}
+
+/// Refuses a caller whose rights here are not known, rather than answer as if they had none.
+pub(crate) fn require_recorded(caller: &Caller) -> Result<()> {
+    (!caller.is_unrecorded()).then_some(()).ok_or(Error::TokenUnrecorded)
 }
 
 /// What someone is told of a repository that does not exist, or that they may not see.
@@ -466,6 +578,7 @@ pub(crate) fn hidden(caller: &Caller, name: &RepositoryName) -> Error {
         // "Not found" would pass for success with a client that only wants the repository gone.
         true if caller.has_bad_token() => Error::BadToken,
         true => Error::HiddenFromAnonymous(name.clone()),
+        false if caller.is_unrecorded() => Error::TokenUnrecorded,
         false => CatalogError::RepositoryNotFound(name.clone()).into(),
     }
 }

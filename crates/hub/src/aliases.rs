@@ -1,8 +1,8 @@
 //! Where to send a request that named no repository, if the legacy hub knew one by that name.
 
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Alias, Error as CatalogError, RepositoryName};
-use tessera_migration::Migration;
+use tessera_catalog::{Alias, Error as CatalogError, Repository, RepositoryName};
+use tessera_migration::{Migration, legacy_id_of};
 
 use crate::access::is_visible;
 use crate::{Hub, Result, hold};
@@ -28,8 +28,7 @@ impl Hub {
                 found = hold(|| migration.confirm_afresh(&name, found.clone())).await?;
             }
             if let Some(found) = found.filter(|found| !found.deleted) {
-                let is_wanted =
-                    wanted.is_some() && found.authority.legacy_id() == wanted.as_deref();
+                let is_wanted = wanted.is_some() && self.legacy_id_of(&found).await? == wanted;
                 if !is_wanted || !found.private {
                     return Ok(is_wanted.then_some(found.name));
                 }
@@ -38,7 +37,9 @@ impl Hub {
                     admitted => Ok(Some(admitted?.name)),
                 };
             }
-            let Some(Alias { to, legacy_id }) = self.alias(&name, migration).await? else { break };
+            let Some(Alias { to, legacy_id, .. }) = self.alias(&name, migration).await? else {
+                break;
+            };
             (name, wanted) = (to, wanted.or(Some(legacy_id)));
         }
         Ok(None)
@@ -56,7 +57,7 @@ impl Hub {
             return Ok(name);
         }
         let new = self.new_name(caller, &name).await?;
-        Ok(new.filter(|new| are_spellings(new, &name)).unwrap_or(name))
+        Ok(new.filter(|new| new.is_spelling_of(&name)).unwrap_or(name))
     }
 
     /// Refuses a name that is in use. An old name may be used again, but another spelling may not.
@@ -75,30 +76,34 @@ impl Hub {
         name: &RepositoryName,
     ) -> Result<Option<RepositoryName>> {
         let alias = self.alias(name, self.migration()).await?;
-        let is_a_spelling = |alias: &Alias| are_spellings(&alias.to, name);
-        let Some(Alias { to, legacy_id }) = alias.filter(is_a_spelling) else { return Ok(None) };
+        let is_a_spelling = |alias: &Alias| alias.to.is_spelling_of(name);
+        let Some(Alias { to, legacy_id, .. }) = alias.filter(is_a_spelling) else {
+            return Ok(None);
+        };
         let mut found = hold(|| self.catalog.lookup(&to)).await?;
         if let Some(migration) = self.migration() {
             found = hold(|| migration.confirm(&to, found.clone())).await?;
         }
-        let exists =
-            found.is_some_and(|it| !it.deleted && it.authority.legacy_id() == Some(&legacy_id));
-        Ok(exists.then_some(to))
+        let Some(found) = found.filter(|it| !it.deleted) else { return Ok(None) };
+        Ok((self.legacy_id_of(&found).await? == Some(legacy_id)).then_some(to))
     }
 
-    /// The stored alias, or else one that the legacy hub tells us of now.
+    async fn legacy_id_of(&self, repository: &Repository) -> Result<Option<String>> {
+        hold(|| legacy_id_of(&self.store, repository)).await
+    }
+
+    /// Where a name leads. Only with `migration` is the legacy hub asked about one that has no alias.
     async fn alias(
         &self,
         name: &RepositoryName,
         migration: Option<&Migration>,
     ) -> Result<Option<Alias>> {
-        match (hold(|| self.catalog.alias(name)).await?, migration) {
-            (None, Some(migration)) => hold(|| migration.learn_alias(name)).await,
-            (stored, _) => Ok(stored),
+        if let Some(migration) = migration {
+            return hold(|| migration.learn_alias(name)).await;
+        }
+        match (hold(|| self.catalog.aliases(name)).await?.current(), self.migration()) {
+            (Some(_), Some(migration)) => hold(|| migration.learn_alias(name)).await,
+            (stored, _) => Ok(stored.cloned()),
         }
     }
-}
-
-fn are_spellings(one: &RepositoryName, other: &RepositoryName) -> bool {
-    one.to_string().eq_ignore_ascii_case(&other.to_string())
 }

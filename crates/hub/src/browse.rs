@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tessera_accounts::{Access, Caller};
+use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{
     BlobId, CommitId, DEFAULT_BRANCH, Entry, Error as CatalogError, File, MAX_PATH_BYTES,
     Repository, RepositoryName, Snapshot, XetFile,
@@ -139,18 +139,36 @@ impl Hub {
         paths: &[String],
     ) -> Result<Vec<TreeEntry>> {
         let there = |there| There::paths_info(there, revision, paths);
-        let here = |_, snapshot: Snapshot| async move {
-            let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
-            let mut entries = Vec::new();
-            for path in paths.iter().map(|path| path.trim_end_matches('/')) {
-                let file = tree.get(path).await?;
-                if file.is_some() || tree.is_folder(path).await? {
-                    entries.push(Entry { path: path.to_owned(), file });
-                }
-            }
-            self.describe(&snapshot, entries).await
-        };
+        let here = |_, snapshot| self.paths_here(snapshot, paths);
         self.read_at(caller, (name, revision), Access::Read, there, here).await
+    }
+
+    /// The same, for a client that may leave out a write because of the answer.
+    pub async fn paths_info_before_writing(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        revision: &str,
+        paths: &[String],
+    ) -> Result<Vec<TreeEntry>> {
+        if !caller.may_at_most(Access::Write, &name.to_string(), Origin::Both) {
+            return self.paths_info(caller, name, revision, paths).await;
+        }
+        let there = |there| There::fresh_paths_info(there, revision, paths);
+        let here = |_, snapshot| self.paths_here(snapshot, paths);
+        self.read_at(caller, (name, revision), Access::Read, there, here).await
+    }
+
+    async fn paths_here(&self, snapshot: Snapshot, paths: &[String]) -> Result<Vec<TreeEntry>> {
+        let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
+        let mut entries = Vec::new();
+        for path in paths.iter().map(|path| path.trim_end_matches('/')) {
+            let file = tree.get(path).await?;
+            if file.is_some() || tree.is_folder(path).await? {
+                entries.push(Entry { path: path.to_owned(), file });
+            }
+        }
+        self.describe(&snapshot, entries).await
     }
 
     /// The file at each path, unless there is none or it was purged.

@@ -10,6 +10,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::{Stream, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, SealedToken, TokenId};
@@ -36,7 +37,8 @@ const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pass {
     repository: RepositoryId,
-    token: TokenId,
+    /// The token that asked.
+    pub token: TokenId,
     /// Only a pass to write has one.
     upload: Option<UploadId>,
     legacy_token: SealedToken,
@@ -277,8 +279,11 @@ impl Hub {
             let outcome = self.may_read(pass.holder(), other).await;
             outcome.map_err(|error| drop(failure.set(error))).unwrap_or(false)
         };
+        let forwarding = self.forwarding_for(Some(&repository))?;
+        let lasting = forwarding.map(|it| it.lasting_copies.turn((pass.token, &repository), files));
+        let lasting = OptionFuture::from(lasting).await;
         // In a shard of several files, the first would have to wait until all had been checked.
-        let forwarding = self.forwarding_for(Some(&repository))?.filter(|_| files.len() == 1);
+        let forwarding = forwarding.filter(|_| files.len() == 1);
         let early_copy = OnceLock::new();
         let copy_early = |sha256, root: &Root| {
             let begin = |it| EarlyCopy::begin((it, &self.store), &repository, sha256, root);
@@ -309,31 +314,43 @@ impl Hub {
                 Err(error)
             }
             Err(error) => Err(error),
-            Ok(_) if repository.authority.is_switched() => Ok(()),
             Ok(rooted) => {
+                let Some(lasting) = lasting else { return Ok(()) };
                 let rooted: Vec<_> = rooted.into_iter().map(|(sha256, _)| sha256).collect();
-                let mirror = async {
-                    let early_copy =
-                        early_copy.into_inner().flatten().filter(|_| !rooted.is_empty());
-                    if let Some(copy) = early_copy
-                        && copy.finish().await
-                    {
-                        return Ok(());
-                    }
-                    self.mirror(pass.repository, &rooted).await
-                };
-                tokio::select! {
-                    biased;
-                    mirrored = mirror => mirrored,
-                    () = self.revoked(pass.holder(), &repository) => Err(Error::RightsEnded),
-                }
+                let early_copy = early_copy.into_inner().flatten().filter(|_| !rooted.is_empty());
+                lasting
+                    .run(self.clone().mirror_shard(pass.clone(), repository, rooted, early_copy))
+                    .await
             }
         }
     }
 
-    /// Who the pass was issued to, or nobody if that token has ended.
-    pub async fn holder_of(&self, pass: &Pass) -> Result<Caller> {
-        Ok(hold(|| self.accounts.caller(pass.token)).await?.unwrap_or_else(Caller::anonymous))
+    /// Sees to it that the legacy hub has a shard's files, for as long as its sender may write.
+    async fn mirror_shard(
+        self,
+        pass: Pass,
+        repository: Repository,
+        rooted: Vec<Sha256>,
+        early_copy: Option<EarlyCopy>,
+    ) -> Result<()> {
+        let mirror = async {
+            if let Some(copy) = early_copy
+                && copy.finish().await
+            {
+                return Ok(());
+            }
+            self.mirror(pass.repository, &rooted).await
+        };
+        tokio::select! {
+            biased;
+            mirrored = mirror => mirrored,
+            () = self.revoked(pass.holder(), &repository) => Err(Error::RightsEnded),
+        }
+    }
+
+    /// Who has the token for which a pass or a ticket was signed, or nobody if it has ended.
+    pub async fn holder_of(&self, token: TokenId) -> Result<Caller> {
+        Ok(hold(|| self.accounts.caller(token)).await?.unwrap_or_else(Caller::anonymous))
     }
 
     /// Returns once the token has ended or may no longer write, so that long work for it can stop.

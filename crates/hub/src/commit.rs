@@ -1,30 +1,35 @@
 //! Commits, taken in one operation at a time so that their memory is bounded.
 //!
-//! Inline files wait in memory until the commit is known to be sound, so a refused commit leaves
-//! nothing behind. Only one with more than [`BUFFER_BYTES`] of them must store some earlier.
+//! A refused commit leaves nothing behind. Its inline files wait in memory, and beyond [`BUFFER_BYTES`]
+//! on disk, until it seems sound. Then they are stored, but only the commit itself gives them roots.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
     Change, CommitId, Error as CatalogError, File, Proposal, Repository, RepositoryName, check_path,
 };
 use tessera_chunking::Sha256;
+use tessera_legacy::fits_a_url;
 use tessera_metadata::Error::Unsettled;
 use tessera_runtime::{background, charge};
-use tessera_store::{Claim, Error as StoreError, Origin, RepositoryId, Returning, WriteOptions};
+use tessera_store::{
+    Claim, Error as StoreError, Origin, Reservation, Rooting, Shelf, Unrooted, WriteOptions,
+};
+use tokio::sync::Mutex;
 
+use crate::overtaken::leaves_doubt;
 use crate::{Error, Hub, Result, hold};
 
 /// The largest file that a commit may carry inline.
 pub const MAX_INLINE_BYTES: usize = 10 << 20;
 
 const MAX_OPERATIONS: usize = 100_000;
-const MAX_MESSAGE_BYTES: usize = 128 << 10;
+pub(crate) const MAX_MESSAGE_BYTES: usize = 128 << 10;
 const MAX_PATHS_BYTES: usize = 16 << 20;
 const BUFFER_BYTES: usize = 16 << 20;
 const MAX_PURGED_BYTES: usize = 64 << 20;
@@ -64,15 +69,57 @@ pub struct Draft {
     pub(crate) proposal: Proposal,
     /// The changes whose size the client left out. It is 0 until it has been looked up.
     pub(crate) copies: Vec<usize>,
-    pub(crate) unstored: BTreeMap<Sha256, Bytes>,
-    /// Inline files that have been purged. They come back with the commit if they can, and else
-    /// just before it, once it has been rehearsed. They never come after it.
+    unstored: BTreeMap<Sha256, Bytes>,
+    /// Inline files that are not stored either, and that memory had no room for.
+    shelf: Shelf,
+    /// Inline files of a forwarded commit that have been purged. They come back once it has landed.
     pub(crate) purged: BTreeMap<Sha256, Bytes>,
     unstored_bytes: usize,
     purged_bytes: usize,
     /// The most that the inline files in memory have come to.
     charged_bytes: usize,
     paths_bytes: usize,
+}
+
+impl Draft {
+    /// How many files it adds.
+    pub fn additions(&self) -> usize {
+        self.proposal.changes.iter().filter(|change| matches!(change, Change::Put(..))).count()
+    }
+
+    /// Tells whether it would leave files behind if [`Hub::finish_commit`] were dropped.
+    pub fn rooting(&self) -> Rooting {
+        self.proposal.inline.rooting.clone()
+    }
+
+    /// Keeps an inline file that has turned out to be purged.
+    pub(crate) fn keep_purged(&mut self, sha256: Sha256, content: Bytes) -> Result<()> {
+        let length = content.len();
+        if self.purged.insert(sha256, content).is_none() {
+            self.purged_bytes += length;
+        }
+        if self.purged_bytes > MAX_PURGED_BYTES {
+            return Err(too_large(
+                "a commit",
+                "64 MiB of inline files that were purged",
+                "split it",
+            ));
+        }
+        Ok(())
+    }
+
+    async fn keep_unstored(&mut self, sha256: Sha256, content: Bytes) {
+        self.unstored_bytes += content.len();
+        let kept_bytes = self.unstored_bytes + self.purged_bytes;
+        charge(kept_bytes.saturating_sub(self.charged_bytes)).await;
+        self.charged_bytes = self.charged_bytes.max(kept_bytes);
+        self.unstored.insert(sha256, content);
+    }
+
+    fn take_unstored(&mut self) -> BTreeMap<Sha256, Bytes> {
+        self.unstored_bytes = 0;
+        std::mem::take(&mut self.unstored)
+    }
 }
 
 impl Hub {
@@ -104,11 +151,11 @@ impl Hub {
             message,
             author: caller.name().to_owned(),
             changes: Vec::new(),
-            returning: BTreeMap::new(),
-            brought_back: BTreeSet::new(),
+            inline: Unrooted::default(),
         };
         Ok(Draft {
             caller: caller.clone(),
+            shelf: self.store.shelf(repository.id),
             repository,
             proposal,
             copies: Vec::new(),
@@ -138,6 +185,14 @@ impl Hub {
                 Change::DeleteFolder(path.trim_end_matches('/').to_owned())
             }
         };
+        if let Change::Put(path, _) = &change
+            && !draft.repository.authority.is_switched()
+            && !fits_a_url(path)
+        {
+            let reason = "a proxy could take a part of it for `..`, so it could not be read until \
+                the repository has been migrated";
+            return Err(CatalogError::InvalidPath { path: path.clone(), reason }.into());
+        }
         charge(OPERATION_BYTES + 4 * change.path().len()).await;
         draft.paths_bytes += change.path().len();
         draft.proposal.changes.push(change);
@@ -152,29 +207,45 @@ impl Hub {
     }
 
     /// Makes the commit. Success is the acknowledgement.
-    pub async fn finish_commit(&self, draft: Draft) -> Result<CommitId> {
+    pub async fn finish_commit(&self, mut draft: Draft) -> Result<CommitId> {
         let repository = draft.repository.clone();
         self.require_writer(&draft.caller, &repository).await?;
         let made = match self.forwarding_for(Some(&repository))? {
-            Some(forwarding) => self.commit_there(forwarding, draft).await,
-            None => self.commit_here(draft).await,
+            Some(forwarding) => self.commit_there(forwarding, &mut draft).await,
+            None => self.commit_here(&mut draft).await,
         };
+        self.store.release(draft.proposal.inline).await;
         self.believe_refusal(&repository, made).await
     }
 
-    pub(crate) async fn commit_here(&self, mut draft: Draft) -> Result<CommitId> {
-        let has_inline_files = !draft.unstored.is_empty() || !draft.purged.is_empty();
+    pub(crate) async fn commit_here(&self, draft: &mut Draft) -> Result<CommitId> {
+        let is_inline = |change: &Change| matches!(change, Change::Put(_, File { lfs: false, .. }));
+        let has_inline_files = draft.proposal.changes.iter().any(is_inline);
         if !draft.copies.is_empty() || has_inline_files {
-            self.settle_sizes(&mut draft).await?;
+            self.settle_sizes(draft).await?;
         }
+        let mut _room = Reservation::default();
         if has_inline_files {
             hold(|| self.catalog.rehearse(&draft.repository, &draft.proposal)).await?;
-            self.store_inline(&mut draft).await?;
+            _room = self.reserve_inline(draft).await?;
+            self.store_inline(draft).await?;
         }
-        self.require_room_for_purged(&draft).await?;
-        let fitting = std::iter::from_fn(|| draft.purged.pop_first()).take(Returning::MAX_FILES);
-        draft.proposal.returning = fitting.collect();
-        self.bring_back_purged(&mut draft).await?;
+        let commit = match self.move_branch(draft).await {
+            // Someone has broken or overruled its claim. A refusal would say that it did nothing.
+            Err(error) if !leaves_doubt(&error) && draft.proposal.inline.rooting.has_begun() => {
+                self.require_alive(&draft.repository).await?;
+                return Err(Error::Overtaken(error.to_string()));
+            }
+            moved => moved?,
+        };
+        if draft.proposal.inline.has_chunks() {
+            // The commit stands, so a failure must not look as if it could be repeated.
+            self.store.exclude_clones().await.map_err(|_| CatalogError::from(Unsettled))?;
+        }
+        Ok(commit)
+    }
+
+    async fn move_branch(&self, draft: &Draft) -> Result<CommitId> {
         let is_in_doubt = AtomicBool::new(false);
         let attempt = || async {
             match self.catalog.commit(&draft.repository, &draft.proposal).await {
@@ -187,15 +258,16 @@ impl Hub {
                 Err(CatalogError::RepositoryNotFound(_)) if is_in_doubt.load(Ordering::Relaxed) => {
                     Err(Unsettled.into())
                 }
-                outcome => outcome,
+                // An inline file has lost its root or its pin, and then its chunks. To wait is no use.
+                Err(CatalogError::Store(gone @ StoreError::Gone { .. }))
+                    if !is_in_doubt.load(Ordering::Relaxed) =>
+                {
+                    Ok(Err(gone))
+                }
+                outcome => outcome.map(Ok),
             }
         };
-        let commit = hold(attempt).await?.commit;
-        if !draft.proposal.returning.is_empty() {
-            // The commit stands, so a failure must not look as if it could be repeated.
-            self.store.exclude_clones().await.map_err(|_| CatalogError::from(Unsettled))?;
-        }
-        Ok(commit)
+        Ok(hold(attempt).await??.commit)
     }
 
     async fn keep_inline(&self, draft: &mut Draft, content: Bytes) -> Result<File> {
@@ -204,69 +276,85 @@ impl Hub {
         }
         if draft.unstored_bytes + content.len() > BUFFER_BYTES {
             self.require_writer(&draft.caller, &draft.repository).await?;
-            self.store_inline(draft).await?;
+            self.free_memory(draft).await?;
         }
         let (file, content) = background(move || (File::inline(&content), content)).await;
-        draft.unstored_bytes += content.len();
-        let kept_bytes = draft.unstored_bytes + draft.purged_bytes;
-        charge(kept_bytes.saturating_sub(draft.charged_bytes)).await;
-        draft.charged_bytes = draft.charged_bytes.max(kept_bytes);
-        draft.unstored.insert(file.sha256, content);
+        draft.keep_unstored(file.sha256, content).await;
         Ok(file)
     }
 
-    async fn store_inline(&self, draft: &mut Draft) -> Result<()> {
-        draft.unstored_bytes = 0;
-        let files = std::mem::take(&mut draft.unstored);
-        draft.purged.extend(self.write_inline(draft.repository.id, files, Origin::Draft).await?);
-        draft.purged_bytes = draft.purged.values().map(Bytes::len).sum();
-        if draft.purged_bytes > MAX_PURGED_BYTES {
-            return Err(too_large(
-                "a commit",
-                "64 MiB of inline files that were purged",
-                "split it",
-            ));
+    /// Moves the inline files that are in memory to the shelf, or else stores them.
+    async fn free_memory(&self, draft: &mut Draft) -> Result<()> {
+        if let Err(error) = draft.shelf.put(draft.unstored.clone()).await {
+            tracing::warn!(%error, "inline files are stored before their commit has been checked");
+            let _room = self.reserve_inline(draft).await?;
+            return self.store_unstored(draft).await;
         }
+        draft.take_unstored();
         Ok(())
     }
 
-    /// Refuses a commit before any of its purged files is back, if they would not all fit.
-    pub(crate) async fn require_room_for_purged(&self, draft: &Draft) -> Result<()> {
-        let files = draft.purged.iter();
-        let sizes: Vec<_> = files.map(|(hash, bytes)| (bytes.len() as u64, Some(*hash))).collect();
-        hold(|| self.store.require_room(draft.repository.id, &sizes)).await
+    async fn store_inline(&self, draft: &mut Draft) -> Result<()> {
+        for (sha256, length) in Vec::from_iter(draft.shelf.files()) {
+            if draft.unstored_bytes + length > BUFFER_BYTES {
+                self.store_unstored(draft).await?;
+            }
+            let content = draft.shelf.get(&sha256).await?.expect("the shelf lists it");
+            draft.keep_unstored(sha256, content).await;
+        }
+        self.store_unstored(draft).await
+    }
+
+    /// Takes room for all files at once, so that none is stored if a later one would not fit.
+    async fn reserve_inline(&self, draft: &Draft) -> Result<Reservation> {
+        let mut sizes = sizes_of(&draft.unstored);
+        sizes.extend(draft.proposal.inline.sizes());
+        sizes.extend(draft.shelf.files().map(|(sha256, length)| (length as u64, Some(sha256))));
+        hold(|| self.store.reserve(draft.repository.id, &sizes)).await
+    }
+
+    async fn store_unstored(&self, draft: &mut Draft) -> Result<()> {
+        let (files, id) = (draft.take_unstored(), draft.repository.id);
+        let inline = &Mutex::new(&mut draft.proposal.inline);
+        hold(|| async { self.store.write_unrooted(id, *inline.lock().await, files.clone()).await })
+            .await
+    }
+
+    /// An inline file's bytes. `None` if it had to be stored early, and has been purged and swept since.
+    pub(crate) async fn inline_content(
+        &self,
+        draft: &Draft,
+        sha256: &Sha256,
+    ) -> Result<Option<Bytes>> {
+        if let Some(content) = draft.unstored.get(sha256).or(draft.purged.get(sha256)) {
+            return Ok(Some(content.clone()));
+        }
+        let Some(root) = draft.proposal.inline.get(sha256) else {
+            return Ok(draft.shelf.get(sha256).await?);
+        };
+        match self.store.read(root, 0..root.size).try_collect::<BytesMut>().await {
+            Err(StoreError::Gone { .. }) => Ok(None),
+            content => Ok(Some(content?.freeze())),
+        }
     }
 
     /// To commit a purged file inline is to upload it again.
     pub(crate) async fn bring_back_purged(&self, draft: &mut Draft) -> Result<()> {
-        let files = std::mem::take(&mut draft.purged);
-        match self.write_inline(draft.repository.id, files, Origin::User).await {
-            // The repository has been deleted, and it is for the commit to say whether it came first.
-            Ok(_) | Err(Error::Store(StoreError::Retired)) => Ok(()),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Returns the files that were not stored because they have been purged.
-    async fn write_inline(
-        &self,
-        repository: RepositoryId,
-        files: BTreeMap<Sha256, Bytes>,
-        origin: Origin,
-    ) -> Result<Vec<(Sha256, Bytes)>> {
+        let (files, id) = (std::mem::take(&mut draft.purged), draft.repository.id);
         let writes = files.into_iter().map(|(sha256, content)| async move {
             let write = || {
                 let claim = Claim { size: content.len() as u64, sha256: Some(sha256) };
-                let options = WriteOptions { like: Vec::new(), origin, inline: true };
+                let options = WriteOptions { like: Vec::new(), origin: Origin::User, inline: true };
                 let body = stream::iter([Ok::<_, Infallible>(content.clone())]);
-                self.store.write(repository, claim, options, body)
+                self.store.write(id, claim, options, body)
             };
-            match hold(write).await {
-                Err(Error::Store(StoreError::Purged { .. })) => Ok(vec![(sha256, content)]),
-                written => written.map(|_| Vec::new()),
-            }
+            hold(write).await.map(drop)
         });
-        stream::iter(writes).buffered(WRITES_AT_ONCE).boxed().try_concat().await
+        match stream::iter(writes).buffered(WRITES_AT_ONCE).boxed().try_collect().await {
+            // The repository has been deleted, and it is for the commit to say whether it came first.
+            Ok(()) | Err(Error::Store(StoreError::Retired)) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Checks the uploaded files against their roots, which give copies their sizes.
@@ -293,6 +381,12 @@ impl Hub {
     }
 }
 
-fn too_large(what: &'static str, limit: &'static str, advice: &'static str) -> Error {
+fn sizes_of<'a>(
+    files: impl IntoIterator<Item = (&'a Sha256, &'a Bytes)>,
+) -> Vec<(u64, Option<Sha256>)> {
+    files.into_iter().map(|(sha256, content)| (content.len() as u64, Some(*sha256))).collect()
+}
+
+pub(crate) fn too_large(what: &'static str, limit: &'static str, advice: &'static str) -> Error {
     Error::TooLarge { what, limit, advice }
 }

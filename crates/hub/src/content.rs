@@ -63,6 +63,16 @@ impl Hub {
         form: Form,
         is_crowded: Option<Arc<AtomicBool>>,
     ) -> Result<BoxStream<'static, Result<Frame>>> {
+        // If its repository has got a record since, that has the file's root or its tombstone.
+        if let Some((name, legacy_id)) = &ticket.unrecorded
+            && let Some(now) = hold(|| self.catalog.lookup(name)).await?
+        {
+            if now.authority.legacy_id() != Some(legacy_id) {
+                return Err(Error::ObjectNotFound(ticket.sha256));
+            }
+            let ticket = ContentTicket { repository: now.id, unrecorded: None, ..ticket.clone() };
+            return Box::pin(self.read_frames(&ticket, range, form, is_crowded)).await;
+        }
         let root = match self.standing(ticket.repository, ticket.sha256).await? {
             Standing::Rooted(root) if root.size == ticket.size => root,
             Standing::Rooted(root) => {

@@ -11,6 +11,7 @@ use tessera_runtime::{Holder, Meter, Timestamp};
 use tessera_store::{FileId, RepositoryId};
 
 use crate::forwarded::{Side, There};
+use crate::hold::read_anew;
 use crate::{Error, FileInfo, Hub, Object, Result, hold};
 
 const PURPOSE: &str = "content";
@@ -36,6 +37,15 @@ pub struct ContentTicket {
     pub legacy_url: SealedText,
     /// Whose share of an overloaded gateway the download takes. Signing the ticket fills this in.
     pub holder: Option<Holder>,
+    /// The repository's name and the legacy hub's id for it, if there was no room for its record. Our
+    /// id then leads nowhere.
+    pub unrecorded: Option<(RepositoryName, String)>,
+}
+
+/// What a ticket for one of this repository's files has as [`ContentTicket::unrecorded`].
+pub(crate) fn if_unrecorded(repository: &Repository) -> Option<(RepositoryName, String)> {
+    let legacy_id = repository.authority.legacy_id().filter(|_| !repository.is_recorded())?;
+    Some((repository.name.clone(), legacy_id.to_owned()))
 }
 
 impl ContentTicket {
@@ -51,6 +61,7 @@ impl ContentTicket {
             unhashed_path,
             legacy_url,
             holder,
+            unrecorded: None,
         }
     }
 
@@ -87,13 +98,23 @@ impl Hub {
         revision: &str,
         path: &str,
     ) -> Result<Resolved> {
+        read_anew(|| self.resolve_once(caller, name, revision, path)).await
+    }
+
+    async fn resolve_once(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        revision: &str,
+        path: &str,
+    ) -> Result<Resolved> {
         let sighting = self.served.now();
         let expect_pass = |repository: &Repository, commit| {
             self.served.admit(caller.token_id(), repository, sighting);
             self.served.saw_commit(commit, repository.id);
         };
         let question = |there| There::resolve(there, revision, path);
-        let complete = |named| self.complete(named, path, sighting);
+        let complete = |named| self.complete(named, (revision, path), sighting);
         let (repository, snapshot) =
             match self.open_at(caller, (name, revision), Access::Read, question, complete).await? {
                 Side::There((repository, answer, legacy_url)) => {
@@ -128,6 +149,7 @@ impl Hub {
             unhashed_path: None,
             legacy_url: SealedText::default(),
             holder: None,
+            unrecorded: None,
         });
         Ok(Resolved { commit, file: info, ticket, receipt: None })
     }
@@ -162,6 +184,7 @@ impl Hub {
         let offers = files.iter().zip(roots).map(|(&sha256, root)| {
             let size = root.as_ref().map(|root| root.size).or_else(|| sizes.next()?)?;
             let mut ticket = ContentTicket::by_hash(repository.id, sha256, size);
+            ticket.unrecorded = if_unrecorded(&repository);
             if root.is_none() {
                 ticket.legacy_url = self.seal_legacy_url(name, Object { sha256, size });
             }

@@ -5,24 +5,35 @@
 //!
 //! Invariant (saved): every commit in the copy has the files that it had in the source. Refs are
 //! read first, then the list of commits, then the roots: each names only what existed before it.
-//! If a file was purged meanwhile, the roots are copied again.
+//! If a file was purged meanwhile, it begins again with the refs: the old ones may name that file
+//! where the source had already replaced it.
+//!
+//! Invariant: the caller is admitted again after the last read of the source, whose record must be
+//! unchanged. So the copy has nothing that was committed after they lost the right to see it.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::future::ready;
 
 use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Error as CatalogError, Pending, RefName, Repository, RepositoryName};
+use tessera_catalog::{
+    Catalog, Commit, Error as CatalogError, Head, Pending, RefName, Repository, RepositoryName,
+};
 use tessera_chunking::Sha256;
-use tessera_legacy::Credential;
+use tessera_metadata::{Key, Metadata, Version};
 use tessera_runtime::{ErrorKind, fault};
-use tessera_store::{Purged, Purges, RepositoryId};
+use tessera_store::{Purged, RepositoryId};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
 
-use crate::access::{admit_writer, origin_of};
+use crate::access::{admit_writer, awaits_trial, origin_of};
 use crate::forwarded::credential_of;
 use crate::{Error, Hub, Result, hold};
 
 const ROOTS_AT_ONCE: usize = 500;
+/// How often a copy is begun, if the settings of its source keep changing.
+const ATTEMPTS: usize = 3;
 
 impl Hub {
     /// Makes `to` a copy of `from`. Unless `private` says otherwise it is as visible as its source.
@@ -33,72 +44,139 @@ impl Hub {
         to: &RepositoryName,
         private: Option<bool>,
     ) -> Result<()> {
+        for _ in 0..ATTEMPTS {
+            let (source, is_for_a_writer) = self.admit_duplicate(caller, from, to, private).await?;
+            let id = self.catalog.new_id(to);
+            let copy = Duplicate { hub: self, caller, source, is_for_a_writer, name: to, id };
+            copy.require_free_name().await?;
+            self.settle_owner(caller, to.owner()).await?;
+            let ended = copy.abandon_if_dropped();
+            let made = copy.make(private).await;
+            if !matches!(made, Ok(true)) {
+                // If this fails too, the collector abandons it later.
+                abandon(&self.catalog, self.store.metadata(), copy.id).await.ok();
+            }
+            ended.send(()).ok();
+            if made? {
+                return Ok(());
+            }
+        }
+        Err(CatalogError::Contended.into())
+    }
+
+    /// Refuses a duplicate that the caller may not make now. Returns its source, and whether they may write there.
+    async fn admit_duplicate(
+        &self,
+        caller: &Caller,
+        from: &RepositoryName,
+        to: &RepositoryName,
+        private: Option<bool>,
+    ) -> Result<(Repository, bool)> {
         let source = self.open_switched(caller, from, Access::Read).await?;
         if source.private && private == Some(false) {
             // This publishes the source as surely as a change of its settings would.
             self.confirm_token(caller, &source).await?;
             self.admit(caller, from, Some(source.clone()), Access::Read).await?;
         }
-        admit_writer(&self.as_of_now(caller).await?, to)?;
-        let copy = Duplicate {
-            hub: self,
-            is_for_a_writer: caller.may(Access::Write, &from.to_string(), origin_of(&source)),
-            source,
-            creator: credential_of(caller),
-            name: to,
-            id: self.catalog.new_id(to),
-        };
-        copy.require_free_name().await?;
-        let made = copy.make(private.unwrap_or(copy.source.private)).await;
-        if made.is_err() {
-            // If this fails too, the collector abandons it later.
-            copy.abandon().await.ok();
-        }
-        made
+        let caller = self.as_of_now(caller).await?;
+        admit_writer(&caller, to)?;
+        let (full_name, origin) = (from.to_string(), origin_of(&source));
+        let is_a_writer = caller.may(Access::Write, &full_name, origin)
+            && !awaits_trial(&caller, &source, Access::Write);
+        Ok((source, is_a_writer))
     }
 }
 
 struct Duplicate<'a> {
     hub: &'a Hub,
+    caller: &'a Caller,
     source: Repository,
     /// Anyone else is given only what the source's refs reach, since the rest is not theirs to list.
     is_for_a_writer: bool,
-    creator: Credential,
     name: &'a RepositoryName,
     id: RepositoryId,
 }
 
+/// What is to be copied.
+#[derive(Clone)]
+struct Contents {
+    /// The version of the source's purges before the rest was read.
+    purges: Option<Version>,
+    refs: Vec<(RefName, Head)>,
+    commits: Vec<Key<Commit>>,
+    /// The files, unless it is all of them.
+    only: Option<BTreeSet<Sha256>>,
+}
+
 impl Duplicate<'_> {
-    async fn make(&self, private: bool) -> Result<()> {
+    /// Returns `false`, and names nothing, if the copy must be begun anew.
+    async fn make(&self, private: Option<bool>) -> Result<bool> {
         let catalog = &self.hub.catalog;
         let filled = async {
-            let mut refs = hold(|| catalog.refs(self.source.id)).await?;
-            refs.retain(|(name, _)| !matches!(name, RefName::Other(_)));
-            let (commits, only) = if self.is_for_a_writer {
-                (hold(|| catalog.list_commits(self.source.id)).await?, None)
-            } else {
-                let (commits, files) = hold(|| catalog.reached(self.source.id, &refs)).await?;
-                (commits, Some(files))
-            };
-            hold(|| self.inspect_files(only.as_ref())).await?;
-            repeat(|| self.copy_files(only.as_ref())).await?;
+            let first = self.read_contents().await?;
+            hold(|| self.inspect_files(first.only.as_ref())).await?;
+            let Contents { refs, commits, .. } = repeat(|| async {
+                let contents = self.renew_contents(&first).await?;
+                self.copy_files(&contents).await.map(|()| contents)
+            })
+            .await?;
             repeat(|| async {
                 catalog.copy_history(self.source.id, self.id, &commits).await?;
                 Ok(catalog.seed_refs(self.id, &refs).await?)
             })
             .await
         };
+        let filled = tokio::select! {
+            biased;
+            filled = filled => filled,
+            never = self.keep_renewing() => match never {},
+        };
         // Had the source been deleted and cleared meanwhile, the scans would have found too little.
-        match self.hub.believe(&self.source, filled.await).await {
+        match self.hub.believe(&self.source, filled).await {
             // The collector took the copy for abandoned.
             Err(Error::Catalog(CatalogError::Store(tessera_store::Error::Retired))) => {
                 return Err(CatalogError::Contended.into());
             }
             filled => filled?,
         }
+        let again = self.hub.admit_duplicate(self.caller, &self.source.name, self.name, private);
+        let (source, is_a_writer) = again.await?;
+        if source.version != self.source.version || (self.is_for_a_writer && !is_a_writer) {
+            return Ok(false);
+        }
+        let private = private.unwrap_or(source.private);
         fault::gate("duplicate-before-naming").await;
         self.require_free_name().await?;
-        hold(|| catalog.name_pending(self.name, self.id, private)).await.map(drop)
+        hold(|| catalog.name_pending(self.name, self.id, private)).await?;
+        // If this fails, the copy hides the old name, and its deletion ends it.
+        catalog.reuse_old_name(self.name).await.ok();
+        Ok(true)
+    }
+
+    async fn read_contents(&self) -> Result<Contents> {
+        let (Hub { store, catalog, .. }, source) = (self.hub, self.source.id);
+        let purges = hold(|| store.purges_version(source)).await?;
+        let mut refs = hold(|| catalog.refs(source)).await?;
+        refs.retain(|(name, _)| !matches!(name, RefName::Other(_)));
+        let (commits, only) = if self.is_for_a_writer {
+            (hold(|| catalog.list_commits(source)).await?, None)
+        } else {
+            let (commits, files) = hold(|| catalog.reached(source, &refs)).await?;
+            (commits, Some(files))
+        };
+        Ok(Contents { purges, refs, commits, only })
+    }
+
+    /// Reads the contents again if there has been a purge since those that were `inspected`.
+    async fn renew_contents(&self, inspected: &Contents) -> Result<Contents> {
+        if self.hub.store.purges_version(self.source.id).await? == inspected.purges {
+            return Ok(inspected.clone());
+        }
+        let contents = self.read_contents().await?;
+        if let (Some(now), Some(before)) = (&contents.only, &inspected.only) {
+            self.inspect_files(Some(&(now - before))).await?;
+        }
+        Ok(contents)
     }
 
     /// A root that this misses is newer, and was read back as it was made.
@@ -109,14 +187,10 @@ impl Duplicate<'_> {
         Ok(store.inspect_before_copying(from, self.id, roots).await?)
     }
 
-    /// Copies the roots and the tombstones. It fails, to be repeated, if a purge came in between.
-    async fn copy_files(&self, only: Option<&BTreeSet<Sha256>>) -> Result<()> {
+    /// Copies the roots and the tombstones. It fails, to be repeated, if a purge has come since `contents`.
+    async fn copy_files(&self, contents: &Contents) -> Result<()> {
         let Hub { store, catalog, .. } = self.hub;
-        let purges = || async {
-            let record = store.metadata().get(&self.source.id.key::<Purges>()).await;
-            Ok::<_, Error>(record.map_err(CatalogError::from)?.map(|record| record.version))
-        };
-        let (purges_before, mut after) = (purges().await?, None);
+        let (only, mut after) = (contents.only.as_ref(), None);
         loop {
             catalog.keep_pending(self.name, self.id).await?;
             let mut page = store.list_roots(self.source.id, after.as_ref(), ROOTS_AT_ONCE).await?;
@@ -124,7 +198,14 @@ impl Duplicate<'_> {
             after = Some(*last);
             page.retain(|(sha256, _)| only.is_none_or(|files| files.contains(sha256)));
             let files: Vec<_> = page.iter().map(|(sha256, _)| *sha256).collect();
-            self.hub.copy_roots(self.source.id, self.id, &files).await?;
+            // A later round must be short, or it would meet the next purge.
+            let lacking =
+                page.iter().zip(store.roots(self.id, &files).await?).filter(|((_, root), copy)| {
+                    copy.as_ref()
+                        .is_none_or(|it| (it.file_hash, it.inline) != (root.file_hash, root.inline))
+                });
+            let lacking = Vec::from_iter(lacking.map(|((sha256, _), _)| *sha256));
+            self.hub.copy_roots(self.source.id, self.id, &lacking).await?;
             page.retain(|(_, root)| !root.inline);
             let dates = catalog.push_dates(self.source.id, &page).await?;
             let dates: Vec<_> = page.iter().map(|(sha256, _)| *sha256).zip(dates).collect();
@@ -134,8 +215,10 @@ impl Duplicate<'_> {
         let tombstones = store.metadata().scan_all(self.source.id.key::<Purged>());
         let purged = tombstones.map_ok(|(key, _)| key.suffix().last_chunk().copied().map(Sha256));
         let purged: Vec<_> = purged.try_collect().await.map_err(CatalogError::from)?;
-        store.purge(self.id, &purged.into_iter().flatten().collect::<Vec<_>>()).await?;
-        match purges().await? == purges_before {
+        let purged = Vec::from_iter(purged.into_iter().flatten());
+        let new = purged.iter().zip(store.purged(self.id, &purged).await?).filter(|(_, was)| !was);
+        store.purge(self.id, &Vec::from_iter(new.map(|(sha256, _)| *sha256))).await?;
+        match store.purges_version(self.source.id).await? == contents.purges {
             true => Ok(()),
             false => Err(CatalogError::Contended.into()),
         }
@@ -143,9 +226,9 @@ impl Duplicate<'_> {
 
     /// The legacy hub cannot duplicate, so the name must be one that it has no say over.
     async fn require_free_name(&self) -> Result<()> {
-        let is_the_legacy_hubs = match self.hub.migration() {
-            Some(migration) => {
-                hold(|| migration.prepare_to_create(&self.creator, self.name)).await?.is_some()
+        let is_the_legacy_hubs = match &self.hub.forwarding {
+            Some(legacy) => {
+                legacy.prepare_to_create(&credential_of(self.caller), self.name).await?.is_some()
             }
             None => false,
         };
@@ -156,17 +239,42 @@ impl Duplicate<'_> {
         }
     }
 
-    async fn abandon(&self) -> Result<(), CatalogError> {
-        if let Some(pending) = self.hub.store.metadata().get(&self.id.key::<Pending>()).await? {
-            self.hub.catalog.abandon_pending(self.id, pending.version).await?;
+    /// A copy that is not renewed stops counting against its owner's quota.
+    async fn keep_renewing(&self) -> Infallible {
+        loop {
+            sleep(Pending::RENEWAL).await;
+            self.hub.catalog.keep_pending(self.name, self.id).await.ok();
         }
-        Ok(())
     }
+
+    /// Abandons the copy if the sender is dropped unused, as it is when a client hangs up.
+    fn abandon_if_dropped(&self) -> oneshot::Sender<()> {
+        let (catalog, store, id) = (self.hub.catalog.clone(), self.hub.store.clone(), self.id);
+        let (ended, has_ended) = oneshot::channel();
+        tokio::spawn(async move {
+            if has_ended.await.is_err() {
+                hold(|| abandon(&catalog, store.metadata(), id)).await.ok();
+            }
+        });
+        ended
+    }
+}
+
+/// Gives up a copy, unless it has been named. A renewal that was on its way may get in between.
+async fn abandon(
+    catalog: &Catalog,
+    metadata: &Metadata,
+    id: RepositoryId,
+) -> Result<(), CatalogError> {
+    while let Some(pending) = metadata.get(&id.key::<Pending>()).await?
+        && !catalog.abandon_pending(id, pending.version).await?
+    {}
+    Ok(())
 }
 
 /// Like [`hold`], but also repeats a step whose outcome is unknown. That is harmless only because
 /// nobody else writes to the copy.
-async fn repeat<F: Future<Output = Result<()>>>(step: impl Fn() -> F) -> Result<()> {
+async fn repeat<T, F: Future<Output = Result<T>>>(step: impl Fn() -> F) -> Result<T> {
     hold(|| async {
         match step().await {
             Err(error) if error.kind() == ErrorKind::OutcomeUnknown => {

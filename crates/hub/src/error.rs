@@ -33,6 +33,22 @@ pub enum Error {
         "this cannot be undone, so the legacy hub must first confirm the token, and it has not: nothing was changed, so try again later"
     )]
     TokenUnconfirmed,
+    #[error(
+        "this was issued by an earlier release, and lacks what the legacy hub must be shown: try again, and ask for a new one"
+    )]
+    TokenNotShown,
+    #[error(
+        "the legacy hub has yet to show what this token may do here: try again later, and if this lasts, ask an operator to state its scope"
+    )]
+    TokenUntried,
+    #[error(
+        "the legacy hub has not let this token in here, and may have lost or closed the repository: if this lasts, ask an operator to state the token's scope"
+    )]
+    TokenNotLetIn,
+    #[error(
+        "this token is new here, and there is no room to record its rights: ask an operator to add space"
+    )]
+    TokenUnrecorded,
     #[error("{path:?} not found at this revision")]
     EntryNotFound { path: String, commit: CommitId },
     #[error("object {0} is not in this repository")]
@@ -53,6 +69,14 @@ pub enum Error {
         "nothing was deleted, because {path:?} on {branch} has the bytes of one of these objects, and would go with it: leave that object out, or delete the file from the branch first"
     )]
     InUseInline { branch: String, path: String },
+    #[error(
+        "{0:?} was purged while this commit was under way, so nothing was committed: send it again"
+    )]
+    PurgedMeanwhile(String),
+    #[error(
+        "this commit was overtaken after storing some of its files, and was then not made: {0}"
+    )]
+    Overtaken(String),
     #[error("parentCommit must be 5 to 40 hex digits of a commit's id")]
     InvalidParent,
     #[error("{what} is limited to {limit}: {advice}")]
@@ -98,8 +122,14 @@ impl Error {
             }
             Self::PassOnlyReads | Self::CopyAllowanceSpent(_) => ErrorKind::Denied,
             Self::StaleChunks(_) | Self::ResemblesAPointer(_) => ErrorKind::Invalid,
-            Self::TokenUnconfirmed => ErrorKind::Retry,
+            Self::TokenUnconfirmed
+            | Self::TokenNotShown
+            | Self::TokenUntried
+            | Self::TokenNotLetIn
+            | Self::PurgedMeanwhile(_) => ErrorKind::Retry,
             Self::NotYetSwitched(_) | Self::InUseInline { .. } => ErrorKind::Conflict,
+            Self::Overtaken(_) => ErrorKind::OutcomeUnknown,
+            Self::TokenUnrecorded => ErrorKind::Full,
             Self::NoLegacyHub => ErrorKind::Internal,
             Self::DamagedOnLegacy(_) => ErrorKind::Corrupt,
             Self::Legacy(error) => error.kind(),

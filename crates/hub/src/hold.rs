@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use futures::TryFutureExt;
+use tessera_catalog::Error as CatalogError;
 use tessera_runtime::{ErrorKind, patiently};
 
 use crate::{Error, Result};
@@ -22,8 +23,21 @@ where
     F: Future<Output = Result<T, E>>,
     E: Into<Error>,
 {
-    let may_pass = |error: &Error| error.kind() == ErrorKind::Retry;
+    // That refusal is an answer and no outage, and it lasts until somebody acts.
+    let is_lasting = |error: &Error| matches!(error, Error::TokenNotLetIn);
+    let may_pass = move |error: &Error| error.kind() == ErrorKind::Retry && !is_lasting(error);
     patiently(LONGEST_HOLD, may_pass, move || attempt().err_into()).await
+}
+
+/// Repeats a read at once if a purge has overtaken it. One that keeps losing is left to [`hold`].
+pub(crate) async fn read_anew<T, F: Future<Output = Result<T>>>(read: impl Fn() -> F) -> Result<T> {
+    let mut is_first = true;
+    loop {
+        match read().await {
+            Err(Error::Catalog(CatalogError::Contended)) if is_first => is_first = false,
+            outcome => return outcome,
+        }
+    }
 }
 
 #[cfg(test)]
@@ -31,7 +45,6 @@ mod tests {
     use std::cell::Cell;
     use std::future::ready;
 
-    use tessera_catalog::Error as CatalogError;
     use tessera_metadata::Error::{Overloaded, Unsettled};
 
     use super::*;

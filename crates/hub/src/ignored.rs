@@ -3,6 +3,7 @@
 //! `huggingface_hub` does not match the rules itself, and commits whatever it is not told to ignore.
 //! So rules that cannot be read or matched refuse the request, and are never taken for none.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -16,7 +17,7 @@ use tessera_runtime::{background, charge};
 use tessera_store::Error::OverQuota;
 use tokio::time::Instant;
 
-use crate::{Announced, Error, Hub, LegacyError, Placement, Result};
+use crate::{Announced, Error, Hub, Item, LegacyError, Placement, Result};
 
 /// Only the one at the top of a repository counts, as on the Hugging Face Hub.
 const RULES_PATH: &str = ".gitignore";
@@ -58,12 +59,61 @@ impl Hub {
                 self.stored_rules(caller, name, revision).await?
             }
         };
-        let ignored = are_ignored(rules, files).await?;
+        let mut ignored = are_ignored(rules, files).await?;
+        self.spare_tracked(caller, (name, revision), files, &mut ignored).await?;
         let kept = files.iter().zip(&ignored).filter(|(_, is_ignored)| !**is_ignored);
         let kept: Vec<_> = kept.map(|(file, _)| file.clone()).collect();
         let mut placements = self.preupload(caller, name, revision, &kept).await?.into_iter();
         let place = |is_ignored| if is_ignored { None } else { placements.next() };
         Ok(ignored.into_iter().map(place).collect())
+    }
+
+    /// As in git, no rule applies to a path at which the branch has a file, or that could never be overwritten.
+    async fn spare_tracked(
+        &self,
+        caller: &Caller,
+        (name, revision): (&RepositoryName, &str),
+        files: &[Announced],
+        ignored: &mut [bool],
+    ) -> Result<()> {
+        let named = files.iter().zip(ignored).filter(|(_, is_ignored)| **is_ignored);
+        // With no size they need no room.
+        let ask =
+            |file: &Announced| Announced { path: file.path.clone(), size: 0, sample: Vec::new() };
+        let (asked, ignored): (Vec<_>, Vec<_>) = named.map(|(file, it)| (ask(file), it)).unzip();
+        if asked.is_empty() {
+            return Ok(());
+        }
+        let placements = Box::pin(self.preupload(caller, name, revision, &asked)).await?;
+        let paths = asked.iter().map(|file| file.path.clone());
+        let tracked = if placements.iter().any(|it| it.may_be_stale) {
+            Box::pin(self.surely_tracked(caller, (name, revision), &Vec::from_iter(paths))).await?
+        } else {
+            paths.zip(placements).filter_map(|(path, it)| it.current.map(|_| path)).collect()
+        };
+        for (is_ignored, file) in ignored.into_iter().zip(&asked) {
+            *is_ignored = !tracked.contains(&file.path);
+        }
+        Ok(())
+    }
+
+    /// Those of `paths` at which the branch's true head has a file. A replica of the legacy hub may
+    /// lack one, or still show a secret that its owner has deleted.
+    async fn surely_tracked(
+        &self,
+        caller: &Caller,
+        (name, branch): (&RepositoryName, &str),
+        paths: &[String],
+    ) -> Result<BTreeSet<String>> {
+        let full_name = format!("refs/heads/{branch}");
+        // Only a name for which the hub shows a head can have that head confirmed.
+        let revision = match self.info(caller, name, &full_name, false).await {
+            Err(refusal) if may_know_only_bare_names(&refusal) => branch,
+            known => known.map(|_| &*full_name)?,
+        };
+        let found = self.paths_info_before_writing(caller, name, revision, paths).await?;
+        let files = found.into_iter().filter(|entry| matches!(entry.item, Item::File(_)));
+        Ok(files.map(|entry| entry.path).collect())
     }
 
     async fn stored_rules(
@@ -72,14 +122,9 @@ impl Hub {
         name: &RepositoryName,
         revision: &str,
     ) -> Result<Bytes> {
-        // The bare name may mean a tag that hides the branch, but some hubs know no other.
         let mut found =
             self.resolve(caller, name, &format!("refs/heads/{revision}"), RULES_PATH).await;
-        if let Err(
-            Error::Catalog(CatalogError::RevisionNotFound(_))
-            | Error::Legacy(LegacyError::Refused(_)),
-        ) = found
-        {
+        if found.as_ref().is_err_and(may_know_only_bare_names) {
             found = self.resolve(caller, name, revision, RULES_PATH).await;
         }
         let ticket = match found {
@@ -97,6 +142,14 @@ impl Hub {
         let rules: BytesMut = self.read(&ticket, 0..ticket.size).await?.try_collect().await?;
         Ok(rules.freeze())
     }
+}
+
+/// A branch's bare name may mean a tag that hides it, but some hubs know no other.
+fn may_know_only_bare_names(refusal: &Error) -> bool {
+    matches!(
+        refusal,
+        Error::Catalog(CatalogError::RevisionNotFound(_)) | Error::Legacy(LegacyError::Refused(_))
+    )
 }
 
 async fn are_ignored(rules: Bytes, files: &[Announced]) -> Result<Vec<bool>> {

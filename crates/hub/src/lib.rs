@@ -25,10 +25,14 @@ mod ignored;
 mod objects;
 mod overtaken;
 mod overwritten;
+mod owners;
 mod refs;
+mod repeats;
 mod repositories;
 mod served;
 mod sorted;
+mod told;
+mod twins;
 mod upload;
 
 use std::sync::Arc;
@@ -45,6 +49,8 @@ pub use download::{ContentTicket, Resolved};
 pub use error::{Error, Result};
 
 pub use hold::hold;
+pub use objects::Purge;
+pub use repeats::{EarlierTry, Effect};
 pub use repositories::Filter;
 pub use served::RecentRoot;
 pub use sorted::{Order, SortBy};

@@ -1,17 +1,23 @@
 //! A repository's uploaded objects: listing them, and deleting them for good.
 
-use std::collections::BTreeSet;
-
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_migration::OldCopies;
-use tessera_store::{RepositoryId, Root};
+use tessera_runtime::fault;
+use tessera_store::RepositoryId;
 
 use crate::forwarded::There;
-use crate::{Error, Hub, LfsFile, MAX_INLINE_BYTES, Page, Result, hold};
+use crate::twins::WithoutTwins;
+use crate::{Hub, LfsFile, Page, Result, hold};
 
-const ROOTS_AT_ONCE: usize = 1000;
+/// A purge that nothing has refused so far.
+pub struct Purge<'a> {
+    caller: &'a Caller,
+    repository: Repository,
+    files: &'a [Sha256],
+    small: WithoutTwins,
+}
 
 impl Hub {
     /// Objects in order of hash, committed or not. A cursor is the last hash that was read.
@@ -68,15 +74,44 @@ impl Hub {
         name: &RepositoryName,
         files: &[Sha256],
     ) -> Result<()> {
+        self.carry_out(self.admit_purge(caller, name, files).await?).await
+    }
+
+    /// The first half of [`Self::purge`], which changes nothing.
+    pub async fn admit_purge<'a>(
+        &self,
+        caller: &'a Caller,
+        name: &RepositoryName,
+        files: &'a [Sha256],
+    ) -> Result<Purge<'a>> {
         let repository = self.open_irrevocably(caller, name).await?;
+        if let Some(forwarding) = self.forwarding_for(Some(&repository))? {
+            hold(|| forwarding.migration.settle_returns(&repository, files)).await?;
+        }
+        let small = self.spare_twins(caller, &repository, files).await;
+        let small = self.believe_refusal(&repository, small).await?;
+        Ok(Purge { caller, repository, files, small })
+    }
+
+    /// The second half, which may have taken files however it ends.
+    pub async fn carry_out(&self, purge: Purge<'_>) -> Result<()> {
+        let Purge { caller, repository, files, small } = purge;
         let migration = self.forwarding_for(Some(&repository))?.map(|it| &it.migration);
         if let Some(migration) = migration {
             hold(|| migration.prepare_to_purge(&repository, files)).await?;
-        } else {
-            let spared = hold(|| self.spare_inline_files(repository.id, files)).await;
-            self.believe_refusal(&repository, spared).await?;
+            // If a twin refuses this purge, a commit of these brings them back as twins too.
+            let small = Vec::from_iter(small.objects.keys().copied());
+            hold(|| migration.cancel_returns(repository.id, &small)).await?;
         }
-        self.store.purge(repository.id, files).await?;
+        let others = files.iter().copied().filter(|it| !small.objects.contains_key(it));
+        let others: Vec<_> = others.collect();
+        fault::gate("purge-before-tombstones").await;
+        let purged = self.purge_without_twins(caller, &repository, small).await;
+        self.believe_refusal(&repository, purged).await?;
+        if let Some(migration) = migration {
+            hold(|| migration.cancel_returns(repository.id, &others)).await?;
+        }
+        self.store.purge(repository.id, &others).await?;
         if let Some(migration) = migration {
             for copy in hold(|| migration.prepare_other_copies(&repository, files)).await? {
                 self.store.purge(copy, files).await?;
@@ -88,24 +123,6 @@ impl Hub {
         let old_copies = old_copies?;
         if let Some(migration) = self.migration() {
             hold(|| migration.index_purge(&repository, &old_copies, files)).await?;
-        }
-        Ok(())
-    }
-
-    /// A purge goes by content. So one of an object that a branch seems not to use is refused, if
-    /// that branch has the same bytes inline.
-    async fn spare_inline_files(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
-        let is_a_small_object = |root: &Root| !root.inline && root.size <= MAX_INLINE_BYTES as u64;
-        let mut small = BTreeSet::new();
-        for batch in files.chunks(ROOTS_AT_ONCE) {
-            let roots = batch.iter().zip(self.store.roots(repository, batch).await?);
-            let roots = roots.filter(|(_, root)| root.as_ref().is_some_and(is_a_small_object));
-            small.extend(roots.map(|(sha256, _)| *sha256));
-        }
-        if !small.is_empty()
-            && let Some((branch, path)) = self.catalog.find_only_inline(repository, &small).await?
-        {
-            return Err(Error::InUseInline { branch: branch.short().to_owned(), path });
         }
         Ok(())
     }

@@ -32,16 +32,17 @@ impl Hub {
         outcome
     }
 
-    async fn require_alive(&self, repository: &Repository) -> Result<()> {
+    pub(crate) async fn require_alive(&self, repository: &Repository) -> Result<()> {
         match hold(|| self.catalog.find(repository.id)).await? {
             Some(_) => Ok(()),
+            None if !repository.is_recorded() => Ok(()),
             None => Err(CatalogError::RepositoryNotFound(repository.name.clone()).into()),
         }
     }
 }
 
 /// Whether a write that failed in this way may have taken effect, and so must not be called refused.
-fn leaves_doubt(error: &Error) -> bool {
+pub(crate) fn leaves_doubt(error: &Error) -> bool {
     matches!(error.kind(), ErrorKind::Retry | ErrorKind::OutcomeUnknown)
         && !matches!(error, Error::Store(StoreError::UploadEnded | StoreError::Gone { .. }))
 }

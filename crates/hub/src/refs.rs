@@ -1,15 +1,19 @@
 //! Branches, tags and history.
 
+use std::collections::BTreeMap;
 use std::future::ready;
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
-    Commit, CommitId, Error as CatalogError, HistoryCursor, RefName, RepositoryName, Snapshot,
+    Commit, CommitId, Error as CatalogError, ForwardedTag, HistoryCursor, RefName, Repository,
+    RepositoryName, Snapshot, TagMessage,
 };
 use tessera_legacy::Write;
+use tessera_metadata::Error::Unsettled;
 
+use crate::commit::{MAX_MESSAGE_BYTES, too_large};
 use crate::forwarded::{Side, There};
-use crate::{Hub, LogEntry, Page, Result, hold};
+use crate::{Error, Hub, LogEntry, Page, Result, hold};
 
 /// A page of history has fewer commits than were asked for, if their messages are long.
 const PAGE_TEXT_BYTES: usize = 4 << 20;
@@ -25,6 +29,28 @@ impl Hub {
         self.read_repository(caller, name, There::refs, here).await
     }
 
+    /// The messages that tags were made with.
+    pub async fn tag_messages(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+    ) -> Result<BTreeMap<RefName, TagMessage>> {
+        let repository = self.open(caller, name, Access::Read).await?;
+        self.inherit_tag_messages(&repository).await?;
+        let messages = hold(|| self.catalog.tag_messages(repository.id)).await;
+        self.believe(&repository, messages).await
+    }
+
+    /// The repository may have been renamed, and no worker may have come to it yet.
+    async fn inherit_tag_messages(&self, repository: &Repository) -> Result<()> {
+        if let Some(migration) = self.migration().filter(|_| !repository.authority.is_switched()) {
+            for old in Box::pin(hold(|| migration.settle_old_names(repository))).await? {
+                hold(|| self.catalog.inherit_tag_messages(old, repository.id)).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes a branch or tag at `revision`.
     pub async fn create_ref(
         &self,
@@ -33,6 +59,21 @@ impl Hub {
         new: &RefName,
         revision: &str,
     ) -> Result<()> {
+        self.create_ref_with(caller, name, new, revision, "").await
+    }
+
+    /// The same, with a message for a tag.
+    pub async fn create_ref_with(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        new: &RefName,
+        revision: &str,
+        message: &str,
+    ) -> Result<()> {
+        if message.len() > MAX_MESSAGE_BYTES {
+            return Err(too_large("a tag's message", "128 KiB", "put the rest in a file"));
+        }
         // Twice is enough: a write is sent back only because its repository has switched.
         for _ in 0..2 {
             let question = |there| There::commit_of(there, revision);
@@ -43,13 +84,19 @@ impl Hub {
             {
                 Side::There(commit) => commit,
                 Side::Here((repository, snapshot)) => {
-                    return hold(|| self.catalog.create_ref(&repository, new, snapshot.head)).await;
+                    let create =
+                        || self.catalog.create_ref_with(&repository, new, snapshot.head, message);
+                    return hold(create).await;
                 }
             };
             new.check()?;
             let write = Write::CreateRef { name: new.clone(), revision: commit.to_string() };
-            if self.write_there(caller, name, write).await?.is_none() {
-                return Ok(());
+            let repository = self.open(caller, name, Access::Write).await?;
+            let tag = self.prepare_for_message(&repository, new).await?;
+            if self.write_there(caller, repository, write).await?.is_none() {
+                let Some(tag) = &tag else { return Ok(()) };
+                let note = || self.catalog.note_tag_made(tag, commit, message);
+                return hold(note).await.map_err(unsettled);
             }
         }
         Err(CatalogError::Contended.into())
@@ -63,8 +110,28 @@ impl Hub {
         old: &RefName,
     ) -> Result<()> {
         let write = Write::DeleteRef(old.clone());
-        let Some(repository) = self.write_there(caller, name, write).await? else { return Ok(()) };
+        let repository = self.open(caller, name, Access::Write).await?;
+        let tag = self.prepare_for_message(&repository, old).await?;
+        let Some(repository) = self.write_there(caller, repository, write).await? else {
+            let Some(tag) = &tag else { return Ok(()) };
+            return hold(|| self.catalog.note_tag_deleted(tag)).await.map_err(unsettled);
+        };
         hold(|| self.catalog.delete_ref(&repository, old)).await
+    }
+
+    /// No route of the legacy hub gives a tag's message back, so we keep it before the switch too.
+    async fn prepare_for_message(
+        &self,
+        repository: &Repository,
+        name: &RefName,
+    ) -> Result<Option<ForwardedTag>> {
+        match name {
+            RefName::Tag(tag) if !repository.authority.is_switched() => {
+                self.inherit_tag_messages(repository).await?;
+                hold(|| self.catalog.prepare_to_forward(repository.id, tag)).await.map(Some)
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Commits from `revision` backwards. A cursor is a place in the history of one commit, so pages
@@ -106,4 +173,9 @@ impl Hub {
         };
         Ok(Page { items: commits.into_iter().map(entry).collect(), next })
     }
+}
+
+/// The legacy hub has made the write, so a failure must not look like a refusal.
+fn unsettled(_: Error) -> Error {
+    CatalogError::from(Unsettled).into()
 }

@@ -5,7 +5,7 @@ use tessera_catalog::{Error as CatalogError, Head, Kind, Repository, RepositoryN
 use tessera_legacy::Write;
 use tessera_migration::{Attachment, OldCopies};
 
-use crate::access::{admit_writer, is_visible};
+use crate::access::{admit_writer, origin_of, require_recorded};
 use crate::{Error, Hub, Page, Result, Summary, hold};
 
 /// How many records a listing reads at a time.
@@ -73,18 +73,16 @@ impl Hub {
         {
             return Err(Error::NoLegacyHub);
         }
+        self.settle_owner(caller, name.owner()).await?;
         let id = self.catalog.new_id(name);
-        let private = private.unwrap_or_else(|| self.may_default_to_private(caller, name.owner()));
-        hold(|| self.catalog.create(name, id, private, caller.name())).await
-    }
-
-    /// An organisation of the legacy hub may have chosen that its new repositories are private, and
-    /// the hub tells nobody which have.
-    fn may_default_to_private(&self, caller: &Caller, owner: &str) -> bool {
-        let is_adopted = caller.token().is_some_and(|token| token.adoption.is_some());
-        (is_adopted || self.migration().is_some())
-            && caller.roles().contains_key(owner)
-            && !caller.acts_for_local(owner)
+        let private = match private {
+            Some(private) => private,
+            None => self.may_default_to_private(caller, name.owner()).await?,
+        };
+        let made = hold(|| self.catalog.create(name, id, private, caller.name())).await?;
+        // If this fails, the repository hides the old name, and its deletion ends it.
+        self.catalog.reuse_old_name(name).await.ok();
+        Ok(made)
     }
 
     /// Deletes a repository and all its files.
@@ -93,7 +91,9 @@ impl Hub {
         if let Some(migration) = self.migration() {
             hold(|| migration.settle_old_names(&opened)).await?;
         }
-        if let Some(repository) = self.write_there(caller, name, Write::Delete).await? {
+        let now = self.open(caller, name, Access::Write).await?;
+        if let Some(repository) = self.write_there(caller, now, Write::Delete).await? {
+            hold(|| self.catalog.reuse_old_name(&repository.name)).await?;
             hold(|| self.catalog.delete(&repository)).await?;
         }
         let old_copies = OldCopies::new(&self.store, &self.catalog);
@@ -128,6 +128,7 @@ impl Hub {
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<Page<Summary>> {
+        require_recorded(caller)?;
         let both = self.list_both(caller, filter, cursor, limit);
         // A listing cannot change its kind of cursor once it has begun.
         let both = match self.migration().filter(|_| cursor.is_none()) {
@@ -169,9 +170,14 @@ impl Hub {
                 .await?;
             let exhausted = read.len() < asked;
             after = read.last().map(|last| last.name.clone());
-            shown.extend(read.into_iter().filter(|found| {
-                wanted(found) && is_visible(caller, found) && filter.finds(&found.name)
-            }));
+            for it in
+                read.into_iter().filter(|it| !it.deleted && wanted(it) && filter.finds(&it.name))
+            {
+                let switched = it.authority.is_switched().then_some(&it.record);
+                if !it.private || self.may_list(caller, &it.name, origin_of(&it), switched)? {
+                    shown.push(it);
+                }
+            }
             if exhausted {
                 break;
             }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::TokenId;
 use tessera_catalog::{CommitId, Repository, Snapshot, XetFile};
 use tessera_chunking::{Hash, Sha256};
+use tessera_metadata::Version;
 use tessera_migration::FailedHash;
 use tessera_runtime::fault;
 use tessera_store::{FileId, Manifest, Purged, RepositoryId, Retired, Root};
@@ -51,6 +52,8 @@ pub struct RecentRoot(FileId, Arc<Root>);
 
 pub(crate) struct Served {
     roots: Cache<FileId, (Arc<Root>, Sighting)>,
+    /// The version of its repository's purges under which a resolve last read each of those roots.
+    resolved: Cache<FileId, Option<Version>>,
     /// Files that the legacy hub has just named, and whether each has failed its hash.
     rootless: Cache<FileId, (bool, Sighting)>,
     /// Who has been let into which incarnation.
@@ -76,6 +79,7 @@ impl Served {
     pub(crate) fn new(is_only_gateway: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self {
             roots: Cache::new(SERVED_FILES),
+            resolved: Cache::new(SERVED_FILES),
             rootless: Cache::new(SERVED_FILES),
             admissions: Cache::new(SERVED_FILES),
             commits: Cache::new(SERVED_FILES),
@@ -176,15 +180,21 @@ impl Hub {
         let file = FileId { repository: snapshot.repository, sha256 };
         let cached =
             self.catalog.cached_file_hash(snapshot, sha256).zip(self.served.roots.get(&file));
+        // A listing caches hashes too, and leaves an older root where it is.
+        let is_current = self.served.resolved.get(&file) == Some(snapshot.purges);
         let root = match cached {
-            // The snapshot shows that nothing has been purged since the hash was cached.
-            Some((_, (root, _))) => {
+            // The snapshot shows that nothing has been purged since the root was read.
+            Some((hash, (root, _))) if is_current && hash == XetFile::of(&root, sha256) => {
                 self.served.roots.insert(file, (root.clone(), sighting));
                 self.served.rootless.remove(&file);
                 root
             }
-            None => {
-                let Some(root) = self.check(file).await?.root() else { return Ok(None) };
+            _ => {
+                let Some(root) = self.check(file).await?.root() else {
+                    self.catalog.confirm_hidden(snapshot, &[sha256]).await?;
+                    return Ok(None);
+                };
+                self.served.resolved.insert(file, snapshot.purges);
                 self.catalog.cache_file_hash(snapshot, sha256, XetFile::of(&root, sha256));
                 let (store, expected) = (self.store.clone(), root.clone());
                 tokio::spawn(async move { store.expect_read(&expected, 0..expected.size).await });
@@ -275,6 +285,10 @@ impl Hub {
         let standing = match self.store.metadata().get_together(keys).await? {
             (Some(root), None, _, _) => Standing::Rooted(Arc::new(root.value)),
             (None, None, None, failed) => Standing::Rootless { failed_hash: failed.is_some() },
+            // In a ticket this stands for any inline file on the legacy hub. It is no file's hash.
+            (None, None, Some(_), _) if sha256 == Sha256::default() => {
+                Standing::Rootless { failed_hash: false }
+            }
             _ => Standing::Deleted,
         };
         match &standing {

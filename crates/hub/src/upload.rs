@@ -23,6 +23,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::access::Holder;
 use crate::forwarded::{Side, There};
+use crate::hold::read_anew;
 use crate::{Error, FileInfo, Hub, Result, hold};
 
 const PURPOSE: &str = "upload";
@@ -88,6 +89,8 @@ pub struct Placement {
     pub lfs: bool,
     /// What is at its path now. A client that has the same leaves the file out of its commit.
     pub current: Option<FileInfo>,
+    /// Whether that is the word of a legacy hub, whose replicas can lag.
+    pub may_be_stale: bool,
 }
 
 /// Signed, it lets its holder upload one file, for as long as the token may.
@@ -128,26 +131,27 @@ impl Hub {
             .open_at(caller, (name, revision), Access::Write, there, ready)
             .await?
         {
-            Side::There(found) => Ok(found),
+            Side::There((repository, current)) => Ok((repository, current, true)),
             Side::Here((repository, snapshot)) => Ok::<_, Error>((
                 repository.id,
                 self.current_files(&repository, &snapshot, files).await?,
+                false,
             )),
         };
-        let mut found = read_at(branch).await;
+        let mut found = read_anew(|| read_at(branch)).await;
         if matches!(found, Err(Error::Catalog(CatalogError::RevisionNotFound(_)))) {
-            found = read_at(revision).await;
+            found = read_anew(|| read_at(revision)).await;
         }
-        let (repository, current) = match found {
+        let (repository, current, may_be_stale) = match found {
             Err(error) if error.is_unborn(revision) => {
                 self.require_no_commit(caller, name, revision).await?;
-                (self.open(caller, name, Access::Write).await?.id, vec![None; files.len()])
+                (self.open(caller, name, Access::Write).await?.id, vec![None; files.len()], false)
             }
             found => found?,
         };
         let (mut placements, mut expected) = (Vec::new(), Vec::new());
         for (file, current) in files.iter().zip(current) {
-            let placement = Placement { lfs: file.suits_lfs(current), current };
+            let placement = Placement { lfs: file.suits_lfs(current), current, may_be_stale };
             expected.extend(
                 placement.lfs.then(|| (file.size, placement.current.and_then(|info| info.lfs))),
             );
@@ -163,7 +167,7 @@ impl Hub {
     }
 
     /// What is at the path of each announced file.
-    async fn current_files(
+    pub(crate) async fn current_files(
         &self,
         repository: &Repository,
         snapshot: &Snapshot,

@@ -73,6 +73,17 @@ impl Error {
         Self::Unknown { reason: reason.to_string() }
     }
 
+    /// A reply with a status of 500 or more.
+    pub(crate) fn of_server(status: u16, message: &str) -> Self {
+        Self::unknown(format!("status {status}: {message}"))
+    }
+
+    /// Whether the hub, or a proxy before it, has said that it is unavailable for now.
+    pub fn is_outage(&self) -> bool {
+        let starts = ["status 502:", "status 503:", "status 504:"];
+        matches!(self, Self::Unknown { reason } if starts.iter().any(|it| reason.starts_with(it)))
+    }
+
     /// The status of a refusal.
     pub fn status(&self) -> Option<u16> {
         match self {

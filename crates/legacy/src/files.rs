@@ -14,7 +14,7 @@ use futures::future::{BoxFuture, ready};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tessera_catalog::{BlobId, CommitId, RepositoryName};
 
-use crate::{Credential, Entry, Error, File, Folder, LegacyHub, Result, all_pages};
+use crate::{Credential, Entry, Error, File, Folder, LegacyHub, Result, all_pages, fits_a_url};
 
 /// A folder with no more files than this fits in a page, and is cheapest to list whole.
 pub const LARGE_TREE_FILES: usize = 1000;
@@ -158,9 +158,9 @@ impl Lister<'_> {
                 }
             }
             // Each changed folder costs a request, and so does each page of a whole listing.
-            let is_nested = |folder: &String| folder.len() > path.len();
+            let can_be_entered = |folder: &String| folder.len() > path.len() && fits_a_url(folder);
             if changed.len() > FOLDERS_AT_ONCE.max(similar.len() / LARGE_TREE_FILES)
-                || !changed.iter().all(is_nested)
+                || !changed.iter().all(can_be_entered)
             {
                 return self.list_whole(path).await;
             }

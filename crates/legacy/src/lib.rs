@@ -24,7 +24,7 @@ pub use error::{Absent, Error, Refusal, Result};
 pub use files::{
     Files, LARGE_TREE_FILES, Listing, Opinion, confirm_files, list_files, second_opinion,
 };
-pub use http::{Deadlines, HttpHub, SetupError};
+pub use http::{Deadlines, HttpHub, SetupError, fits_a_url, revision_fits_a_url};
 pub use model::{
     Change, Commit, Content, Credential, Cursor, Entry, File, Folder, Identity, Listed, NewCommit,
     Object, OtherRefs, Page, Probe, Repository, Resolved, Role, StoredObject, Write,
@@ -110,6 +110,11 @@ pub trait LegacyHub: Send + Sync + 'static {
         credential: &Credential,
         repository: &RepositoryName,
     ) -> Result<Vec<(RefName, CommitId)>>;
+
+    /// The name of the default branch, if the hub has a way to say it.
+    async fn default_branch(&self, _repository: &RepositoryName) -> Result<Option<String>> {
+        Ok(None)
+    }
 
     /// Every ref that is neither a branch nor a tag.
     async fn other_refs(&self, repository: &RepositoryName) -> Result<OtherRefs>;
@@ -237,19 +242,20 @@ pub trait LegacyHub: Send + Sync + 'static {
 }
 
 /// Every item of a paged listing. A page is fetched only once the one before has been used up.
-pub fn all_pages<'a, T, F>(
+pub fn all_pages<'a, T, E, F>(
     mut fetch: impl FnMut(Option<Cursor>) -> F + Send + 'a,
-) -> BoxStream<'a, Result<T>>
+) -> BoxStream<'a, Result<T, E>>
 where
     T: Send + 'a,
-    F: Future<Output = Result<Page<T>>> + Send + 'a,
+    E: Send + 'a,
+    F: Future<Output = Result<Page<T>, E>> + Send + 'a,
 {
     let pages = stream::try_unfold(Some(None), move |position: Option<Option<Cursor>>| {
         let page = position.map(&mut fetch);
         async move {
-            let Some(page) = page else { return Ok::<_, Error>(None) };
+            let Some(page) = page else { return Ok::<_, E>(None) };
             let Page { items, next } = page.await?;
-            Ok(Some((stream::iter(items).map(Ok::<_, Error>), next.map(Some))))
+            Ok(Some((stream::iter(items).map(Ok::<_, E>), next.map(Some))))
         }
     });
     pages.try_flatten().boxed()

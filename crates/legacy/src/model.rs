@@ -31,6 +31,8 @@ pub struct Identity {
     pub reads_only: bool,
     /// Whether the hub says that the token has rights of its own choosing, as a fine-grained one has.
     pub is_limited: bool,
+    /// The hub's id for the account behind each of those names, where it gives one.
+    pub ids: BTreeMap<String, String>,
 }
 
 /// What a token may do in the repositories of one owner.
@@ -51,6 +53,8 @@ pub struct Probe {
     pub tried: Vec<(RepositoryName, Option<Access>)>,
     /// A repository that it sees, and the operator's token does not.
     pub hidden_from_operator: Option<RepositoryName>,
+    /// The repositories that the hub has listed meanwhile, to either token.
+    pub listed: Vec<Repository>,
 }
 
 /// Where the next page of a listing starts.
@@ -92,6 +96,16 @@ pub enum Listed {
     Repository(Repository),
     /// Its name, given here, is not one that Tessera can serve.
     Misnamed(String),
+}
+
+impl Listed {
+    /// The repository, if Tessera can serve its name.
+    pub fn repository(&self) -> Option<&Repository> {
+        match self {
+            Self::Repository(repository) => Some(repository),
+            Self::Misnamed(_) => None,
+        }
+    }
 }
 
 /// A repository's refs that are neither branches nor tags, by their full names.
@@ -193,6 +207,8 @@ pub struct Commit {
     pub title: String,
     /// The rest.
     pub message: String,
+    /// The [mark](NewCommit::mark) that a gateway gave it.
+    pub mark: Option<CommitId>,
     /// When it was made, to the second.
     pub date: Timestamp,
     /// Users' names.
@@ -254,6 +270,8 @@ pub struct NewCommit {
     pub title: String,
     /// The rest.
     pub message: String,
+    /// Something by which the commit can be found in the log, if its id never comes back.
+    pub mark: Option<CommitId>,
     /// The branch must be at a commit whose id starts with this.
     pub parent: Option<String>,
     /// Applied in order.

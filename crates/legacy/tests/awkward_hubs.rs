@@ -187,9 +187,10 @@ async fn no_revision_or_path_that_a_proxy_could_normalise_is_sent() {
     let (hub, requests) = hub(|_, _, _| StatusCode::NOT_FOUND.into_response()).await;
     let (operator, name) = (&Credential::Operator, &name());
     let commit = "0".repeat(40).parse().unwrap();
-    for text in
-        ["../../../bob/secret/resolve/main", "a/..", "..\\x", "..%2Fx", "%252e%252e/x", "..;/x"]
-    {
+    let plain =
+        ["../../../bob/secret/resolve/main", "a/..", "..\\x", "..%2Fx", "%252e%252e/x", "..;/x"];
+    let disguised = [".\t./x", ".%0a./x", "%u002e%u002e/x", "..%c0%afx", "\u{ff0e}\u{ff0e}/x"];
+    for text in plain.into_iter().chain(disguised) {
         let delete = Write::DeleteRef(tessera_catalog::RefName::Branch(text.to_owned()));
         let folder = tessera_legacy::Folder { path: text, recursive: false };
         assert!(hub.resolve(operator, name, text, "a").await.is_err());

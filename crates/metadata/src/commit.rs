@@ -16,7 +16,9 @@ use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, patiently};
 
 use crate::engine::Verdict;
-use crate::{Error, Key, MAX_OPERATIONS, Metadata, Record, Result, Transaction, Version};
+use crate::{
+    Error, Key, MAX_OPERATIONS, Metadata, Partition, Record, Result, Transaction, Version,
+};
 
 /// How often a transaction is sent. An engine spends its own deadline on each attempt.
 const MAX_ATTEMPTS: usize = 8;
@@ -55,6 +57,8 @@ impl Metadata {
     /// After an error it may have been applied. Whatever the result, an attempt that
     /// timed out may still be applied at any later time when its conditions hold. So a write
     /// that must not come back to life requires a version, or its undoing leaves a tombstone.
+    /// On etcd, an attempt can no longer land once this process has had a later one answered by
+    /// the same group. Before this call succeeds, it sees to that if the group takes any write.
     pub async fn commit(&self, transaction: Transaction) -> Result<Outcome> {
         transaction.check_limits()?;
         let partition = self.checked(transaction.partition());
@@ -80,6 +84,9 @@ impl Metadata {
         loop {
             let look = || self.find_applied(transaction, &attempts);
             let applied = patiently(patience, may_pass, look).await?;
+            if applied.is_some_and(|version| attempts.last() != Some(&version)) {
+                self.overtake_attempts(transaction.partition()).await;
+            }
             if applied.is_some() || !may_send || attempts.len() == MAX_ATTEMPTS {
                 return Ok(applied);
             }
@@ -91,6 +98,16 @@ impl Metadata {
                 Ok(Verdict::Unknown) => attempts.push(version),
                 // An earlier attempt may have landed just before this one, so look once more.
                 Ok(Verdict::Conflict) | Err(_) => may_send = false,
+            }
+        }
+    }
+
+    /// Commits nothing, so that the attempts which followed the one that landed can no longer do so.
+    async fn overtake_attempts(&self, partition: Partition) {
+        for _ in 0..MAX_ATTEMPTS {
+            let nothing = Transaction::new(partition).attempt(Version::random());
+            if !matches!(self.engine().commit(partition, nothing).await, Ok(Verdict::Unknown)) {
+                return;
             }
         }
     }

@@ -115,7 +115,7 @@ pub trait Engine: Send + Sync + 'static {
 
     /// Applies all of `change` or none of it. An error means that it was not applied and never
     /// will be; any doubt is [`Verdict::Unknown`]. The one exception is etcd's: it applies the
-    /// change that fills it, and then says that it is full.
+    /// changes that fill it, and then says that it is full. That is passed on if no put of theirs shows.
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict>;
 
     /// The same store through cheaper reads, if it has any, which may be of any earlier instant.

@@ -86,6 +86,17 @@ impl Metadata {
         pages.try_flatten()
     }
 
+    /// Removes a record if it is damaged. An attempt that lands late spares one that has replaced it.
+    pub async fn delete_damaged<R: Record>(&self, key: &Key<R>) -> Result<()> {
+        let partition = self.checked(key.partition());
+        while let Some(entry) =
+            self.engine().get_many(partition, vec![key.to_bytes()]).await?.remove(0)
+            && matches!(record::decode(key, &entry), Err(Error::DamagedRecord { .. }))
+            && !self.delete_if(key, entry.version).await?.is_committed()
+        {}
+        Ok(())
+    }
+
     /// What an operator must put right, although calls may still succeed.
     pub async fn problems(&self) -> Vec<String> {
         self.engine().problems().await

@@ -42,6 +42,7 @@ mod single;
 mod sqlite;
 mod takeover;
 mod transaction;
+mod turns;
 mod witness;
 
 pub mod backup;

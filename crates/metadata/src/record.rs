@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::engine::Entry;
 use crate::{Error, Key, Partition, Result, Version};
 
-const MOST_ADDED_FIELDS: usize = 8;
+const MOST_ADDED_FIELDS: usize = 16;
 
 /// A type that is kept in the metadata store.
 pub trait Record: Serialize + DeserializeOwned {

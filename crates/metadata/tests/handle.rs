@@ -102,6 +102,17 @@ async fn a_commit_that_was_applied_is_never_called_a_conflict() {
 }
 
 #[tokio::test]
+async fn a_commit_whose_first_attempt_lands_late_leaves_no_second_one_on_its_way() {
+    let mishaps = [Mishap::LandsJustBeforeTheNext, Mishap::LandsJustBeforeTheNext];
+    let slow = Arc::new(Unreliable { mishaps: Mutex::new(mishaps.into()), ..Default::default() });
+    let metadata = Metadata::new(slow.clone(), 1);
+    assert!(create_note(&metadata, "a").await.unwrap().is_committed());
+    write_raw(&slow.engine, 0, "note/a", None).await;
+    assert!(create_note(&metadata, "b").await.unwrap().is_committed());
+    assert!(metadata.get(&Key::<Note>::new(FIRST).with("a")).await.unwrap().is_none());
+}
+
+#[tokio::test]
 async fn a_commit_gives_up_on_an_engine_that_never_answers() {
     let metadata = suffering((0..100).map(|_| Mishap::RequestLost));
     assert!(matches!(create_note(&metadata, "a").await, Err(Error::Unsettled)));

@@ -6,6 +6,7 @@
 //!
 //! Invariant (kept): no request is answered for a legacy repository that has no record, and a
 //! record comes with a job. So the migration cannot end without one that anybody has been told of.
+//! Only a read is, while there is no room for the record (`unrecorded.rs`).
 
 use std::time::Duration;
 
@@ -148,13 +149,19 @@ impl Migration {
         }
     }
 
-    /// Where the legacy hub redirects a name that stands for nothing here. Once `verify` has
+    /// Where a name leads that stands for nothing here, by the legacy hub's word. Once `verify` has
     /// passed the hub may have been turned off, and is no longer waited for.
     pub async fn learn_alias(&self, name: &RepositoryName) -> Result<Option<Alias>> {
-        match self.is_verified().await? {
-            true => self.aliases.learn_unless_silent(name).await,
-            false => self.aliases.learn(name).await,
+        let stored = async || Ok(self.catalog.aliases(name).await?.current().cloned());
+        if !self.is_verified().await? {
+            let started = self.recent_control().await?.started.is_some();
+            self.aliases.learn_noting_start(name, started).await?;
+        } else if let Some(alias) = stored().await? {
+            return Ok(Some(alias));
+        } else {
+            self.aliases.learn_unless_silent(name).await?;
         }
+        stored().await
     }
 
     /// Records a repository that the legacy hub has just made. `before` is what its name stood for.
@@ -334,7 +341,11 @@ impl Migration {
         if let Some(aside) = newest.filter(|newest| same.is_none() && !newest.deleted) {
             self.inherit_purges(aside, &record, &mut transaction).await?;
         }
-        self.commit_record(name, transaction, record).await
+        let adopted = self.commit_record(name, transaction, record).await?;
+        if adopted.is_some() && same.is_some() && started {
+            self.try_tokens_if_paused(name);
+        }
+        Ok(adopted)
     }
 
     /// `None` only if the legacy hub denies the name in so many words.
@@ -360,10 +371,15 @@ impl Migration {
             seen_since_start: false,
             gated: false,
             made_for_local: false,
+            is_rescued: false,
         }
     }
 
-    fn record_for(&self, theirs: &legacy::Repository, started: bool) -> RepositoryRecord {
+    pub(crate) fn record_for(
+        &self,
+        theirs: &legacy::Repository,
+        started: bool,
+    ) -> RepositoryRecord {
         RepositoryRecord {
             id: self.catalog.new_id(&theirs.name),
             private: theirs.private,
@@ -373,6 +389,7 @@ impl Migration {
             seen_since_start: started,
             gated: theirs.gated,
             made_for_local: false,
+            is_rescued: false,
         }
     }
 

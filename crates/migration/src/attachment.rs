@@ -11,16 +11,18 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, RepositoryRecord};
+use tessera_catalog::{Catalog, RepositoryName, RepositoryRecord};
 use tessera_legacy::LegacyHub;
 use tessera_metadata::{Key, Metadata, Record, Version};
+use tessera_store::Store;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::control::{Control, HOME};
 use crate::kept_tokens::KeptTokens;
+use crate::rename::is_superseded;
 use crate::sample::{holds, sample};
-use crate::{Error, MAX_ATTEMPTS, Result};
+use crate::{Error, Leftovers, MAX_ATTEMPTS, Result};
 
 const POLL: Duration = Duration::from_secs(1);
 /// How long a hub at a new address has to show that it is the store's.
@@ -65,6 +67,7 @@ impl Seen {
 /// One node's view of the store's legacy hub. Every node has one, with or without `--legacy`.
 pub struct Attachment {
     metadata: Metadata,
+    store: Store,
     catalog: Catalog,
     /// The address that this node was given, and the client for it.
     own: Option<(String, Arc<dyn LegacyHub>)>,
@@ -73,14 +76,16 @@ pub struct Attachment {
 
 impl Attachment {
     /// Makes no request. The node may not serve until [`Self::check`] has succeeded.
-    pub fn new(
-        metadata: Metadata,
-        catalog: Catalog,
-        own: Option<(&str, Arc<dyn LegacyHub>)>,
-    ) -> Self {
+    pub fn new(store: Store, catalog: Catalog, own: Option<(&str, Arc<dyn LegacyHub>)>) -> Self {
         let own = own.map(|(address, hub)| (canonical(address), hub));
         let unknown = "this node has not yet read which legacy hub the store has".to_owned();
-        Self { metadata, catalog, own, objection: watch::Sender::new(Some(unknown)) }
+        Self {
+            metadata: store.metadata().clone(),
+            store,
+            catalog,
+            own,
+            objection: watch::Sender::new(Some(unknown)),
+        }
     }
 
     /// Whether a node without a legacy hub must not serve this store, by a linearizable read.
@@ -209,7 +214,13 @@ impl Attachment {
             if self.own.is_some() {
                 return refuse("restart every node without --legacy first");
             }
-            self.metadata.delete(&Key::<Attached>::new(HOME)).await?;
+            Leftovers { store: &self.store, catalog: &self.catalog }.set_all_aside().await?;
+            let key = Key::<Attached>::new(HOME);
+            if let Some(version) = seen.version
+                && !self.metadata.delete_if(&key, version).await?.is_committed()
+            {
+                return Err(Error::Contended);
+            }
             return self.check().await;
         }
         if seen.is_needed() && !unverified {
@@ -218,8 +229,23 @@ impl Attachment {
         if seen.is_needed() && (!seen.control.estate_is_known() || self.has_unswitched().await?) {
             return refuse("some repositories have not switched");
         }
+        if seen.is_needed()
+            && let Some(name) = self.find_sole_copy().await?
+        {
+            return refuse(&format!(
+                "our copy of {name} is set aside, and nothing could reach it afterwards: salvage or \
+                 drop it. If the hub is gone, first keep every client away from the gateways, and \
+                 read \"Turn the legacy hub off\" in docs/migration.md"
+            ));
+        }
         let detached = Attached { is_detached: true, ..seen.attached.unwrap_or_default() };
         self.replace(seen.version, detached).await
+    }
+
+    /// What is left of a hub that was given up before the start. `None` if the store has a hub.
+    pub async fn leftovers(&self) -> Result<Option<Leftovers<'_>>> {
+        let has_no_hub = self.own.is_none() && Seen::read(&self.metadata).await?.attached.is_none();
+        Ok(has_no_hub.then_some(Leftovers { store: &self.store, catalog: &self.catalog }))
     }
 
     async fn replace(&self, seen: Option<Version>, attached: Attached) -> Result<()> {
@@ -227,6 +253,17 @@ impl Attachment {
             return Err(Error::Contended);
         }
         self.check().await
+    }
+
+    /// The name of a copy that is set aside, and may hold the only bytes of its files.
+    async fn find_sole_copy(&self) -> Result<Option<RepositoryName>> {
+        let (store, catalog) = (&self.store, &self.catalog);
+        for copy in (Leftovers { store, catalog }).list().await? {
+            if !is_superseded(store, catalog, &copy).await? {
+                return Ok(Some(copy.repository));
+            }
+        }
+        Ok(None)
     }
 
     async fn has_unswitched(&self) -> Result<bool> {

@@ -9,8 +9,10 @@
 //! ref is known to be absent in the same way, by counting creations.
 //!
 //! A write from before the start may have been undone on the hub directly, so its record proves
-//! nothing by itself. Where a listing disagrees with one, the hub is asked for that ref by another
-//! route, and the record holds if that answer bears it out.
+//! nothing by itself. Where a listing disagrees with one, the record holds unless the hub shows that
+//! the write was really undone: for a branch by the way in which it refuses a commit
+//! (`true_head.rs`), and for a tag by the way in which it refuses a branch (`early_tags.rs`).
+//! A record from before a restore is doubted in the same way (`restored.rs`).
 //!
 //! Invariant (kept): refs are imported only from a listing that agrees with every record that
 //! still holds, unless the operator waives the difference (`models/switch.pml`).
@@ -28,7 +30,7 @@ use tessera_store::RepositoryId;
 
 use crate::import::{Import, Occasion};
 use crate::many_refs::{ImportedRefs, scan_imported};
-use crate::{Error, Migration, Obstacle, Reason, Result};
+use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result};
 
 /// The legacy hub's refs, with what was known of them before they were listed.
 pub(crate) struct Listing {
@@ -39,10 +41,24 @@ pub(crate) struct Listing {
 }
 
 /// Where each ref of a listing stands.
-type Heads<'a> = BTreeMap<&'a RefName, Head>;
+pub(crate) type Heads<'a> = BTreeMap<&'a RefName, Head>;
 
-fn by_name(heads: &[(RefName, Head)]) -> Heads<'_> {
+pub(crate) fn by_name(heads: &[(RefName, Head)]) -> Heads<'_> {
     heads.iter().map(|(name, head)| (name, *head)).collect()
+}
+
+/// Whether a ref's short name is also that of another.
+pub(crate) fn has_namesake(heads: &Heads<'_>, name: &RefName) -> bool {
+    let kinds = [RefName::Branch, RefName::Tag].map(|kind| kind(name.short().to_owned()));
+    kinds.iter().any(|other| other != name && heads.contains_key(other))
+}
+
+/// Not every hub knows full names, so one is used only where the short one may mean another ref.
+pub(crate) fn revision_for(heads: &Heads<'_>, name: &RefName) -> String {
+    match has_namesake(heads, name) {
+        true => name.to_string(),
+        false => name.short().to_owned(),
+    }
 }
 
 /// Takes the place of a ref's name, for a commit that no ref need reach.
@@ -147,7 +163,8 @@ impl Migration {
             return Ok(());
         }
         // The hub does not say which branch is the default, so any will do if `main` truly lacks it.
-        if self.only_listing_lacks(seen, &heads, &main, &wanted).await?.is_empty() {
+        let other = self.head_by_another_route(seen, &heads, &main).await?;
+        if self.only_listing_lacks(seen, heads.get(&main), other, vec![commit]).await?.is_empty() {
             for (_, head) in heads.iter().filter(|(name, _)| matches!(name, RefName::Branch(_))) {
                 if self.reaches(seen.id, *head, commit).await? {
                     return Ok(());
@@ -212,12 +229,14 @@ impl Migration {
         // The hub itself rewrites and deletes the refs that are neither branches nor tags.
         let imported = imported.filter(|it| !matches!(it.0, RefName::Other(_)));
         let imported = imported.filter(|_| !fault::planted("BUG_IMPORT_FORGOTTEN"));
-        let imported = imported.map(|it| (&it.0, it.1.commit, Some(it.2)));
+        let imported = imported.map(|it| (&it.0, it.1.commit, Some(it.2), it.3));
         let acknowledged = listing.acknowledged.iter().map(|(_, it)| it);
-        let acknowledged = acknowledged.map(|it| (&it.name, it.commit, it.deletions_ended));
+        let acknowledged =
+            acknowledged.map(|it| (&it.name, it.commit, it.deletions_ended, it.epoch));
 
-        let [mut owed, mut early] = [(); 2].map(|()| BTreeMap::<&RefName, BTreeSet<_>>::new());
-        for (name, commit, deletions_ended) in imported.chain(acknowledged) {
+        let [mut owed, mut early, mut restored] =
+            [(); 3].map(|()| BTreeMap::<&RefName, BTreeSet<_>>::new());
+        for (name, commit, deletions_ended, epoch) in imported.chain(acknowledged) {
             let holds = match deletions_ended {
                 Some(_) if fault::planted("BUG_ANY_DELETION_EXCUSES") => begun.deletions(name) == 0,
                 Some(ended) => begun.deletions(name) == ended,
@@ -228,7 +247,9 @@ impl Migration {
                 }
                 None => false,
             };
-            if holds {
+            if holds && self.is_restored(epoch) {
+                restored.entry(name).or_default().insert(commit);
+            } else if holds {
                 owed.entry(name).or_default().insert(commit);
             } else if deletions_ended.is_none()
                 && since_start.deletions(name) == 0
@@ -238,12 +259,22 @@ impl Migration {
                 early.entry(name).or_default().insert(commit);
             }
         }
+        let mut found = BTreeSet::new();
         for (name, commits) in early {
-            for commit in self.only_listing_lacks(seen, &heads, name, &commits).await? {
+            let lacking = self.not_undone(seen, &heads, name, &commits, changes).await?;
+            if lacking.is_empty() && matches!(name, RefName::Tag(_)) {
+                let doubt = self.doubt_early_tag(&seen.name, &heads, (name, &commits), changes);
+                found.extend(Box::pin(doubt).await?);
+            }
+            for commit in lacking {
                 owed.entry(name).or_default().insert(commit);
             }
         }
-        let mut found = BTreeSet::new();
+        for (name, commits) in restored {
+            if Box::pin(self.outlasts_restore(seen, &heads, (name, &commits), changes)).await? {
+                owed.entry(name).or_default().extend(commits);
+            }
+        }
         for (name, commits) in &owed {
             let missing = self.unreached(repository, heads.get(name).copied(), commits).await?;
             found.extend(missing.first().map(|newest| match missing.len() {
@@ -251,15 +282,25 @@ impl Migration {
                 count => format!("{name} no longer has {count} commits, the newest being {newest}"),
             }));
         }
-        for RefChange { name, creates, ended, creations_ended, .. } in &listing.changes {
+        for change @ RefChange { name, creates, ended, creations_ended, epoch, .. } in
+            &listing.changes
+        {
             // A hub may let a commit create its branch, and then that commit is owed.
             let is_back =
                 heads.contains_key(name) && !owed.contains_key(name) && *name != RefName::main();
             let is_gone = match creations_ended {
                 _ if *creates || !*ended || !is_back => false,
-                Some(ended) => *ended == begun.creations(name),
+                Some(ended) if *ended != begun.creations(name) => false,
+                Some(_) if !self.is_restored(*epoch) => true,
+                Some(_) => {
+                    self.is_absent_there(seen, &heads, name).await?
+                        || Box::pin(
+                            self.deletion_outlasts_restore(seen.id, &heads, change, changes),
+                        )
+                        .await?
+                }
                 None if since_start.deletions(name) > 0 => false,
-                None => self.head_by_another_route(seen, &heads, name).await?.is_none(),
+                None => self.is_absent_there(seen, &heads, name).await?,
             };
             if is_gone {
                 found.insert(format!("{name} is listed again, although it was deleted"));
@@ -268,19 +309,57 @@ impl Migration {
         Ok(found.into_iter().collect())
     }
 
-    /// Those of these commits that a ref lacks in the listing, and has by another route.
-    async fn only_listing_lacks(
+    /// Those of these commits from before the start that a ref lacks in the listing, unless the hub
+    /// shows that the ref has really lost them.
+    pub(crate) async fn not_undone(
         &self,
         seen: &Repository,
         heads: &Heads<'_>,
         name: &RefName,
         commits: &BTreeSet<CommitId>,
+        changes: &[RefChange],
     ) -> Result<Vec<CommitId>> {
-        let listed = heads.get(name).copied();
-        let mut missing = self.unreached(seen.id, listed, commits).await?;
-        let Some(&oldest) = missing.last() else { return Ok(missing) };
-        let log = match self.head_by_another_route(seen, heads, name).await? {
-            Some(head) if listed.is_none_or(|listed| listed.commit != head) => {
+        let listed = heads.get(name);
+        let missing = self.unreached(seen.id, listed.copied(), commits).await?;
+        let Some(&newest) = missing.first() else { return Ok(missing) };
+        let deleted_it =
+            |it: &RefChange| !it.creates && it.name == *name && it.commit == Some(newest);
+        let branch = match name {
+            RefName::Branch(branch) if !changes.iter().any(deleted_it) => branch,
+            _ => {
+                let other = self.head_by_another_route(seen, heads, name).await?;
+                return self.only_listing_lacks(seen, listed, other, missing).await;
+            }
+        };
+        let mut said = listed.map(|head| head.commit);
+        for _ in 0..MAX_ATTEMPTS {
+            let is_true = match said {
+                Some(head) => self.truly_stands_at(&seen.name, branch, head).await?,
+                None => self.truly_lacks(&seen.name, branch).await?,
+            };
+            if is_true {
+                return self.only_listing_lacks(seen, listed, said, missing).await;
+            }
+            // The branch may simply have moved since it was read.
+            let again = self.head_by_another_route(seen, heads, name).await?;
+            if std::mem::replace(&mut said, again) == again {
+                return Ok(missing);
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// Those of the commits that a ref is `missing` in the listing, newest first, which it has if
+    /// it stands at `other`.
+    async fn only_listing_lacks(
+        &self,
+        seen: &Repository,
+        listed: Option<&Head>,
+        other: Option<CommitId>,
+        mut missing: Vec<CommitId>,
+    ) -> Result<Vec<CommitId>> {
+        let log = match (other, missing.last()) {
+            (Some(head), Some(&oldest)) if listed.is_none_or(|listed| listed.commit != head) => {
                 self.log_down_to(&seen.name, &head.to_string(), oldest).await?
             }
             _ => BTreeSet::new(),
@@ -289,20 +368,28 @@ impl Migration {
         Ok(missing)
     }
 
+    /// Whether the hub denies a ref that it lists.
+    async fn is_absent_there(
+        &self,
+        seen: &Repository,
+        heads: &Heads<'_>,
+        name: &RefName,
+    ) -> Result<bool> {
+        Ok(self.head_by_another_route(seen, heads, name).await?.is_none()
+            || match name {
+                RefName::Branch(branch) => self.truly_lacks(&seen.name, branch).await?,
+                _ => Box::pin(self.truly_has_tag(&seen.name, heads, name)).await? == Some(false),
+            })
+    }
+
     /// Where the hub says that a ref stands, when it is asked for that one alone.
-    async fn head_by_another_route(
+    pub(crate) async fn head_by_another_route(
         &self,
         seen: &Repository,
         heads: &Heads<'_>,
         name: &RefName,
     ) -> Result<Option<CommitId>> {
-        // Not every hub knows full names, so one is used only where the short one may mean another.
-        let kinds = [RefName::Branch, RefName::Tag].map(|kind| kind(name.short().to_owned()));
-        let revision = match kinds.iter().any(|other| other != name && heads.contains_key(other)) {
-            true => name.to_string(),
-            false => name.short().to_owned(),
-        };
-        self.commit_there(&seen.name, &revision).await
+        self.commit_there(&seen.name, &revision_for(heads, name)).await
     }
 
     /// The commit that a revision means on the legacy hub, if it means any.
@@ -333,7 +420,7 @@ impl Migration {
     }
 
     /// Those of these commits that `head` does not reach, newest first.
-    async fn unreached(
+    pub(crate) async fn unreached(
         &self,
         repository: RepositoryId,
         head: Option<Head>,

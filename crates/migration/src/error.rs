@@ -17,6 +17,8 @@ pub enum Error {
     CrossedTheSwitch,
     #[error("{}", .0.join("; "))]
     BadFiles(Vec<String>),
+    #[error("{0}: {1}")]
+    NotServed(String, tessera_legacy::Error),
     #[error("{}", Vec::from_iter(.0.iter().map(ToString::to_string)).join("; "))]
     Blocked(Vec<crate::Obstacle>),
     #[error("{0}")]
@@ -48,7 +50,7 @@ pub enum Error {
     #[error("our copy lacks {0}: add --accept-loss to keep the rest")]
     Incomplete(crate::Salvaged),
     #[error(
-        "the legacy hub's answers do not show what token {0} may do: if this lasts, revoke it, or state its scope with `tessera migrate import-tokens --only`"
+        "the legacy hub's answers do not show what token {0} may do: if this lasts, revoke it, or state its scope with `tessera migrate import-tokens --only`, or waive `closed` where nobody may write"
     )]
     TokenUntried(tessera_accounts::TokenId),
     #[error(
@@ -101,6 +103,7 @@ impl Error {
             Self::Blocked(_) | Self::StillNeeded(_) => ErrorKind::Conflict,
             Self::BadWaiver(_) | Self::UnfitHub(_) => ErrorKind::Invalid,
             Self::NotShown
+            | Self::NotServed(..)
             | Self::OtherIncarnation(_)
             | Self::HubNotCredible(_)
             | Self::TokenUnconfirmed(_)

@@ -16,7 +16,7 @@ use crate::{Obstacle, Reason, Result};
 const TOKENS_NAMED: usize = 5;
 
 #[derive(Serialize, Deserialize)]
-struct Exception {
+pub(crate) struct Exception {
     token: TokenId,
 }
 

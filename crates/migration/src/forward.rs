@@ -15,7 +15,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tessera_catalog::{CommitId, Error as CatalogError, RefName, Repository, RepositoryName};
+use futures::future::try_join_all;
+use tessera_catalog::{
+    CommitId, Error as CatalogError, RefName, Repository, RepositoryName, RepositoryRecord,
+};
 use tessera_legacy::{self as legacy, Absent, Credential, Write, all_pages};
 use tessera_metadata::Transaction;
 use tessera_runtime::{ErrorKind, fault};
@@ -41,9 +44,18 @@ pub enum Forwarded {
     Done(Option<CommitId>),
     /// It had no effect, and the repository is ours now. Make it here.
     Ours,
-    /// This commit landed after the switch had looked. Apply it anew, and then
-    /// [say so](Migration::note_applied_anew).
+    /// This commit landed after the switch had looked. Apply it anew, and then say
+    /// [that it was](Migration::note_applied_anew), or [that it is refused](Migration::note_refused).
     Missed(CommitId),
+}
+
+/// Whose condition a write carries, if it carries one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// Its sender relies on it.
+    Senders,
+    /// The gateway has given a commit its parent. Its sender would be content with any other.
+    Gateways,
 }
 
 /// A write that the legacy hub has made or refused.
@@ -87,7 +99,12 @@ impl Migration {
         }
         for _ in 0..MAX_ATTEMPTS {
             if seen.is_none() {
-                seen = self.first_record(name).await?;
+                seen = match self.first_record(name).await {
+                    Err(error) if error.kind() == ErrorKind::Full => {
+                        Some(Box::pin(self.stand_in(name)).await?.ok_or(error)?)
+                    }
+                    found => found?,
+                };
             } else if !is_switched(&seen) && !seen.as_ref().is_some_and(is_legacy) {
                 seen = self.confirm(name, seen).await?;
             }
@@ -95,7 +112,7 @@ impl Migration {
                 self.lately_forwarded.remove(name);
                 return Ok(None);
             };
-            let asked = repository.id;
+            let (asked, is_recorded) = (repository.id, repository.is_recorded());
             let answer = tokio::select! {
                 biased;
                 answer = ask(repository) => answer,
@@ -110,6 +127,9 @@ impl Migration {
             }
             let (answer, after) = tokio::join!(biased; complete(answer), self.settled(name));
             seen = after?;
+            if seen.is_none() && !is_recorded {
+                return Ok(Some(answer));
+            }
             if let Some(now) = seen.take_if(|now| is_legacy(now) && now.id == asked) {
                 self.metrics.forwarded_reads.inc();
                 self.lately_forwarded.insert(name.clone(), now);
@@ -117,6 +137,24 @@ impl Migration {
             }
         }
         Err(Error::Contended)
+    }
+
+    /// The records of names that the legacy hub has just listed. As after any read, a seal is waited
+    /// for, since the switch may drop a commit that the list shows.
+    pub async fn records_after_listing(
+        &self,
+        names: &[&RepositoryName],
+    ) -> Result<Vec<Option<RepositoryRecord>>> {
+        let keys: Vec<_> = names.iter().map(|name| self.catalog.name_key(name)).collect();
+        let found = names.iter().zip(self.metadata.get_many(&keys).await?);
+        let records = found.map(|(name, found)| async move {
+            let now = match found.map(|found| Repository::read(name, found)) {
+                Some(found) if is_sealed(&found) => self.settled(name).await?,
+                found => found,
+            };
+            Ok(now.map(|now| now.record))
+        });
+        try_join_all(records).await
     }
 
     /// Frees a read that was sent on an old guess, to a hub that may have been turned off since.
@@ -137,6 +175,7 @@ impl Migration {
         credential: &Credential,
         to: &Repository,
         write: &Write,
+        condition: Condition,
     ) -> Result<Forwarded> {
         let Some(Sent { to, entry, note, answer }) = self.send(credential, to, write).await? else {
             return Ok(Forwarded::Ours);
@@ -176,7 +215,7 @@ impl Migration {
         let is_deleted = patiently(|| async { Ok(self.catalog.find(to.id).await?.is_none()) });
         if !creates && is_deleted.await? {
             let may_stand = saw.unwrap_or(false)
-                || patiently(|| self.deletion_hides_no_conflict(&to, write)).await?;
+                || patiently(|| self.deletion_hides_no_conflict(&to, write, condition)).await?;
             return if may_stand {
                 Ok(Forwarded::Done(commit))
             } else {
@@ -235,7 +274,7 @@ impl Migration {
                 }
             }
             let mut note = None;
-            if matches!(write, Write::Commit(_)) {
+            if let Write::Commit(_) = write {
                 patiently(|| self.note_commit(&entry)).await?;
             } else {
                 note = patiently(|| self.note_write(&seen, &entry)).await?;
@@ -248,6 +287,13 @@ impl Migration {
                 return Ok(None);
             }
             fault::gate("write-before-forward").await;
+            if note.is_some()
+                && let Err(error) = Box::pin(self.require_not_replaced()).await
+            {
+                self.withdraw(&entry).await;
+                self.drop_note(note).await;
+                return Err(error);
+            }
             match self.legacy.write(credential, name, write).await {
                 answer @ (Ok(_) | Err(legacy::Error::Refused(_))) => {
                     return Ok(Some(Sent { to: seen, entry, note, answer }));
@@ -346,9 +392,14 @@ impl Migration {
     /// If the legacy hub had authority to the end, its answer stands. Otherwise the write may have
     /// missed the switch, and its condition was then judged against refs that no longer counted: a
     /// commit made here may have been acknowledged with the same parent.
-    async fn deletion_hides_no_conflict(&self, to: &Repository, write: &Write) -> Result<bool> {
+    async fn deletion_hides_no_conflict(
+        &self,
+        to: &Repository,
+        write: &Write,
+        condition: Condition,
+    ) -> Result<bool> {
         let has_condition = match write {
-            Write::Commit(new) => new.parent.is_some(),
+            Write::Commit(new) => new.parent.is_some() && condition == Condition::Senders,
             Write::Delete => false,
             Write::Create { .. } | Write::CreateRef { .. } | Write::DeleteRef(_) => true,
         };
@@ -463,7 +514,7 @@ impl Migration {
 }
 
 /// Repeats a step before or after a forward, since the write as a whole cannot be repeated.
-async fn patiently<T, F: Future<Output = Result<T>>>(step: impl Fn() -> F) -> Result<T> {
+pub(crate) async fn patiently<T, F: Future<Output = Result<T>>>(step: impl Fn() -> F) -> Result<T> {
     let may_pass = |error: &Error| error.kind() == ErrorKind::Retry;
     tessera_runtime::patiently(LONGEST_RETRYING, may_pass, step).await
 }

@@ -70,7 +70,7 @@ impl Migration {
             }
         }
         for ours in &sample {
-            if is_listed(&*self.legacy, &ours.name).await? || holds(&*self.legacy, ours).await? {
+            if is_listed(self, &ours.name).await? || holds(&*self.legacy, ours).await? {
                 return Ok(None);
             }
         }

@@ -9,10 +9,11 @@
 
 use futures::TryStreamExt;
 use tessera_catalog::{Acknowledged, CommitId, RefName, RepositoryName, RepositoryRecord};
-use tessera_legacy::{Listed, all_pages};
+use tessera_legacy::Listed;
 use tessera_store::{RepositoryId, Retired};
 
 use crate::authority::is_switched;
+use crate::listing::lists_id;
 use crate::{Error, Migration, Result};
 
 impl Migration {
@@ -36,7 +37,7 @@ impl Migration {
     }
 
     /// Whether the legacy hub needs nothing more of an incarnation, because it has switched or been
-    /// deleted. One that is set aside counts as deleted only if nothing suggests that it lives on.
+    /// deleted. One that is set aside counts as deleted only if the hub has it under no name.
     pub async fn has_ended_there(&self, id: RepositoryId) -> Result<bool> {
         if is_switched(&self.catalog.find(id).await?)
             || self.metadata.get(&id.key::<Retired>()).await?.is_some()
@@ -50,8 +51,18 @@ impl Migration {
             // It has returned, or a new holder of its name hides where a rename has taken it.
             return Ok(false);
         };
-        Ok(self.legacy.moved_to(&name).await?.is_none()
-            && self.listed_names(&name, &[&ours.record]).await?.is_empty())
+        if self.legacy.moved_to(&name).await?.is_some()
+            || !self.listed_names(&name, &[&ours.record]).await?.is_empty()
+        {
+            return Ok(false);
+        }
+        // It may have gone to another owner, on a hub that does not redirect old names.
+        match lists_id(self, name.kind(), ours.legacy_id()).await? {
+            Some(is_listed) => Ok(!is_listed),
+            // A deletion's record is withdrawn only after the incarnation has been retired.
+            None => Ok(self.has_unconfirmed_deletion(&name).await?
+                || self.metadata.get(&id.key::<Retired>()).await?.is_some()),
+        }
     }
 
     /// The names under which the hub lists these copies' ids, among those of the owner of `name`.
@@ -60,7 +71,7 @@ impl Migration {
         name: &RepositoryName,
         copies: &[&RepositoryRecord],
     ) -> Result<Vec<RepositoryName>> {
-        let mut all = all_pages(|at| self.legacy.repositories(name.kind(), Some(name.owner()), at));
+        let mut all = self.list_all(name.kind(), Some(name.owner()));
         let mut names = Vec::new();
         while let Some(listed) = all.try_next().await? {
             if let Listed::Repository(theirs) = listed

@@ -2,10 +2,7 @@
 //!
 //! A token may never be shown to a gateway again before the hub is off. It is listed under its user
 //! and each of their organisations, until a node has gone without the hub.
-//!
-//! Invariant: no repository switches while a token is listed as untried under its owner, unless the
-//! operator waives that. The worker first tries the token on that repository. Otherwise a token that
-//! the hub limits without saying so would gain all its user's rights at the switch.
+//! `trials.rs` and `revocations.rs` have what the hub is asked.
 
 use std::collections::BTreeMap;
 
@@ -50,6 +47,11 @@ impl KeptTokens {
         self.change(owner, secret, |_| false).await
     }
 
+    /// Lists a token as untried, unless it is listed already.
+    pub(crate) async fn note_new(&self, owner: &str, secret: &str) -> Result<()> {
+        self.change(owner, secret, |is_tried| is_tried.unwrap_or(false)).await
+    }
+
     /// To be called once the token's record says what trying it has shown.
     pub(crate) async fn note_tried(&self, owner: &str, token: TokenId) -> Result<()> {
         let key = self.list(owner).with(token);
@@ -62,6 +64,12 @@ impl KeptTokens {
     pub(crate) async fn of(&self, owner: &str) -> Result<Vec<Entry>> {
         let entries = self.metadata.scan_all(self.list(owner));
         Ok(entries.map_ok(|(_, entry)| entry.value).try_collect().await?)
+    }
+
+    /// The text of one token that is listed under this owner, if this node can decrypt it.
+    pub(crate) async fn text(&self, owner: &str, token: TokenId) -> Result<Option<String>> {
+        let entry = self.metadata.get(&self.list(owner).with(token)).await?;
+        Ok(entry.and_then(|entry| self.accounts.recall(&entry.value.token)))
     }
 
     /// The text of every token that this node can decrypt. This reads every partition.

@@ -6,15 +6,17 @@
 //! | To follow | Start at |
 //! |---|---|
 //! | who has authority, and how a seal is made and broken | `authority.rs` |
-//! | when a forwarded request may be answered | `forward.rs` |
+//! | when a forwarded request may be answered | `forward.rs`, `missed.rs` |
 //! | the switch | `switch.rs` |
 //! | which legacy repository a name stands for | `adopt.rs`, `identity.rs` |
-//! | what happens when the legacy hub denies a repository | `set_aside.rs`, `vacancy.rs`, `neighbours.rs`, `salvage.rs`, `shadowed.rs` |
-//! | why a false list of refs does no harm | `backwards.rs`, `write_log.rs` |
+//! | what happens when the legacy hub denies a repository | `set_aside.rs`, `vacancy.rs`, `sightings.rs`, `neighbours.rs`, `salvage.rs`, `shadowed.rs` |
+//! | why a false list of refs does no harm | `backwards.rs`, `write_log.rs`, `true_head.rs`, `early_tags.rs`, `restored.rs` |
 //! | what blocks a switch, and how it is waived | `obstacle.rs` |
 //! | a rename on the legacy hub | `rename.rs`, `aliases.rs`, `purge_index.rs`, `old_copies.rs` |
-//! | what a legacy token may do, and when that ends | `tokens.rs`, `permits.rs`, `revocations.rs` |
-//! | which legacy hub a node must have | `attachment.rs` |
+//! | what a legacy token may do, and when that ends | `tokens.rs`, `trials.rs`, `permits.rs`, `revocations.rs`, `namesakes.rs` |
+//! | how reads go on while the metadata is full | `unrecorded.rs` |
+//! | purges, and how a purged file comes back | `purges.rs`, `returns.rs` |
+//! | which legacy hub a node must have | `attachment.rs`, `leftovers.rs` |
 //! | copying files and history | `import/mod.rs` |
 //! | jobs, fairness, demand and the rate limit | `work/mod.rs` |
 //! | plan, status and verify | `report/mod.rs` |
@@ -23,11 +25,14 @@
 
 mod absence;
 mod adopt;
+mod after_loss;
 mod aliases;
 mod attachment;
 mod authority;
 mod backwards;
+mod bounds;
 mod control;
+mod early_tags;
 mod error;
 mod exceptions;
 mod failed_hash;
@@ -37,9 +42,13 @@ mod health;
 mod identity;
 mod import;
 mod kept_tokens;
+mod late_trials;
+mod leftovers;
 mod listing;
 mod many_refs;
 mod metrics;
+mod missed;
+mod namesakes;
 mod neighbours;
 mod obstacle;
 mod old_copies;
@@ -50,18 +59,26 @@ mod progress;
 mod purge_index;
 mod purged_hashes;
 mod purges;
+mod recent_lists;
 mod refusals;
 mod rename;
 mod report;
+mod restored;
+mod returns;
 mod revocations;
 mod salvage;
+mod salvages_begun;
 mod sample;
 mod set_aside;
 mod shadowed;
+mod sightings;
 mod strangers;
 mod switch;
 mod tokens;
+mod trials;
+mod true_head;
 mod under_way;
+mod unrecorded;
 mod unsupported;
 mod vacancy;
 mod waiver;
@@ -84,12 +101,14 @@ use tessera_store::{RepositoryId, Store};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+pub use after_loss::mend_after_loss;
 pub use attachment::Attachment;
 pub use control::{Goal, Selection};
 pub use error::{Error, Result};
 pub use failed_hash::FailedHash;
-pub use forward::Forwarded;
+pub use forward::{Condition, Forwarded};
 pub use health::LegacyHealth;
+pub use leftovers::Leftovers;
 pub use obstacle::{Obstacle, Reason};
 pub use old_copies::OldCopies;
 pub use permits::Permit;
@@ -97,7 +116,7 @@ pub use report::{
     AccountStatus, Basis, Blocked, Finding, Phase, Plan, ReadEarlier, Remaining, RepositoryStatus,
     Reread, Stage, Status, Tally, Verification,
 };
-pub use salvage::Salvaged;
+pub use salvage::{Salvaged, legacy_id_of};
 pub use set_aside::{Cause, SetAside};
 pub use switch::Left;
 
@@ -147,7 +166,9 @@ pub struct Shared {
     legacy: Arc<dyn LegacyHub>,
     aliases: aliases::Aliases,
     neighbours: neighbours::Neighbours,
+    recent_lists: recent_lists::RecentLists,
     refusals: refusals::Refusals,
+    sightings: sightings::Sightings,
     settings: Settings,
     metrics: metrics::Metrics,
     /// The operator's orders, and when the reading of them began.
@@ -156,12 +177,15 @@ pub struct Shared {
     found_credible: Mutex<Option<Instant>>,
     /// When this node last waited in vain for any answer from the legacy hub.
     found_silent: Mutex<Option<Instant>>,
+    /// Whether the legacy hub has made a write that was meant to be refused (`true_head.rs`).
+    makes_any_write: AtomicBool,
     /// Whether this node has seen that no repository is left to switch.
     all_switched: tokio::sync::Mutex<bool>,
     /// Never a reason to answer: see [`Migration::likely_legacy`].
     lately_forwarded: Cache<RepositoryName, Repository>,
     /// The commits that this node has noted as read by their ids.
     pins_noted: Cache<(RepositoryId, CommitId), ()>,
+    unrecorded: unrecorded::Unrecorded,
     questions: revocations::Questions,
     /// What this node found when it tried a token on an owner's repositories, and when that was.
     tokens_probed: Cache<(TokenId, String), (Probe, Instant)>,
@@ -169,11 +193,13 @@ pub struct Shared {
     permits: permits::Permits,
     exceptions: exceptions::Exceptions,
     kept_tokens: kept_tokens::KeptTokens,
+    rounds: late_trials::Rounds,
     /// When this node last said that a repository is in demand.
     demanded: Cache<RepositoryName, Instant>,
     workers: AtomicU32,
     /// Whether this node's worker has room for a job, and can find none.
     wants_work: AtomicBool,
+    reach: work::Reach,
     overload_limit: work::OverloadLimit,
     /// One for each [`work::Haste`], so that an urgent copy never queues behind another's wait.
     credit: [tokio::sync::Mutex<work::Credit>; 2],
@@ -183,6 +209,7 @@ pub struct Shared {
     window: Arc<Window>,
     round_trips: work::RoundTrips,
     courtesy: work::Courtesy,
+    standstill: report::Standstill,
     census: Mutex<Option<report::Census>>,
     census_turn: Arc<tokio::sync::Mutex<()>>,
     /// Tells this node's worker that there may be a new job.
@@ -198,6 +225,9 @@ impl Deref for Migration {
 }
 
 impl Migration {
+    /// The tables in which a token is noted under its owners, before its own record is written.
+    pub const TOKEN_NOTES: [&str; 2] = [kept_tokens::Entry::TABLE, exceptions::Exception::TABLE];
+
     /// Makes no request. Nothing is copied until someone runs [`Self::work`].
     pub fn new(
         store: Store,
@@ -206,15 +236,23 @@ impl Migration {
         legacy: Arc<dyn LegacyHub>,
         settings: Settings,
     ) -> Self {
+        let sightings = sightings::Sightings::new(store.metadata().clone(), catalog.clone());
         Self(Arc::new(Shared {
             metadata: store.metadata().clone(),
             exceptions: exceptions::Exceptions::new(store.metadata().clone(), accounts.clone()),
             strangers: strangers::Strangers::default(),
             kept_tokens: kept_tokens::KeptTokens::new(store.metadata().clone(), accounts.clone()),
             permits: permits::Permits::default(),
-            aliases: aliases::Aliases::new(catalog.clone(), legacy.clone()),
+            aliases: aliases::Aliases::new(catalog.clone(), legacy.clone(), sightings.clone()),
+            rounds: late_trials::Rounds::default(),
             neighbours: neighbours::Neighbours::new(store.metadata().clone(), legacy.clone()),
+            recent_lists: recent_lists::RecentLists::new(
+                legacy.clone(),
+                sightings.clone(),
+                settings.token_lifetime,
+            ),
             refusals: refusals::Refusals::new(store.metadata().clone(), legacy.clone()),
+            sightings,
             store,
             catalog,
             accounts,
@@ -223,25 +261,34 @@ impl Migration {
             control: Mutex::new(None),
             found_credible: Mutex::new(None),
             found_silent: Mutex::new(None),
+            makes_any_write: AtomicBool::new(false),
             all_switched: tokio::sync::Mutex::default(),
             lately_forwarded: Cache::new(CACHED_ITEMS),
             pins_noted: Cache::new(CACHED_ITEMS),
+            unrecorded: Mutex::default(),
             questions: revocations::Questions::default(),
             tokens_probed: Cache::new(CACHED_ITEMS),
             demanded: Cache::new(CACHED_ITEMS),
             workers: AtomicU32::new(1),
             wants_work: AtomicBool::new(false),
+            reach: work::Reach::default(),
             overload_limit: Default::default(),
             credit: Default::default(),
             request_credit: Default::default(),
             window: Arc::default(),
             round_trips: work::RoundTrips::default(),
             courtesy: work::Courtesy::new(settings.jobs.max(1)),
+            standstill: report::Standstill::default(),
             census: Mutex::new(None),
             census_turn: Arc::default(),
             news: Notify::new(),
             settings,
         }))
+    }
+
+    /// The settings.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
     }
 
     /// The legacy hub. What it says of anything mutable counts only inside [`Self::read`].

@@ -9,10 +9,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::TryStreamExt;
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_legacy::{LegacyHub, Listed, Repository, Result, all_pages};
+use tessera_legacy::{Listed, Repository};
+
+use crate::sightings::Sighting;
+use crate::{Migration, Result};
 
 /// A busy hub may never give the same listing twice, so the passes are limited.
 const MAX_PASSES: usize = 4;
+/// A search that a client waits for, and can bring about, reads no more repositories in a pass.
+const MAX_SEARCHED: usize = 10_000;
 
 /// Every name that any pass showed.
 #[derive(Default)]
@@ -28,15 +33,15 @@ pub(crate) struct WholeListing {
 
 impl WholeListing {
     /// Lists models, datasets and spaces until two passes agree.
-    pub(crate) async fn take(hub: &dyn LegacyHub) -> Result<Self> {
+    pub(crate) async fn take(migration: &Migration) -> Result<Self> {
         let (mut listing, mut previous) = (Self::default(), None);
         for _ in 0..MAX_PASSES {
-            let mut digest = pass(hub, |listed| match listed {
+            let mut digest = pass(migration, |listed| match listed {
                 Listed::Repository(theirs) => drop(listing.repositories.insert(theirs.name)),
                 Listed::Misnamed(name) => drop(listing.misnamed.insert(name)),
             })
             .await?;
-            listing.add_spaces(hub, &mut digest).await?;
+            listing.add_spaces(migration, &mut digest).await?;
             listing.is_steady = previous.replace(digest) == Some(digest);
             if listing.is_steady {
                 break;
@@ -45,9 +50,11 @@ impl WholeListing {
         Ok(listing)
     }
 
-    async fn add_spaces(&mut self, hub: &dyn LegacyHub, digest: &mut Digest) -> Result<()> {
+    async fn add_spaces(&mut self, migration: &Migration, digest: &mut Digest) -> Result<()> {
         let mut cursor = None;
-        while let Some(page) = hub.spaces(cursor).await? {
+        while let Some(page) = migration.legacy.spaces(cursor).await? {
+            let sightings = page.items.iter().cloned().map(Sighting::Unservable);
+            migration.sightings.note(sightings.collect()).await?;
             page.items.iter().for_each(|name| digest.add(name));
             self.spaces.get_or_insert_default().extend(page.items);
             let Some(next) = page.next else { break };
@@ -59,12 +66,12 @@ impl WholeListing {
 
 /// The repositories that are not among `known`, from passes that are repeated until two agree.
 pub(crate) async fn others_than(
-    hub: &dyn LegacyHub,
+    migration: &Migration,
     known: &BTreeSet<RepositoryName>,
 ) -> Result<Vec<Repository>> {
     let (mut others, mut previous) = (BTreeMap::new(), None);
     for _ in 0..MAX_PASSES {
-        let digest = pass(hub, |listed| {
+        let digest = pass(migration, |listed| {
             if let Listed::Repository(theirs) = listed
                 && !known.contains(&theirs.name)
             {
@@ -80,17 +87,40 @@ pub(crate) async fn others_than(
 }
 
 /// Whether the listing of a repository's owner shows it. It costs far less than a whole listing.
-pub(crate) async fn is_listed(hub: &dyn LegacyHub, name: &RepositoryName) -> Result<bool> {
-    let items = all_pages(|cursor| hub.repositories(name.kind(), Some(name.owner()), cursor));
+pub(crate) async fn is_listed(migration: &Migration, name: &RepositoryName) -> Result<bool> {
+    let items = migration.list_all(name.kind(), Some(name.owner()));
     let is_it = |listed| matches!(listed, Listed::Repository(theirs) if theirs.name == *name);
     items.try_any(|listed| std::future::ready(is_it(listed))).await
 }
 
+/// Whether any owner has a repository with this `_id`. `None` if the listing is too long or too
+/// unsteady to tell.
+pub(crate) async fn lists_id(migration: &Migration, kind: Kind, id: &str) -> Result<Option<bool>> {
+    let mut previous = None;
+    for _ in 0..MAX_PASSES {
+        let mut items = migration.list_all(kind, None);
+        let (mut digest, mut searched) = (Digest::default(), 0);
+        while let Some(listed) = items.try_next().await? {
+            searched += 1;
+            match listed {
+                Listed::Repository(theirs) if theirs.id == id => return Ok(Some(true)),
+                _ if searched > MAX_SEARCHED => return Ok(None),
+                Listed::Repository(theirs) => digest.add(&theirs.id),
+                Listed::Misnamed(name) => digest.add(&name),
+            }
+        }
+        if previous.replace(digest) == Some(digest) {
+            return Ok(Some(false));
+        }
+    }
+    Ok(None)
+}
+
 /// Shows every model and dataset to `visit`.
-async fn pass(hub: &dyn LegacyHub, mut visit: impl FnMut(Listed)) -> Result<Digest> {
+async fn pass(migration: &Migration, mut visit: impl FnMut(Listed)) -> Result<Digest> {
     let mut digest = Digest::default();
     for kind in Kind::ALL {
-        let mut items = all_pages(|cursor| hub.repositories(kind, None, cursor));
+        let mut items = migration.list_all(kind, None);
         while let Some(listed) = items.try_next().await? {
             match &listed {
                 Listed::Repository(theirs) => digest.add(&format!("{} {}", theirs.name, theirs.id)),

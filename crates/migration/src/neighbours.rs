@@ -11,13 +11,14 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Kind, RepositoryName};
+use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 use tessera_legacy::{Absent, LegacyHub, Listed, Repository};
 use tessera_metadata::{Key, Metadata, Record};
 
 use crate::Result;
 use crate::first_pages::FirstPages;
+use crate::report::is_holders;
 use crate::set_aside::Former;
 
 /// Each may be deleted too, so one is not enough.
@@ -83,8 +84,8 @@ impl Neighbours {
         Ok(())
     }
 
-    /// Asks the hub about the neighbours of a repository that it denies.
-    pub(crate) async fn of(&self, denied: &Former) -> Result<Neighbourhood> {
+    /// Asks the hub about the neighbours of a repository that it denies. `oldest` is the start of its list.
+    pub(crate) async fn of(&self, denied: &Former, oldest: &[Listed]) -> Result<Neighbourhood> {
         let recorded = self.metadata.get(&self.key(denied.legacy_id())).await?;
         let (mut standing, mut is_any_gone) = (Vec::new(), false);
         for (name, id) in recorded.map(|found| found.value).unwrap_or_default().0 {
@@ -96,7 +97,7 @@ impl Neighbours {
             }
         }
         // By the hub's own dates, these were there before it.
-        let older = self.oldest().await?.into_iter();
+        let older = oldest.iter().filter_map(Listed::repository).cloned();
         standing.extend(older.filter(|it| it.created < denied.record.created_at).take(NEIGHBOURS));
         for neighbour in &standing {
             if self.vouches_for(neighbour, denied).await? {
@@ -114,21 +115,9 @@ impl Neighbours {
             return Ok(true);
         }
         let (owner, holder) = (neighbour.name.owner(), self.legacy.operator().await?);
-        let is_holders = holder
-            .is_some_and(|holder| holder.user == owner || holder.organisations.contains_key(owner));
+        let is_holders = holder.is_some_and(|holder| is_holders(&holder, owner));
         Ok((owner == denied.name.owner() || !is_holders)
             && !self.legacy.refuses_operator(&neighbour.name).await?)
-    }
-
-    /// The first page of each kind.
-    async fn oldest(&self) -> Result<Vec<Repository>> {
-        let pages = Kind::ALL.map(|kind| self.legacy.repositories(kind, None, None));
-        let listed = futures::future::try_join_all(pages).await?.into_iter();
-        let named = listed.flat_map(|page| page.items).filter_map(|listed| match listed {
-            Listed::Repository(theirs) => Some(theirs),
-            Listed::Misnamed(_) => None,
-        });
-        Ok(named.collect())
     }
 
     fn key(&self, legacy_id: &str) -> Key<SeenWith> {

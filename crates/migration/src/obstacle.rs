@@ -10,6 +10,10 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::bounds::{PHRASE_BYTES, fingerprint, shortened};
+
+/// More obstacles of one reason than this are shown, and waived, as one.
+const MANY_OBSTACLES: usize = 32;
 
 /// A kind of obstacle. Its name is what the operator gives to `tessera migrate waive`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,8 +25,14 @@ pub enum Reason {
     PullRequests,
     /// The repository has `refs/convert/*`, which nothing refreshes here.
     ConvertRefs,
+    /// The operator's token may not write to the repository, which may only mean that nobody may.
+    Closed,
     /// A branch or tag has a name by which Tessera could not serve it.
     RefName,
+    /// An inline file has a path that cannot safely be put in a URL.
+    FileName,
+    /// Several branches could be the default, and the legacy hub does not say which is.
+    DefaultBranch,
     /// The legacy hub lists a tag, a pull request or a converted copy, and shows no commit for it.
     BrokenRef,
     /// The repository has a name by which Tessera could not serve it.
@@ -31,7 +41,7 @@ pub enum Reason {
     Space,
     /// The legacy hub denies, or does not list, a repository that it had.
     Denied,
-    /// The operator's inventory, or the listing that `start` saw, names a repository that workers
+    /// The operator's inventory, or a listing since `start`, names a repository that workers
     /// never found on the legacy hub.
     NotFound,
     /// A ref vanished or moved back, and no write through a gateway explains it.
@@ -50,6 +60,10 @@ pub enum Reason {
     PinnedCommit,
     /// The repository has been made private on the legacy hub since it switched, and is public here.
     Hidden,
+    /// A commit's message is too long for a record.
+    LongMessage,
+    /// A commit has a path that is too long for a tree.
+    LongPath,
 }
 
 /// How much one waiver can cover.
@@ -69,7 +83,10 @@ impl Reason {
         Self::Gated,
         Self::PullRequests,
         Self::ConvertRefs,
+        Self::Closed,
         Self::RefName,
+        Self::FileName,
+        Self::DefaultBranch,
         Self::BrokenRef,
         Self::RepositoryName,
         Self::Space,
@@ -83,6 +100,8 @@ impl Reason {
         Self::Shadowed,
         Self::PinnedCommit,
         Self::Hidden,
+        Self::LongMessage,
+        Self::LongPath,
     ];
 
     /// How commands and reports spell it. Waivers are stored under this, so it never changes.
@@ -109,8 +128,17 @@ impl Reason {
             Self::ConvertRefs => {
                 ("convert-refs", AnyRepositories, "its converted copies stay as they are")
             }
+            Self::Closed => (
+                "closed",
+                AnyRepositories,
+                "it is taken to be closed, and can be written to in Tessera",
+            ),
             Self::RefName => {
                 ("ref-name", OneRepository, "such refs can be read only by their commit ids")
+            }
+            Self::FileName => ("file-name", OneRepository, "such files are left behind"),
+            Self::DefaultBranch => {
+                ("default-branch", AnyRepositories, "our guess becomes the default")
             }
             Self::BrokenRef => ("broken-ref", OneRepository, "such refs are left behind"),
             Self::RepositoryName => {
@@ -143,6 +171,12 @@ impl Reason {
                 ("pinned-commit", AnyRepositories, "such commits are left behind")
             }
             Self::Hidden => ("hidden", OneRepository, "the repository stays public"),
+            Self::LongMessage => {
+                ("long-message", AnyRepositories, "such messages lose their middles")
+            }
+            Self::LongPath => {
+                ("long-path", OneRepository, "such paths are left out of its commits")
+            }
         }
     }
 }
@@ -174,7 +208,17 @@ pub struct Obstacle {
 
 impl Obstacle {
     pub(crate) fn new(reason: Reason, detail: impl Into<String>) -> Self {
-        Self { reason, detail: detail.into() }
+        Self { reason, detail: shortened(&detail.into(), PHRASE_BYTES) }
+    }
+
+    /// One that stands for all of these, which have the same reason, if they are too many to list.
+    /// Its words change if any of theirs do, so a waiver of it covers no other.
+    pub(crate) fn for_many(all: &[Self]) -> Option<Self> {
+        let Self { reason, detail } = all.first().filter(|_| all.len() > MANY_OBSTACLES)?;
+        let mark = fingerprint(&Vec::from_iter(all.iter().map(|it| &*it.detail)).join("\n"));
+        let detail =
+            format!("there are {} of these ({mark}), and in the first, {detail}", all.len());
+        Some(Self { reason: *reason, detail })
     }
 }
 

@@ -47,9 +47,18 @@ impl<'a> OldCopies<'a> {
     /// The other names that this repository has had.
     pub(crate) async fn names(&self, of: &Repository) -> Result<Vec<RepositoryName>> {
         let Some(legacy_id) = of.authority.legacy_id() else { return Ok(Vec::new()) };
+        self.other_names(legacy_id, &of.name).await
+    }
+
+    /// The names that the repository with this `_id` has had, but for one.
+    pub(crate) async fn other_names(
+        &self,
+        legacy_id: &str,
+        than: &RepositoryName,
+    ) -> Result<Vec<RepositoryName>> {
         let names = self.store.metadata().scan_all(by_legacy_id::<KnownAs>(self.store, legacy_id));
         let mut names: Vec<_> = names.map_ok(|(_, found)| found.value.0).try_collect().await?;
-        names.retain(|name| *name != of.name);
+        names.retain(|name| name != than);
         Ok(names)
     }
 

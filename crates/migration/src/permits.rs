@@ -14,6 +14,7 @@ use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, TokenId};
 use tessera_catalog::{Repository, RepositoryRecord};
 use tessera_legacy::Credential;
+use tessera_runtime::ErrorKind;
 use tessera_store::RepositoryId;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
@@ -21,7 +22,7 @@ use tokio::time::Instant;
 use crate::authority::is_legacy;
 use crate::{CACHED_ITEMS, Migration, Result};
 
-type Question = (TokenId, RepositoryId, Access);
+pub(crate) type Question = (TokenId, RepositoryId, Access);
 
 /// The answer to whether a token has some access to a repository.
 #[derive(Debug)]
@@ -30,6 +31,8 @@ pub enum Permit {
     Granted,
     /// The legacy hub does not.
     Refused,
+    /// It cannot be asked, because the token's text is not at hand.
+    Unasked,
     /// The legacy hub has lost its authority meanwhile, and this is the name's record.
     Ours(Repository),
 }
@@ -54,6 +57,11 @@ impl Default for Permits {
 }
 
 impl Permits {
+    /// Remembers a yes to a question that was put at this time.
+    pub(crate) fn grant(&self, question: Question, asked_at: Instant) {
+        self.granted.insert(question, asked_at);
+    }
+
     /// Lets requests that arrive together share a yes. The first gets the guard, and keeps it while it
     /// asks. The others wait for that, and then need ask only if the answer was no.
     async fn join(&self, question: Question) -> Option<OwnedMutexGuard<()>> {
@@ -88,7 +96,7 @@ impl Migration {
         repository: &Repository,
         access: Access,
     ) -> Result<Permit> {
-        let Some(secret) = caller.secret() else { return Ok(Permit::Refused) };
+        let Some(secret) = caller.secret() else { return Ok(Permit::Unasked) };
         let question = (caller.token_id(), repository.id, access);
         let first = self.permits.join(question).await;
         if self.is_granted(question) {
@@ -103,13 +111,17 @@ impl Migration {
             return Ok(Permit::Refused);
         }
         if repository.private && !caller.may_at_most(Access::Read, &name, Origin::Legacy) {
-            self.exceptions.note_guest(&repository.name, caller.token_id()).await?;
+            match self.exceptions.note_guest(&repository.name, caller.token_id()).await {
+                // Reads go on while the metadata is full. A later one makes the note.
+                Err(error) if error.kind() == ErrorKind::Full => return Ok(Permit::Granted),
+                noted => noted?,
+            }
         }
-        self.permits.granted.insert(question, began);
+        self.permits.grant(question, began);
         Ok(Permit::Granted)
     }
 
-    fn is_granted(&self, question: Question) -> bool {
+    pub(crate) fn is_granted(&self, question: Question) -> bool {
         let granted = self.permits.granted.get(&question);
         granted.is_some_and(|at| at.elapsed() < self.settings.token_lifetime)
     }
@@ -173,7 +185,7 @@ impl Migration {
             if theirs.private || theirs.gated {
                 self.reconcile(&ours.name).await?;
             } else {
-                self.permits.granted.insert(question, began);
+                self.permits.grant(question, began);
             }
             Ok(restricted(theirs.private, theirs.gated))
         });
@@ -206,7 +218,7 @@ impl Migration {
 
     /// The hub has refused what the token's record allows, and after the switch that record alone
     /// would decide. So the token is examined again, on this repository among others.
-    async fn doubt(&self, question: Question, secret: &str, repository: &Repository) {
+    pub(crate) async fn doubt(&self, question: Question, secret: &str, repository: &Repository) {
         let last = self.permits.doubted.get(&question);
         if last.is_none_or(|at| at.elapsed() >= self.settings.token_lifetime) {
             self.permits.doubted.insert(question, Instant::now());

@@ -1,7 +1,7 @@
 //! What the first `migrate start` checks, since it cannot be taken back.
 
 use tessera_catalog::{Kind, RepositoryName};
-use tessera_legacy::{self as legacy, Absent, Credential, Folder, Listed};
+use tessera_legacy::{self as legacy, Absent, Credential, Folder, Listed, fits_a_url};
 use tessera_runtime::ErrorKind;
 
 use crate::{Error, Migration, Result};
@@ -13,35 +13,49 @@ impl Migration {
     /// Fails unless the legacy hub has the routes that the import needs, and takes our token for
     /// its operator's.
     pub(crate) async fn preflight(&self) -> Result<()> {
-        let names = self.first_names().await?;
-        let evidence = self.examine_token(&names).await.map_err(|error| match error {
+        let listed = self.first_listed().await?;
+        self.try_hub(&names_among(&listed)).await?;
+        // The operator's word covers this listing too, and the workers' may come much later.
+        self.sightings.note_listed(&listed).await
+    }
+
+    async fn try_hub(&self, names: &[RepositoryName]) -> Result<()> {
+        let evidence = self.examine_token(names).await.map_err(|error| match error {
             Error::Legacy(error) => unfit("say what TESSERA_LEGACY_TOKEN may do", error),
             error => error,
         })?;
         if let Some((name, problem)) = evidence.against {
             return Err(Error::UnfitHub(format!("{name}: {problem}")));
         }
+        // One repository may fail for reasons of its own, and then the next shows that the routes exist.
+        let mut failure = None;
         for name in names.iter().take(REPOSITORIES_TRIED) {
-            if self.try_routes(name).await? {
-                break;
+            match self.try_routes(name).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                Err(error @ Error::UnfitHub(_)) => failure = failure.or(Some(error)),
+                Err(error) => return Err(error),
             }
         }
-        Ok(())
+        failure.map_or(Ok(()), Err)
     }
 
     /// The repositories on the first page of each kind.
     pub(crate) async fn first_names(&self) -> Result<Vec<RepositoryName>> {
-        let mut names = Vec::new();
+        Ok(names_among(&self.first_listed().await?))
+    }
+
+    /// The first page of each kind.
+    pub(crate) async fn first_listed(&self) -> Result<Vec<Listed>> {
+        let mut listed = Vec::new();
         for kind in Kind::ALL {
-            let page = self.legacy.repositories(kind, None, None).await;
-            let page =
-                page.map_err(|error| unfit(&format!("list its {}", kind.plural()), error))?;
-            names.extend(page.items.into_iter().filter_map(|listed| match listed {
-                Listed::Repository(theirs) => Some(theirs.name),
-                Listed::Misnamed(_) => None,
-            }));
+            let page = self.list_page(kind, None, None).await.map_err(|error| match error {
+                Error::Legacy(error) => unfit(&format!("list its {}", kind.plural()), error),
+                error => error,
+            })?;
+            listed.extend(page.items);
         }
-        Ok(names)
+        Ok(listed)
     }
 
     /// Returns whether the repository had a file, without which one route cannot be tried.
@@ -58,7 +72,8 @@ impl Migration {
             let revision = tip.to_string();
             answers.push(("commits", hub.commits(operator, name, &revision, None).await.map(drop)));
             let tree = hub.tree(operator, name, tip, Folder::EVERYTHING, None).await;
-            let entries = tree.iter().flat_map(|page| &page.items);
+            let entries =
+                tree.iter().flat_map(|page| &page.items).filter(|it| fits_a_url(&it.path));
             // A large file is the second choice, since its bytes may be missing.
             let files = entries.filter_map(|it| Some((it.file?.sha256.is_some(), it.path.clone())));
             let file = files.min().map(|(_, path)| path);
@@ -81,6 +96,10 @@ impl Migration {
         }
         Ok(has_a_file)
     }
+}
+
+fn names_among(listed: &[Listed]) -> Vec<RepositoryName> {
+    listed.iter().filter_map(Listed::repository).map(|theirs| theirs.name.clone()).collect()
 }
 
 fn unfit(what: &str, error: legacy::Error) -> Error {

@@ -12,12 +12,15 @@
 //! has been uploaded again under any name. One that gets its name back then loses its tombstone.
 //! Tombstones are passed on only while the heir has no name, so a node that stalled cannot purge
 //! what a user has uploaded there since.
+//!
+//! A copy that is dropped may be the only one that knows of a purge, or of the upload that ended it.
+//! So it first gets an heir that never has a name, and holds nothing but its tombstones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{EarlyPurge, RepositoryRecord};
+use tessera_catalog::EarlyPurge;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version, Versioned};
 use tessera_store::{Purged, RepositoryId, Retired, Store};
@@ -60,12 +63,12 @@ impl<'a> PurgeIndex<'a> {
         Ok(())
     }
 
-    /// Gives `heir` the tombstones that still stand, and takes the others from it. It is about to
-    /// get the name whose record has this key, and still has this version.
-    pub(crate) async fn pass_on(
+    /// Gives `heir` the tombstones that still stand, and takes the others from it. That is done
+    /// only while this record, whose change will give the heir its place, still has this version.
+    pub(crate) async fn pass_on<R: Record>(
         &self,
         heir: RepositoryId,
-        (name_key, name_version): (&Key<RepositoryRecord>, Option<Version>),
+        (record, record_version): (&Key<R>, Option<Version>),
     ) -> Result<()> {
         let metadata = self.store.metadata();
         let entries: Vec<_> = metadata.scan_all(self.prefix.clone()).try_collect().await?;
@@ -73,7 +76,7 @@ impl<'a> PurgeIndex<'a> {
             let mut index = Transaction::new(self.prefix.partition());
             let (mut inherited, mut ended) = (BTreeMap::new(), Vec::new());
             for (key, Versioned { value: PurgedIn(holders), version }) in batch {
-                let sha256 = Sha256(*key.suffix().last_chunk().expect("the key ends in a hash"));
+                let sha256 = file_in(key);
                 match self.witness_to(sha256, holders).await? {
                     Some(_) if holders.contains(&heir) => {}
                     Some(holder) => {
@@ -89,7 +92,7 @@ impl<'a> PurgeIndex<'a> {
             }
             let files = Vec::from_iter(inherited.keys().copied());
             let mut changes = self.store.purging(heir, &files).await?.ok_or(Error::Contended)?;
-            changes.require(name_key, name_version);
+            changes.require(record, record_version);
             for (sha256, early) in &inherited {
                 if let Some(early) = early {
                     changes.put(&EarlyPurge::key(heir, sha256), &early.value);
@@ -105,6 +108,19 @@ impl<'a> PurgeIndex<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The files whose purges still stand.
+    pub(crate) async fn standing(&self) -> Result<Vec<Sha256>> {
+        let (mut entries, mut files) =
+            (self.store.metadata().scan_all(self.prefix.clone()), Vec::new());
+        while let Some((key, Versioned { value: PurgedIn(holders), .. })) =
+            entries.try_next().await?
+        {
+            let sha256 = file_in(&key);
+            files.extend(self.witness_to(sha256, &holders).await?.map(|_| sha256));
+        }
+        Ok(files)
     }
 
     /// The first holder that has the tombstone, if the purge still stands. An upload removes a
@@ -125,6 +141,10 @@ impl<'a> PurgeIndex<'a> {
         }
         Ok(witness)
     }
+}
+
+fn file_in(key: &Key<PurgedIn>) -> Sha256 {
+    Sha256(*key.suffix().last_chunk().expect("the key ends in a hash"))
 }
 
 /// What the keys of the records that are filed under one of the legacy hub's ids start with.

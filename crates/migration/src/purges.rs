@@ -124,6 +124,9 @@ impl Migration {
         old_copies: &[RepositoryId],
         files: &[Sha256],
     ) -> Result<()> {
+        if purged.is_rescued {
+            return self.index_salvaged_purge(purged, files).await;
+        }
         let Some(legacy_id) = purged.authority.legacy_id() else { return Ok(()) };
         // The first look keeps someone who owns only the old name from purging under the new one.
         self.require_not_renamed(purged).await?;

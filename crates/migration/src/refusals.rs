@@ -75,7 +75,7 @@ impl Refusals {
     /// where it was.
     pub(crate) async fn contradicts_itself(&self, token: TokenId, own: &Probe) -> Result<bool> {
         let Some(role) = own.role else { return Ok(false) };
-        let key = Key::new(self.metadata.partition_of(token.as_ref())).with(token);
+        let key = self.admitted_key(token);
         let earlier: Option<Admitted> = self.metadata.get(&key).await?.map(|found| found.value);
         let Role::Everywhere(access) = role else {
             return Ok(earlier.is_some_and(|Admitted { access, to }| {
@@ -88,6 +88,20 @@ impl Refusals {
             self.metadata.put(&key, &now).await?;
         }
         Ok(false)
+    }
+
+    /// What the hub gave a token in one of its user's own repositories, if that was among the few last tried.
+    pub(crate) async fn last_admitted(
+        &self,
+        token: TokenId,
+        name: &RepositoryName,
+    ) -> Result<Option<Access>> {
+        let admitted = self.metadata.get(&self.admitted_key(token)).await?;
+        Ok(admitted.filter(|it| it.value.to.contains(name)).map(|it| it.value.access))
+    }
+
+    fn admitted_key(&self, token: TokenId) -> Key<Admitted> {
+        Key::new(self.metadata.partition_of(token.as_ref())).with(token)
     }
 
     fn operator_key(&self) -> Key<OperatorNamed> {

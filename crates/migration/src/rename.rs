@@ -11,14 +11,15 @@
 use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
-use tessera_catalog::{Acknowledged, Commit, CommitId, Repository};
+use tessera_catalog::{Acknowledged, Catalog, Commit, CommitId, Repository, RepositoryName};
+use tessera_chunking::Sha256;
 use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction};
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Store};
 
 use crate::authority::is_legacy;
 use crate::backwards::label;
 use crate::set_aside::Former;
-use crate::{Error, Migration, OldCopies, Result};
+use crate::{Error, Migration, OldCopies, Result, SetAside};
 
 impl Migration {
     /// Sets aside each copy that still has one of this repository's old names, because nobody has
@@ -29,8 +30,12 @@ impl Migration {
         if names.is_empty() {
             return Ok(Vec::new());
         }
+        // Another repository may have taken such a name, and a fault there is no reason to wait.
+        let is_copy = |old: Repository| {
+            is_legacy(&old) && old.authority.legacy_id() == repository.authority.legacy_id()
+        };
         for name in names {
-            if self.catalog.lookup(&name).await?.is_some_and(|old| is_legacy(&old)) {
+            if self.catalog.lookup(&name).await?.is_some_and(is_copy) {
                 match self.reconcile(&name).await {
                     Ok(_) | Err(Error::OtherIncarnation(_)) => {}
                     Err(error) => return Err(error),
@@ -40,15 +45,25 @@ impl Migration {
         copies.of(repository).await
     }
 
-    /// Has the import of `new` take in the commits of a copy that it has left under an old name.
+    /// Has the import of `new` take in the commits and tags' messages of a copy that it has left under an old name.
     pub(crate) async fn carry_over(&self, old: RepositoryId, new: &Repository) -> Result<()> {
-        for commits in self.commits_to_carry(old, new).await?.chunks(MAX_OPERATIONS) {
+        self.catalog.inherit_tag_messages(old, new.id).await?;
+        let commits = BTreeSet::from_iter(self.commits_to_carry(old, new).await?);
+        // A commit keeps the refs that had it, so that a stale listing cannot take it from them.
+        let mut records = BTreeSet::from_iter(commits.iter().map(|it| (*it, label(*it))));
+        let mut acknowledged = self.metadata.scan_all(old.key::<Acknowledged>());
+        while let Some((_, found)) = acknowledged.try_next().await? {
+            let Acknowledged { name, commit, .. } = found.value;
+            records.extend(commits.contains(&commit).then_some((commit, name)));
+        }
+        for batch in Vec::from_iter(records).chunks(MAX_OPERATIONS) {
             let mut transaction = Transaction::new(new.id.partition());
             self.store.require_alive(&mut transaction, new.id);
-            for &commit in commits {
+            for (commit, name) in batch.iter().cloned() {
                 let key = new.id.key::<Acknowledged>().with(commit.0);
-                let record = Acknowledged { name: label(commit), commit, deletions_ended: None };
-                transaction.put(&key, &record);
+                let key = key.with(Sha256::of(name.to_string().as_bytes()).as_bytes());
+                let epoch = self.epoch();
+                transaction.put(&key, &Acknowledged { name, commit, deletions_ended: None, epoch });
             }
             let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
         }
@@ -61,11 +76,40 @@ impl Migration {
         old: RepositoryId,
         new: &Repository,
     ) -> Result<Vec<CommitId>> {
-        let commits = newest_commits(&self.metadata, old).await?;
-        let keys: Vec<_> = commits.iter().map(|commit| Commit::key(new.id, *commit)).collect();
-        let stored = commits.into_iter().zip(self.metadata.get_many(&keys).await?);
-        Ok(stored.filter_map(|(commit, stored)| stored.is_none().then_some(commit)).collect())
+        not_carried(&self.metadata, old, new.id).await
     }
+}
+
+async fn not_carried(
+    metadata: &Metadata,
+    old: RepositoryId,
+    new: RepositoryId,
+) -> Result<Vec<CommitId>> {
+    let commits = newest_commits(metadata, old).await?;
+    let keys: Vec<_> = commits.iter().map(|commit| Commit::key(new, *commit)).collect();
+    let stored = commits.into_iter().zip(metadata.get_many(&keys).await?);
+    Ok(stored.filter_map(|(commit, stored)| stored.is_none().then_some(commit)).collect())
+}
+
+/// Whether a copy's repository has switched under another name, with all its commits. This needs no hub.
+pub(crate) async fn is_superseded(
+    store: &Store,
+    catalog: &Catalog,
+    copy: &SetAside,
+) -> Result<bool> {
+    let (metadata, legacy_id) = (store.metadata(), &*copy.legacy_id);
+    let key = Former::key(catalog, &copy.repository, legacy_id);
+    let Some(former) = metadata.get(&key).await? else { return Ok(false) };
+    for name in OldCopies::new(store, catalog).other_names(legacy_id, &copy.repository).await? {
+        if let Some(new) = catalog.lookup(&name).await?
+            && !new.deleted
+            && new.authority.is_switched()
+            && new.authority.legacy_id() == Some(legacy_id)
+        {
+            return Ok(not_carried(metadata, former.value.record.id, new.id).await?.is_empty());
+        }
+    }
+    Ok(false)
 }
 
 /// If the hub redirects the name of `old`, records that, and gives the new name its record and its
@@ -90,12 +134,9 @@ pub(crate) async fn follow_rename(migration: &Migration, old: &Repository) -> Re
 
 /// Whether a copy that is set aside was renamed, and holds no commit that the new name has lost.
 pub(crate) async fn was_renamed(migration: &Migration, former: &Former) -> Result<bool> {
-    let alias = migration.catalog.alias(&former.name).await?;
-    let Some(alias) = alias.filter(|alias| alias.legacy_id == former.legacy_id()) else {
-        return Ok(false);
-    };
+    let Some(new_name) = new_name_of(migration, former).await? else { return Ok(false) };
     // Until the new name has switched, it fails `verify` itself.
-    let new = migration.catalog.lookup(&alias.to).await?;
+    let new = migration.catalog.lookup(&new_name).await?;
     let Some(new) = new.filter(|new| new.authority.is_switched() && !new.deleted) else {
         return Ok(true);
     };
@@ -103,6 +144,24 @@ pub(crate) async fn was_renamed(migration: &Migration, former: &Former) -> Resul
         return Ok(true);
     }
     Ok(migration.commits_to_carry(former.record.id, &new).await?.is_empty())
+}
+
+/// The name that a copy's repository was given. Its old name may lead to a later repository by now.
+async fn new_name_of(migration: &Migration, former: &Former) -> Result<Option<RepositoryName>> {
+    let (catalog, legacy_id) = (&migration.catalog, former.legacy_id());
+    let aliases = catalog.aliases(&former.name).await?;
+    let Some(alias) = aliases.latest() else { return Ok(None) };
+    if alias.legacy_id == legacy_id {
+        return Ok(Some(alias.to.clone()));
+    }
+    let copies = OldCopies::new(&migration.store, catalog);
+    for name in copies.other_names(legacy_id, &former.name).await? {
+        let now = catalog.lookup(&name).await?;
+        if now.is_some_and(|now| !now.deleted && now.authority.legacy_id() == Some(legacy_id)) {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
 }
 
 /// The commits from which all that a copy has stored or acknowledged can be reached.

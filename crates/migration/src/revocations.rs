@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tessera_accounts::{Access, Caller, Origin, Token, TokenId};
+use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
 use tessera_catalog::Repository;
 use tessera_legacy::{Credential, Identity};
 use tessera_runtime::{ErrorKind, patiently};
@@ -137,6 +137,14 @@ impl Migration {
         }
     }
 
+    /// Keeps a token that is about to be imported, so that the hub is asked about it like any other.
+    pub async fn keep_imported(&self, secret: &str, stated: &Vouched) -> Result<()> {
+        for owner in stated.names() {
+            self.kept_tokens.note_new(owner, secret).await?;
+        }
+        Ok(())
+    }
+
     /// Asks about every kept token, again and again, until the future is dropped.
     pub async fn watch_tokens(&self) {
         loop {
@@ -160,17 +168,17 @@ impl Migration {
         Ok(())
     }
 
-    /// Asks about the tokens of an owner whose repository is about to switch. A failure does not hold
-    /// up the switch, since they will all be asked about again.
-    pub(crate) async fn recheck_before_switch(&self, entries: Vec<Entry>) {
+    /// Asks about the tokens of an owner whose repository is about to be tried. A failure does not hold
+    /// that up, since they will all be asked about again.
+    pub(crate) async fn recheck_all_of(&self, entries: &[Entry]) {
         let rechecks = stream::iter(entries).map(|Entry { token, .. }| async move {
-            match self.accounts.recall(&token) {
+            match self.accounts.recall(token) {
                 Some(secret) => self.recheck(token.id, &secret).await,
                 None => Ok(()),
             }
         });
         if let Err(error) = rechecks.buffered(TOKENS_AT_ONCE).boxed().try_collect::<()>().await {
-            tracing::warn!(%error, "cannot ask the legacy hub about its tokens before a switch");
+            tracing::warn!(%error, "cannot ask the legacy hub whose its tokens are");
         }
     }
 

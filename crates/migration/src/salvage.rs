@@ -5,18 +5,30 @@
 //!
 //! Invariant (saved): every file that a salvaged repository lists can be read. A file that was never
 //! copied gets a tombstone, as if it had been purged, so that uploading it again brings it back.
+//!
+//! Invariant (kept): those tombstones are written only once the copy has its name. Until then the hub
+//! may show the repository again, and the files must then be copied after all.
+//!
+//! Invariant (kept): what has been purged in the copy, before its salvage or since, is left out if the
+//! hub's repository is recovered later, even if the copy has been deleted by then.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
-    Acknowledged, Authority, Commit, CommitId, Error as CatalogError, RefName, RepositoryName,
-    RepositoryRecord, TreeId,
+    Acknowledged, Authority, Commit, CommitId, Conventions, Error as CatalogError, RefName,
+    Repository, RepositoryName, RepositoryRecord, TreeId,
 };
-use tessera_metadata::Versioned;
-use tessera_runtime::Timestamp;
-use tessera_store::RepositoryId;
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Record, Versioned};
+use tessera_runtime::{Timestamp, fault};
+use tessera_store::{RepositoryId, Store};
 
+use crate::backwards::label;
 use crate::import::{Strand, Wanted};
+use crate::many_refs::scan_imported;
+use crate::purge_index::PurgeIndex;
 use crate::{Error, Migration, Result};
 
 /// What a salvaged repository lacks, as far as Tessera knows.
@@ -26,8 +38,38 @@ pub struct Salvaged {
     pub has_history: bool,
     /// How many commits were acknowledged by a gateway and never imported. Their large files are kept.
     pub lost_commits: u64,
+    /// How many branches and tags were made, moved or deleted through a gateway since they were imported.
+    #[serde(default)]
+    pub stale_refs: u64,
     /// How many large files were never copied.
     pub lost_files: u64,
+}
+
+/// Where a salvaged repository came from. Its own record no longer says, since the hub has no say over it.
+#[derive(Serialize, Deserialize)]
+struct SalvagedFrom {
+    legacy_id: String,
+    /// An incarnation without a name, which keeps the tombstones of the owner's purges.
+    heir: RepositoryId,
+}
+
+impl Record for SalvagedFrom {
+    const TABLE: &'static str = "migration-salvaged-from";
+}
+
+impl SalvagedFrom {
+    fn key(repository: RepositoryId) -> Key<Self> {
+        repository.key()
+    }
+}
+
+/// The legacy hub's id for a repository that came from it, even by a salvage. This needs no hub.
+pub async fn legacy_id_of(store: &Store, repository: &Repository) -> Result<Option<String>> {
+    if !repository.is_rescued {
+        return Ok(repository.authority.legacy_id().map(str::to_owned));
+    }
+    let origin = store.metadata().get(&SalvagedFrom::key(repository.id)).await?;
+    Ok(origin.map(|it| it.value.legacy_id))
 }
 
 impl Migration {
@@ -39,43 +81,116 @@ impl Migration {
         legacy_id: &str,
         accept_loss: bool,
     ) -> Result<Salvaged> {
+        if let Some(id) = self.half_salvaged(name).await? {
+            let salvaged = self.count_losses(id).await?;
+            return self.finish_salvage(name, id).await.map(|()| salvaged);
+        }
         let Versioned { value: former, version } = self.still_set_aside(name, legacy_id).await?;
         let holder = self.catalog.lookup(name).await?;
         if holder.as_ref().is_some_and(|holder| !holder.deleted) {
             return Err(CatalogError::RepositoryExists(name.clone()).into());
         }
         let id = former.record.id;
-        let uncopied = self.uncopied_files(id).await?;
-        let salvaged = Salvaged {
-            has_history: !self.catalog.refs(id).await?.is_empty(),
-            lost_commits: self.count_unimported(id).await?,
-            lost_files: uncopied.len() as u64,
-        };
-        let is_whole = salvaged.has_history && salvaged.lost_commits + salvaged.lost_files == 0;
+        let salvaged = self.count_losses(id).await?;
+        let is_whole = salvaged.has_history
+            && salvaged.lost_commits + salvaged.stale_refs + salvaged.lost_files == 0;
         if !is_whole && !accept_loss {
             return Err(Error::Incomplete(salvaged));
         }
 
-        // This comes before the name, since from then on users can upload these files again.
-        self.store.purge(id, &Vec::from_iter(uncopied.iter().map(|it| it.object.sha256))).await?;
+        self.note_salvage(&former).await?;
+        self.doubt_late_holders(&former).await?;
         let authority = Authority::Switched { legacy_id: None };
         // As in a switch, a gated repository becomes private.
         let private = former.record.private || former.record.gated;
-        let record = RepositoryRecord { authority, private, gated: false, ..former.record.clone() };
+        let record = RepositoryRecord {
+            authority,
+            private,
+            gated: false,
+            is_rescued: true,
+            ..former.record.clone()
+        };
         let mut transaction = self.catalog.replacing(name, holder.as_ref(), &record);
         let key = self.former_key(name, legacy_id);
         transaction.require(&key, Some(version));
         transaction.delete(&key);
+        let heir = RepositoryId::new(key.partition(), name.owner());
+        PurgeIndex::of(&self.store, legacy_id).pass_on(heir, (&key, Some(version))).await?;
+        let origin = SalvagedFrom { legacy_id: legacy_id.to_owned(), heir };
+        transaction.put(&SalvagedFrom::key(id), &origin);
         if !salvaged.has_history {
             let head = empty_commit().put(&mut transaction, id, CommitId::random());
             RefName::main().put(&mut transaction, id, Some(head));
+            transaction.delete(&id.key::<Conventions>());
         }
+        fault::gate("salvage-before-naming").await;
         if !self.metadata.commit(transaction).await?.is_committed() {
             return Err(Error::Contended);
         }
-        self.clear_work_of(&former).await;
-        self.look_again(name).await?;
-        Ok(salvaged)
+        self.sightings.forget(legacy_id).await.ok();
+        fault::gate("salvage-after-naming").await;
+        self.finish_salvage(name, id).await.map(|()| salvaged)
+    }
+
+    /// Learns what only the hub can tell about a copy that must wait for its switch. The switch asks
+    /// again, so a failure holds nothing up.
+    pub(crate) async fn prepare_for_salvage(&self, ours: &Repository) {
+        let keeping = async {
+            let heads = Vec::from_iter(self.imported_refs(ours.id).await?);
+            self.keep_conventions_so_far(ours, &heads).await
+        };
+        if let Err(error) = Box::pin(keeping).await {
+            tracing::warn!(%error, repository = %ours.name, "its default branch is not yet known");
+        }
+    }
+
+    /// The same for the other spellings of its name and of its commits' ids.
+    pub(crate) async fn keep_spellings_for_salvage(&self, ours: &Repository) {
+        let keeping = async {
+            self.aliases.keep_any_case(ours).await?;
+            self.keep_short_ids(ours).await
+        };
+        if let Err(error) = Box::pin(keeping).await {
+            tracing::warn!(%error, repository = %ours.name, "its other spellings are not yet known");
+        }
+    }
+
+    /// If this repository was salvaged, makes a purge in it hold for the hub's repository too.
+    pub(crate) async fn index_salvaged_purge(
+        &self,
+        purged: &Repository,
+        files: &[Sha256],
+    ) -> Result<()> {
+        let Some(origin) = self.metadata.get(&SalvagedFrom::key(purged.id)).await? else {
+            return Ok(());
+        };
+        let SalvagedFrom { legacy_id, heir } = origin.value;
+        self.store.purge(heir, files).await?;
+        PurgeIndex::of(&self.store, &legacy_id).add(&[purged.id, heir], files).await
+    }
+
+    /// The repository of this name, if a salvage has named it and was then interrupted. No other
+    /// repository that has switched has strands.
+    async fn half_salvaged(&self, name: &RepositoryName) -> Result<Option<RepositoryId>> {
+        let holder = self.catalog.lookup(name).await?.filter(|it| it.is_rescued && !it.deleted);
+        let Some(holder) = holder else { return Ok(None) };
+        Ok(self.has_strands(holder.id).await?.then_some(holder.id))
+    }
+
+    async fn finish_salvage(&self, name: &RepositoryName, id: RepositoryId) -> Result<()> {
+        let uncopied = self.uncopied_files(id).await?.into_iter().map(|it| it.object.sha256);
+        self.store.purge_unless_stored(id, &Vec::from_iter(uncopied)).await?;
+        self.clear_work_of(name, id).await;
+        self.look_again(name).await
+    }
+
+    async fn count_losses(&self, repository: RepositoryId) -> Result<Salvaged> {
+        Ok(Salvaged {
+            has_history: !self.catalog.refs(repository).await?.is_empty(),
+            lost_commits: self.count_unimported(repository).await?,
+            stale_refs: self.count_stale_refs(repository).await?,
+            lost_files: self.uncopied_files(repository).await?.len() as u64,
+        })
     }
 
     async fn uncopied_files(&self, repository: RepositoryId) -> Result<Vec<Wanted>> {
@@ -91,15 +206,38 @@ impl Migration {
         let keys: Vec<_> = commits.into_iter().map(|id| Commit::key(repository, id)).collect();
         Ok(self.metadata.get_many(&keys).await?.iter().filter(|it| it.is_none()).count() as u64)
     }
+
+    /// A ref that was made and deleted again counts too, since the order of those writes may be unknown.
+    async fn count_stale_refs(&self, repository: RepositoryId) -> Result<u64> {
+        let imported = scan_imported(&self.metadata, repository).await?;
+        let mut stale = BTreeSet::new();
+        let mut records = self.metadata.scan_all(repository.key::<Acknowledged>());
+        while let Some((_, found)) = records.try_next().await? {
+            let Acknowledged { name, commit, .. } = found.value;
+            let is_reached = match imported.get(&name) {
+                Some(it) => self.catalog.reaches(repository, it.value.1.commit, commit).await?,
+                None => name == label(commit),
+            };
+            stale.extend((!is_reached).then_some(name));
+        }
+        let mut deletions = BTreeMap::<RefName, u64>::new();
+        for change in self.ref_changes(repository, None).await? {
+            *deletions.entry(change.name).or_default() +=
+                u64::from(change.ended && !change.creates);
+        }
+        deletions.retain(|name, ended| imported.get(name).is_some_and(|it| it.value.2 < *ended));
+        stale.extend(deletions.into_keys());
+        Ok(stale.len() as u64)
+    }
 }
 
 impl std::fmt::Display for Salvaged {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { has_history, lost_commits, lost_files } = self;
+        let Self { has_history, lost_commits, stale_refs, lost_files } = self;
         let history = if *has_history { "" } else { "its whole history, " };
         write!(
             formatter,
-            "{history}{lost_commits} acknowledged commits and {lost_files} large files"
+            "{history}{lost_commits} acknowledged commits, the latest writes to {stale_refs} branches or tags, and {lost_files} large files"
         )
     }
 }

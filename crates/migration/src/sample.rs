@@ -5,7 +5,7 @@ use tessera_legacy::{Absent, LegacyHub};
 
 use crate::Result;
 
-const SAMPLE_SIZE: usize = 4;
+pub(crate) const SAMPLE_SIZE: usize = 4;
 const PAGE_RECORDS: usize = 64;
 /// A store whose repositories were nearly all made here is not searched to its end.
 const MAX_PAGES: usize = 64;

@@ -6,7 +6,8 @@
 //!
 //! Invariant (kept): an incarnation that has not switched is retired only by [`Migration::give_up`],
 //! once the legacy hub has confirmed a deletion that a gateway forwarded, and by
-//! [`Migration::drop_set_aside`], which is the operator's command (`models/switch.pml`). A copy
+//! [`Migration::drop_set_aside`], which is the operator's command (`models/switch.pml`) and
+//! works without a hub too (`leftovers.rs`). A copy
 //! under an old name also goes when the same repository is deleted under its new one (`old_copies.rs`).
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,10 +16,11 @@ use tessera_catalog::{Authority, Catalog, Repository, RepositoryName, Repository
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction, Versioned};
 use tessera_runtime::{Timestamp, fault, random};
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Store};
 
 use crate::authority::is_legacy;
 use crate::import::Strand;
+use crate::purge_index::PurgeIndex;
 use crate::rename::was_renamed;
 use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result, by_name};
 
@@ -77,6 +79,7 @@ impl From<StoredFormer> for Former {
             seen_since_start,
             gated,
             made_for_local,
+            is_rescued: false,
         };
         Self { name: stored.name, record, since: stored.since, deleted: stored.deleted }
     }
@@ -93,6 +96,11 @@ impl Former {
 
     pub(crate) fn legacy_id(&self) -> &str {
         self.record.authority.legacy_id().unwrap_or_default()
+    }
+
+    pub(crate) fn describe(&self, cause: Cause) -> SetAside {
+        let (repository, legacy_id) = (self.name.clone(), self.legacy_id().to_owned());
+        SetAside { repository, legacy_id, since: self.since, cause }
     }
 
     fn obstacle(&self) -> Obstacle {
@@ -162,10 +170,7 @@ impl Migration {
                 (self.metadata.scan_all(Key::<Former>::new(each)), Vec::new());
             while let Some((_, Versioned { value: former, .. })) = formers.try_next().await? {
                 if !former.deleted {
-                    let (cause, legacy_id) =
-                        (self.cause(&former).await?, former.legacy_id().into());
-                    let Former { name: repository, since, .. } = former;
-                    found.push(SetAside { repository, legacy_id, since, cause });
+                    found.push(former.describe(self.cause(&former).await?));
                 }
             }
             Ok::<_, Error>(found)
@@ -182,16 +187,9 @@ impl Migration {
     ///
     /// The legacy hub is asked once more first, and a repository that it shows again is not dropped.
     pub async fn drop_set_aside(&self, name: &RepositoryName, legacy_id: &str) -> Result<()> {
-        let Versioned { value: former, version } = self.still_set_aside(name, legacy_id).await?;
-        let key = self.former_key(name, legacy_id);
-        let mut transaction = Transaction::new(key.partition());
-        transaction.require(&key, Some(version));
-        transaction.delete(&key);
-        self.store.retire(&mut transaction, former.record.id);
-        if !self.metadata.commit(transaction).await?.is_committed() {
-            return Err(Error::Contended);
-        }
-        self.clear_work_of(&former).await;
+        let former = self.still_set_aside(name, legacy_id).await?;
+        drop_former(&self.store, &self.catalog, &former).await?;
+        self.forget_former(&former.value).await;
         self.look_again(name).await
     }
 
@@ -255,7 +253,7 @@ impl Migration {
                 _ => return Ok(true),
             };
             if is_retired {
-                self.clear_work_of(&former).await;
+                self.forget_former(&former).await;
                 return Ok(false);
             }
         }
@@ -304,16 +302,19 @@ impl Migration {
     }
 
     pub(crate) async fn cause(&self, former: &Former) -> Result<Cause> {
-        let deletions = self.by_name::<Deletion>(&former.name);
         Ok(if was_renamed(self, former).await? {
             Cause::Renamed
-        } else if !self.metadata.scan(&deletions, None, 1).await?.is_empty() {
+        } else if self.has_unconfirmed_deletion(&former.name).await? {
             Cause::UnconfirmedDeletion
         } else if former.record.seen_since_start {
             Cause::Unexplained
         } else {
             Cause::BeforeTheStart
         })
+    }
+
+    pub(crate) async fn has_unconfirmed_deletion(&self, name: &RepositoryName) -> Result<bool> {
+        Ok(!self.metadata.scan(&self.by_name::<Deletion>(name), None, 1).await?.is_empty())
     }
 
     pub(crate) fn former_key(&self, name: &RepositoryName, legacy_id: &str) -> Key<Former> {
@@ -325,17 +326,42 @@ impl Migration {
         self.by_name(name).with(random::<u64>().to_be_bytes())
     }
 
-    /// Clears what workers kept for an incarnation that is retired or salvaged. A failure leaves garbage.
-    pub(crate) async fn clear_work_of(&self, former: &Former) {
-        self.forget_failed_hashes(former.record.id).await;
-        self.metadata.delete_all(former.record.id.key::<Strand>()).await.ok();
+    /// Clears what is kept for an incarnation that is retired. A failure leaves garbage, or has
+    /// `verify` ask for a waiver.
+    async fn forget_former(&self, former: &Former) {
+        self.sightings.forget(former.legacy_id()).await.ok();
+        self.clear_work_of(&former.name, former.record.id).await;
+    }
+
+    /// Clears what workers kept for an incarnation that is retired or salvaged.
+    pub(crate) async fn clear_work_of(&self, name: &RepositoryName, id: RepositoryId) {
+        self.forget_failed_hashes(id).await;
+        self.metadata.delete_all(id.key::<Strand>()).await.ok();
         // Its blocked jobs would otherwise take minutes to notice.
-        self.retry_strands(&former.name).await.ok();
+        self.retry_strands(name).await.ok();
     }
 }
 
+/// Retires a copy that is set aside, and keeps its purges.
+pub(crate) async fn drop_former(
+    store: &Store,
+    catalog: &Catalog,
+    Versioned { value: former, version }: &Versioned<Former>,
+) -> Result<()> {
+    let key = Former::key(catalog, &former.name, former.legacy_id());
+    // The legacy hub may still have the repository, under a name that nobody has asked for yet.
+    let heir = RepositoryId::new(key.partition(), former.name.owner());
+    PurgeIndex::of(store, former.legacy_id()).pass_on(heir, (&key, Some(*version))).await?;
+    let mut transaction = Transaction::new(key.partition());
+    transaction.require(&key, Some(*version));
+    transaction.delete(&key);
+    store.retire_copy(&mut transaction, former.record.id);
+    let is_committed = store.metadata().commit(transaction).await?.is_committed();
+    is_committed.then_some(()).ok_or(Error::Contended)
+}
+
 /// The tombstone that takes an incarnation's place under its name, and what is remembered of it.
-fn ended(ours: &Repository, deleted: bool) -> (RepositoryRecord, Former) {
+pub(crate) fn ended(ours: &Repository, deleted: bool) -> (RepositoryRecord, Former) {
     let legacy_id = ours.authority.legacy_id().unwrap_or_default().to_owned();
     let authority = Authority::Legacy { legacy_id, breaks: 0 };
     let record = RepositoryRecord { authority, ..ours.record.clone() };

@@ -15,15 +15,19 @@ use tessera_catalog::{
 };
 use tessera_legacy as legacy;
 use tessera_metadata::{Key, Record, Transaction};
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Retired};
 
 use crate::authority::is_switched;
-use crate::purge_index::by_legacy_id;
+use crate::purge_index::{PurgeIndex, by_legacy_id};
 use crate::{Error, Migration, Obstacle, Reason, Result};
 
 /// The repository into which a shadowed one is copied. It is filed under the hub's id for that.
 #[derive(Serialize, Deserialize)]
-struct RecoveredAs(RepositoryId);
+struct RecoveredAs {
+    repository: RepositoryId,
+    /// Whether a round of `verify` has found all of it there.
+    was_whole: bool,
+}
 
 impl Record for RecoveredAs {
     const TABLE: &'static str = "migration-recovered-as";
@@ -31,7 +35,7 @@ impl Record for RecoveredAs {
 
 /// Where a shadowed repository is copied to.
 pub(crate) enum Recovery {
-    /// The operator has not said.
+    /// The operator has not said, or the new repository was deleted before it was filled.
     Unplanned,
     /// Our repository, described under the name and the id that the hub knows it by.
     Into(Repository),
@@ -66,18 +70,58 @@ impl Migration {
     /// Has every later `verify` copy a shadowed repository into this new one.
     pub async fn recover_into(&self, theirs: &legacy::Repository, new: &Repository) -> Result<()> {
         assert!(new.authority.is_switched(), "it is made after the start");
-        Ok(self.metadata.put(&self.recovery_key(theirs), &RecoveredAs(new.id)).await?)
+        // Under any other owner, it goes to whomever the operator has named.
+        if new.name.owner() == theirs.name.owner() {
+            self.try_tokens(&theirs.name).await?;
+            self.catalog.note_rescued(new).await?;
+        }
+        // The hub keeps purged files, and a copy that was salvaged or dropped may have purged some.
+        let purged = PurgeIndex::of(&self.store, &theirs.id).standing().await?;
+        self.store.purge_unless_stored(new.id, &purged).await?;
+        let record = RecoveredAs { repository: new.id, was_whole: false };
+        Ok(self.metadata.put(&self.recovery_key(&theirs.id), &record).await?)
+    }
+
+    /// Records that the copy is whole, so that to delete it from now on is its owner's choice.
+    pub(crate) async fn note_recovered(
+        &self,
+        theirs: &legacy::Repository,
+        repository: RepositoryId,
+    ) -> Result<()> {
+        let key = self.recovery_key(&theirs.id);
+        let seen = self.metadata.get(&key).await?;
+        let seen =
+            seen.filter(|seen| seen.value.repository == repository).ok_or(Error::Overtaken)?;
+        let record = RecoveredAs { repository, was_whole: true };
+        let outcome = self.metadata.put_if(&key, Some(seen.version), &record).await?;
+        outcome.is_committed().then_some(()).ok_or(Error::Contended)
+    }
+
+    /// Whether the repository with this `_id` has been copied whole under another name.
+    pub(crate) async fn was_recovered(&self, legacy_id: &str) -> Result<bool> {
+        let found = self.metadata.get(&self.recovery_key(legacy_id)).await?;
+        let Some(found) = found.filter(|found| found.value.was_whole) else { return Ok(false) };
+        let copy = found.value.repository;
+        Ok(self.catalog.find(copy).await?.is_some() || self.was_deleted(copy).await?)
+    }
+
+    /// A copy that is missing need not have been deleted: a backup can hold its record and lack it.
+    async fn was_deleted(&self, copy: RepositoryId) -> Result<bool> {
+        Ok(self.metadata.get(&copy.key::<Retired>()).await?.is_some())
     }
 
     pub(crate) async fn recovery(&self, theirs: &legacy::Repository) -> Result<Recovery> {
-        let Some(found) = self.metadata.get(&self.recovery_key(theirs)).await? else {
+        let Some(found) = self.metadata.get(&self.recovery_key(&theirs.id)).await? else {
             return Ok(Recovery::Unplanned);
         };
-        Ok(self.catalog.find(found.value.0).await?.map_or(Recovery::Deleted, |ours| {
-            let authority = Authority::Switched { legacy_id: Some(theirs.id.clone()) };
-            let record = RepositoryRecord { authority, ..ours.record };
-            Recovery::Into(Repository { name: theirs.name.clone(), record, version: ours.version })
-        }))
+        let RecoveredAs { repository, was_whole } = found.value;
+        let Some(ours) = self.catalog.find(repository).await? else {
+            let is_deleted = was_whole && self.was_deleted(repository).await?;
+            return Ok(if is_deleted { Recovery::Deleted } else { Recovery::Unplanned });
+        };
+        let authority = Authority::Switched { legacy_id: Some(theirs.id.clone()) };
+        let (name, record) = (theirs.name.clone(), RepositoryRecord { authority, ..ours.record });
+        Ok(Recovery::Into(Repository { name, record, version: ours.version }))
     }
 
     /// Gives a recovered repository one of its legacy refs, unless someone has used that name there.
@@ -98,7 +142,8 @@ impl Migration {
         self.store.require_alive(&mut transaction, repository);
         transaction.require(&key, seen.map(|seen| seen.version));
         name.put(&mut transaction, repository, Some(head));
-        transaction.put(&ImportedRef::key(repository, name), &ImportedRef(name.clone(), head, 0));
+        let imported = ImportedRef(name.clone(), head, 0, self.epoch());
+        transaction.put(&ImportedRef::key(repository, name), &imported);
         transaction.put(&repository.key(), &RefsWritten);
         self.metadata
             .commit(transaction)
@@ -108,7 +153,7 @@ impl Migration {
             .ok_or(Error::Contended)
     }
 
-    fn recovery_key(&self, theirs: &legacy::Repository) -> Key<RecoveredAs> {
-        by_legacy_id(&self.store, &theirs.id)
+    fn recovery_key(&self, legacy_id: &str) -> Key<RecoveredAs> {
+        by_legacy_id(&self.store, legacy_id)
     }
 }

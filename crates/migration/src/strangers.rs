@@ -28,6 +28,7 @@ const MAX_TOKEN_BYTES: usize = 4096;
 pub(crate) struct Strangers {
     /// Locked while a request is waiting for that token to be examined.
     in_progress: Cache<TokenId, Arc<Mutex<()>>>,
+    vouched_for: Cache<TokenId, ()>,
     /// When each token was last put in the queue.
     queued: Cache<TokenId, Instant>,
     places: Arc<Semaphore>,
@@ -38,9 +39,24 @@ impl Default for Strangers {
     fn default() -> Self {
         Self {
             in_progress: Cache::new(CACHED_ITEMS),
+            vouched_for: Cache::new(CACHED_ITEMS),
             queued: Cache::new(CACHED_ITEMS),
             places: Semaphore::new(MAX_WAITING).into(),
             turns: Semaphore::new(EXAMINED_AT_ONCE),
+        }
+    }
+}
+
+impl Strangers {
+    /// Whether the hub has said whose a token is, since this node last asked.
+    pub(crate) fn is_vouched_for(&self, secret: &str) -> bool {
+        self.vouched_for.get(&id_of(secret)).is_some()
+    }
+
+    pub(crate) fn note_vouched_for(&self, secret: &str, is_vouched_for: bool) {
+        match is_vouched_for {
+            true => self.vouched_for.insert(id_of(secret), ()),
+            false => _ = self.vouched_for.remove(&id_of(secret)),
         }
     }
 }

@@ -16,6 +16,7 @@ use crate::backwards::Listing;
 use crate::import::{Import, Occasion, keep_conventions};
 use crate::many_refs::{EarlyRefs, MANY_REFS, divide};
 use crate::progress::Progress;
+use crate::trials::Tried;
 use crate::unsupported::{broken_refs, unsupported};
 use crate::{Cause, Error, Goal, Migration, Result};
 
@@ -82,8 +83,12 @@ impl Migration {
         for old in self.settle_old_names(&seen).await? {
             self.carry_over(old, &seen).await?;
         }
-        let (progress, last_pass) = self.catch_up(&seen).await?;
+        let was_parked =
+            self.progress(name).await?.is_some_and(|it| it.repository == seen.id && it.parked);
+        let mut tried = Tried::new();
+        let (progress, last_pass) = self.catch_up(&seen, &mut tried).await?;
         if self.has_strands(seen.id).await? {
+            self.prepare_for_salvage(&seen).await;
             return Ok(Left::Copying);
         }
 
@@ -93,28 +98,43 @@ impl Migration {
             return Err(Error::Paused);
         }
         if control.goals.of(name) != Some(Goal::Switch) {
+            if !was_parked {
+                self.try_tokens_on_copy(name, &mut tried).await?;
+                self.keep_spellings_for_salvage(&seen).await;
+            }
+            self.prepare_for_salvage(&seen).await;
             self.note_progress(&seen, &Progress { parked: true, ..progress }).await?;
             return Ok(Left::Finished);
         }
         let started = control.started.ok_or(Error::NotStarted)?;
-        self.require_waived(name, self.pushed_after_purge(&seen, started).await?).await?;
-        self.require_waived(name, Vec::from_iter(self.try_tokens(name).await?)).await?;
-        self.aliases.keep_any_case(&seen).await?;
-        self.keep_short_ids(&seen).await?;
-        self.switch(seen, last_pass.refs >= MANY_REFS).await
+        let switching = async {
+            self.require_waived(name, self.pushed_after_purge(&seen, started).await?).await?;
+            self.aliases.keep_any_case(&seen).await?;
+            self.keep_short_ids(&seen).await?;
+            self.switch(seen.clone(), last_pass.refs >= MANY_REFS).await
+        };
+        let left = switching.await;
+        if matches!(left, Err(Error::Blocked(_)))
+            && let Some(released) = self.catalog.find(seen.id).await?.filter(is_legacy)
+        {
+            self.prepare_for_salvage(&released).await;
+        }
+        left
     }
 
     /// Imports while everyone keeps writing, for as long as that leaves less and less to do.
-    async fn catch_up(&self, seen: &Repository) -> Result<(Progress, Pass)> {
-        let known = self.progress(&seen.name).await?;
+    /// `tried` has the tokens that this job has tried on the copy.
+    async fn catch_up(&self, seen: &Repository, tried: &mut Tried) -> Result<(Progress, Pass)> {
+        let known = self.progress(&seen.name).await?.filter(|known| known.repository == seen.id);
+        let is_new = known.is_none();
         let mut last = Pass { commits: usize::MAX, refs: 0 };
-        let progress = match known.filter(|known| known.repository == seen.id && !known.parked) {
+        let progress = match known.filter(|known| !known.parked) {
             // Whatever has been uploaded since came through a gateway, and has a root already.
             Some(known) => known,
             None => {
                 let mut import = Import::new(self, seen, Occasion::Backlog);
                 let bytes = import.want_all_objects().await?;
-                last = self.pass(import, seen).await?;
+                last = self.pass(import, seen, tried).await?;
                 let legacy_id = seen.authority.legacy_id().unwrap_or_default().to_owned();
                 let progress = Progress {
                     repository: seen.id,
@@ -124,6 +144,10 @@ impl Migration {
                     was_private: seen.private,
                 };
                 self.note_progress(seen, &progress).await?;
+                // A token that came before this write has not found the copy by itself.
+                if is_new {
+                    self.try_tokens_on_copy(&seen.name, tried).await?;
+                }
                 progress
             }
         };
@@ -136,7 +160,7 @@ impl Migration {
                 break;
             }
             let before = last.commits;
-            last = self.pass(Import::new(self, seen, Occasion::CatchUp), seen).await?;
+            last = self.pass(Import::new(self, seen, Occasion::CatchUp), seen, tried).await?;
             if last.commits >= before {
                 break;
             }
@@ -145,13 +169,23 @@ impl Migration {
     }
 
     /// Imports all that the legacy refs reach now.
-    async fn pass(&self, import: Import<'_>, seen: &Repository) -> Result<Pass> {
+    async fn pass(&self, import: Import<'_>, seen: &Repository, tried: &mut Tried) -> Result<Pass> {
         fault::gate("worker-before-listing").await;
         let listing = self.list_refs(seen).await?;
         let imported = import.history(&listing.refs).await?;
         self.check_listing(seen, Occasion::CatchUp, &listing, &imported.heads).await?;
+        // With its first refs the copy can be salvaged as whole, and the hub may be gone by then.
+        if listing.imported.is_empty() {
+            match Box::pin(self.keep_conventions_so_far(seen, &imported.heads)).await {
+                // A doubt holds up only the switch.
+                Ok(()) | Err(Error::Blocked(_)) => {}
+                Err(error) => return Err(error),
+            }
+            self.try_tokens_on_copy(&seen.name, tried).await?;
+        }
         fault::gate("worker-before-refs").await;
         self.write_refs(seen, &listing, imported.heads).await?;
+        fault::gate("worker-after-refs").await;
         self.forget_acknowledged(&listing).await?;
         let commits = imported.new_commits + imported.listed_files / FILES_LIKE_A_COMMIT;
         Ok(Pass { commits, refs: listing.refs.len() })
@@ -160,6 +194,8 @@ impl Migration {
     /// After a break, seals again at once: writers who outrun the import can only be caught up with
     /// while they are held, and each break buys more time.
     async fn switch(&self, mut seen: Repository, has_many_refs: bool) -> Result<Left> {
+        let mut tried = Tried::new();
+        self.require_tried(&seen.name, &mut tried).await?;
         for _ in 0..MAX_PASSES {
             let early = match fault::planted("BUG_LIST_BEFORE_SEAL") {
                 true => Some(self.list_refs(&seen).await?),
@@ -175,8 +211,10 @@ impl Migration {
             if turn.is_some() {
                 self.require_order_to_switch(&seen.name).await?;
             }
+            // If those that have arrived meanwhile waited for a turn too, more could keep coming.
+            pacing::unpaced(self.require_tried(&seen.name, &mut tried)).await?;
             let seal = self.seal(&seen).await?;
-            let left = pacing::unpaced(self.switch_under(&seal, early, early_refs)).await;
+            let left = pacing::unpaced(self.switch_under(&seal, early, early_refs, &tried)).await;
             drop(turn);
             if matches!(left, Ok(Left::Finished)) {
                 tracing::info!(repository = %seen.name, "switched");
@@ -199,6 +237,12 @@ impl Migration {
         Err(Error::Overtaken)
     }
 
+    /// Tries the owner's tokens that `tried` does not cover, and fails if one's rights stay in doubt.
+    async fn require_tried(&self, name: &RepositoryName, tried: &mut Tried) -> Result<()> {
+        let obstacle = Box::pin(self.try_other_tokens(name, tried)).await?;
+        self.require_waived(name, Vec::from_iter(obstacle)).await
+    }
+
     /// A turn may take minutes to come, and the operator may have called the switch off meanwhile.
     async fn require_order_to_switch(&self, name: &RepositoryName) -> Result<()> {
         let control = self.current_control().await?;
@@ -213,6 +257,7 @@ impl Migration {
         seal: &Seal,
         early: Option<Listing>,
         early_refs: Option<EarlyRefs>,
+        tried: &Tried,
     ) -> Result<Left> {
         let sealed = seal.repository();
         fault::gate("worker-after-seal").await;
@@ -240,15 +285,19 @@ impl Migration {
         let (mut heads, to_import) = divide(refs, &listing.imported);
         // An id is never reused. If the name still has it after the listing, it had it throughout.
         let import = Import::new(self, sealed, Occasion::Sealed);
-        let (there, (), exceptions, imported) = tokio::join!(biased;
+        let (there, (), exceptions, tokens, imported) = tokio::join!(biased;
             self.incarnation_there(&sealed.name),
             &mut other_refs,
             self.exceptions.of(&sealed.name),
+            self.other_tokens(sealed.name.owner(), tried),
             import.history(&to_import),
         );
         let other_refs = other_refs.take_output().expect("it has been awaited");
         let there = there?.filter(|there| sealed.authority.legacy_id() == Some(&there.id));
         let there = there.ok_or(Error::Overtaken)?;
+        if !tokens?.is_empty() {
+            return Err(Error::Overtaken);
+        }
         let mut obstacles = unsupported(&there, refs, &other_refs?);
         obstacles.extend(exceptions?.obstacle(there.private));
         obstacles.extend(imported.iter().flat_map(|it| broken_refs(&it.broken_refs)));
@@ -261,6 +310,7 @@ impl Migration {
         if self.has_strands(sealed.id).await? {
             return Ok(Left::Copying);
         }
+        self.settle_returns_for_good(sealed, &heads).await?;
         keep_conventions(self, sealed, &there, &heads).await?;
         self.write_refs(sealed, &listing, heads).await?;
         fault::gate("worker-before-switch").await;

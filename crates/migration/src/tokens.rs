@@ -6,15 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
-use tessera_accounts::{Access, Adoption, Caller, Extent, Token, TokenId, Vouched};
+use tessera_accounts::{Access, Caller, Token, TokenId, Vouched};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{Credential, Identity, Listed, Probe, Role};
+use tessera_runtime::{ErrorKind, fault};
 use tokio::time::{Instant, timeout};
 
 use crate::absence::CLAIM_TIMEOUT;
-use crate::kept_tokens::Entry;
-use crate::{Error, Migration, Obstacle, Reason, Result};
+use crate::namesakes::has_had;
+use crate::{Migration, Result};
 
 /// Every token that Tessera makes starts with this, and is never shown to the legacy hub.
 const OUR_PREFIX: &str = "tsr_";
@@ -30,10 +31,11 @@ const RECORDS_TRIED: usize = 100;
 impl Migration {
     /// Who holds this token, whichever side issued it. `None` if nobody does.
     pub async fn authenticate(&self, secret: &str) -> Result<Option<Caller>> {
-        match self.accounts.authenticate(secret).await? {
-            Some(caller) => self.revalidate(caller, secret).await,
-            None => self.authenticate_stranger(secret).await,
-        }
+        let caller = match self.accounts.authenticate(secret).await? {
+            Some(caller) => self.revalidate(caller, secret).await?,
+            None => self.authenticate_stranger(secret).await?,
+        };
+        self.after_trials(caller).await
     }
 
     /// The same for a request that may do without rights. A token that no gateway has seen counts
@@ -45,17 +47,39 @@ impl Migration {
             }
             return Ok(None);
         };
-        self.revalidate(caller, secret).await
+        self.after_trials(self.revalidate(caller, secret).await?).await
+    }
+
+    /// The text of a legacy token that works, if it has been kept. An id proves nothing, so it must come
+    /// from something that we signed.
+    pub async fn kept_text(&self, id: TokenId) -> Result<Option<String>> {
+        let caller = self.accounts.caller(id).await?;
+        match caller.as_ref().and_then(Caller::token).filter(|token| token.adoption.is_some()) {
+            Some(token) => self.kept_tokens.text(&token.user, id).await,
+            None => Ok(None),
+        }
     }
 
     async fn authenticate_stranger(&self, secret: &str) -> Result<Option<Caller>> {
         if secret.starts_with(OUR_PREFIX) {
             return Ok(None);
         }
-        if let Some(Err(error)) = self.unless_off(self.examine_now(secret)).await?
-            && !self.is_verified().await?
-        {
-            return Err(error);
+        let mut examination = Box::pin(self.examine_now(secret));
+        let outcome = match self.unless_off(&mut examination).await? {
+            // The hub is not off, but a repository in which it fails takes time.
+            None if self.strangers.is_vouched_for(secret) => Some(examination.await),
+            outcome => outcome,
+        };
+        if let Some(Err(error)) = outcome {
+            if error.kind() == ErrorKind::Full {
+                return Box::pin(self.authenticate_unrecorded(secret))
+                    .await?
+                    .ok_or(error)
+                    .map(Some);
+            }
+            if self.strangers.is_vouched_for(secret) || !self.is_verified().await? {
+                return Err(error);
+            }
         }
         Ok(self.accounts.authenticate(secret).await?)
     }
@@ -68,7 +92,10 @@ impl Migration {
         also: Option<&RepositoryName>,
     ) -> Result<BTreeSet<String>> {
         let before = self.accounts.token(TokenId::of(Sha256::of(secret.as_bytes()))).await?;
-        self.examine(secret, before.as_ref(), self.legacy.whoami(secret).await?, also).await
+        self.strangers.note_vouched_for(secret, false);
+        let identity = self.legacy.whoami(secret).await?;
+        self.strangers.note_vouched_for(secret, identity.is_some());
+        self.examine(secret, before.as_ref(), identity, also).await
     }
 
     /// The same, given what the hub says of the token, and its record from `before` the hub was asked.
@@ -102,7 +129,7 @@ impl Migration {
         let record = record.as_ref();
         let probes = owners.map(|owner| async move {
             let also = also.filter(|name| name.owner() == owner);
-            if record.is_some_and(|record| !writes_under(record, owner)) {
+            if record.is_some_and(|record| record.access_under(owner) < Some(Access::Write)) {
                 self.forget_leave_to_write(id, owner);
             }
             let (probe, is_fresh) = self.probe(secret, owner, also).await?;
@@ -116,6 +143,11 @@ impl Migration {
         let roles = probes.iter().map(|(owner, probe, _)| (*owner, probe.role)).collect();
         let mut vouched = judge(&identity, &roles);
         heed(Some(&vouched));
+        vouched.was_tried = true;
+        let mut new_names = Vec::from_iter(probes.iter().map(|(owner, ..)| *owner));
+        new_names.retain(|name| !record.is_some_and(|it| has_had(it, name)));
+        let ended = self.ended_salvages(&new_names).await?;
+        vouched.namesakes = self.find_namesakes(&identity, record).await?;
         if vouched.is_limited {
             let tried = || probes.iter().flat_map(|(_, probe, _)| &probe.tried);
             let most = tried().filter_map(|(_, access)| *access).max().unwrap_or(Access::Read);
@@ -136,15 +168,17 @@ impl Migration {
             }
         }
         // A token may stay limited, so it is noted also for an organisation that its user joins later.
-        if vouched.is_limited || limited.is_some() {
-            for owner in vouched.names() {
+        for owner in vouched.names() {
+            let is_namesake = vouched.namesakes.get(owner).is_some_and(Option::is_some);
+            if vouched.is_limited || limited.is_some() || is_namesake {
                 self.exceptions.note_limited(owner, id).await?;
             }
-        }
-        for owner in vouched.names() {
             self.kept_tokens.keep(owner, secret).await?;
         }
+        fault::gate("token-before-adoption").await;
         self.accounts.adopt_as_of(before, hash, &vouched).await?;
+        fault::gate("token-after-adoption").await;
+        Box::pin(self.heed_salvages(&new_names, &ended)).await?;
         let mut untried = BTreeSet::new();
         for (owner, probe, is_fresh) in probes {
             match probe.role {
@@ -153,6 +187,7 @@ impl Migration {
                 Some(_) => {}
             }
         }
+        self.accounts.token(id).await?.inspect(|token| self.try_soon(token, secret));
         Ok(untried)
     }
 
@@ -199,7 +234,7 @@ impl Migration {
                 return Ok((probe, false));
             }
         }
-        let mut probe = self.legacy.probe(secret, owner, also).await?;
+        let mut probe = self.probe_hub(secret, owner, also).await?;
         // The token is listed before the catalog is read, and a worker reads the list after its
         // repository is in the catalog. So one of the two tries the token on that repository.
         if probe.role.is_none() {
@@ -207,7 +242,7 @@ impl Migration {
             if also.is_none()
                 && let Some(known) = self.any_from_the_hub(owner).await?
             {
-                probe = self.legacy.probe(secret, owner, Some(&known)).await?;
+                probe = self.probe_hub(secret, owner, Some(&known)).await?;
             }
         }
         if let Some(hidden) = probe.hidden_from_operator.clone() {
@@ -215,53 +250,6 @@ impl Migration {
         }
         self.tokens_probed.insert(key, (probe.clone(), Instant::now()));
         Ok((probe, true))
-    }
-
-    /// Tries on this repository, which is about to switch, each token that has never been tried
-    /// under its owner, and asks whether the others still stand. Returns an obstacle if an untried
-    /// one can no longer be decrypted.
-    pub(crate) async fn try_tokens(&self, name: &RepositoryName) -> Result<Option<Obstacle>> {
-        let mut obstacle = None;
-        let entries = self.kept_tokens.of(name.owner()).await?;
-        let (tried, untried) = entries.into_iter().partition::<Vec<_>, _>(|it| it.is_tried);
-        self.recheck_before_switch(tried).await;
-        for Entry { token: kept, .. } in untried {
-            let token = self.accounts.token(kept.id).await?;
-            let extent = token.as_ref().and_then(|it| Some(it.adoption.as_ref()?.extent));
-            let is_settled =
-                token.as_ref().is_some_and(|it| it.revoked) || extent == Some(Extent::Stated);
-            match self.accounts.recall(&kept) {
-                _ if is_settled => {}
-                Some(secret) => {
-                    // If the hub does not say whose it is now, its last word stands.
-                    let identity = match timeout(CLAIM_TIMEOUT, self.legacy.whoami(&secret)).await {
-                        Ok(Ok(identity)) => identity,
-                        _ => Some(
-                            token
-                                .clone()
-                                .and_then(last_identity)
-                                .ok_or(Error::TokenUntried(kept.id))?,
-                        ),
-                    };
-                    let untried =
-                        self.examine(&secret, token.as_ref(), identity, Some(name)).await?;
-                    if untried.contains(name.owner()) {
-                        return Err(Error::TokenUntried(kept.id));
-                    }
-                }
-                None => {
-                    let detail = format!(
-                        "token {} cannot be tried until it is used again, because the legacy hub's \
-                         operator token has changed",
-                        kept.id
-                    );
-                    obstacle = Some(Obstacle::new(Reason::UnknownRights, detail));
-                    continue;
-                }
-            }
-            self.kept_tokens.note_tried(name.owner(), kept.id).await?;
-        }
-        Ok(obstacle)
     }
 
     /// A refusal may have been false, so an earlier probe is reused only while the hub repeats the
@@ -293,6 +281,13 @@ impl Migration {
         Ok(true)
     }
 
+    /// Whether a kept token shows that this name is a user's, and not an organisation's.
+    pub async fn has_token_of(&self, name: &str) -> Result<bool> {
+        // Every token under a user's name is theirs, and none under an organisation's is.
+        let Some(entry) = self.kept_tokens.of(name).await?.pop() else { return Ok(false) };
+        Ok(self.accounts.token(entry.token.id).await?.is_some_and(|token| token.user == name))
+    }
+
     /// Whether the legacy hub is known to have, or to have had, repositories under this name.
     pub async fn has_repositories_of(&self, owner: &str) -> Result<bool> {
         if self.any_from_the_hub(owner).await?.is_some() {
@@ -303,7 +298,7 @@ impl Migration {
         }
         for kind in Kind::ALL {
             // Accounts must be made while the hub is down too. They are then local.
-            let page = timeout(CLAIM_TIMEOUT, self.legacy.repositories(kind, Some(owner), None));
+            let page = timeout(CLAIM_TIMEOUT, self.list_page(kind, Some(owner), None));
             let is_owned =
                 |it: &Listed| matches!(it, Listed::Repository(it) if it.name.owner() == owner);
             if matches!(page.await, Ok(Ok(page)) if page.items.iter().any(is_owned)) {
@@ -326,33 +321,15 @@ impl Migration {
             if let Some(caller) = self.accounts.caller(token.id()).await?
                 && !token.has_unknown_limits()
             {
-                owners.remove(caller.name());
                 let roles = caller.roles();
-                owners.retain(|owner| roles.get(owner) != Some(&Access::Write));
+                owners.retain(|owner| {
+                    let writes = owner == caller.name() || roles.get(owner) == Some(&Access::Write);
+                    !writes || token.is_namesake_of(owner)
+                });
             }
         }
         Ok(owners.into_iter().collect())
     }
-}
-
-/// Whether an adopted token's record lets it write to this owner's repositories.
-fn writes_under(token: &Token, owner: &str) -> bool {
-    let roles = token.adoption.as_ref().map(Adoption::roles).unwrap_or_default();
-    let is_writer = roles.iter().any(|role| role == (owner, Access::Write));
-    token.scope.access == Access::Write && (token.user == owner || is_writer)
-}
-
-/// What the record of an adopted token implies that the hub last said of it, if it still works.
-fn last_identity(token: Token) -> Option<Identity> {
-    let roles = token.adoption.as_ref().filter(|_| token.is_valid())?.roles();
-    let organisations =
-        roles.iter().map(|(name, it)| (name.to_owned(), Some(Role::Everywhere(it))));
-    Some(Identity {
-        organisations: organisations.collect(),
-        reads_only: token.scope.access == Access::Read,
-        is_limited: false,
-        user: token.user,
-    })
 }
 
 /// The most that a token may do, going by what the hub says of it alone.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::RepositoryName;
 use tessera_metadata::{Key, Record};
 
+use crate::bounds::first_lines;
 use crate::control::HOME;
 use crate::obstacle::Extent;
 use crate::{Error, Migration, Obstacle, Reason, Result};
@@ -23,6 +24,12 @@ struct Waiver {
 
 impl Record for Waiver {
     const TABLE: &'static str = "migration-waiver";
+}
+
+impl Waiver {
+    fn covers(&self, obstacle: &Obstacle) -> bool {
+        obstacle.reason.extent() != Extent::AsShown || self.shown.contains(&obstacle.to_string())
+    }
 }
 
 /// Obstacles, sorted by whether the operator has waived them.
@@ -50,19 +57,22 @@ impl Migration {
         obstacles: Vec<Obstacle>,
     ) -> Result<Judged> {
         let mut judged = Judged::default();
-        for obstacle in obstacles {
-            let keys =
-                [repository, EVERY_REPOSITORY].map(|name| self.waiver_key(name, obstacle.reason));
-            let covers = |waiver: &Waiver| {
-                obstacle.reason.extent() != Extent::AsShown
-                    || waiver.shown.contains(&obstacle.to_string())
-            };
-            let mut is_waived = false;
-            for key in &keys {
-                is_waived |=
-                    self.metadata.get(key).await?.is_some_and(|found| covers(&found.value));
+        for same in obstacles.chunk_by(|one, next| one.reason == next.reason) {
+            let (reason, mut waivers) = (same[0].reason, Vec::new());
+            for name in [repository, EVERY_REPOSITORY] {
+                waivers.extend(self.metadata.get(&self.waiver_key(name, reason)).await?);
             }
-            if is_waived { &mut judged.waived } else { &mut judged.standing }.push(obstacle);
+            let is_waived =
+                |obstacle: &Obstacle| waivers.iter().any(|it| it.value.covers(obstacle));
+            let (waived, mut left): (Vec<_>, Vec<_>) = same.iter().cloned().partition(is_waived);
+            judged.waived.extend(waived);
+            if let Some(all) = Obstacle::for_many(&left) {
+                left = vec![all];
+            }
+            for obstacle in left {
+                if is_waived(&obstacle) { &mut judged.waived } else { &mut judged.standing }
+                    .push(obstacle);
+            }
         }
         Ok(judged)
     }
@@ -82,7 +92,7 @@ impl Migration {
             // Otherwise waiving a second obstacle would bring the first one back.
             shown.extend(self.metadata.get(&key).await?.into_iter().flat_map(|it| it.value.shown));
         }
-        self.metadata.put(&key, &Waiver { shown }).await?;
+        self.metadata.set_in_turn(&key, Some(&Waiver { shown: first_lines(&shown) })).await?;
         let Some(name) = name else { return Ok(()) };
         // Release 0.1 switched gated repositories as public ones.
         if reason == Reason::Gated
@@ -97,7 +107,8 @@ impl Migration {
 
     /// Takes a waiver back. A repository that has switched meanwhile stays switched.
     pub async fn withdraw_waiver(&self, repository: &str, reason: Reason) -> Result<()> {
-        Ok(self.metadata.delete(&self.waiver_key(&subject(repository, reason)?, reason)).await?)
+        let key = self.waiver_key(&subject(repository, reason)?, reason);
+        Ok(self.metadata.set_in_turn(&key, None).await?)
     }
 
     async fn problems_of(&self, name: &RepositoryName) -> Result<Vec<String>> {

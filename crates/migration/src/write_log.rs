@@ -11,9 +11,10 @@
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
-    Acknowledged, CommitId, EarlyPurge, ForwardedCommit, RefChange, RefName, Repository, SentCommit,
+    Acknowledged, CommitId, EarlyPurge, ForwardedCommit, InlineAdded, RefChange, RefName,
+    Repository, SentCommit,
 };
-use tessera_legacy::Write;
+use tessera_legacy::{Change, Write};
 use tessera_metadata::{Key, Record, Transaction, Version};
 use tessera_runtime::{fault, random};
 use tessera_store::RepositoryId;
@@ -32,6 +33,7 @@ impl Record for Withdrawals {
 /// The records of one attempt to forward one write.
 pub(crate) struct LogEntry {
     repository: RepositoryId,
+    epoch: u64,
     /// The ref that the write changes, with the number of changes that would undo it and had ended
     /// before it was sent. There is no number before `migrate start`: see [`Acknowledged`].
     reference: Option<(RefName, Option<u64>)>,
@@ -45,6 +47,8 @@ pub(crate) struct LogEntry {
     withdrawals: Option<(Key<Withdrawals>, Option<Version>)>,
     /// Set for a commit that could block the switch if it were taken for a direct push (`purges.rs`).
     sent: Option<(Key<SentCommit>, SentCommit)>,
+    /// The sizes of the inline files that it carries, if it is a commit.
+    inline_sizes: Vec<u64>,
 }
 
 impl Migration {
@@ -52,12 +56,14 @@ impl Migration {
     pub(crate) async fn log_entry(&self, to: &Repository, write: &Write) -> Result<LogEntry> {
         let mut entry = LogEntry {
             repository: to.id,
+            epoch: self.epoch(),
             reference: None,
             change: None,
             commit: None,
             deletion: None,
             withdrawals: None,
             sent: None,
+            inline_sizes: Vec::new(),
         };
         if matches!(write, Write::Delete | Write::DeleteRef(_)) {
             let key = self.by_name(&to.name);
@@ -69,7 +75,13 @@ impl Migration {
             Write::Delete => {
                 return Ok(LogEntry { deletion: Some(self.new_deletion_key(&to.name)), ..entry });
             }
-            Write::Commit(new) => (RefName::Branch(new.branch.clone()), None),
+            Write::Commit(new) => {
+                entry.inline_sizes.extend(new.changes.iter().filter_map(|change| match change {
+                    Change::Inline { content, .. } => Some(content.len() as u64),
+                    _ => None,
+                }));
+                (RefName::Branch(new.branch.clone()), None)
+            }
             Write::CreateRef { name, revision } => {
                 entry.commit = revision.parse().ok();
                 (name.clone(), Some(true))
@@ -168,6 +180,7 @@ impl LogEntry {
     pub(crate) fn after_landing(&self, made: Option<CommitId>) -> Transaction {
         let mut transaction = Transaction::new(self.repository.partition());
         self.put_change(&mut transaction, true);
+        InlineAdded::note(&mut transaction, self.repository, self.inline_sizes.iter().copied());
         if let Some(made) = made {
             transaction.put(&ForwardedCommit::key(self.repository, made), &ForwardedCommit);
             self.sent.iter().for_each(|(key, _)| transaction.delete(key));
@@ -187,8 +200,9 @@ impl LogEntry {
         {
             let (name, creates) = (name.clone(), *creates);
             let creations_ended = undoings_ended.filter(|_| !creates);
-            let commit = self.commit;
-            transaction.put(key, &RefChange { name, creates, ended, creations_ended, commit });
+            let (commit, epoch) = (self.commit, self.epoch);
+            let change = RefChange { name, creates, ended, creations_ended, commit, epoch };
+            transaction.put(key, &change);
         }
     }
 
@@ -201,7 +215,8 @@ impl LogEntry {
     ) {
         let key = self.repository.key::<Acknowledged>().with(commit.0);
         let key = key.with(random::<u64>().to_be_bytes());
-        transaction.put(&key, &Acknowledged { name: name.clone(), commit, deletions_ended });
+        let (name, epoch) = (name.clone(), self.epoch);
+        transaction.put(&key, &Acknowledged { name, commit, deletions_ended, epoch });
     }
 }
 
@@ -216,12 +231,14 @@ mod tests {
         let (metadata, partition) = (Metadata::in_memory(1), Partition(0));
         let entry = LogEntry {
             repository: RepositoryId::new(partition, "ada"),
+            epoch: 0,
             reference: None,
             change: None,
             commit: None,
             deletion: Some(Key::new(partition)),
             withdrawals: Some((Key::new(partition), None)),
             sent: None,
+            inline_sizes: Vec::new(),
         };
         let mut attempt = Transaction::new(partition);
         entry.before_sending(&mut attempt);

@@ -28,6 +28,9 @@ pub enum Checksum {
     Md5,
     /// `x-amz-checksum-crc64nvme`, which costs far less. Amazon verifies it, but a server that does
     /// not know it accepts any body.
+    // A debug build stored a GB in 3.5 processor seconds with it, and in 5.2 with MD5. It is off
+    // because a checksum that is ignored looks exactly like one that is verified. Choose it if you
+    // know that your server verifies it (journal/trash.md).
     Crc64Nvme,
 }
 

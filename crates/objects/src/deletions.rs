@@ -13,9 +13,10 @@
 //! was swept on purpose from one that it has merely failed to find.
 //!
 //! A listing may show an entry that cannot be read. It may have been merged since, or the 404 may be
-//! false, or the name may be a ghost: Ceph goes on listing a deleted object if one of its gateways
-//! was frozen while storing it. So an entry is removed only after a merged one names it among its
-//! deletions, and a reader goes on without an entry only if it has read such a merged one.
+//! false, or it may be damaged, or the name may be a ghost: Ceph goes on listing a deleted object if
+//! one of its gateways was frozen while storing it. So an entry is removed only after a merged one
+//! names it among its deletions, and a reader goes on without an entry only if it has read such a
+//! merged one.
 
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -218,12 +219,18 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         names.map_ok(move |(name, _)| ObjectKey { cell, name }).boxed()
     }
 
-    /// `None` if the cell does not find it.
+    /// `None` if the cell does not find it whole. Only a takeover needs every entry, so one that is
+    /// damaged must not stop a collection.
     async fn read_entry(&self, entry: &ObjectKey) -> Result<Option<Vec<Deletion>>> {
-        let damaged = || Error::DamagedLog { name: entry.to_string() };
         match self.owned_bucket(entry.cell).await?.get(&entry.name, 0..u64::MAX).await {
             Err(Error::NotFound { .. }) => Ok(None),
-            read => decode(&read?).map(Some).ok_or_else(damaged),
+            read => {
+                let deletions = decode(&read?);
+                if deletions.is_none() {
+                    tracing::warn!(%entry, "an entry of the deletion log is damaged");
+                }
+                Ok(deletions)
+            }
         }
     }
 }

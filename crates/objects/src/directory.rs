@@ -23,6 +23,7 @@ use tessera_runtime::{Buffer, Reserve, Turn, compute, fault, random};
 
 use crate::bucket::check_name;
 use crate::disk::Disk;
+use crate::heir::{Heir, open_to_clear};
 use crate::{Bucket, Error, Payload, Result, direct};
 
 const STAGING: &str = ".staging";
@@ -38,6 +39,7 @@ struct Directory {
     durable_folders: Mutex<HashSet<PathBuf>>,
     disk: Disk,
     reserve: Reserve,
+    heir: Heir,
 }
 
 impl DirectoryBucket {
@@ -111,24 +113,27 @@ impl Directory {
         let root = std::path::absolute(root)?;
         let all_staging = root.join(STAGING);
         fs::create_dir_all(&all_staging)?;
-        let reserve = Reserve::of(&root)?;
+        let (reserve, heir) = (Reserve::of(&root)?, Heir::of(&root)?);
+        let (turn, checked) = open_to_clear(&all_staging)?;
+        heir.give_folder(&all_staging)?;
         root.ancestors().take(3).try_for_each(sync_folder)?;
 
         // Taking turns keeps others from clearing our folder before we have locked it.
-        let turn = File::open(&all_staging)?;
         turn.lock()?;
-        for entry in fs::read_dir(&all_staging)? {
+        for entry in fs::read_dir(&checked)? {
             let folder = entry?.path();
             if File::open(&folder)?.try_lock().is_ok() {
                 fs::remove_dir_all(folder)?;
             }
         }
-        let staging = all_staging.join(format!("{:016x}", random::<u64>()));
-        fs::create_dir(&staging)?;
-        let lock = File::open(&staging)?;
+        let name = format!("{:016x}", random::<u64>());
+        fs::create_dir(checked.join(&name))?;
+        let staging = all_staging.join(name);
+        let lock = heir.give_folder(&staging)?;
         lock.lock()?;
         let durable_folders = Mutex::new(HashSet::from([root.clone()]));
-        Ok(Self { root, staging, _staging_lock: lock, durable_folders, disk: Disk::new(), reserve })
+        let disk = Disk::new();
+        Ok(Self { root, staging, _staging_lock: lock, durable_folders, disk, reserve, heir })
     }
 
     fn put(&self, path: &Path, payload: &Payload, turn: Option<Turn>) -> io::Result<()> {
@@ -137,6 +142,7 @@ impl Directory {
         let aside = self.staging.join(format!("{:032x}", random::<u128>()));
         let durably = !fault::planted("BUG_SKIP_FSYNC");
         let stored = File::create_new(&aside).and_then(|mut file| {
+            self.heir.give(&file)?;
             direct::write(&self.disk, &mut file, payload)?;
             drop(turn);
             if durably {
@@ -158,6 +164,7 @@ impl Directory {
             let parent = folder.parent().expect("the root is durable");
             self.make_folder(parent)?;
             fs::create_dir_all(folder)?;
+            self.heir.give_folder(folder)?;
             sync_folder(parent)?;
             self.durable_folders.lock().insert(folder.to_owned());
         }

@@ -41,11 +41,9 @@ pub enum Error {
          not an old copy, and then see `tessera backup take-over --help`"
     )]
     EarlierEpoch { cell: u16 },
-    #[error("the entry {name} of the deletion log cannot be read; try again, or remove it")]
-    DamagedLog { name: String },
     #[error(
-        "the entry {name} of the deletion log is listed, but not found; try again, and if it stays \
-         so, see \"When an entry of the deletion log is missing\" in docs/backup.md"
+        "the entry {name} of the deletion log is listed, but not found or not whole; try again, \
+         and if it stays so, see \"When an entry of the deletion log is missing\" in docs/backup.md"
     )]
     MissingFromLog { name: String },
     #[error("the object store cannot be used as configured: {cause}")]
@@ -62,7 +60,7 @@ impl Error {
             Self::MissingFromLog { .. } => ErrorKind::Retry,
             Self::BadName { .. } => ErrorKind::Invalid,
             Self::Full => ErrorKind::Full,
-            Self::Truncated { .. } | Self::DamagedLog { .. } => ErrorKind::Corrupt,
+            Self::Truncated { .. } => ErrorKind::Corrupt,
             Self::UnknownCell { .. }
             | Self::TakenOver { .. }
             | Self::EarlierEpoch { .. }

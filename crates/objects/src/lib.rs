@@ -13,6 +13,7 @@ mod error;
 mod failover;
 mod handle;
 mod health;
+mod heir;
 mod markers;
 mod memory;
 mod metrics;

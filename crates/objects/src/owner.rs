@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use futures::{TryStreamExt, future};
 use serde::{Deserialize, Serialize};
+use tessera_runtime::random;
 
+use crate::markers::MARKERS;
 use crate::{Bucket, Cell, Error, Payload, Result};
 
 /// Where claims are kept. No caller's object has a name that starts like this.
@@ -89,9 +91,8 @@ impl CellBucket {
     /// Like [`Self::claims`], but it also fails if the bucket has no owner and is not empty.
     pub async fn claims_unless_foreign(&self) -> Result<Claims> {
         let claims = self.claims().await?;
-        let objects = self.bucket.list("");
-        let mut objects = objects.try_filter(|(name, _)| future::ready(!name.starts_with(CLAIMS)));
-        if claims.epoch.is_some() || objects.try_next().await?.is_none() {
+        // One listing that is falsely empty must not pass a stranger's bucket off as a new one.
+        if claims.epoch.is_some() || (self.seems_empty().await? && self.seems_empty().await?) {
             return Ok(claims);
         }
         // An owner claims a bucket before it writes to it, so one that has just begun shows now.
@@ -99,9 +100,22 @@ impl CellBucket {
         claims.epoch.map(|_| claims).ok_or(self.refusal("holds objects, but names no owner"))
     }
 
+    async fn seems_empty(&self) -> Result<bool> {
+        let objects = self.bucket.list("");
+        let mut objects = objects.try_filter(|(name, _)| future::ready(!name.starts_with(CLAIMS)));
+        Ok(objects.try_next().await?.is_none())
+    }
+
     /// Adds a claim.
     pub async fn write(&self, claim: Claim) -> Result<()> {
         self.bucket.put(&format!("{}{}", self.prefix(), claim.text()), Payload::new()).await
+    }
+
+    /// Fails unless the bucket takes a new object that is not empty. A quota may let others through.
+    pub async fn prove_room(&self) -> Result<()> {
+        let name = format!("{MARKERS}room/{:016x}", random::<u64>());
+        self.bucket.put(&name, "room".into()).await?;
+        self.bucket.delete(&name).await
     }
 
     /// Removes the claims of epochs before `epoch`, which must have been claimed already. A node of

@@ -238,7 +238,15 @@ async fn write(
         let credential = client.credentials().get_credential().await?;
         options.extensions.insert(WithMd5 { digest, credential });
     }
-    let put = || client.put_opts(&path, payload.clone(), options.clone());
+    let put = || {
+        client.put_opts(&path, payload.clone(), options.clone()).map_err(|error| match error {
+            // A write looks for no object, so its 404 is a failure of the endpoint and not an answer.
+            object_store::Error::NotFound { source, .. } => {
+                object_store::Error::Generic { store: "S3", source }
+            }
+            error => error,
+        })
+    };
     for _ in 1..DAMAGED_PUTS {
         match put().await {
             Err(error) if describe(&error).contains("BadDigest") => {}

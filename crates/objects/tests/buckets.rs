@@ -33,3 +33,78 @@ async fn half_written_objects_are_reclaimed_once_their_writer_is_gone() {
     assert!(!half_written.exists());
     neighbour.put("still/works", "yes".into()).await.unwrap();
 }
+
+/// Only root can give a folder away, so for anyone else this shows nothing.
+#[tokio::test]
+async fn what_root_stores_in_another_users_folder_belongs_to_that_user() {
+    use std::os::unix::fs::{MetadataExt, chown};
+
+    let (folder, user) = (tempfile::tempdir().unwrap(), 4321);
+    if chown(folder.path(), Some(user), Some(user)).is_err() {
+        return;
+    }
+    let bucket = DirectoryBucket::open(folder.path()).unwrap();
+    bucket.put("deletions/entry", "end".into()).await.unwrap();
+    let mut paths = vec![folder.path().to_owned()];
+    while let Some(path) = paths.pop() {
+        assert_eq!(path.metadata().unwrap().uid(), user, "{}", path.display());
+        paths.extend(path.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path()));
+    }
+}
+
+/// Like the last, this shows something only to root.
+#[tokio::test]
+async fn a_link_in_another_users_folder_does_not_make_root_give_away_what_it_leads_to() {
+    use std::os::unix::fs::{MetadataExt, chown, symlink};
+
+    for link in ["deletions", ".staging"] {
+        let (folder, secrets) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        if chown(folder.path(), Some(4321), Some(4321)).is_err() {
+            return;
+        }
+        std::fs::create_dir(secrets.path().join("keys")).unwrap();
+        symlink(secrets.path(), folder.path().join(link)).unwrap();
+        if let Ok(bucket) = DirectoryBucket::open(folder.path()) {
+            bucket.put("deletions/entry", "end".into()).await.unwrap_err();
+        }
+        assert_eq!(secrets.path().metadata().unwrap().uid(), 0);
+        let left = secrets.path().read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+        assert_eq!(left.collect::<Vec<_>>(), ["keys"]);
+    }
+}
+
+/// This too shows something only to root.
+#[test]
+fn a_link_that_is_made_while_root_waits_for_its_turn_does_not_have_what_it_leads_to_cleared() {
+    use std::os::unix::fs::{MetadataExt, chown, symlink};
+
+    let (folder, secrets) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    if chown(folder.path(), Some(4321), Some(4321)).is_err() {
+        return;
+    }
+    let (root, staging) = (folder.path().to_owned(), folder.path().join(".staging"));
+    std::fs::create_dir(secrets.path().join("keys")).unwrap();
+    std::fs::create_dir(&staging).unwrap();
+    let turn = std::fs::File::open(&staging).unwrap();
+    turn.lock().unwrap();
+    let opening = std::thread::spawn(move || DirectoryBucket::open(root).is_ok());
+    while turn.metadata().unwrap().uid() == 0 && !opening.is_finished() {
+        std::thread::yield_now();
+    }
+    std::fs::rename(&staging, folder.path().join("aside")).unwrap();
+    symlink(secrets.path(), &staging).unwrap();
+    turn.unlock().unwrap();
+    let is_open = opening.join().unwrap();
+    let left = secrets.path().read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(left.collect::<Vec<_>>(), ["keys"]);
+    assert!(!is_open);
+}
+
+#[test]
+fn a_bucket_that_seems_to_be_our_own_does_not_have_a_linked_folder_cleared() {
+    let (folder, secrets) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    fs::create_dir(secrets.path().join("keys")).unwrap();
+    std::os::unix::fs::symlink(secrets.path(), folder.path().join(".staging")).unwrap();
+    assert!(DirectoryBucket::open(folder.path()).is_err());
+    assert!(secrets.path().join("keys").exists());
+}

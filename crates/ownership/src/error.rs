@@ -29,6 +29,16 @@ pub enum Error {
          they are gone for good"
     )]
     EmptyCell { cell: u16 },
+    #[error(
+        "cell {cell} holds this store's objects, but has lost the claims under owner/; if it is the \
+         store's own bucket, and no copy of one that is still in use, give --lost-cell {cell}"
+    )]
+    ClaimsLost { cell: u16 },
+    #[error(
+        "cell {cell} must take a few small objects for this, but does not ({cause}); raise its quota \
+         by a megabyte, or allow writes to it, and try again. This attempt has claimed no cell"
+    )]
+    NoRoom { cell: u16, cause: String },
     #[error("no cell has confirmed for {seconds} s that this store owns it")]
     Unconfirmed { seconds: u64 },
     #[error("the directory to copy from holds no objects of this store; name DATA/objects")]
@@ -46,9 +56,11 @@ impl Error {
             Self::Objects(error) => error.kind(),
             Self::Unconfirmed { .. } => ErrorKind::Retry,
             Self::Copied => ErrorKind::Conflict,
-            Self::CellsLeftOut { .. } | Self::EmptyCell { .. } | Self::NothingToCopy => {
-                ErrorKind::Invalid
-            }
+            Self::NoRoom { .. } => ErrorKind::Full,
+            Self::CellsLeftOut { .. }
+            | Self::EmptyCell { .. }
+            | Self::ClaimsLost { .. }
+            | Self::NothingToCopy => ErrorKind::Invalid,
         }
     }
 }

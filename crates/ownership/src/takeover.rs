@@ -8,10 +8,13 @@
 
 use std::sync::Arc;
 
-use futures::future;
+use futures::{TryStreamExt, future};
 use tessera_metadata::{Candidate, Metadata, TakingOver};
-use tessera_objects::{Bucket, BucketId, Cell, CellBucket, Claim, Claims, Objects, Owner};
+use tessera_objects::{
+    Bucket, BucketId, Cell, CellBucket, Claim, Claims, Error as ObjectsError, Objects, Owner,
+};
 use tessera_runtime::random;
+use tessera_store::{Intent, PackRecord};
 
 use crate::copy::copy_bucket;
 use crate::register::{Register, has_packs_in};
@@ -30,7 +33,7 @@ pub struct Takeover {
     pub location: Option<Location>,
     /// The bucket that held the first cell until now. It is copied into the first of `buckets`.
     pub copy_from: Option<Arc<dyn Bucket>>,
-    /// Cells whose objects are gone for good, and for which an empty bucket is accepted.
+    /// Cells whose objects or claims are gone for good, and for which a bucket without claims is accepted.
     pub lost_cells: Vec<Cell>,
 }
 
@@ -48,7 +51,8 @@ impl Takeover {
         let seen = metadata.get(&Register::key()).await?;
         let (listed, version) = seen.map(|seen| (seen.value, seen.version)).unzip();
 
-        let mut found = future::try_join_all(cells.iter().map(look)).await?;
+        let looks = cells.iter().map(|bucket| self.look(&metadata, bucket));
+        let mut found = future::try_join_all(looks).await?;
         let mut highest = found.iter().filter_map(|claims| claims.epoch).max();
         if let Some(source) = &source {
             found[0] = source.claims().await?;
@@ -56,24 +60,29 @@ impl Takeover {
         }
         self.check_cells(&metadata, listed.as_ref(), &cells, &found).await?;
 
+        // The first claim of an epoch shuts the present owner out, so all that can be refused is
+        // tried before it.
+        let mut register = Register { location: self.location, ..Register::default() };
+        let with_source = |cell| source.iter().chain(&cells).filter(move |it| it.cell == cell);
+        for (cell, claims) in (0..).map(Cell).zip(&found) {
+            let known = listed.as_ref().and_then(|listed| *listed.cells.get(&cell)?);
+            let id = known.filter(|id| claims.ids.contains(id)).or(claims.ids.first().copied());
+            let id = id.unwrap_or(BucketId(random()));
+            for bucket in with_source(cell) {
+                prepare(bucket, id).await?;
+            }
+            register.cells.insert(cell, Some(id));
+        }
+
         let count = highest.unwrap_or(0).max(identity.epoch) / EPOCH_STEP + 1;
         let epoch = count * EPOCH_STEP + random::<u64>() % EPOCH_STEP;
         let mut taking_over = candidate.enter_epoch(epoch).await?;
         if source.is_some() || found.iter().any(|claims| claims.epoch != Some(identity.epoch)) {
             taking_over.interrupted_epoch = None;
         }
-        let mut register = Register { location: self.location, ..Register::default() };
-        for (bucket, claims) in cells.iter().zip(&found) {
-            let known = listed.as_ref().and_then(|listed| *listed.cells.get(&bucket.cell)?);
-            let id = known.filter(|id| claims.ids.contains(id)).or(claims.ids.first().copied());
-            let id = id.unwrap_or(BucketId(random()));
-            for bucket in source.iter().filter(|source| source.cell == bucket.cell).chain([bucket])
-            {
-                bucket.write(Claim::Id(id)).await?;
-                bucket.write(Claim::Epoch(epoch)).await?;
-                bucket.remove_epochs_before(epoch).await?;
-            }
-            register.cells.insert(bucket.cell, Some(id));
+        for bucket in source.iter().chain(&cells) {
+            bucket.write(Claim::Epoch(epoch)).await?;
+            bucket.remove_epochs_before(epoch).await?;
         }
         tokio::time::sleep(NOTICE).await;
         if let Some(source) = &source {
@@ -116,12 +125,51 @@ impl Takeover {
         }
         Ok(())
     }
+
+    /// A bucket that has lost its epoch is not foreign if it has this store's id for it. One that has
+    /// lost that too is taken on the operator's word, if the store's records name an object in it.
+    async fn look(&self, metadata: &Metadata, bucket: &CellBucket) -> Result<Claims> {
+        let claims = bucket.claims().await?;
+        if !claims.ids.is_empty() {
+            return Ok(claims);
+        }
+        match bucket.claims_unless_foreign().await {
+            Err(ObjectsError::NotOurs { .. }) if self.holds_ours(metadata, bucket.cell).await? => {
+                let is_accepted = self.lost_cells.contains(&bucket.cell);
+                is_accepted.then_some(claims).ok_or(Error::ClaimsLost { cell: bucket.cell.0 })
+            }
+            claims => Ok(claims?),
+        }
+    }
+
+    /// An object's name is random, so no other store has it. A bucket that holds nothing but logs and
+    /// markers in two listings passes too, since nothing in it could be lost.
+    async fn holds_ours(&self, metadata: &Metadata, cell: Cell) -> Result<bool> {
+        let objects = Objects::new(Owner::default(), self.buckets.clone());
+        let (mut listing, mut is_empty) = (objects.list(cell, ""), true);
+        while let Some((object, _)) = listing.try_next().await? {
+            is_empty = false;
+            let Some(pack) = Intent::pack_of(&object) else { continue };
+            let record = metadata.get(&PackRecord::key(metadata, &pack)).await?;
+            if record.is_some_and(|record| record.value.object == object) {
+                return Ok(true);
+            }
+        }
+        Ok(is_empty && objects.list(cell, "").try_next().await?.is_none())
+    }
 }
 
-/// A bucket that has this store's id for it is not foreign, even if someone has deleted its epoch.
-async fn look(bucket: &CellBucket) -> tessera_objects::Result<Claims> {
-    let claims = bucket.claims().await?;
-    if claims.ids.is_empty() { bucket.claims_unless_foreign().await } else { Ok(claims) }
+/// Gives a bucket its id, and shows that it has room for the rest. Neither disturbs its owner.
+async fn prepare(bucket: &CellBucket, id: BucketId) -> Result<()> {
+    let write = async {
+        bucket.write(Claim::Id(id)).await?;
+        bucket.prove_room().await
+    };
+    write.await.map_err(|error| match error {
+        ObjectsError::Full => Error::NoRoom { cell: bucket.cell.0, cause: "it is full".into() },
+        ObjectsError::Misconfigured { cause } => Error::NoRoom { cell: bucket.cell.0, cause },
+        error => error.into(),
+    })
 }
 
 /// How many cells the store is known to have used. It fails if fewer are configured.

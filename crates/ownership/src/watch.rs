@@ -4,6 +4,7 @@
 //! shortens the time for which a node that the operator forgot to stop answers from old metadata.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future;
@@ -47,13 +48,16 @@ pub struct Watch {
     awake_at: Sender<Instant>,
     /// When a cell last confirmed the store and its epoch.
     confirmed_at: Sender<Instant>,
+    /// The same for each cell, in its own turn.
+    answered_at: Arc<[Sender<Instant>]>,
 }
 
 impl Watch {
     /// `objects` is the handle that [`join`](crate::join) returned.
     pub fn new(metadata: Metadata, objects: Objects) -> Self {
         let now = || Sender::new(Instant::now());
-        Self { metadata, objects, awake_at: now(), confirmed_at: now() }
+        let answered_at = objects.cells().map(|_| now()).collect();
+        Self { metadata, objects, awake_at: now(), confirmed_at: now(), answered_at }
     }
 
     /// Asks the cells until one shows that the store has been replaced, and returns that error.
@@ -76,9 +80,10 @@ impl Watch {
         Ok(self.objects.check_not_taken_over()?)
     }
 
-    /// Fails if the node has lately been unable to tell whether its store owns the cells. It then
-    /// still answers whoever asks, because an outage of the object store is the likelier cause.
+    /// Fails also if the node has lately been unable to tell whether its store owns the cells. It
+    /// then still answers whoever asks, because an outage of the object store is the likelier cause.
     pub fn check_confirmed(&self) -> Result<()> {
+        self.objects.check_not_taken_over()?;
         let silence = self.confirmed_at.borrow().elapsed();
         if silence >= DOUBT + self.round() {
             return Err(Error::Unconfirmed { seconds: silence.as_secs() });
@@ -88,8 +93,16 @@ impl Watch {
 
     /// Whether the store has not been replaced, and some cell has answered in its last turn or two.
     pub fn is_freshly_confirmed(&self) -> bool {
-        self.objects.check_not_taken_over().is_ok()
-            && self.confirmed_at.borrow().elapsed() < self.round() + 2 * INTERVAL
+        self.objects.check_not_taken_over().is_ok() && self.is_fresh(&self.confirmed_at)
+    }
+
+    /// The cells that have not answered in their last turn.
+    pub fn silent_cells(&self) -> impl Iterator<Item = Cell> {
+        self.objects.cells().filter(|cell| !self.is_fresh(&self.answered_at[usize::from(cell.0)]))
+    }
+
+    fn is_fresh(&self, answered_at: &Sender<Instant>) -> bool {
+        answered_at.borrow().elapsed() < self.round() + 2 * INTERVAL
     }
 
     /// How long it takes to ask every cell once.
@@ -155,7 +168,10 @@ impl Watch {
                 answer = Register::add(&self.metadata, &self.objects, cell).await;
             }
             match answer {
-                Ok(()) => drop(self.confirmed_at.send_replace(Instant::now())),
+                Ok(()) => {
+                    self.confirmed_at.send_replace(Instant::now());
+                    self.answered_at[usize::from(cell.0)].send_replace(Instant::now());
+                }
                 Err(error) if error.kind() == ErrorKind::Retry => {}
                 Err(error) => tracing::error!(%error, "a cell cannot be used"),
             }

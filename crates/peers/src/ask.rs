@@ -27,6 +27,10 @@ impl Keepers for Peers {
             self.ask_keeper(&keeper, span).await
         })
     }
+
+    fn note_own_fetch(&self, span: &Span, took: Duration) {
+        self.members.judge_silence(span.object_digest(), took < SILENCE / 2);
+    }
 }
 
 impl Peers {
@@ -41,9 +45,12 @@ impl Peers {
             tracing::debug!(url = keeper.url, "a peer does not answer");
             return None;
         };
-        // From here on a failure is probably the store's, and says nothing against the keeper.
+        // From here on a failure may be the store's. Our own fetch will tell.
         let (mut pieces, mut missing) = (Vec::new(), span.range.end - span.range.start);
-        while let Some(piece) = timeout(SILENCE, response.chunk()).await.ok()?.ok()? {
+        let note_silence = |_: &_| keeper.note_silence(span.object_digest());
+        while let Some(piece) =
+            timeout(SILENCE, response.chunk()).await.inspect_err(note_silence).ok()?.ok()?
+        {
             missing = missing.checked_sub(piece.len() as u64)?;
             pieces.push(piece);
         }

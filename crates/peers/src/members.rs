@@ -18,6 +18,9 @@ use crate::{Direct, Gateway};
 
 /// For how long a peer that failed is passed over, before one request tries it again.
 const SHUN: Duration = Duration::from_secs(2);
+/// The same for one that was silent about an object which the store then gave us promptly. It is
+/// long, since each new try holds readers up for seconds.
+const LONG_SHUN: Duration = Duration::from_secs(30);
 /// A peer is slow if it takes this many times as long as the median one, and a little more.
 const SLOW_FACTOR: f64 = 1.4;
 const SLOW_MARGIN: Duration = Duration::from_millis(10);
@@ -38,14 +41,25 @@ pub(crate) struct Member {
     /// How long it has lately taken to answer, and when it last did.
     delay: Mutex<Option<(Duration, Instant)>>,
     shunned_until: Mutex<Option<Instant>>,
+    /// The object about which it last fell silent, until we have fetched that ourselves.
+    silent_about: Mutex<Option<u128>>,
+    /// When that last showed that it cannot reach what we can. Prompt headers do not undo this.
+    cut_off_at: Mutex<Option<Instant>>,
 }
 
 impl Member {
+    pub(crate) fn note_silence(&self, object: u128) {
+        *self.silent_about.lock() = Some(object);
+    }
+
     fn recent_delay(&self) -> Option<Duration> {
         self.delay.lock().filter(|(_, at)| at.elapsed() < 2 * SHUN).map(|(delay, _)| delay)
     }
 
     fn admits(&self) -> bool {
+        if self.cut_off_at.lock().is_some_and(|at| at.elapsed() < LONG_SHUN) {
+            return false;
+        }
         let mut until = self.shunned_until.lock();
         let Some(until) = until.as_mut() else { return true };
         let is_due = *until <= Instant::now();
@@ -71,6 +85,20 @@ impl Members {
         *member.shunned_until.lock() = (!is_prompt).then(|| Instant::now() + SHUN);
     }
 
+    /// Holds a keeper's silence about `object` against it, if the store has answered us promptly.
+    /// While the store is slow for everyone, what keepers have cached is needed most.
+    pub(crate) fn judge_silence(&self, object: u128, is_store_prompt: bool) {
+        for member in self.all.read().iter() {
+            if member.silent_about.lock().take_if(|it| *it == object).is_some() && is_store_prompt {
+                tracing::warn!(
+                    url = member.url,
+                    "a peer seems to be cut off from the object store"
+                );
+                *member.cut_off_at.lock() = Some(Instant::now());
+            }
+        }
+    }
+
     fn median_delay(&self) -> Option<Duration> {
         let mut delays: Vec<_> =
             self.all.read().iter().filter_map(|it| it.recent_delay()).collect();
@@ -92,6 +120,8 @@ impl Members {
                     seed,
                     delay: Mutex::default(),
                     shunned_until: Mutex::default(),
+                    silent_about: Mutex::default(),
+                    cut_off_at: Mutex::default(),
                 })
             })
         }));

@@ -1,9 +1,13 @@
 //! Several gateways' block caches, joined over real sockets.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use axum::Router;
+use axum::body::Body;
 use bytes::Bytes;
 use futures::future::join_all;
+use futures::stream;
 use tessera_accounts::Signer;
 use tessera_cache::{BlockCache, Span};
 use tessera_metadata::Metadata;
@@ -91,4 +95,21 @@ async fn dead_frozen_and_foreign_keepers_fail_no_read() {
     for cache in gateways(&strangers).await.1 {
         assert_reads_everything(&cache).await;
     }
+}
+
+#[tokio::test]
+async fn a_keeper_that_sends_only_headers_is_waited_for_once() {
+    static ASKED: AtomicUsize = AtomicUsize::new(0);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let cut_off = Router::new().fallback(async || {
+        ASKED.fetch_add(1, Ordering::Relaxed);
+        Body::from_stream(stream::pending::<std::io::Result<Bytes>>())
+    });
+    tokio::spawn(axum::serve(listener, cut_off).into_future());
+    let (_, caches) = gateways(&[url]).await;
+    assert_reads_everything(&caches[0]).await;
+    assert_ne!(ASKED.swap(0, Ordering::Relaxed), 0);
+    assert_reads_everything(&caches[0]).await;
+    assert_eq!(ASKED.load(Ordering::Relaxed), 0);
 }

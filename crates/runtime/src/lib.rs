@@ -14,6 +14,7 @@ mod pool;
 mod reserve;
 mod threads;
 mod throttle;
+mod turns;
 
 pub mod fault;
 pub mod phase;
@@ -33,6 +34,7 @@ pub use threads::{
     set_background_niceness,
 };
 pub use throttle::Throttle;
+pub use turns::Turns;
 
 use rand::Rng;
 use rand::distr::{Distribution, StandardUniform};

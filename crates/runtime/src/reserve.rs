@@ -59,6 +59,11 @@ impl Reserve {
         IS_OPEN.scope((), work).await
     }
 
+    /// Whether the current task runs within [`Self::open_to`].
+    pub fn is_open() -> bool {
+        IS_OPEN.try_with(|()| ()).is_ok()
+    }
+
     /// Says whether the current task may write so many bytes. If not, the error is `StorageFull`.
     pub fn admit(&self, bytes: u64) -> io::Result<()> {
         let disk = fstatvfs(&self.folder)?;
@@ -76,9 +81,9 @@ impl Reserve {
             return Ok(());
         }
         let for_records = RECORDS_BYTES.min(to_hold);
-        match IS_OPEN.try_with(|()| ()) {
-            Ok(()) if free >= for_records + bytes => Ok(()),
-            Ok(()) if bytes <= SMALL_BYTES => {
+        match Self::is_open() {
+            true if free >= for_records + bytes => Ok(()),
+            true if bytes <= SMALL_BYTES => {
                 self.held.iter().try_for_each(|file| file.set_len(held.saturating_sub(for_records)))
             }
             _ => Err(ErrorKind::StorageFull.into()),

@@ -49,6 +49,10 @@ pub enum Error {
         "storage quota exceeded: {account} stores {used} of {limit} bytes, and this needs {needed} more. Delete files or repositories for good, or ask an operator to raise the quota"
     )]
     OverQuota { account: Arc<str>, limit: u64, used: u64, needed: u64 },
+    #[error(
+        "this name hashes to the same id as {other}, which has a quota. That is no accident: revoke the tokens of whichever account was made to match the other"
+    )]
+    QuotaOfAnother { other: Arc<str> },
     #[error("the repository was deleted")]
     Retired,
     #[error("the upload was idle for too long and has been ended: upload again")]
@@ -88,6 +92,7 @@ impl Error {
             | Self::Silent { .. } => ErrorKind::Retry,
             // Not `Full`, whose status Xet clients retry for hours.
             Self::OverQuota { .. } => ErrorKind::Denied,
+            Self::QuotaOfAnother { .. } => ErrorKind::Conflict,
             Self::Damaged { .. } => ErrorKind::Corrupt,
             Self::NeedsPack => ErrorKind::Internal,
         }

@@ -30,6 +30,9 @@ pub enum FileEvent {
     Replaced(FileId, Root),
     /// The file was brought back from its purge of this time, and from all that earlier epochs logged.
     Revived(FileId, Timestamp),
+    /// The file was brought back from its purge of this time, in a root that holds its bytes. That
+    /// root is not logged, so the purge still excuses the file's earlier chunks.
+    RevivedInRoot(FileId, Timestamp),
 }
 
 /// A place in the order of events. Clocks decide only within one epoch.
@@ -98,13 +101,15 @@ impl Store {
         root: &Root,
         tombstone: Option<&Purged>,
     ) -> Result<()> {
-        // Such a root holds the file's bytes, which must not outlast a later purge. It only ever
-        // replaces a tombstone, so a restore has the purge to excuse the file.
+        let mut events = Vec::new();
         if root.manifest.is_embedded() {
-            return Ok(());
+            // Such a root holds the file's bytes, which must not outlast a later purge. It only ever
+            // replaces a tombstone.
+            events.extend(tombstone.map(|purged| FileEvent::RevivedInRoot(file, purged.at)));
+        } else {
+            events.push(FileEvent::Replaced(file, root.clone()));
+            events.extend(tombstone.map(|purged| FileEvent::Revived(file, purged.at)));
         }
-        let mut events = vec![FileEvent::Replaced(file, root.clone())];
-        events.extend(tombstone.map(|purged| FileEvent::Revived(file, purged.at)));
         match self.log_file_events(&events).await {
             Err(ObjectsError::Full) => Ok(()),
             written => Ok(written?),

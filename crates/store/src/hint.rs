@@ -19,6 +19,12 @@ use crate::{Holder, RepositoryId, Result, Root, Store};
 
 const WRITES_AT_ONCE: usize = 16;
 const ATTEMPTS: usize = 4;
+/// A client can choose chunks that are all sampled. So a file gets this many samples, and one more
+/// for each [`BYTES_PER_SAMPLE`]. Both are several times what chance gives.
+const FIRST_SAMPLES: u64 = 64;
+const BYTES_PER_SAMPLE: u64 = 4 << 20;
+/// What one sample takes, until its hint has been written.
+const SAMPLE_MEMORY_BYTES: usize = 256;
 
 /// A file of some repository.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -75,7 +81,7 @@ pub(crate) type SeenHint = Option<Versioned<Hint>>;
 pub(crate) struct Samples {
     /// Each with the offset at which it first appears.
     chunks: BTreeMap<Hash, (u64, Source)>,
-    /// The hints that the file's upload has read or written on its way.
+    /// Those of their hints that the file's upload has read or written on its way.
     pub(crate) seen: BTreeMap<Hash, SeenHint>,
     /// Whether any of its chunks, sampled or not, came from an earlier file of its repository.
     pub(crate) has_inherited: bool,
@@ -99,9 +105,16 @@ impl Addition {
 impl Samples {
     pub(crate) fn consider(&mut self, chunk: &Hash, offset: u64, source: Source) {
         self.has_inherited |= source == Source::Inherited;
-        if source != Source::Inherited && chunk.is_sampled_at(offset) {
+        let has_room = (self.chunks.len() as u64) < FIRST_SAMPLES + offset / BYTES_PER_SAMPLE;
+        if has_room && source != Source::Inherited && chunk.is_sampled_at(offset) {
             self.chunks.entry(*chunk).or_insert((offset, source));
+        } else if !self.chunks.contains_key(chunk) {
+            self.seen.remove(chunk);
         }
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.chunks.len() * SAMPLE_MEMORY_BYTES
     }
 }
 
@@ -197,5 +210,21 @@ impl Store {
             }
         }
         Ok(samples)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{FIRST_SAMPLES, Hash, Samples, Source};
+
+    #[test]
+    fn only_the_hints_of_a_files_samples_are_remembered() {
+        let mut samples = Samples::default();
+        let chunks = (0u32..).map(|number| Hash::of_chunk(&number.to_le_bytes()));
+        for chunk in chunks.filter(|chunk| chunk.is_sampled_at(1)).take(100) {
+            samples.seen.insert(chunk, None);
+            samples.consider(&chunk, 1, Source::New);
+        }
+        assert_eq!(samples.seen.len() as u64, FIRST_SAMPLES);
     }
 }

@@ -25,9 +25,11 @@ mod holders;
 mod lineage;
 mod manifest;
 mod metrics;
+mod owners;
 mod pack;
 mod patience;
 mod pin;
+mod precedence;
 mod provenance;
 mod publish;
 mod purge;
@@ -39,9 +41,11 @@ mod repair;
 mod repository;
 mod returning;
 mod root;
+mod rooting;
 mod settings;
 mod silence;
 mod trash;
+mod unrooted;
 mod write;
 
 use std::sync::{Arc, OnceLock};
@@ -60,19 +64,22 @@ pub use holders::{Holder, IsPublic};
 pub use manifest::Manifest;
 pub use pack::PackRecord;
 pub use pin::{Pin, Pinned, UploadId};
+pub use precedence::{Claimed, Precedence, Queue};
 pub use publish::{Intent, Published, Staged};
 pub use purge::{Purged, Purges, Witness};
-pub use quota::Quota;
+pub use quota::{Quota, ReadTenures, Reservation, Tenure};
 pub use read::{ColdReader, Form, Locations};
 pub use recent::Recent;
 pub use rely::Origin;
 pub use repository::{RepositoryId, Retired};
 pub use returning::Returning;
 pub use root::Root;
+pub use rooting::Rooting;
 pub use settings::Settings;
 pub use tessera_formats::Frame;
 pub use trash::{Garbage, Reason, Trashed};
-pub use write::{Claim, Importing, PartialImport, Resumable, WriteOptions};
+pub use unrooted::Unrooted;
+pub use write::{Claim, Importing, PartialImport, Resumable, Shelf, WriteOptions};
 
 /// Enough for a few streams to read ahead.
 const COLD_CACHE_BYTES: u64 = 64 << 20;
@@ -94,8 +101,10 @@ struct Shared {
     checked_uploads: chunked::CheckedUploads,
     leads: write::Leads,
     ledgers: quota::Ledgers,
+    owners: owners::Owners,
     silences: silence::Silences,
     is_public: OnceLock<IsPublic>,
+    read_tenures: OnceLock<ReadTenures>,
     /// Each whole file that is being cut holds a clone.
     bodies: Arc<()>,
     metrics: metrics::Metrics,
@@ -126,8 +135,10 @@ impl Store {
             checked_uploads: chunked::CheckedUploads::default(),
             leads: write::Leads::default(),
             ledgers: quota::Ledgers::default(),
+            owners: owners::Owners::default(),
             silences: silence::Silences::default(),
             is_public: OnceLock::new(),
+            read_tenures: OnceLock::new(),
             bodies: Arc::default(),
             metrics: metrics::Metrics::default(),
             metadata,

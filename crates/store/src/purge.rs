@@ -10,11 +10,12 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Keys, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::Timestamp;
 
-use crate::{FileHashAlias, RepositoryId, Result, Retired, Root, Store};
+use crate::precedence::{Queue, Way};
+use crate::{Claimed, Error, FileHashAlias, RepositoryId, Result, Retired, Root, Store};
 
-/// Rewritten whenever the set of a repository's purged files changes. Only its version matters.
+/// Rewritten whenever the set of a repository's purged files changes, or healing gives a file another hash.
 ///
-/// While that version stands, a root once seen is still there, and so may be cached.
+/// While its version stands, a root once seen is still there with that hash, and so may be cached.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Purges;
 
@@ -35,6 +36,9 @@ impl Record for Purged {
 }
 
 impl Purged {
+    /// How many files one transaction purges. Each takes three writes, and may have a fence.
+    pub const AT_ONCE: usize = MAX_OPERATIONS / 5;
+
     /// The key of a file's tombstone.
     pub fn key(repository: RepositoryId, sha256: &Sha256) -> Key<Self> {
         repository.key().with(sha256.as_bytes())
@@ -97,8 +101,56 @@ impl Store {
         let mut files = files.to_vec();
         files.sort_unstable();
         files.dedup();
-        for batch in files.chunks(MAX_OPERATIONS / 4) {
+        for batch in files.chunks(Purged::AT_ONCE) {
             self.patiently(|| self.purge_batch(repository, batch)).await?;
+        }
+        Ok(())
+    }
+
+    /// Purges at most [`Purged::AT_ONCE`] files, unless one of `fences` has lost its version. Returns whether it did.
+    ///
+    /// Whoever tries again gives the same `queue`. The commits that a purge waits for can break its
+    /// fences, so if each try had to wait anew, each could fail.
+    pub async fn purge_behind<R: Record>(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+        fences: &[(Key<R>, Option<Version>)],
+        queue: &Queue,
+    ) -> Result<bool> {
+        let (keys, versions): (Vec<_>, Vec<_>) = fences.iter().cloned().unzip();
+        self.patiently(|| async {
+            while let Some(mut transaction) = self.purging_from(queue, repository, files).await? {
+                fences.iter().for_each(|(key, version)| transaction.require(key, *version));
+                if self.commit(transaction).await?.is_some() {
+                    break;
+                }
+                let now = self.metadata().get_many(&keys).await?;
+                if !now.iter().map(|it| Some(it.as_ref()?.version)).eq(versions.iter().copied()) {
+                    return Ok(false);
+                }
+            }
+            Ok::<_, Error>(true)
+        })
+        .await
+    }
+
+    /// Gives a tombstone to each of these files that has no root. One that is uploaded meanwhile stays.
+    pub async fn purge_unless_stored(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<()> {
+        for batch in Vec::from_iter(BTreeSet::from_iter(files.to_vec())).chunks(Purged::AT_ONCE) {
+            let queue = Queue::default();
+            loop {
+                let roots = batch.iter().zip(self.roots(repository, batch).await?);
+                let absent = Vec::from_iter(roots.filter(|it| it.1.is_none()).map(|it| *it.0));
+                let fences = absent.iter().map(|sha256| (Root::key(repository, sha256), None));
+                if self.purge_behind(repository, &absent, &Vec::from_iter(fences), &queue).await? {
+                    break;
+                }
+            }
         }
         Ok(())
     }
@@ -114,17 +166,40 @@ impl Store {
     }
 
     /// A transaction that purges these files, with up to three writes for each. `None` if the
-    /// repository has been deleted.
+    /// repository has been deleted. It waits for any commit that has claimed to go next.
     pub async fn purging(
         &self,
         repository: RepositoryId,
         files: &[Sha256],
     ) -> Result<Option<Transaction>> {
+        self.purging_from(&Queue::default(), repository, files).await
+    }
+
+    async fn purging_from(
+        &self,
+        queue: &Queue,
+        repository: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<Option<Transaction>> {
         let (fence, retired) = (repository.key::<Purges>(), repository.key::<Retired>());
-        let (seen, None) = self.metadata().get_together((&fence, &retired)).await? else {
-            return Ok(None);
-        };
+        let claims = repository.key::<Claimed>();
         let mut transaction = Transaction::new(repository.partition());
+        let seen = loop {
+            let keys = (&fence, &claims, &retired);
+            let (seen, claimed, None) = self.metadata().get_together(keys).await? else {
+                return Ok(None);
+            };
+            let way = match claimed {
+                Some(_) => self.give_way_to_all(repository, queue).await?,
+                None => Way::Clear,
+            };
+            match way {
+                Way::Clear => transaction.require(&claims, claimed.map(|claimed| claimed.version)),
+                Way::Given => continue,
+                Way::Forced => {}
+            }
+            break seen;
+        };
         self.require_alive(&mut transaction, repository);
         // Conditional, so that a lost attempt cannot land later and take a new upload with it.
         transaction.require(&fence, seen.map(|purges| purges.version));

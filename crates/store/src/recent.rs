@@ -100,6 +100,19 @@ impl Store {
         Key::new(self.metadata().partition_of(repository.account())).with(repository.account())
     }
 
+    /// Adds a file that is about to get its root to its repository's record.
+    pub(crate) async fn note_recent(&self, file: FileId, size: u64) {
+        for attempt in (1..=ATTEMPTS).filter(|_| size >= SMALLEST_FILE_BYTES) {
+            let Ok(seen) = self.metadata().get(&file.repository.key()).await else { return };
+            let mut transaction = Transaction::new(file.repository.partition());
+            self.require_alive(&mut transaction, file.repository);
+            Recent::note(&mut transaction, seen, (file, size), Origin::Draft, attempt);
+            if !matches!(self.commit(transaction).await, Ok(None)) {
+                return;
+            }
+        }
+    }
+
     /// Lets the first file of another repository find this one: through its account, and by its size.
     pub(crate) async fn advertise_repository(&self, file: FileId, size: u64) {
         let in_account = async {

@@ -24,6 +24,7 @@ use crate::checked::{Checked, CheckedPin, RECENT};
 use crate::manifest::Draft;
 use crate::provenance::Provenance;
 use crate::publish::Announced;
+use crate::quota::Reservation;
 use crate::silence::Waiting;
 use crate::{
     Error, FileHashAlias, FileId, Manifest, PackRecord, Pin, Pinned, Published, Purged, Purges,
@@ -45,7 +46,8 @@ pub enum Origin {
     /// A user, who may bring a purged file back.
     #[default]
     User,
-    /// A user whose commit has not been made yet, and may be refused. It must not.
+    /// A user whose commit has not been made yet, and may be refused. It must not, and gives no
+    /// new file a root: see [`Store::write_unrooted`].
     Draft,
     /// Migration, which must not either.
     Import,
@@ -53,13 +55,14 @@ pub enum Origin {
 
 /// A file that is pinned, and whose chunks were all found present after that.
 #[must_use]
+#[derive(Clone, Debug)]
 pub(crate) struct Secured {
     repository: RepositoryId,
     pub(crate) root: Root,
     /// The pins that must still stand. A file that lies wholly in its root needs none.
     pins: Vec<(Key<Pin>, Version)>,
     /// The one of them that was written for this file alone, if any was needed.
-    own_pin: Option<Key<Pin>>,
+    pub(crate) own_pin: Option<Key<Pin>>,
     is_a_copy: bool,
 }
 
@@ -78,7 +81,7 @@ impl Secured {
     }
 
     /// Whether these records of its pins, in order, are the ones that it wrote.
-    fn is_pinned_by(&self, now: &[Option<Versioned<Pin>>]) -> bool {
+    pub(crate) fn is_pinned_by(&self, now: &[Option<Versioned<Pin>>]) -> bool {
         self.pins.iter().zip(now).all(|((_, version), now)| version_of(now) == Some(*version))
     }
 }
@@ -93,6 +96,10 @@ pub(crate) struct Outset {
 }
 
 impl Outset {
+    pub(crate) fn has_root(&self) -> bool {
+        self.earlier.is_some()
+    }
+
     fn versions(&self) -> (Option<Version>, Option<Version>) {
         (version_of(&self.earlier), version_of(&self.purged))
     }
@@ -433,9 +440,9 @@ impl Store {
                 },
             };
             let (seen, Outset { earlier, purged, recent, .. }) = (outset.versions(), outset);
-            let mut room = None;
+            let mut room = Reservation::default();
             if earlier.is_none() && origin != Origin::Import {
-                room = Some(self.reserve(repository, secured.root.size).await?);
+                room = self.reserve(repository, &[(secured.root.size, Some(*sha256))]).await?;
             }
             if purged.is_some() && origin != Origin::User {
                 return Err(Error::Purged { sha256: *sha256 });
@@ -468,6 +475,9 @@ impl Store {
             Recent::note(&mut transaction, recent, (file, root.size), origin, attempt);
             if purged.is_some() {
                 transaction.delete(&tombstone);
+            }
+            // Gateways remember a file's hash for as long as this record's version stands.
+            if purged.is_some() || earlier.is_some_and(|it| it.value.file_hash != root.file_hash) {
                 transaction.put(&repository.key(), &Purges);
             }
             if !root.inline {
@@ -477,15 +487,14 @@ impl Store {
                     transaction.put(&alias, &FileHashAlias { sha256: *sha256 });
                 }
             }
+            room.stake();
             match self.commit(transaction).await {
                 Ok(Some(_)) => {
                     ending.lock().tidying = None;
-                    if let Some(room) = room {
-                        room.spend().await;
-                    }
+                    room.settle(true).await;
                     return Ok(root);
                 }
-                Ok(None) => {}
+                Ok(None) => room.settle(false).await,
                 // Whether or not ours landed, the upload can be ordered just before an upload, a
                 // purge or a deletion that has happened since. Writing again would undo that purge.
                 Err(error) if error.kind() == ErrorKind::OutcomeUnknown => {

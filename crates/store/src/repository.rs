@@ -80,6 +80,8 @@ pub struct Retired {
     pub at: Timestamp,
     /// Whether the collector has removed the incarnation's other records.
     pub cleared: bool,
+    /// Whether it was only our copy of a legacy repository, whose files nobody has asked to destroy.
+    pub was_a_copy: bool,
 }
 
 impl Record for Retired {
@@ -89,7 +91,14 @@ impl Record for Retired {
 impl Store {
     /// Makes `transaction` delete an incarnation, and so give up all its roots and pins.
     pub fn retire(&self, transaction: &mut Transaction, repository: RepositoryId) {
-        transaction.put(&repository.key(), &Retired { at: Timestamp::now(), cleared: false });
+        let retired = Retired { at: Timestamp::now(), cleared: false, was_a_copy: false };
+        transaction.put(&repository.key(), &retired);
+    }
+
+    /// The same, for a copy of a repository that may live on elsewhere.
+    pub fn retire_copy(&self, transaction: &mut Transaction, repository: RepositoryId) {
+        let retired = Retired { at: Timestamp::now(), cleared: false, was_a_copy: true };
+        transaction.put(&repository.key(), &retired);
     }
 
     /// Makes `transaction` conflict if the incarnation has been deleted.

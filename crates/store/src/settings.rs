@@ -22,7 +22,8 @@ pub struct Settings {
     pub read_memory_bytes: u64,
     /// How much readers may ask of the object store at once. The rest waits, the most pressing first.
     pub read_depth_bytes: u64,
-    /// Memory for all uploads together. Verifying stated files may take half as much again.
+    /// Memory for all uploads together. Verifying stated files may take half as much again, and
+    /// remembering where chunks lie a quarter.
     pub upload_memory_bytes: u64,
     /// Where packs fill when that is short.
     pub spool_directory: PathBuf,

@@ -4,7 +4,6 @@
 //! a sound cell for a silent one costs only space.
 
 use std::collections::BTreeMap;
-use std::future::pending;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -23,14 +22,32 @@ const LONGEST_ANSWER: Duration = Duration::from_secs(8);
 /// A silent cell is not asked again for this long.
 const REMEMBERED_FOR: Duration = Duration::from_secs(30);
 
-/// When each cell was last found silent.
+/// A cell that takes writes may only be restarting, so it is waited for until it has been silent for this
+/// long. With the asking, that ends before the two minutes after which some clients hang up.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(60);
+
+/// When each cell was first and last found silent, with no answer in between.
 #[derive(Default)]
-pub(crate) struct Silences(Mutex<BTreeMap<Cell, Instant>>);
+pub(crate) struct Silences(Mutex<BTreeMap<Cell, (Instant, Instant)>>);
 
 impl Silences {
     fn recent(&self) -> Vec<Cell> {
         let all = self.0.lock();
-        all.iter().filter(|(_, at)| at.elapsed() < REMEMBERED_FOR).map(|(cell, _)| *cell).collect()
+        let recent = all.iter().filter(|(_, (_, last))| last.elapsed() < REMEMBERED_FOR);
+        recent.map(|(cell, _)| *cell).collect()
+    }
+
+    fn has_lasted(&self, cell: Cell) -> bool {
+        self.0.lock().get(&cell).is_some_and(|(first, last)| *last - *first >= LONGEST_OUTAGE)
+    }
+
+    fn note(&self, cell: Cell, has_answered: bool) {
+        let (mut all, now) = (self.0.lock(), Instant::now());
+        // If nobody has asked for long, this may be another outage.
+        let earlier = all.remove(&cell).filter(|(_, last)| now - *last < LONGEST_OUTAGE);
+        if !has_answered {
+            all.insert(cell, (earlier.map_or(now, |(first, _)| first), now));
+        }
     }
 }
 
@@ -40,7 +57,7 @@ pub(crate) enum Waiting {
     /// The bytes are at hand, or the client has yet to be told what to send.
     ForNone,
     /// To give up is to make the client start again, so only a cell that the operator has left out
-    /// of `write_cells` is given up at once.
+    /// of `write_cells` is given up at once, and any other after [`LONGEST_OUTAGE`].
     ForWritableCells,
 }
 
@@ -60,12 +77,14 @@ impl Store {
                 sleep(SUSPICION).await;
             }
             loop {
-                match Box::pin(self.silent_cell_of(pack)).await {
-                    None => sleep(SUSPICION).await,
-                    Some(cell) if waiting == Waiting::ForNone => return cell,
-                    Some(cell) if self.objects().is_writable(cell) => pending().await,
-                    Some(cell) => return cell,
+                if let Some(cell) = Box::pin(self.silent_cell_of(pack)).await
+                    && (waiting == Waiting::ForNone
+                        || !self.objects().is_writable(cell)
+                        || self.0.silences.has_lasted(cell))
+                {
+                    return cell;
                 }
+                sleep(SUSPICION).await;
             }
         };
         let outcome = tokio::select! {
@@ -110,8 +129,8 @@ impl Store {
         };
         if !has_answered {
             tracing::warn!(cell = cell.0, "a cell does not answer, so uploads reuse nothing in it");
-            self.0.silences.0.lock().insert(cell, Instant::now());
         }
+        self.0.silences.note(cell, has_answered);
         !has_answered
     }
 }

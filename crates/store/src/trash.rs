@@ -128,6 +128,15 @@ impl Store {
     /// Deletes those objects of a batch that may go, and returns the entries that left the trash.
     /// It is safe to call at any time, with any garbage. A failure leaves the rest where it is.
     pub async fn delete(&self, batch: Vec<Garbage>) -> Result<Vec<Trashed>> {
+        self.delete_in_turn(batch, || async {}).await
+    }
+
+    /// The same, but it awaits `turn` just before each object is deleted.
+    pub async fn delete_in_turn<F: Future<Output = ()>>(
+        &self,
+        batch: Vec<Garbage>,
+        turn: impl Fn() -> F,
+    ) -> Result<Vec<Trashed>> {
         let judged: Vec<_> = batch.into_iter().map(|garbage| self.approve(garbage)).collect();
         let judged: Vec<_> =
             stream::iter(judged).buffer_unordered(JUDGED_AT_ONCE).try_collect().await?;
@@ -145,7 +154,9 @@ impl Store {
         }
         self.announce(&approved).await?;
 
+        let turn = &turn;
         let deletions = approved.into_iter().map(|Approved { object, entry, .. }| async move {
+            turn().await;
             self.0.deleter.0.delete(&object).await?;
             let Some((entry, version)) = entry else { return Ok::<_, Error>(None) };
             // After a conflict, another collector has deleted it too, and counts it.

@@ -6,6 +6,7 @@ use tessera_admin::Error as AdminError;
 use tessera_runtime::ErrorKind;
 
 use crate::output::Output;
+use crate::user::assumed_user;
 
 pub(crate) const CODES: &str = "\
 Exit codes:
@@ -26,7 +27,12 @@ pub(crate) fn failure(kind: ErrorKind, message: impl ToString) -> anyhow::Error 
 
 pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
     let kind = error.downcast_ref::<AdminError>().map_or(ErrorKind::Internal, |error| error.kind);
-    let error = AdminError::new(kind, format!("{error:#}"));
+    let mut message = format!("{error:#}");
+    // Root does not expect to be denied anything.
+    if let Some(user) = assumed_user().filter(|_| message.contains("Permission denied")) {
+        message += &format!("; this ran as user {user}, who owns the data directory");
+    }
+    let error = AdminError::new(kind, message);
     if output.json {
         eprintln!("{}", serde_json::json!(error));
     } else {

@@ -8,6 +8,7 @@ mod operator;
 mod output;
 mod settings;
 mod units;
+mod user;
 
 use std::process::ExitCode;
 

@@ -5,6 +5,9 @@ use std::time::Duration;
 use tessera_runtime::Timestamp;
 
 const PREFIXES: [&str; 6] = ["", "k", "M", "G", "T", "P"];
+const MOST_MEMORY_BYTES: u64 = 8 << 40;
+/// Times are multiplied, and added to the present. One of this length never overflows.
+const LONGEST_TIME: Duration = Duration::from_hours(10_000 * 366 * 24);
 
 /// Reads `512MiB` or `1.5GB`. Only zero may go without a unit.
 pub(crate) fn parse_bytes(text: &str) -> Result<u64, String> {
@@ -21,6 +24,12 @@ pub(crate) fn parse_bytes(text: &str) -> Result<u64, String> {
     }
 }
 
+/// Reads a size of memory that is to be handed out in parts, which are counted in 32 bits of KiB.
+pub(crate) fn parse_memory(text: &str) -> Result<u64, String> {
+    let bytes = parse_bytes(text)?;
+    (bytes <= MOST_MEMORY_BYTES).then_some(bytes).ok_or_else(|| "write at most 8TiB".to_owned())
+}
+
 /// Reads `50MB/s`, as bytes a second.
 pub(crate) fn parse_rate(text: &str) -> Result<u64, String> {
     parse_bytes(text.strip_suffix("/s").unwrap_or(text))
@@ -29,8 +38,17 @@ pub(crate) fn parse_rate(text: &str) -> Result<u64, String> {
 
 /// Reads `90s` or `2h 30m`.
 pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
-    humantime::parse_duration(text)
-        .map_err(|_| "write a time with its unit, such as 90s, 15m or 30d".to_owned())
+    match humantime::parse_duration(text) {
+        Ok(time) if time <= LONGEST_TIME => Ok(time),
+        Ok(_) => Err("write at most 10000years".to_owned()),
+        Err(_) => Err("write a time with its unit, such as 90s, 15m or 30d".to_owned()),
+    }
+}
+
+/// Reads a time within which something must be done over and over, so that it cannot be nothing.
+pub(crate) fn parse_lease(text: &str) -> Result<Duration, String> {
+    let time = parse_duration(text)?;
+    (time >= Duration::from_secs(1)).then_some(time).ok_or_else(|| "write at least 1s".to_owned())
 }
 
 /// A size in decimal units, to three figures.

@@ -7,6 +7,7 @@
 
 mod dedup;
 mod error;
+mod lz4;
 mod records;
 
 pub mod reconstruction;

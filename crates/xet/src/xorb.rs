@@ -8,13 +8,13 @@
 //! Lengths are checked against the protocol's limits before anything is decompressed, and a chunk
 //! that expands past its stated length is refused there and then.
 
-use std::io::{Read, Write};
+use std::io::Write;
 
 use bytes::{Bytes, BytesMut};
-use lz4_flex::frame::{FrameDecoder, FrameEncoder};
+use lz4_flex::frame::FrameEncoder;
 use tessera_chunking::MAX_CHUNK_BYTES;
 
-use crate::{Error, Result};
+use crate::{Error, Result, lz4};
 
 /// The length of the header before each chunk.
 pub const HEADER_BYTES: usize = 8;
@@ -58,6 +58,11 @@ impl WireChunk {
         self.plain_bytes
     }
 
+    /// The length that it has on the wire, without its header.
+    pub fn stored_bytes(&self) -> usize {
+        self.stored.len()
+    }
+
     /// The plain bytes. A raw chunk is not copied.
     pub fn decode(&self) -> Result<Bytes> {
         Ok(match self.scheme {
@@ -68,12 +73,8 @@ impl WireChunk {
     }
 
     fn decompress(&self) -> Result<Vec<u8>> {
-        let mut frame = FrameDecoder::new(&self.stored[..]);
-        let mut plain = vec![0; self.plain_bytes];
-        match frame.read_exact(&mut plain).and_then(|()| frame.read(&mut [0])) {
-            Ok(0) => Ok(plain),
-            _ => Err(malformed("a chunk does not decompress to its stated length")),
-        }
+        lz4::decompress(&self.stored, self.plain_bytes)
+            .ok_or(malformed("a chunk is not an LZ4 frame of its stated length"))
     }
 }
 

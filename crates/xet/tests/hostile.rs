@@ -2,7 +2,10 @@
 //!
 //! `lab/oracle` compares well-formed bodies with Xet's own crates.
 
+use std::io::Write;
+
 use bytes::Bytes;
+use lz4_flex::frame::{BlockMode, BlockSize, FrameEncoder, FrameInfo};
 use proptest::collection::vec;
 use proptest::prelude::{Strategy, any, proptest};
 use proptest::sample::Index;
@@ -55,6 +58,46 @@ fn a_bomb_is_refused() {
     assert!(xorb::decode(body.clone().into()).is_err());
     body[5..8].copy_from_slice(&[0xff; 3]);
     assert!(xorb::split(body.into()).is_err());
+}
+
+/// A chunk that LZ4 has compressed into a frame of this kind.
+fn framed(plain: &[u8], kind: FrameInfo) -> Bytes {
+    let mut frame = FrameEncoder::with_frame_info(kind, Vec::new());
+    frame.write_all(plain).unwrap();
+    let frame = frame.finish().unwrap();
+    let header = [(frame.len() as u32) << 8, (plain.len() as u32) << 8 | Scheme::Lz4 as u32];
+    [header.map(u32::to_le_bytes).concat(), frame].concat().into()
+}
+
+#[test]
+fn a_frame_is_read_whatever_options_its_writer_chose() {
+    let repetitive = chunks().concat().repeat(20);
+    let scattered = (0..3000u32).flat_map(|n| Hash::of_chunk(&n.to_le_bytes()).0).collect();
+    for plain in [repetitive, scattered] {
+        let small_blocks = || FrameInfo::new().block_size(BlockSize::Max64KB);
+        for kind in [
+            small_blocks(),
+            small_blocks().block_mode(BlockMode::Linked),
+            small_blocks().block_checksums(true).content_checksum(true),
+            small_blocks().content_size(Some(plain.len() as u64)),
+            FrameInfo::new().block_size(BlockSize::Max4MB),
+        ] {
+            assert!(xorb::decode(framed(&plain, kind)).unwrap() == [&plain]);
+        }
+    }
+}
+
+#[test]
+fn a_frame_costs_no_more_than_its_bytes_whatever_blocks_it_declares() {
+    let touched_pages = || -> u64 {
+        let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        status.rsplit_once(") ").unwrap().1.split(' ').nth(7).unwrap().parse().unwrap()
+    };
+    // One byte, in a frame whose blocks may have 4 MiB.
+    let chunk = b"\0\x11\0\0\x01\x01\0\0\x04\x22\x4d\x18\x60\x70\x73\x02\0\0\0\x10x\0\0\0\0";
+    let before = touched_pages();
+    assert_eq!(xorb::decode(Bytes::from_static(chunk)).unwrap(), ["x"]);
+    assert!(touched_pages() - before < 256);
 }
 
 #[test]

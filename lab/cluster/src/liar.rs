@@ -35,6 +35,8 @@ pub struct Lie {
 enum Falsehood {
     /// The hub is not asked. This is the status and the `x-error-code` of the answer.
     Refuse(StatusCode, &'static str),
+    /// The hub does what it is asked, and yet the answer has this status.
+    Disown(StatusCode),
     /// The hub is not asked. This is the body of a successful answer.
     Answer(Value),
     /// The hub's answer is changed, if it is a success with a JSON body.
@@ -58,6 +60,15 @@ impl Lie {
     ) -> Self {
         let status = StatusCode::from_u16(status).expect("a valid status");
         Self::new(Box::new(covers), Falsehood::Refuse(status, code))
+    }
+
+    /// Passes each such request on to the hub, and then answers it with this status.
+    pub fn disown(
+        covers: impl Fn(&Method, &str) -> bool + Send + Sync + 'static,
+        status: u16,
+    ) -> Self {
+        let status = StatusCode::from_u16(status).expect("a valid status");
+        Self::new(Box::new(covers), Falsehood::Disown(status))
     }
 
     /// Answers each request for this path with this JSON, as if the hub had such a route.
@@ -258,6 +269,9 @@ async fn answer(State(shared): State<Arc<Shared>>, mut request: Request) -> Resp
         Some(Falsehood::Refuse(status, code)) => {
             let body = axum::Json(json!({ "error": "Not found", "message": "Not found" }));
             Ok((*status, [("x-error-code", *code)], body).into_response())
+        }
+        Some(Falsehood::Disown(status)) => {
+            relay(&shared, request).await.map(|_| status.into_response())
         }
         Some(Falsehood::Answer(answer)) => Ok(axum::Json(answer.clone()).into_response()),
         Some(Falsehood::SwapToken(real, lesser)) => {

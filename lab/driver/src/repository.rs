@@ -92,7 +92,12 @@ impl Repository {
 
     /// Deletes a large file for good, from every version.
     pub async fn purge(&self, sha256: &str) -> Result<()> {
-        let body = json!({ "deletions": { "sha": [sha256], "rewriteHistory": false } });
+        self.purge_all(&[sha256.to_owned()]).await
+    }
+
+    /// The same for several files, in one request.
+    pub async fn purge_all(&self, files: &[String]) -> Result<()> {
+        let body = json!({ "deletions": { "sha": files, "rewriteHistory": false } });
         perform(self.post("lfs-files/batch").json(&body)).await
     }
 

@@ -31,13 +31,15 @@ pub(crate) fn repositories(call: &Call, dataset: bool) -> Reply {
             && call.caller.sees(repository)
             && call.parameter("author").is_none_or(|author| author == repository.name.owner())
     });
-    let items = listed.take(page_size(call)?.saturating_add(1)).map(|(number, repository)| {
+    let offset = number(call, "offset")?.filter(|_| call.hub.options.offset_pages).unwrap_or(0);
+    let wanted = page_size(call)?.saturating_add(offset).saturating_add(1);
+    let items = listed.take(wanted).map(|(number, repository)| {
         Ok((number.to_string(), summary(call, repository, repository.history.head()?.as_deref())))
     });
     let items = items.collect::<Result<Vec<_>, Refusal>>()?.into_iter();
     if call.hub.options.offset_pages {
         let items = items.zip(1u64..).map(|((_, item), offset)| (offset.to_string(), item));
-        return page(call, "offset", items.skip(number(call, "offset")?.unwrap_or(0)));
+        return page(call, "offset", items.skip(offset));
     }
     page(call, "cursor", items)
 }

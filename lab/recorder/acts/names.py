@@ -4,7 +4,7 @@ import time
 
 from owner import Saved
 
-STEPS = 24
+STEPS, TURNS = 24, 5
 # Each letter is a name. These come about too seldom in a random walk, so some owners follow them step by step.
 HABITS = ["make a, wait, rename a b, make a, purge a, delete a, rename b a",
           "make a, make b, purge a, rename a c, rename b a",
@@ -17,9 +17,15 @@ HABITS = ["make a, wait, rename a b, make a, purge a, delete a, rename b a",
 def play(stage):
     stage.open("--git")
     habits = HABITS * 2 + [None] * 8
-    owners = [stage.owner(f"namer{number}", "P5") for number in range(len(habits))]
+    owners = []
+    def follow(number):
+        """If a fault stops one owner, another begins the habit again under other names. Both are judged."""
+        for turn in range(TURNS):
+            owners.append(owner := stage.owner(f"namer{number}x{turn}", "P5"))
+            if shuffle_names(owner, habits[number]):
+                return
     with stage.meanwhile(stage.strike_a_node, stage.sweep):
-        stage.together(lambda pair: shuffle_names(*pair), zip(owners, habits))
+        stage.together(follow, range(len(habits)))
     for owner in owners:
         with owner.at_hub():
             ask_each_name(owner, "of the hub")
@@ -66,7 +72,8 @@ def shuffle_names(owner, habit):
     for step in habit.split(", ") if habit else random_walk(owner):
         verb, *letters = step.split()
         if not {**writes, **others}[verb](*(name(owner, letter) for letter in letters)) and verb in writes:
-            return
+            return False
+    return True
 
 
 def look(owner, repo):

@@ -114,11 +114,11 @@ def plant_obstacles(stage, owner):
 
 
 def save_odd_files(owner):
-    """Each in a repository of its own, so that one that never switches hides no other. A refusal is fair, and a wrong answer is not."""
+    """Each in a repository of its own, so that one that never switches hides no other. The last two may be refused, and none may get a wrong answer."""
+    for number, path in enumerate(ODD_PATHS):
+        if owner.make(repo := f"ada/path-{number}"):
+            owner.save(repo, owner.text(), path)
     with owner.noting(tolerated=FAIR):
-        for number, path in enumerate(ODD_PATHS):
-            if owner.make(repo := f"ada/path-{number}"):
-                owner.save(repo, owner.text(), path)
         if owner.make(repo := "ada/pointer") and owner.save(repo, weights := owner.weights()):
             save_as_advised(owner, repo, "data.csv", pointer_to(weights))
         if owner.make(repo := "ada/folder") and owner.save(repo, owner.text(), "data/kept.txt", by_branch=True):

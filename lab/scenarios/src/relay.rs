@@ -41,6 +41,8 @@ struct State {
     planned: Option<(Fault, Direction, u64)>,
     has_struck: bool,
     cuts: Arc<Notify>,
+    text_to_delay: Option<&'static str>,
+    deliveries: Arc<Notify>,
 }
 
 impl State {
@@ -57,6 +59,13 @@ impl State {
         let (fault, _, at) = due?;
         (self.planned, self.has_struck) = (None, true);
         Some((fault, (at - before) as usize))
+    }
+
+    fn delays(&mut self, bytes: &[u8]) -> bool {
+        let is_here = |text: &mut &str| bytes.windows(text.len()).any(|it| it == text.as_bytes());
+        let is_due = self.text_to_delay.take_if(is_here).is_some();
+        self.has_struck |= is_due;
+        is_due
     }
 }
 
@@ -96,6 +105,17 @@ impl Relay {
         let mut state = self.state.lock();
         let at = state.counts[direction as usize] + after_bytes as u64;
         (state.planned, state.has_struck) = (Some((fault, direction, at)), false);
+    }
+
+    /// Holds the next bytes that contain `text` until [`Self::deliver`]. Their connection carries
+    /// nothing after them.
+    pub fn delay(&self, text: &'static str) {
+        self.state.lock().text_to_delay = Some(text);
+    }
+
+    /// Lets the delayed bytes arrive.
+    pub fn deliver(&self) {
+        self.state.lock().deliveries.notify_one();
     }
 
     /// Whether the planned fault has struck.
@@ -141,6 +161,12 @@ async fn forward(
         let length = from.read(&mut buffer).await?;
         if length == 0 {
             return Ok(to.shutdown().await?);
+        }
+        if state.lock().delays(&buffer[..length]) {
+            let deliveries = state.lock().deliveries.clone();
+            deliveries.notified().await;
+            to.write_all(&buffer[..length]).await?;
+            return std::future::pending().await;
         }
         let cut = cuts.notified();
         let fault = state.lock().pass(direction, length);

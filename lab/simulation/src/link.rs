@@ -6,6 +6,7 @@
 use std::fmt::Debug;
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -47,6 +48,7 @@ pub(crate) struct Link {
     pub(crate) halt: Arc<Halt>,
     frozen_until: Arc<Mutex<Option<Instant>>>,
     cut_off_until: Arc<Mutex<Option<Instant>>>,
+    failures: Arc<AtomicU64>,
 }
 
 impl Link {
@@ -59,9 +61,15 @@ impl Link {
             life,
             weather,
             halt,
+            failures: Arc::default(),
             frozen_until: Arc::default(),
             cut_off_until: Arc::default(),
         }
+    }
+
+    /// How many of the node's calls a fault has made fail. One that was only slow does not count.
+    pub(crate) fn failures(&self) -> u64 {
+        self.failures.load(Ordering::Relaxed)
     }
 
     /// Makes a call. `effect` must not wait. Dropping the call does not recall it.
@@ -130,6 +138,7 @@ impl Link {
             }
         };
         if outcome.is_err() {
+            self.failures.fetch_add((fate != Fate::Answered).into(), Ordering::Relaxed);
             sleep(there + back).await;
         }
         self.wait_until_able().await;

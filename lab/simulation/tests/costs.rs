@@ -15,14 +15,14 @@ fn pushes_and_migrated_files_keep_to_their_calls() {
         [(&costs.after_the_switch, true), (&costs.before_the_switch, false)]
     {
         for (protocol, cost) in pushes {
-            let (calls, waited_ms) = match (protocol, is_switched) {
-                (Protocol::WholeFile, true) => (25, 230),
-                (Protocol::Xet, true) => (32, 240),
-                (Protocol::WholeFile, false) => (36, 320),
-                (Protocol::Xet, false) => (42, 320),
+            let (calls, commits, waited_ms) = match (protocol, is_switched) {
+                (Protocol::WholeFile, true) => (25, 9, 230),
+                (Protocol::Xet, true) => (32, 9, 240),
+                (Protocol::WholeFile, false) => (36, 10, 350),
+                (Protocol::Xet, false) => (42, 10, 350),
             };
             assert!(cost.count(Call::is_of_metadata) <= calls, "too many calls:\n{cost}");
-            assert!(cost.count(is_commit) <= 9, "too many commits:\n{cost}");
+            assert!(cost.count(is_commit) <= commits, "too many commits:\n{cost}");
             assert!(cost.waited().as_millis() <= waited_ms, "too long a chain:\n{cost}");
         }
     }

@@ -165,19 +165,27 @@ fn an_import_that_believes_one_list_of_files_is_caught() {
 }
 
 /// The first run is on a thread that has run other seeds, as in a search. The replay is not.
+fn assert_replays_exactly(story: Story) {
+    let mut traces = BTreeSet::new();
+    for seed in 0..200 {
+        let schedule = Schedule { story, seed, planted: None };
+        let (searched, first, second) = (schedule.run(), schedule.replay(), schedule.replay());
+        let parting = first.lines.iter().zip(&second.lines).find(|(one, other)| one != other);
+        assert!(first == second, "two runs part at {parting:?}: {schedule}");
+        assert_eq!(searched.counts, first.counts, "{schedule}");
+        assert!(traces.insert(first.lines), "another seed tells the same story: {schedule}");
+    }
+}
+
+/// On one thread of a busy machine, this takes half the time after which a test is ended as hung.
 #[test]
 fn a_seed_decides_every_call_and_its_time() {
-    for &story in Story::ALL {
-        let mut traces = BTreeSet::new();
-        for seed in 0..200 {
-            let schedule = Schedule { story, seed, planted: None };
-            let (searched, first, second) = (schedule.run(), schedule.replay(), schedule.replay());
-            let parting = first.lines.iter().zip(&second.lines).find(|(one, other)| one != other);
-            assert!(first == second, "two runs part at {parting:?}: {schedule}");
-            assert_eq!(searched.counts, first.counts, "{schedule}");
-            assert!(traces.insert(first.lines), "another seed tells the same story: {schedule}");
+    std::thread::scope(|scope| {
+        for first in 0..THREADS {
+            let share = Story::ALL.iter().skip(first).step_by(THREADS);
+            scope.spawn(|| share.copied().for_each(assert_replays_exactly));
         }
-    }
+    });
 }
 
 /// `reads.pml` is about etcd's members, which the simulation does not have.
@@ -196,9 +204,13 @@ fn every_bug_of_the_models_has_a_counterpart() {
     );
     // Repairs, branches that are deleted, and lies about one repository are scripted in scenarios.
     let mut scripted = BTreeSet::new();
-    for scenarios in
-        ["collection/cells", "collection/trash", "migration/backwards", "migration/denials"]
-    {
+    for scenarios in [
+        "collection/cells",
+        "collection/trash",
+        "migration/backwards",
+        "migration/denials",
+        "migration/restores",
+    ] {
         let path = format!("{}/../scenarios/tests/{scenarios}.rs", env!("CARGO_MANIFEST_DIR"));
         let text = fs::read_to_string(path).unwrap();
         scripted

@@ -6,6 +6,9 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
+/// Neither pip nor APT tries again after every kind of broken download.
+const ATTEMPTS: u32 = 3;
+
 /// Where tools are kept.
 pub fn directory() -> PathBuf {
     let chosen = std::env::var_os("TESSERA_TOOLS").and_then(|path| std::path::absolute(path).ok());
@@ -16,12 +19,8 @@ pub fn directory() -> PathBuf {
 }
 
 /// Returns the folder of the tool `name`, first calling `fetch` to fill it unless it was already
-/// made by the same `recipe`. What an interrupted fetch left behind is thrown away.
-pub fn provide(
-    name: &str,
-    recipe: &str,
-    fetch: impl FnOnce(&Path) -> Result<()>,
-) -> Result<PathBuf> {
+/// made by the same `recipe`. A fetch that fails is tried again, and what it left is thrown away.
+pub fn provide(name: &str, recipe: &str, fetch: impl Fn(&Path) -> Result<()>) -> Result<PathBuf> {
     let folder = directory().join(name);
     let receipt = folder.join(".recipe");
     let is_ready = || fs::read_to_string(&receipt).is_ok_and(|made_by| made_by == recipe);
@@ -31,14 +30,28 @@ pub fn provide(
     let _lock = lock(name)?;
     if !is_ready() {
         eprintln!("fetching {name} into {}", folder.display());
-        if folder.exists() {
-            fs::remove_dir_all(&folder)?;
-        }
-        fs::create_dir_all(&folder)?;
-        fetch(&folder).with_context(|| format!("cannot fetch {name}"))?;
+        fill(&folder, fetch).with_context(|| format!("cannot fetch {name}"))?;
         fs::write(&receipt, recipe)?;
     }
     Ok(folder)
+}
+
+/// Calls `fetch` until it succeeds or [`ATTEMPTS`] have failed, each time on an empty folder.
+fn fill(folder: &Path, fetch: impl Fn(&Path) -> Result<()>) -> Result<()> {
+    let attempt = || {
+        if folder.exists() {
+            fs::remove_dir_all(folder)?;
+        }
+        fs::create_dir_all(folder)?;
+        fetch(folder)
+    };
+    for _ in 1..ATTEMPTS {
+        match attempt() {
+            Ok(()) => return Ok(()),
+            Err(error) => eprintln!("trying again, after: {error:#}"),
+        }
+    }
+    attempt()
 }
 
 /// Excludes every other holder of `name`, in any process, until the file is dropped.

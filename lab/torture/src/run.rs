@@ -12,7 +12,7 @@ use crate::faults::{Kind, Nemesis, disk};
 use crate::history::{Answer, History, Operation, Recorder};
 use crate::operator::Operators;
 use crate::report::Report;
-use crate::stage::panics::panics_in;
+use crate::stage::panics::{damaged_entries_in, panics_in};
 use crate::stage::{Role, Stage, sandbox};
 use crate::workload::{Load, Shape};
 
@@ -126,8 +126,9 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
         for member in &stage.members {
             nemesis.expect_running(member).await?;
         }
-        operators.wait_until_healthy().await?;
-        wind_up(stage, &operators, &load, &History::read(&[history_path])?).await
+        // A store that does not recover fails the run, and is audited too, to show what it has lost.
+        let recovered = operators.wait_until_healthy().await;
+        recovered.and(wind_up(stage, &operators, &load, &History::read(&[history_path])?).await)
     };
     let wound_up = wound_up.await;
     recorder.flush()?;
@@ -170,7 +171,10 @@ async fn wind_up(
     eprintln!("finishing the migration");
     // Whatever these say, the audit has its own evidence to give.
     let migrated = operators.finish_migration().await;
+    let logs = stage.folder.join("logs");
+    let met_earlier = damaged_entries_in(&logs)?;
     let collected = operators.collect().await;
+    let is_log_whole = damaged_entries_in(&logs)? == met_earlier;
 
     eprintln!("reading everything back, with the legacy hub off and cold caches");
     let nodes = stage.with_role(Role::Node);
@@ -182,6 +186,7 @@ async fn wind_up(
     stage.revive(&nodes).await?;
     load.audit(history).await;
     migrated.and(collected)?;
+    ensure!(is_log_whole, "an entry of the deletion log has stayed damaged, which stops a restore");
     operators.check_all_data().await?;
     ensure!(nodes.iter().all(|node| stage.pid(node).is_some()), "a node ended by itself");
     Ok(())

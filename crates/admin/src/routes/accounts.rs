@@ -101,13 +101,14 @@ async fn prepare(admin: &Admin, name: &str, shared: Account, means_the_hubs: boo
     }
 }
 
-/// Whether the legacy hub is known to have an account of this name.
+/// Whether this name is known to mean an account of the legacy hub's.
 pub(super) async fn hub_has(admin: &Admin, name: &str) -> Result<bool> {
     if admin.accounts.is_shared_name(name).await? {
         return Ok(true);
     }
     let Some(migration) = &admin.migration else { return Ok(false) };
-    Ok(migration.has_repositories_of(name).await?)
+    // If it was ours first, a repository that somebody has made there since does not change that.
+    Ok(!admin.accounts.is_our_name(name).await? && migration.has_repositories_of(name).await?)
 }
 
 async fn remove(

@@ -101,6 +101,7 @@ async fn collect(
         cap: new.cap.unwrap_or(usual.cap),
         dry_run: new.dry_run,
         start: if new.resume { Start::Resume } else { Start::Afresh },
+        obeys_pause: false,
     };
     Ok(Json(admin.collector.collect(&options, &Throttle::new(new.bytes_per_second)).await?))
 }

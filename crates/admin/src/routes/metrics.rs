@@ -24,6 +24,7 @@ async fn metrics(State(admin): State<Admin>, headers: HeaderMap) -> Result<impl 
     }
     admin.update_estate_metrics();
     admin.update_legacy_gauges();
+    admin.update_readiness_gauge();
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &admin.0.registry)
         .expect("a string takes any write");

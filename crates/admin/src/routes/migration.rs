@@ -7,7 +7,7 @@ use axum::http::HeaderMap;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Vouched};
+use tessera_accounts::{Access, TokenId, Vouched};
 use tessera_chunking::Sha256;
 use tessera_migration::{
     Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Reread, Salvaged, Selection,
@@ -74,7 +74,7 @@ pub struct RequestRate {
 }
 
 /// What to verify.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct VerifyRequest {
     /// Which repositories.
     #[serde(flatten)]
@@ -84,6 +84,9 @@ pub struct VerifyRequest {
     /// Whether to read even the files that an earlier round has read.
     #[serde(default)]
     pub reread_all: bool,
+    /// Whether an earlier round's reads are enough to say that the legacy hub can be turned off.
+    #[serde(default)]
+    pub trust_earlier_reads: bool,
 }
 
 /// Where the store's legacy hub is.
@@ -170,6 +173,9 @@ pub struct ImportedTokens {
 pub struct ImportedToken {
     /// The hash of its text.
     pub sha256: Sha256,
+    /// Its text, if the operator has it. Without that the legacy hub cannot be asked about it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
     /// For whom it acts.
     pub user: String,
     /// The organisations that they belong to.
@@ -314,11 +320,19 @@ async fn waive(State(admin): State<Admin>, Json(waiver): Json<Waiver>) -> Result
 }
 
 async fn set_aside(State(admin): State<Admin>) -> Result<Json<Vec<SetAside>>> {
-    Ok(Json(admin.migrating()?.set_aside().await?))
+    Ok(Json(match admin.attachment.leftovers().await? {
+        Some(leftovers) => leftovers.list().await?,
+        None => admin.migrating()?.set_aside().await?,
+    }))
 }
 
 async fn drop_set_aside(State(admin): State<Admin>, Json(it): Json<Dropped>) -> Result<Json<()>> {
-    Ok(Json(admin.migrating()?.drop_set_aside(&it.repository.parse()?, &it.legacy_id).await?))
+    let name = it.repository.parse()?;
+    match admin.attachment.leftovers().await? {
+        Some(leftovers) => leftovers.drop_copy(&name, &it.legacy_id).await?,
+        None => admin.migrating()?.drop_set_aside(&name, &it.legacy_id).await?,
+    }
+    Ok(Json(()))
 }
 
 async fn salvage(State(admin): State<Admin>, Json(it): Json<Salvage>) -> Result<Json<Salvaged>> {
@@ -341,10 +355,15 @@ async fn recover(
 
 async fn begin_verification(
     State(admin): State<Admin>,
-    Json(VerifyRequest { selected, inventory, reread_all }): Json<VerifyRequest>,
+    Json(request): Json<VerifyRequest>,
 ) -> Result<Json<u64>> {
+    let VerifyRequest { selected, inventory, reread_all, trust_earlier_reads } = request;
     let selection = selected.parse()?;
-    let reread = if reread_all { Reread::All } else { Reread::Changed };
+    let reread = match (reread_all, trust_earlier_reads) {
+        (true, _) => Reread::All,
+        (false, true) => Reread::OnlyChanged,
+        (false, false) => Reread::Changed,
+    };
     Ok(Json(admin.migrating()?.begin_verification(&selection, inventory.as_deref(), reread).await?))
 }
 
@@ -361,7 +380,7 @@ async fn import_tokens(
 ) -> Result<Json<()>> {
     for token in imported.tokens {
         let readers = token.read_organisations.into_iter().map(|name| (name, Some(Access::Read)));
-        let vouched = Vouched {
+        let mut vouched = Vouched {
             user: token.user,
             roles: token
                 .organisations
@@ -373,10 +392,14 @@ async fn import_tokens(
             limits: token.limits.iter().map(|limit| limit.parse()).collect::<Result<_, _>>()?,
             ..Vouched::default()
         };
+        if let Some((migration, text)) = admin.migration.as_ref().zip(token.text) {
+            migration.keep_imported(&text, &vouched).await?;
+        }
         if token.same_accounts {
             for name in vouched.names() {
                 admin.accounts.share_name(name).await?;
             }
+            admin.accounts.accept_namesake(TokenId::of(token.sha256), &mut vouched).await?;
         }
         admin.accounts.import(token.sha256, &vouched).await?;
     }

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::history::Point;
 use crate::{Admin, Census, Error, Node, Result};
 
+/// How many unready nodes are named among the problems.
+const NAMED_NODES: usize = 20;
+
 /// How exact the figures must be.
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -22,9 +25,10 @@ pub struct Status {
     /// What is stored.
     #[serde(flatten)]
     pub census: Census,
-    /// The nodes that have been heard from in the last hour.
+    /// The nodes that have been heard from in the last hour. One that is unready is sent as live,
+    /// with its objection, since the commands of earlier releases know no such state.
     pub nodes: Vec<Node>,
-    /// What is wrong with the metadata store, the object store or the legacy hub.
+    /// What is wrong with the metadata store, the object store, the legacy hub or a node.
     pub problems: Vec<String>,
 }
 
@@ -39,7 +43,7 @@ async fn status(
     State(admin): State<Admin>,
     Query(query): Query<StatusQuery>,
 ) -> Result<Json<Status>> {
-    let (census, by_stage, nodes, problems) = tokio::join!(
+    let (census, by_stage, nodes, mut problems) = tokio::join!(
         admin.0.census.census(query.recount),
         admin.repositories_by_stage(query.recount),
         admin.nodes(),
@@ -57,6 +61,8 @@ async fn status(
         (census.repositories, census.counted_at) =
             (repositories, census.counted_at.min(counted_at));
     }
+    problems.extend(nodes.iter().filter_map(Node::problem).take(NAMED_NODES));
+    let nodes = nodes.into_iter().map(Node::without_readiness).collect();
     Ok(Json(Status { census, nodes, problems }))
 }
 

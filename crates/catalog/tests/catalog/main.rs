@@ -2,6 +2,8 @@
 
 mod commits;
 mod costs;
+mod late_writes;
+mod memos;
 mod paths;
 mod repositories;
 mod trees;
@@ -14,7 +16,7 @@ use bytes::Bytes;
 use tessera_catalog::{Catalog, Change, CommitId, File, Proposal, Repository, Snapshot};
 use tessera_metadata::Metadata;
 use tessera_objects::Objects;
-use tessera_store::{Claim, Origin, Settings, Store, WriteOptions};
+use tessera_store::{Claim, Origin, RepositoryId, Settings, Store, WriteOptions};
 
 use crate::watched::Watched;
 
@@ -42,13 +44,7 @@ impl World {
     }
 
     async fn upload(&self, text: &str) -> File {
-        let content = Bytes::from(text.to_owned());
-        let file = File::inline(&content);
-        let claim = Claim { size: file.size, sha256: Some(file.sha256) };
-        let options = WriteOptions { like: Vec::new(), origin: Origin::User, inline: true };
-        let body = futures::stream::iter([Ok::<_, Infallible>(content)]);
-        self.store.write(self.repository.id, claim, options, body).await.unwrap();
-        file
+        upload(&self.store, self.repository.id, text).await
     }
 
     async fn at(&self, revision: &str) -> Option<Snapshot> {
@@ -59,6 +55,16 @@ impl World {
         let tree = self.catalog.tree(self.repository.id, self.at("main").await.unwrap().head.tree);
         tree.files("", "", usize::MAX).await.unwrap().into_iter().map(|(path, _)| path).collect()
     }
+}
+
+async fn upload(store: &Store, repository: RepositoryId, text: &str) -> File {
+    let content = Bytes::from(text.to_owned());
+    let file = File::inline(&content);
+    let claim = Claim { size: file.size, sha256: Some(file.sha256) };
+    let options = WriteOptions { like: Vec::new(), origin: Origin::User, inline: true };
+    let body = futures::stream::iter([Ok::<_, Infallible>(content)]);
+    store.write(repository, claim, options, body).await.unwrap();
+    file
 }
 
 async fn create(catalog: &Catalog, name: &str) -> Repository {
@@ -72,8 +78,7 @@ fn put(path: &str, file: File) -> Change {
 
 fn proposal(changes: impl IntoIterator<Item = Change>) -> Proposal {
     Proposal {
-        returning: Default::default(),
-        brought_back: Default::default(),
+        inline: Default::default(),
         id: CommitId::random(),
         branch: "main".to_owned(),
         parent: None,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Change, File, IndexedFromStart, Proposal, RefName};
-use tessera_metadata::Record;
+use tessera_metadata::{Key, Partition, Record};
 use tessera_store::RepositoryId;
 
 use crate::{World, proposal, put};
@@ -70,14 +70,15 @@ async fn a_file_that_is_in_use_is_listed_where_it_is_however_large_the_tree() {
     assert_eq!(path_of(&world, world.repository.id, file).await.as_deref(), Some("main:weights"));
 }
 
+#[derive(Serialize, Deserialize)]
+struct IndexEntry;
+
+impl Record for IndexEntry {
+    const TABLE: &'static str = "added";
+}
+
 #[tokio::test]
 async fn a_duplicate_and_a_repository_with_no_index_have_their_paths() {
-    #[derive(Serialize, Deserialize)]
-    struct IndexEntry;
-    impl Record for IndexEntry {
-        const TABLE: &'static str = "added";
-    }
-
     let world = World::new().await;
     let (catalog, id, file) =
         (&world.catalog, world.repository.id, bury(&world, "main", "a").await);
@@ -89,4 +90,34 @@ async fn a_duplicate_and_a_repository_with_no_index_have_their_paths() {
     world.store.metadata().delete_all(id.key::<IndexEntry>()).await.unwrap();
     world.store.metadata().delete_all(id.key::<IndexedFromStart>()).await.unwrap();
     assert_eq!(path_of(&world, id, file).await.as_deref(), Some("main:a"));
+}
+
+/// As version 0.1 writes it.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Gateways {
+    Only(String),
+    Several,
+}
+
+impl Record for Gateways {
+    const TABLE: &'static str = "gateways";
+}
+
+#[tokio::test]
+async fn a_file_that_version_0_1_committed_to_a_newer_repository_has_its_path() {
+    let world = World::new().await;
+    let (id, file) = (world.repository.id, bury(&world, "main", "a").await);
+    world.store.metadata().put(&Key::new(Partition(0)), &Gateways::Several).await.unwrap();
+    world.store.metadata().delete_all(id.key::<IndexEntry>()).await.unwrap();
+    assert_eq!(path_of(&world, id, file).await.as_deref(), Some("main:a"));
+}
+
+#[tokio::test]
+async fn a_gateway_and_one_of_version_0_1_learn_of_each_other() {
+    let (world, key) = (World::new().await, Key::new(Partition(0)));
+    let enlist = async |name| world.catalog.enlist_with_first_release(name).await.unwrap();
+    assert!(!enlist("new").await);
+    world.store.metadata().put(&key, &Gateways::Only("old".into())).await.unwrap();
+    assert!(!enlist("old").await && enlist("new").await);
+    assert_eq!(world.store.metadata().get(&key).await.unwrap().unwrap().value, Gateways::Several);
 }

@@ -1,7 +1,8 @@
 //! Names, incarnations and refs, when writes arrive late.
 
 use futures::TryStreamExt;
-use tessera_catalog::{Commit, Error, Kind, RefName, Repository};
+use tessera_catalog::{Commit, Error, Kind, Pending, RefName, Repository};
+use tessera_runtime::Timestamp;
 
 use crate::watched::Mishap;
 use crate::{World, create, proposal, put};
@@ -25,6 +26,18 @@ async fn a_repository_made_again_inherits_nothing_even_on_a_warm_node() {
     assert!(matches!(late, Err(Error::RepositoryNotFound(_))));
     world.catalog.delete(&world.repository).await.unwrap();
     assert!(world.catalog.find(new.id).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_duplicate_whose_node_has_died_takes_no_room() {
+    let (world, name) = (World::new().await, "bob/copy".parse().unwrap());
+    let (file, copy) = (world.upload("text").await, world.catalog.new_id(&name));
+    world.catalog.keep_pending(&name, copy).await.unwrap();
+    world.store.copy(world.repository.id, copy, &file.sha256).await.unwrap();
+    assert_eq!(world.store.usage("bob").await.unwrap().1, 4);
+    let since = Timestamp(Timestamp::now().0 - 61_000);
+    world.store.metadata().put(&copy.key(), &Pending { since }).await.unwrap();
+    assert_eq!(world.store.usage("bob").await.unwrap().1, 0);
 }
 
 #[tokio::test]
@@ -95,5 +108,21 @@ async fn listings_page_through_every_name_once() {
         listed.sort_by_key(|repository| repository.id);
         listed.dedup_by_key(|repository| repository.id);
         assert_eq!(listed.len(), count);
+    }
+}
+
+#[tokio::test]
+async fn a_name_that_was_chosen_to_match_anothers_takes_none_of_its_share_of_the_disk() {
+    let world = World::new().await;
+    let settings = tessera_store::Settings { upload_disk_bytes: 100, ..Default::default() };
+    let store = world.store.reopen(settings);
+    let (catalog, mut shelves) = (tessera_catalog::Catalog::new(store.clone()), Vec::new());
+    // The SHA-256s of these begin with the same six bytes.
+    for (name, bytes) in [("b8314ee91ea9/model", 50), ("2b9cc578d2b4/model", 10)] {
+        let id = create(&world.catalog, name).await.id;
+        let mut shelf = store.shelf(catalog.find(id).await.unwrap().unwrap().id);
+        let file = (tessera_chunking::Sha256::of(name.as_bytes()), vec![0; bytes].into());
+        shelf.put([file].into()).await.expect("the forger has taken its share");
+        shelves.push(shelf);
     }
 }

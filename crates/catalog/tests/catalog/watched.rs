@@ -1,6 +1,7 @@
 //! A memory engine that counts what passes through it, and misbehaves on request.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -32,6 +33,7 @@ pub(crate) struct Watched {
     cost: Mutex<Cost>,
     mishap: Mutex<Option<Mishap>>,
     next_read_fails: Mutex<bool>,
+    large_commits_are_slow: Mutex<bool>,
     delayed: Mutex<Option<(Partition, Change)>>,
 }
 
@@ -43,6 +45,11 @@ impl Watched {
 
     pub(crate) fn plan(&self, mishap: Mishap) {
         *self.mishap.lock() = Some(mishap);
+    }
+
+    /// From now on, a commit of over 8 kB takes a second.
+    pub(crate) fn slow_down_large_commits(&self) {
+        *self.large_commits_are_slow.lock() = true;
     }
 
     pub(crate) async fn deliver_late(&self) {
@@ -83,8 +90,12 @@ impl Engine for Watched {
             .writes
             .iter()
             .map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
-        self.cost.lock().written_bytes += sizes.sum::<usize>();
+        let bytes = sizes.sum::<usize>();
+        self.cost.lock().written_bytes += bytes;
         self.cost.lock().commits += 1;
+        if bytes > 8000 && *self.large_commits_are_slow.lock() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
         let mishap = self.mishap.lock().take();
         match mishap {
             None => self.inner.commit(partition, change).await,

@@ -6,6 +6,8 @@
 //!
 //! Invariant: an attempt whose answer was lost is looked for in the history before another is made.
 //! So a push takes effect once, and does not undo a commit or a purge that came after it.
+//!
+//! Invariant: no commit is left out on the word of a legacy hub's replica, which may be stale.
 
 use std::collections::HashMap;
 
@@ -13,9 +15,10 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, Url};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
 use tessera_runtime::ErrorKind;
@@ -23,6 +26,7 @@ use tessera_runtime::ErrorKind;
 use super::finished;
 use super::selection::{LocalFile, announce};
 use crate::digest::Digest;
+use crate::transport::BodyKind;
 use crate::{Client, Error, Push, Repository, Result};
 
 /// How far back a commit whose answer was lost is looked for.
@@ -77,6 +81,25 @@ async fn head(client: &Client, repository: &Repository, branch: &str) -> Result<
         }
         head => head,
     }
+}
+
+/// Makes the first commit of a repository that has none. It can name no parent, so it holds no file:
+/// then it undoes nothing, however late or often it arrives.
+pub(super) async fn commit_nothing(
+    client: &Client,
+    repository: &Repository,
+    branch: &str,
+) -> Result<()> {
+    let url = client.api_url(repository, &["commit", branch]);
+    let body = [line("header", json!({ "summary": "initial commit" }))];
+    let attempt = || send::<Value>(client, &url, &body);
+    client.transport.retry("making the first commit", attempt).await.map(drop)
+}
+
+async fn send<T: DeserializeOwned>(client: &Client, url: &Url, lines: &[Bytes]) -> Result<T> {
+    let transport = &client.transport;
+    let request = transport.request(Method::POST, url).header(CONTENT_TYPE, "application/x-ndjson");
+    transport.json(transport.send_body(request, lines, BodyKind::Commit).await?).await
 }
 
 /// A commit that was sent, and that may have been made although no answer said so.
@@ -138,6 +161,8 @@ pub(super) async fn commit(
 
     let transport = &client.transport;
     let url = client.api_url(repository, &["commit", &push.branch]);
+    let mut unless_unchanged = url.clone();
+    unless_unchanged.set_query(Some("unless_unchanged=1"));
     let paths: Vec<&str> = changes.iter().map(|change| change.path.as_str()).collect();
     let lacked_at_first = std::sync::OnceLock::new();
     let unanswered = Mutex::new(None::<Unanswered<'_>>);
@@ -163,29 +188,53 @@ pub(super) async fn commit(
 
         let is_lacking = |change: &&Change| present.get(&*change.path) != Some(&change.content_id);
         let lacking: Vec<&Change> = changes.iter().filter(is_lacking).collect();
+        if lacking.is_empty() {
+            let changed = lacked_at_first.get().copied().unwrap_or(0);
+            let doubts = doubts((large, inline), changes);
+            if doubts.is_empty() {
+                return Ok((parent, changed));
+            }
+            let (_, body) = spell(push, &parent, &doubts);
+            return Ok((send::<Answer>(client, &unless_unchanged, &body).await?.id, changed));
+        }
         let changed = *lacked_at_first.get_or_init(|| lacking.len());
-        let message = match (&push.message, &lacking[..]) {
-            (_, []) => return Ok((parent, changed)),
-            (Some(message), _) => message.clone(),
-            (None, [only]) => format!("Push {}", only.path),
-            (None, _) => format!("Push {} files", lacking.len()),
-        };
-        let (title, rest) = message.split_once('\n').unwrap_or((&message, ""));
-        let header =
-            json!({ "summary": title, "description": rest.trim(), "parentCommit": parent });
-        let mut body = vec![line("header", header)];
-        body.extend(lacking.iter().map(|change| change.line.clone()));
+        let (title, body) = spell(push, &parent, &lacking);
         client.progress().transfer(lacking.iter().map(|change| change.inline_bytes).sum());
-        let request =
-            transport.request(Method::POST, &url).header(CONTENT_TYPE, "application/x-ndjson");
-        let send =
-            async { transport.json(transport.send_body(request, &body, false).await?).await };
-        let answer: Result<Answer> = send.await;
+        let answer: Result<Answer> = send(client, &url, &body).await;
         if answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry) {
-            let title = title.to_owned();
             *unanswered.lock() = Some(Unanswered { parent, title, changes: lacking });
         }
         Ok((answer?.id, changed))
     };
     transport.retry("committing", attempt).await
+}
+
+/// What to commit although the branch seems to have all of `changes`, so that the hub decides.
+fn doubts<'a>(
+    (large, inline): (&[LocalFile], &[LocalFile]),
+    changes: &'a [Change],
+) -> Vec<&'a Change> {
+    // Only the upload has put these there, so they may have been purged, and readers need a new commit.
+    let held: HashMap<_, _> = large.iter().map(|file| (&file.path, file.held.as_ref())).collect();
+    let has_appeared = |change: &&Change| held.get(&change.path).is_some_and(Option::is_none);
+    if changes.iter().any(|change| has_appeared(&change)) {
+        return changes.iter().filter(has_appeared).collect();
+    }
+    // Any one will do, since it is the parent that the hub must confirm.
+    let may_be_stale = large.iter().chain(inline).any(|file| file.may_be_stale);
+    Vec::from_iter(changes.iter().min_by_key(|change| change.line.len()).filter(|_| may_be_stale))
+}
+
+/// The title and the lines of a commit.
+fn spell(push: &Push, parent: &str, changes: &[&Change]) -> (String, Vec<Bytes>) {
+    let message = match (&push.message, changes) {
+        (Some(message), _) => message.clone(),
+        (None, [only]) => format!("Push {}", only.path),
+        (None, _) => format!("Push {} files", changes.len()),
+    };
+    let (title, rest) = message.split_once('\n').unwrap_or((&message, ""));
+    let header = json!({ "summary": title, "description": rest.trim(), "parentCommit": parent });
+    let mut body = vec![line("header", header)];
+    body.extend(changes.iter().map(|change| change.line.clone()));
+    (title.to_owned(), body)
 }

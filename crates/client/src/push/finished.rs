@@ -11,10 +11,15 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use tessera_chunking::Sha256;
 use tessera_runtime::compute;
 
 use super::selection::{LocalFile, is_left_out};
 use crate::{Error, Push, Result};
+
+/// The endings of checkpoints, and of the shards of data sets.
+const LARGE_ENDINGS: &str = "arrow bin ckpt distcp gguf h5 joblib keras model msgpack npy npz onnx \
+    parquet pb pickle pkl pt pth safetensors tar tflite zip";
 
 /// Call it before the files are read. A write through a mapping need not change a file's stamp, so
 /// one that is gone by the commit would leave no trace.
@@ -27,14 +32,16 @@ pub(super) async fn check_unmapped(push: &Push, large: &[LocalFile]) -> Result<(
 }
 
 pub(super) async fn check(push: &Push, large: &[LocalFile], inline: &[LocalFile]) -> Result<()> {
-    let (push, files, large_count) = (push.clone(), [large, inline].concat(), large.len());
+    let (push, files) = (push.clone(), [large, inline].concat());
+    let begun = inline.iter().filter(|file| is_a_large_file_yet_to_be_written(file));
+    let large = Vec::from_iter(large.iter().chain(begun).cloned());
     compute(move || {
         // A log is small and stays open for days, so only large files are held to this. It comes
         // first, because a writer that has just closed its file has also changed it.
         if !push.allow_open {
             // In this order, a writer that maps its file and then closes it is seen either way.
-            check_not_held(&files[..large_count], opened)?;
-            check_not_held(&files[..large_count], mapped)?;
+            check_not_held(&large, opened)?;
+            check_not_held(&large, mapped)?;
         }
         if push.source.is_dir() {
             check_no_new_neighbours(&files)?;
@@ -42,6 +49,14 @@ pub(super) async fn check(push: &Push, large: &[LocalFile], inline: &[LocalFile]
         files.iter().try_for_each(LocalFile::check_unchanged)
     })
     .await
+}
+
+/// An empty file always goes inline, but a checkpoint is empty too when its writer has just opened it.
+fn is_a_large_file_yet_to_be_written(file: &LocalFile) -> bool {
+    let ending = file.path.rsplit_once('.').map(|(_, ending)| ending);
+    let replaces_a_large_one = file.held.as_ref().is_some_and(|id| id.parse::<Sha256>().is_ok());
+    file.size == 0
+        && (replaces_a_large_one || LARGE_ENDINGS.split(' ').any(|it| ending == Some(it)))
 }
 
 /// A new file beside the others may be the next shard of their checkpoint. A new folder is taken

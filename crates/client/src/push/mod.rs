@@ -91,7 +91,7 @@ impl Client {
         let files = selection::select(push).await?;
         match self.resolve(repository, &push.branch).await {
             Err(error) if error.kind() == ErrorKind::NotFound && push.branch == "main" => {
-                self.create(repository, !push.create_public).await?;
+                self.make_main(repository, push).await?;
             }
             head => drop(head?),
         }
@@ -126,6 +126,22 @@ impl Client {
             total_bytes,
             moved_bytes,
         })
+    }
+
+    /// Makes the repository, its first commit or both, so that the push has a parent to name.
+    async fn make_main(&self, repository: &Repository, push: &Push) -> Result<()> {
+        // Creating a repository under an old name would take that name from the renamed one.
+        let is_empty = match self.is_empty(repository).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.create(repository, !push.create_public).await?;
+                self.is_empty(repository).await?
+            }
+            is_empty => is_empty?,
+        };
+        if is_empty {
+            commit::commit_nothing(self, repository, &push.branch).await?;
+        }
+        Ok(())
     }
 
     /// Has the hub keep `files`. If it refuses, packs that we relied on have been collected.

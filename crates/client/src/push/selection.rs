@@ -30,6 +30,8 @@ pub(super) struct LocalFile {
     pub(super) size: u64,
     /// The id of what the hub said it holds, undamaged, at this path.
     pub(super) held: Option<String>,
+    /// Whether the hub can tell what the branch has only on the word of a replica, which may lag.
+    pub(super) may_be_stale: bool,
     stamp: Stamp,
     sample: Vec<u8>,
 }
@@ -40,7 +42,15 @@ impl LocalFile {
         let metadata = file.metadata()?;
         file.take(SAMPLE_BYTES).read_to_end(&mut sample)?;
         let (size, stamp) = (metadata.len(), Stamp::of(&metadata));
-        Ok(Self { source: source.to_owned(), path, size, held: None, stamp, sample })
+        Ok(Self {
+            source: source.to_owned(),
+            path,
+            size,
+            held: None,
+            may_be_stale: false,
+            stamp,
+            sample,
+        })
     }
 
     /// Call this after reading the file: a trainer may still have been writing it.
@@ -108,6 +118,7 @@ pub(super) async fn sort(
     let mut advice = announce(client, repository, branch, &Vec::from_iter(&files)).await?;
     for file in &mut files {
         file.held = advice.get_mut(&file.path).and_then(|advice| advice.oid.take());
+        file.may_be_stale = advice.get(&file.path).is_some_and(|advice| advice.may_be_stale);
     }
     let is_inline =
         |file: &LocalFile| advice.get(&file.path).is_some_and(|it| it.upload_mode == "regular");
@@ -122,6 +133,8 @@ pub(super) struct Advice {
     upload_mode: String,
     /// The id of what is at its path. The hub gives none if it has lost that, or found it damaged.
     pub(super) oid: Option<String>,
+    #[serde(default)]
+    may_be_stale: bool,
 }
 
 /// The hub's advice for each of these files, by path.

@@ -3,15 +3,20 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::response::Response;
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_hub::{Caller, Error as HubError, Hub, RepositoryName, hold};
 
+use super::blocks::after_listing;
+use super::jar::set_cookies;
 use super::json::{EntryJson, RepositoryJson, Sibling, date};
 use super::paging::Paging;
+use super::retries::first_cookie;
 use crate::Shared;
 use crate::body::{Small, parse_json};
+use crate::client::skips_unchanged_commits;
 use crate::error::{Error, Result};
 use crate::limits::{json_reply, try_charge};
 use crate::request::{Asking, Query, Reader, Target};
@@ -32,9 +37,11 @@ pub(super) async fn info(
     let describe = |caller| async move { hub.info(&caller, name, revision, with_files).await };
     let (info, _) = reader.read(hub, describe).await?;
     let blobs = query.is_set("blobs");
+    let lacks_card = with_files && info.files.iter().all(|(path, _)| path != "README.md");
     let siblings =
         info.files.into_iter().map(|(path, file)| Sibling::new(path, blobs.then_some(file)));
     let mut reply = RepositoryJson::from(info.summary);
+    reply.tags = lacks_card.then_some([]);
     reply.siblings = with_files.then(|| siblings.collect());
     Ok(json_reply(&reply).await)
 }
@@ -44,6 +51,7 @@ pub(super) async fn tree(
     reader: Reader,
     target: Target,
     paging: Paging,
+    headers: HeaderMap,
 ) -> Result<Response> {
     let (recursive, limit) = (paging.query.is_set("recursive"), paging.limit(1000).await);
     let (hub, name, cursor) = (&gateway.hub, &target.name, paging.cursor());
@@ -56,9 +64,10 @@ pub(super) async fn tree(
         Ok((page, last_commit))
     };
     let ((page, last_commit), _) = reader.read(hub, list).await?;
-    Ok(paging
-        .reply(page, |entry| EntryJson::from(entry).with_last_commit(last_commit.clone()))
-        .await)
+    let cookies = after_listing(&headers, &target, &page.items);
+    let describe = |entry| EntryJson::from(entry).with_last_commit(last_commit.clone());
+    let reply = paging.reply(page, describe).await;
+    Ok((set_cookies(cookies), reply).into_response())
 }
 
 /// The file system of huggingface_hub needs a `lastCommit` to date a file, and in 0.16 to open one.
@@ -100,6 +109,7 @@ pub(super) async fn paths_info(
     State(gateway): State<Shared>,
     Asking(caller): Asking,
     target: Target,
+    headers: HeaderMap,
     Small(body): Small,
 ) -> Result<Response> {
     let (paths, expand) = if body.trim_ascii_start().starts_with(b"{") {
@@ -118,7 +128,17 @@ pub(super) async fn paths_info(
     let (hub, name) = (&gateway.hub, &target.name);
     let (revision, last_commit) =
         hold(|| last_commit(hub, &caller, (name, &target.revision), expand)).await?;
-    let entries = hold(|| hub.paths_info(&caller, name, &revision, &paths)).await?;
+    // Such a client leaves out a copy whose source and destination are said to be the same.
+    let entries = match skips_unchanged_commits(&headers) {
+        true => {
+            Box::pin(hold(|| hub.paths_info_before_writing(&caller, name, &revision, &paths)))
+                .await?
+        }
+        false => hold(|| hub.paths_info(&caller, name, &revision, &paths)).await?,
+    };
     let describe = |entry| EntryJson::from(entry).with_last_commit(last_commit.clone());
-    Ok(json_reply(&entries.into_iter().map(describe).collect::<Vec<_>>()).await)
+    let mut cookies = after_listing(&headers, &target, &entries);
+    cookies.extend(first_cookie(&headers));
+    let reply = json_reply(&entries.into_iter().map(describe).collect::<Vec<_>>()).await;
+    Ok((set_cookies(cookies), reply).into_response())
 }

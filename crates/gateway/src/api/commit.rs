@@ -3,16 +3,22 @@
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::header::COOKIE;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tessera_catalog::CommitId;
-use tessera_hub::{Access, Announced, Caller, hold};
+use tessera_hub::{Access, Announced, Caller, Draft, EarlierTry, Effect, hold};
 
+use super::jar::set_cookies;
 use super::lines::{Line, Lines};
+use super::retries::SeenHead;
+use super::unattended::finish_commit;
 use crate::body::{Incoming, JsonBody};
+use crate::client::{drops_unchanged_files, is_our_client, skips_unchanged_commits};
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
 use crate::request::{Asking, BaseUrl, Query, Target};
@@ -42,10 +48,12 @@ struct AnnouncedJson {
 pub(super) async fn preupload(
     State(gateway): State<Shared>,
     Asking(caller): Asking,
-    Target { name, revision, .. }: Target,
+    target: Target,
     query: Query,
+    headers: HeaderMap,
     JsonBody(request): JsonBody<Preupload>,
-) -> Result<Json<Value>> {
+) -> Result<Response> {
+    let Target { name, revision, .. } = &target;
     refuse_pull_requests(&query)?;
     let announce = |AnnouncedJson { path, size, sample }| Announced {
         path,
@@ -55,19 +63,40 @@ pub(super) async fn preupload(
     try_charge(request.files.len() * 1024).await?;
     let files: Vec<_> = request.files.into_iter().map(announce).collect();
     let (hub, rules) = (&gateway.hub, request.git_ignore.map(Bytes::from));
-    let place = || hub.preupload_unless_ignored(&caller, (&name, &revision), &files, rules.clone());
-    let answers = files.iter().zip(hold(place).await?).map(|(file, placement)| {
+    let place = || hub.preupload_unless_ignored(&caller, (name, revision), &files, rules.clone());
+    let placements = hold(place).await?;
+    let cookie = match SeenHead::of(&headers, &target) {
+        Some(seen) => {
+            let head = hold(|| hub.branch_head(&caller, name, revision)).await?;
+            // A proxy may be dropping the cookies, and then the commit will come without any.
+            if let Some(head) = head.filter(|_| !headers.contains_key(COOKIE)) {
+                hub.note_upload(&caller, name, revision, head).await;
+            }
+            seen.after_list(head, files.len())
+        }
+        None => None,
+    };
+    // Such a client then sends every file, and `commit` sees to it that no empty commit is made.
+    let (drops, skips) = (drops_unchanged_files(&headers), skips_unchanged_commits(&headers));
+    let is_told = |may_be_stale| if may_be_stale { !skips } else { !drops };
+    let answers = files.iter().zip(placements).map(|(file, placement)| {
         // Old clients know nothing of `shouldIgnore`, and need a true mode for every file.
         let lfs = placement.map_or_else(|| file.suits_lfs(None), |it| it.lfs);
         let mode = if lfs { "lfs" } else { "regular" };
         let mut answer =
             json!({ "path": file.path, "uploadMode": mode, "shouldIgnore": placement.is_none() });
-        if let Some(current) = placement.and_then(|it| it.current) {
+        if let Some(current) =
+            placement.filter(|it| is_told(it.may_be_stale)).and_then(|it| it.current)
+        {
             answer["oid"] = current.etag().into();
+        }
+        if placement.is_some_and(|it| it.may_be_stale) && is_our_client(&headers) {
+            answer["mayBeStale"] = true.into();
         }
         answer
     });
-    Ok(Json(json!({ "files": answers.collect::<Vec<_>>() })))
+    let reply = Json(json!({ "files": answers.collect::<Vec<_>>() }));
+    Ok((set_cookies(cookie), reply).into_response())
 }
 
 pub(super) async fn commit(
@@ -76,14 +105,39 @@ pub(super) async fn commit(
     base: BaseUrl,
     target: Target,
     query: Query,
+    headers: HeaderMap,
     body: Body,
-) -> Result<Json<Value>> {
+) -> Result<Response> {
     let mut body = Incoming::new(body);
-    let outcome = take_commit(&gateway, &caller, &target, &query, Lines::new(&mut body)).await;
+    let draft = take_commit(&gateway, &caller, &target, &query, Lines::new(&mut body)).await;
     body.drain().await;
-    let id = outcome?.to_string();
+    let (hub, draft, seen) = (&gateway.hub, draft?, SeenHead::of(&headers, &target));
+    let earlier = seen.as_ref().map_or(EarlierTry::Nowhere, SeenHead::earlier_try);
+    let effect = match skips_unchanged_commits(&headers) || query.is_set("unless_unchanged") {
+        true => Box::pin(hub.effect_of(&draft, &earlier)).await?,
+        false => Effect::New,
+    };
+    let (id, cookie) = match effect {
+        Effect::New => {
+            let id = finish_commit(&gateway, draft).await?;
+            (id, seen.map(|seen| seen.after_commit(id)))
+        }
+        // The cookie stays, since this may be only the first part of a commit that is sent again.
+        Effect::Unchanged(head) => (head, None),
+        Effect::Repeat(earlier) => {
+            let cookie = seen.and_then(|seen| seen.after_refusal(earlier, draft.additions()));
+            let problem = format!(
+                "this commit seems to have been made already, as {earlier}, and its files have been \
+                changed since: to undo that change, upload them again or give another message"
+            );
+            let refusal = Error::new(StatusCode::PRECONDITION_FAILED, problem);
+            return Ok((set_cookies(cookie), refusal).into_response());
+        }
+    };
     let url = format!("{}/commit/{id}", base.web(&target.name));
-    Ok(Json(json!({ "success": true, "commitOid": id, "commitUrl": url, "hookOutput": "" })))
+    let id = id.to_string();
+    let reply = json!({ "success": true, "commitOid": id, "commitUrl": url, "hookOutput": "" });
+    Ok((set_cookies(cookie), Json(reply)).into_response())
 }
 
 async fn take_commit(
@@ -92,7 +146,7 @@ async fn take_commit(
     target: &Target,
     query: &Query,
     mut lines: Lines<'_>,
-) -> Result<CommitId> {
+) -> Result<Draft> {
     refuse_pull_requests(query)?;
     let hub = &gateway.hub;
     if caller.is_anonymous() {
@@ -106,7 +160,7 @@ async fn take_commit(
         let Line::Operation(operation) = line else { return Err(misplaced()) };
         hub.add_to_commit(&mut draft, operation).await?;
     }
-    Ok(hub.finish_commit(draft).await?)
+    Ok(draft)
 }
 
 /// Ignoring the wish would put on the branch what was meant for review.

@@ -2,52 +2,67 @@
 //!
 //! Before 1.0 it throws its cookies away when a connection fails, and hf_transfer never has any.
 //! `HfFileSystem` sends the same GET and must have the newest content, but it asks the API first, and
-//! is given a cookie there. Each node knows only of the HEADs that it has answered.
-
-use std::time::Duration;
+//! is given a cookie there. The GET may reach another gateway, so the HEAD leaves a memo.
 
 use axum::http::header::{AUTHORIZATION, COOKIE, RANGE, USER_AGENT};
 use axum::http::{HeaderMap, HeaderValue};
-use quick_cache::sync::Cache;
+use tessera_catalog::{Catalog, Subject};
 use tessera_chunking::Sha256;
-use tokio::time::Instant;
+use tessera_hub::hold;
 
 use crate::bridge::Extent;
 use crate::client::library_release;
+use crate::error::Result;
 use crate::request::Target;
 
-const REMEMBERED_HEADS: usize = 10_000;
-/// Only a download that has less than 10 MiB starts again without a range.
-const MEMORY: Duration = Duration::from_secs(600);
+/// What the client of one request was last told of its path.
+pub(super) struct LastHead<'a> {
+    pub(super) catalog: &'a Catalog,
+    pub(super) request: &'a HeaderMap,
+    pub(super) target: &'a Target,
+}
 
-/// The ETag that each client was last told for each path, and when.
-pub(crate) struct Heads(Cache<Sha256, (String, Instant)>);
-
-impl Heads {
-    pub(crate) fn new() -> Self {
-        Self(Cache::new(REMEMBERED_HEADS))
-    }
-
-    pub(super) fn note(&self, head: &HeaderMap, target: &Target, etag: String) {
-        if is_forgetful(head) {
-            self.0.insert(key(head, target), (etag, Instant::now()));
-        }
+impl LastHead<'_> {
+    pub(super) async fn note(&self, etag: &str) {
+        self.set(Some(number_of(etag))).await;
     }
 
     /// Whether a GET without cookies begins a download whose HEAD named other content.
-    pub(super) fn was_overtaken(&self, get: &HeaderMap, target: &Target, etag: &str) -> bool {
+    pub(super) async fn was_overtaken(&self, etag: &str) -> Result<bool> {
         // hf_transfer asks for one byte, and fetches the rest from wherever that came from.
-        let is_probe = get.get(RANGE).is_some_and(|range| range == "bytes=0-0");
-        let is_other = |(named, at): (String, Instant)| named != etag && at.elapsed() < MEMORY;
-        lacks_cookies(get)
-            && (is_probe || Extent::of(get) == Extent::Start)
-            && self.0.get(&key(get, target)).is_some_and(is_other)
+        let is_probe = self.request.get(RANGE).is_some_and(|range| range == "bytes=0-0");
+        let begins = is_probe || Extent::of(self.request) == Extent::Start;
+        if !begins || !lacks_cookies(self.request) {
+            return Ok(false);
+        }
+        let named = hold(|| self.catalog.memo(self.subject())).await?;
+        Ok(named.is_some_and(|named| named != number_of(etag)))
     }
 
     /// A HEAD is good for only one refusal, since the GET may have nothing to do with it.
-    pub(super) fn forget(&self, get: &HeaderMap, target: &Target) {
-        self.0.remove(&key(get, target));
+    pub(super) async fn forget(&self) {
+        self.set(None).await;
     }
+
+    async fn set(&self, named: Option<u64>) {
+        if is_forgetful(self.request) {
+            self.catalog.leave_memo_in_passing(self.subject(), named).await;
+        }
+    }
+
+    fn subject(&self) -> Subject {
+        let Target { name, revision, path } = self.target;
+        let [token, agent] =
+            [AUTHORIZATION, USER_AGENT].map(|it| self.request.get(it).map(HeaderValue::as_bytes));
+        Subject {
+            partition: self.catalog.name_key(name).partition(),
+            name: Sha256::of(format!("{token:?}{agent:?}{name}\0{revision}\0{path}").as_bytes()),
+        }
+    }
+}
+
+fn number_of(etag: &str) -> u64 {
+    u64::from_le_bytes(*Sha256::of(etag.as_bytes()).0.first_chunk().expect("it is longer"))
 }
 
 /// Whether one of these releases has sent no cookie.
@@ -58,10 +73,4 @@ pub(crate) fn lacks_cookies(request: &HeaderMap) -> bool {
 /// Earlier releases know nothing of Xet, and so go on at the signed URL.
 fn is_forgetful(request: &HeaderMap) -> bool {
     matches!(library_release(request), Some((0, 30..)))
-}
-
-fn key(request: &HeaderMap, Target { name, revision, path }: &Target) -> Sha256 {
-    let [token, agent] =
-        [AUTHORIZATION, USER_AGENT].map(|it| request.get(it).map(HeaderValue::as_bytes));
-    Sha256::of(format!("{token:?}{agent:?}{name}\0{revision}\0{path}").as_bytes())
 }

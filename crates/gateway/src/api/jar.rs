@@ -4,14 +4,15 @@
 //! They are not signed. A client that forges one can spoil only its own download.
 
 use axum::http::HeaderMap;
-use axum::http::header::COOKIE;
+use axum::http::header::{COOKIE, SET_COOKIE};
+use axum::response::{AppendHeaders, IntoResponseParts};
 use tessera_chunking::Sha256;
 
 use crate::request::Target;
 
 /// Of each kind. Threads that ask at the same moment each add one more. With 64 of them, both kinds
-/// together still fit in the 8 KiB that proxies allow a header.
-const KEPT_COOKIES: usize = 40;
+/// and those of `slot.rs` still fit in the 8 KiB that proxies allow a header.
+const KEPT_COOKIES: usize = 36;
 /// A reply's headers are limited too.
 const MOST_DROPPED_AT_ONCE: usize = 8;
 /// Of each hash in a cookie.
@@ -55,7 +56,6 @@ struct Cookie<'a> {
 impl<'a> Jar<'a> {
     pub(super) fn new(request: &'a HeaderMap, target: &Target, etag: &str) -> Self {
         let Target { name, revision, path } = target;
-        let shorten = |text: &str| Sha256::of(text.as_bytes()).to_string()[..DIGITS].to_owned();
         let place = shorten(&format!("{name}\0{revision}\0{path}"));
         Self { request, place, content: shorten(etag) }
     }
@@ -64,6 +64,11 @@ impl<'a> Jar<'a> {
     pub(super) fn agrees(&self, note: Note) -> Option<bool> {
         let name = self.name(note);
         self.cookies(note).find(|it| it.name == name).map(|it| it.content == self.content)
+    }
+
+    /// Whether older notes of this kind may have been dropped, so that a missing one proves nothing.
+    pub(super) fn is_full(&self, note: Note) -> bool {
+        self.cookies(note).count() >= KEPT_COOKIES
     }
 
     /// The values of `Set-Cookie` that note the present content, or else that no one content agrees.
@@ -89,9 +94,8 @@ impl<'a> Jar<'a> {
     }
 
     fn cookies(&self, note: Note) -> impl Iterator<Item = Cookie<'a>> {
-        let lines = self.request.get_all(COOKIE).into_iter().filter_map(|line| line.to_str().ok());
-        let ours = lines.flat_map(|line| line.split(';')).map(str::trim);
-        ours.filter(move |text| text.starts_with(note.prefix())).filter_map(|text| {
+        let ours = cookies_in(self.request).filter(move |text| text.starts_with(note.prefix()));
+        ours.filter_map(|text| {
             let (name, value) = text.split_once('=')?;
             let (content, turn) = value.split_once('.')?;
             Some(Cookie { name, content, turn: turn.parse().ok()? })
@@ -99,7 +103,22 @@ impl<'a> Jar<'a> {
     }
 }
 
-fn expired(name: &str) -> String {
+/// Each as `NAME=VALUE`.
+pub(super) fn cookies_in(request: &HeaderMap) -> impl Iterator<Item = &str> {
+    let lines = request.get_all(COOKIE).into_iter().filter_map(|line| line.to_str().ok());
+    lines.flat_map(|line| line.split(';')).map(str::trim)
+}
+
+/// Puts these values of `Set-Cookie` into a reply.
+pub(super) fn set_cookies(cookies: impl IntoIterator<Item = String>) -> impl IntoResponseParts {
+    AppendHeaders(cookies.into_iter().map(|cookie| (SET_COOKIE, cookie)))
+}
+
+pub(super) fn shorten(text: &str) -> String {
+    Sha256::of(text.as_bytes()).to_string()[..DIGITS].to_owned()
+}
+
+pub(super) fn expired(name: &str) -> String {
     format!("{name}=; Path=/; Max-Age=0")
 }
 

@@ -38,6 +38,9 @@ pub(super) struct RepositoryJson {
     #[serde(skip_serializing_if = "Option::is_none")]
     gated: Option<bool>,
     xet_enabled: bool,
+    /// Tags come from a card, which is not read. So they are known only where there is none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) tags: Option<[&'static str; 0]>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) siblings: Option<Vec<Sibling>>,
 }
@@ -56,6 +59,7 @@ impl From<Summary> for RepositoryJson {
             last_modified: known_date(summary.modified_at),
             gated: summary.gated,
             xet_enabled: true,
+            tags: None,
             siblings: None,
         }
     }

@@ -67,6 +67,7 @@ impl<'a> Lines<'a> {
 
 /// One shape for every kind of line, since a tagged enum would first copy a file's whole content.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Raw<'a> {
     key: Key,
     #[serde(borrow)]
@@ -83,8 +84,9 @@ enum Key {
     DeletedFolder,
 }
 
+/// Any other field is refused, since the commit would not be the one that was asked for.
 #[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
 struct Fields<'a> {
     summary: Option<String>,
     description: Option<String>,
@@ -111,6 +113,9 @@ fn parse(line: &[u8]) -> Result<Line> {
                 message: value.description.unwrap_or_default(),
                 parent: value.parent_commit,
             }));
+        }
+        _ if value.parent_commit.is_some() => {
+            return Err(Error::invalid("`parentCommit` belongs in the `header`"));
         }
         Key::File => {
             let Text(text) = needed(value.content, "content")?;
@@ -215,6 +220,19 @@ mod tests {
             let mut text = spell(&operations, "\n");
             flips.into_iter().for_each(|(place, byte)| *place.get_mut(&mut text) = byte);
             prop_assert!(read(&text, 64, false).err().is_none_or(|error| error.status == 400));
+        }
+    }
+
+    #[test]
+    fn a_field_that_would_not_be_honoured_is_refused() {
+        for line in [
+            json!({ "key": "header", "value": { "summary": "One", "parent_commit": "abababa" } }),
+            json!({ "key": "header", "value": { "summary": "One" }, "dryRun": true }),
+            json!({ "key": "file", "value": { "path": "new", "content": "", "oldPath": "old" } }),
+            json!({ "key": "deletedFile", "value": { "path": "old", "parentCommit": "abababa" } }),
+        ] {
+            let outcome = read(line.to_string().as_bytes(), 64, false);
+            assert!(outcome.is_err_and(|error| error.status == 400), "{line}");
         }
     }
 

@@ -1,5 +1,6 @@
 //! The Hub API, as `huggingface_hub` uses it. `docs/protocols.md` lists the routes.
 
+mod blocks;
 mod browse;
 mod commit;
 pub(crate) mod forgetful;
@@ -15,7 +16,10 @@ mod refs;
 mod repositories;
 mod resolve;
 mod resume;
+mod retries;
+mod slot;
 pub(crate) mod stale;
+mod unattended;
 mod unknown;
 
 use axum::Router;

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::File;
 use tessera_chunking::Sha256;
-use tessera_hub::{Access, Error as HubError, RepositoryName, hold};
+use tessera_hub::{Error as HubError, RepositoryName, hold};
 
 use super::json::known_date;
 use super::paging::Paging;
@@ -69,8 +69,8 @@ pub(super) async fn purge(
     files.dedup();
     let subject = |files| json!({ "repository": name.to_string(), "files": files });
     let subjects: Vec<_> = files.chunks(FILES_PER_ENTRY).map(subject).collect();
-    let admission = hub.open(&caller, name, Access::Write);
-    audit.record(&caller, admission, subjects, hub.purge(&caller, name, &files)).await?;
+    let admission = hub.admit_purge(&caller, name, &files);
+    audit.record_steps(&caller, admission, subjects, |purge| hub.carry_out(purge)).await?;
     Ok(Json(json!({})))
 }
 

@@ -1,5 +1,7 @@
 //! Branches, tags and history.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
@@ -25,11 +27,21 @@ pub(super) async fn list(
 ) -> Result<Json<Value>> {
     let refs = hold(|| gateway.hub.refs(&caller, &target.name)).await?;
     try_charge(refs.len() * 3072).await?;
+    let mut messages = BTreeMap::new();
+    if query.is_set("include_messages") {
+        messages = gateway.hub.tag_messages(&caller, &target.name).await?;
+    }
     let under = |folder: &str| -> Value {
         let listed = refs.iter().filter_map(|(name, commit)| {
+            let message = messages.get(name).filter(|message| message.commit == *commit);
             let full_name = name.to_string();
             let name = full_name.strip_prefix(folder)?;
-            Some(json!({ "name": name, "ref": full_name, "targetCommit": commit.to_string() }))
+            let mut entry =
+                json!({ "name": name, "ref": full_name, "targetCommit": commit.to_string() });
+            if let Some(message) = message {
+                entry["message"] = message.text.as_str().into();
+            }
+            Some(entry)
         });
         listed.collect()
     };
@@ -88,6 +100,9 @@ pub(super) async fn create_branch(
 #[derive(Deserialize)]
 pub(super) struct NewTag {
     tag: String,
+    message: Option<String>,
+    #[serde(flatten)]
+    unknown: Unknown,
 }
 
 pub(super) async fn create_tag(
@@ -96,10 +111,9 @@ pub(super) async fn create_tag(
     target: Target,
     JsonBody(request): JsonBody<NewTag>,
 ) -> Result<Json<Value>> {
-    gateway
-        .hub
-        .create_ref(&caller, &target.name, &RefName::Tag(request.tag), &target.revision)
-        .await?;
+    request.unknown.refuse()?;
+    let (tag, message) = (RefName::Tag(request.tag), request.message.unwrap_or_default());
+    gateway.hub.create_ref_with(&caller, &target.name, &tag, &target.revision, &message).await?;
     Ok(Json(json!({})))
 }
 

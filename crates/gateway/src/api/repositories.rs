@@ -86,7 +86,11 @@ pub(super) async fn create(
     JsonBody(naming): JsonBody<Naming>,
 ) -> Result<Json<Value>> {
     let (name, private) = (naming.name(&caller)?, naming.settings.private()?);
-    created(&base, &name, gateway.hub.create_repository(&caller, &name, private).await.map(drop))
+    match gateway.hub.create_repository(&caller, &name, private).await {
+        // The legacy hub's denial of the name may pass, so the client should try again.
+        Err(error) if is_in_the_way(&error) => Err(Error::of_kind(ErrorKind::Retry, error)),
+        outcome => created(&base, &name, outcome.map(drop)),
+    }
 }
 
 #[derive(Deserialize)]
@@ -106,15 +110,16 @@ pub(super) async fn duplicate(
     let (to, private) =
         (RepositoryName::within(from.kind(), &request.repository)?, request.settings.private()?);
     match gateway.hub.duplicate(&caller, &from, &to, private).await {
-        // Clients take any 409 to mean that the copy exists, and may then delete the original.
-        Err(error)
-            if error.kind() == ErrorKind::Conflict
-                && !matches!(error, HubError::Catalog(CatalogError::RepositoryExists(_))) =>
-        {
-            Err(Error::new(StatusCode::LOCKED, error))
-        }
+        Err(error) if is_in_the_way(&error) => Err(Error::new(StatusCode::LOCKED, error)),
         outcome => created(&base, &to, outcome),
     }
+}
+
+/// Whether something other than an existing repository is in the way. Clients take any 409 to mean
+/// that the repository exists, and after a duplicate they may then delete the original.
+fn is_in_the_way(error: &HubError) -> bool {
+    error.kind() == ErrorKind::Conflict
+        && !matches!(error, HubError::Catalog(CatalogError::RepositoryExists(_)))
 }
 
 fn created(

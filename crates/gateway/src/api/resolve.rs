@@ -6,15 +6,15 @@
 //! would take a partial file of any version to the signed URL, where nothing is known of its path.
 
 use axum::extract::State;
-use axum::http::header::SET_COOKIE;
 use axum::http::{HeaderMap, Method, StatusCode};
-use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::response::{IntoResponse, Response};
 use tessera_hub::Resolved;
 
-use super::resume::{Asked, Verdict};
+use super::jar::set_cookies;
+use super::resume::{Asked, Verdict, follows_older_head};
 use crate::Shared;
 use crate::bridge::{self, Steerable};
-use crate::client::Client;
+use crate::client::{Client, declines_xet};
 use crate::error::Result;
 use crate::request::{BaseUrl, Path, Reader, Target};
 
@@ -30,12 +30,17 @@ pub(super) async fn resolve(
     let Target { name, revision, path } = &target;
     let hub = &gateway.hub;
     let resolve = |caller| async move { hub.resolve(&caller, name, revision, path).await };
-    let (resolved, caller) = reader.read(hub, resolve).await?;
+    let (mut resolved, caller) = reader.read(hub, resolve).await?;
+    if method == Method::HEAD
+        && (declines_xet(&headers) || follows_older_head(&headers, &target, &resolved.file))
+    {
+        // It then goes on at the signed URL, where no overwrite can overtake it.
+        resolved.file.xet_hash = None;
+    }
     let etag = format!("\"{}\"", resolved.file.etag());
     bridge::refuse_other_version(&headers, &etag, resolved.file.size)?;
     let asked = Asked {
         hub,
-        heads: &gateway.heads,
         caller: &caller,
         method: &method,
         headers: &headers,
@@ -43,7 +48,7 @@ pub(super) async fn resolve(
         resolved: &resolved,
     };
     let cookies = match asked.judge().await? {
-        Verdict::Serve { cookies } => AppendHeaders(cookies.into_iter().map(|it| (SET_COOKIE, it))),
+        Verdict::Serve { cookies } => set_cookies(cookies),
         Verdict::Refuse(refusal) => return Ok(refusal),
     };
     let Resolved { commit, file, ticket, receipt } = resolved;

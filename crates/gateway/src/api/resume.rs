@@ -7,15 +7,16 @@
 //! Invariant (fresh): such a client is given the rest of a file only if it will check the whole, or
 //! its cookies show that it holds the start of this content, or it can have been given no other.
 
-use axum::http::header::{IF_MATCH, IF_RANGE, SET_COOKIE};
+use axum::http::header::{IF_MATCH, IF_RANGE};
 use axum::http::{HeaderMap, Method, StatusCode};
-use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::response::{IntoResponse, Response};
 use tessera_catalog::{CommitId, Download};
-use tessera_hub::{Caller, Hub, Resolved, hold};
+use tessera_hub::{Caller, FileInfo, Hub, Resolved, hold};
 use tessera_runtime::ErrorKind;
 
-use super::forgetful::Heads;
-use super::jar::{Jar, Note};
+use super::blocks::judge_block;
+use super::forgetful::LastHead;
+use super::jar::{Jar, Note, set_cookies};
 use crate::bridge::Extent;
 use crate::client::{Client, only_streams_retry};
 use crate::error::{Error, Result};
@@ -25,11 +26,12 @@ use crate::request::Target;
 const DIGITS_OF_A_COMMIT: usize = 7;
 /// Git accepts no shorter abbreviation.
 const FEWEST_DIGITS: usize = 4;
+/// The library refuses to download a larger file without Xet.
+const LARGEST_PLAIN_DOWNLOAD_BYTES: u64 = 50_000_000_000;
 
 /// One request at `resolve`, and its answer.
 pub(super) struct Asked<'a> {
     pub(super) hub: &'a Hub,
-    pub(super) heads: &'a Heads,
     pub(super) caller: &'a Caller,
     pub(super) method: &'a Method,
     pub(super) headers: &'a HeaderMap,
@@ -61,17 +63,20 @@ impl Asked<'_> {
         let file = &self.resolved.file;
         let jar = Jar::new(self.headers, self.target, &file.etag());
         let (named, given) = (jar.agrees(Note::Named), jar.agrees(Note::Given));
+        let last_head =
+            LastHead { catalog: self.hub.catalog(), request: self.headers, target: self.target };
         if self.method == Method::HEAD {
-            self.heads.note(self.headers, self.target, file.etag());
-            let may_return = file.xet_hash.is_some() || named.is_some();
-            let cookies = if may_return { jar.write(Note::Named, true) } else { Vec::new() };
-            return Ok(Verdict::Serve { cookies });
+            if file.xet_hash.is_none() {
+                return Ok(Verdict::Serve { cookies: Vec::new() });
+            }
+            Box::pin(last_head.note(&file.etag())).await;
+            return Ok(Verdict::Serve { cookies: jar.write(Note::Named, true) });
         }
         let extent = Extent::of(self.headers);
-        let was_overtaken = self.heads.was_overtaken(self.headers, self.target, &file.etag());
+        let was_overtaken = Box::pin(last_head.was_overtaken(&file.etag())).await?;
         if extent == Extent::Closed && !was_overtaken {
             // It is a read of its own, such as a block of `HfFileSystem`.
-            return Ok(Verdict::Serve { cookies: Vec::new() });
+            return Ok(self.judge_block());
         }
         if named == Some(false) || was_overtaken {
             // The GET may be by `HfFileSystem`, which has nothing to do with that HEAD, and is served
@@ -82,20 +87,34 @@ impl Asked<'_> {
             };
             let refusal =
                 Error::new(status, "this file has been overwritten: run the download again");
-            self.heads.forget(self.headers, self.target);
-            let erased = AppendHeaders([(SET_COOKIE, jar.erase(Note::Named))]);
+            Box::pin(last_head.forget()).await;
+            let erased = set_cookies([jar.erase(Note::Named)]);
             return Ok(Verdict::Refuse((erased, refusal).into_response()));
         }
         // A HEAD speaks only for a partial file that an earlier run named after the same content.
         // What this process was given comes first, since any of its threads may have sent the HEAD.
         let is_in_doubt = extent == Extent::Rest && !self.names_its_version();
-        let is_unknown = is_in_doubt && given.or(named).is_none();
+        let is_vouched_for = named.is_some() && !jar.is_full(Note::Given);
+        let is_unknown = is_in_doubt && given.is_none() && !is_vouched_for;
         if self.record(revision, "library", is_unknown).await?
             || is_in_doubt && given == Some(false)
         {
             return Err(may_mix(Client::Library));
         }
         Ok(Verdict::Serve { cookies: jar.write(Note::Given, given != Some(false)) })
+    }
+
+    fn judge_block(&self) -> Verdict {
+        match judge_block(self.headers, self.target, &self.resolved.file.etag()) {
+            _ if self.names_its_version() => Verdict::Serve { cookies: Vec::new() },
+            Ok(cookie) => Verdict::Serve { cookies: vec![cookie] },
+            Err(cookie) => {
+                let advice = "this file has been overwritten since it was listed: call \
+                    `invalidate_cache` and open it again, or name a commit as the revision";
+                let refusal = Error::new(StatusCode::PRECONDITION_FAILED, advice);
+                Verdict::Refuse((set_cookies([cookie]), refusal).into_response())
+            }
+        }
     }
 
     /// The tools continue each other's files, and files from anywhere else.
@@ -132,6 +151,16 @@ impl Asked<'_> {
             recorded => Ok(recorded?),
         }
     }
+}
+
+/// Whether this process was told of other content at the path, and may still be about to ask for it.
+///
+/// If this HEAD's download came back to the path too, nothing would tell their two GETs apart. So it
+/// is sent to the signed URL, and the cookie goes on speaking for the older one.
+pub(super) fn follows_older_head(head: &HeaderMap, target: &Target, file: &FileInfo) -> bool {
+    file.size <= LARGEST_PLAIN_DOWNLOAD_BYTES
+        && Client::of(head) == Some(Client::Library)
+        && Jar::new(head, target, &file.etag()).agrees(Note::Named) == Some(false)
 }
 
 /// The name under which downloads at `revision` are recorded, unless it can only mean `commit`.

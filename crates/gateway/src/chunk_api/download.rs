@@ -11,6 +11,7 @@ use tessera_store::Form;
 use tessera_xet::reconstruction::{FetchV1, Term, V1, V2};
 
 use super::Named;
+use super::damage::Fetch;
 use super::framing::Segment;
 use super::pass::Shown;
 use crate::Shared;
@@ -99,8 +100,13 @@ pub(super) async fn fetch(
     };
     let range = segment.in_file(&Segment::chunks_in(&wire));
     let steerable = steerable.for_xet(part_marked_in(&last_part));
-    let plain = match steerable.read(&gateway, &ticket, range, Form::Plain).await? {
-        Served::Here(plain) => plain,
+    let fetch = Box::pin(Fetch::admit(&gateway.hub, &ticket, range.clone())).await?;
+    let served = steerable.read(&gateway, &ticket, range, Form::Plain).await;
+    if let Err(error) = &served {
+        Box::pin(fetch.note_refusal(error)).await;
+    }
+    let plain = match served? {
+        Served::Here(plain) => fetch.watch(plain),
         Served::Elsewhere(redirect) => return Ok(redirect),
     };
     let mut response =

@@ -59,7 +59,7 @@ impl FromRequestParts<Shared> for Shown {
         let pass = shown_token(&parts.headers).and_then(|signed| gateway.hub.pass(&signed).ok());
         let refusal = "this needs an unexpired token from xet-read-token or xet-write-token";
         let pass = pass.ok_or_else(|| Error::new(StatusCode::UNAUTHORIZED, refusal))?;
-        count_against(&gateway.hub.holder_of(&pass).await?);
+        count_against(&gateway.hub.holder_of(pass.token).await?);
         let session = parts.headers.get("x-xet-session-id");
         Ok(Self(pass.in_session(session.map_or(&[], |session| session.as_bytes()))))
     }

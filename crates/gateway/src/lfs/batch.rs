@@ -132,7 +132,7 @@ fn spell(object: Object, actions: Result<Option<Value>, HubError>) -> Value {
         Ok(None) => {}
         Err(error) => {
             let code = if matches!(error, HubError::ObjectNotFound(_)) { 404 } else { 422 };
-            reply["error"] = json!({ "code": code, "message": error.to_string() });
+            reply["error"] = json!({ "code": code, "message": error.for_users() });
         }
     }
     reply

@@ -9,13 +9,14 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
 use tessera_hub::{Hub, Object, hold};
+use tessera_runtime::Meter;
 use tessera_runtime::phase::inherit;
 use tracing::Instrument;
 
 use crate::Shared;
 use crate::body::{Incoming, JsonBody};
 use crate::error::{Error, Result};
-use crate::request::Path;
+use crate::request::{Path, count_against};
 
 /// The work has a task of its own. git-lfs hangs up 30 s after its last byte and then asks whether
 /// the object exists, so a file that has arrived must be finished even if nobody is listening.
@@ -24,10 +25,11 @@ pub(super) async fn receive(
     Path(ticket): Path<String>,
     body: Body,
 ) -> Result<Response> {
+    let meter = Meter::current().expect("every upload is metered");
     let receiving = async move {
         let length = body.size_hint().exact();
         let mut body = Incoming::new(body);
-        let outcome = store(&gateway.hub, &ticket, length, &mut body).await;
+        let outcome = store(&gateway.hub, &meter, &ticket, length, &mut body).await;
         body.drain().await;
         outcome
     };
@@ -39,11 +41,15 @@ pub(super) async fn receive(
 
 async fn store(
     hub: &Hub,
+    meter: &Meter,
     ticket: &str,
     length: Option<u64>,
     body: &mut Incoming,
 ) -> Result<Sha256> {
     let ticket = hub.upload_ticket(ticket)?;
+    // Otherwise it would share the fate of whoever else comes from its address.
+    let holder = hub.holder_of(ticket.token).await?;
+    meter.enter(|| count_against(&holder));
     let Object { sha256, size: declared } = ticket.object;
     if let Some(received) = length.filter(|length| *length != declared) {
         return Err(tessera_store::Error::WrongSize { declared, received }.into());

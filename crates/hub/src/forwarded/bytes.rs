@@ -5,8 +5,9 @@
 //!
 //! Invariant (exact): a whole file is checked as it passes (`relay.rs`). A range has no hash of its
 //! own, so a small file is checked whole, and its ranges are cut from those very bytes. A larger one
-//! is checked first too, unless that would outlast the client (`checks.rs`). No unchecked range is
-//! sent of a file whose last reading failed its hash.
+//! is checked first too, unless that would outlast the client (`checks.rs`), and then a download
+//! of all its parts cannot end before that (`last_part.rs`). No unchecked range is sent of a file
+//! whose last reading failed its hash.
 
 use std::ops::Range;
 
@@ -72,7 +73,8 @@ impl Hub {
         let missing = || Error::ObjectNotFound(ticket.sha256);
         let forwarding = self.forwarding.as_ref().ok_or_else(missing)?;
         let repository = ticket.repository;
-        let name = hold(|| self.catalog.name_of(repository)).await?.ok_or_else(missing)?;
+        let name = hold(|| self.catalog.name_of(repository)).await?;
+        let name = name.or_else(|| Some(ticket.unrecorded.clone()?.0)).ok_or_else(missing)?;
         if let (Some(path), Some(commit), Some(blob)) =
             (&ticket.unhashed_path, ticket.commit, ticket.blob)
         {

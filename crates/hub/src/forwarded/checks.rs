@@ -22,14 +22,16 @@ use tessera_store::FileId;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
+use super::last_part::LastParts;
 use super::relay::{Body, Origin, Relay};
+use super::tally::{Parts, Tally};
 use crate::{Error, Result};
 
 /// A file up to this size is checked before any range of it is sent, however slow the hub is.
 const ALWAYS_CHECKED_BYTES: u64 = 256 << 20;
 /// A longer one is checked for a range of this length, which is a part of a download. Someone who
 /// reads a header or a footer does not wait.
-const DOWNLOADED_PART_BYTES: u64 = 8 << 20;
+pub(super) const DOWNLOADED_PART_BYTES: u64 = 8 << 20;
 /// The least patient clients that fetch such parts give up after a minute and a half.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// No hub sends more than this on one connection in that time.
@@ -42,13 +44,14 @@ const FAILURE_MEMORY: u32 = 4;
 
 const SMALLEST_BLOCK_BYTES: u64 = 256 << 10;
 const MOST_BLOCKS: u64 = 4096;
-const REMEMBERED_FILES: usize = 1024;
+pub(super) const REMEMBERED_FILES: usize = 1024;
 const CHECKS_AT_ONCE: usize = 64;
 
 pub(super) struct Checks {
     /// By file and by the size that its pointer states. The lock makes each check begin once.
     known: Mutex<Cache<(FileId, u64), Check>>,
     turns: Semaphore,
+    last_parts: LastParts,
 }
 
 type Check = Shared<BoxFuture<'static, Finding>>;
@@ -68,13 +71,21 @@ enum Finding {
 
 impl Checks {
     pub(super) fn new() -> Self {
-        Self { known: Cache::new(REMEMBERED_FILES).into(), turns: Semaphore::new(CHECKS_AT_ONCE) }
+        Self {
+            known: Cache::new(REMEMBERED_FILES).into(),
+            turns: Semaphore::new(CHECKS_AT_ONCE),
+            last_parts: LastParts::new(),
+        }
     }
 
     /// A range that is neither empty nor the whole file.
     pub(super) async fn read(self: Arc<Self>, origin: Origin, range: Range<u64>) -> Result<Body> {
+        let download = self.last_parts.count(&origin, &range);
+        if download.is_some() && origin.size > ALWAYS_CHECKED_BYTES {
+            Tally(&origin).add(Parts::Asked).await?;
+        }
         let Some(check) = self.check_for(&origin, &range) else {
-            return Ok(origin.relay(range).into_body());
+            return Ok(self.last_parts.relay(download, origin, range));
         };
         let damaged = || Error::DamagedOnLegacy(origin.file.sha256.to_string());
         let finding = match origin.failed_hash {
@@ -83,7 +94,9 @@ impl Checks {
         };
         match finding {
             Finding::Sound(hashes) => Ok(compare(&origin, hashes, range)),
-            Finding::TooLong { .. } if !origin.failed_hash => Ok(origin.relay(range).into_body()),
+            Finding::TooLong { .. } if !origin.failed_hash => {
+                Ok(self.last_parts.relay(download, origin, range))
+            }
             Finding::TooLong { .. } | Finding::Damaged { .. } => Err(damaged()),
             Finding::Unreadable(error) => Err(error.into()),
         }

@@ -1,73 +1,126 @@
 //! Refuses a forwarded commit that would make one path both a file and a folder, as the catalog does.
 //!
 //! Git would not refuse it. It would delete whichever of the two was there before, without a word.
+//! So one answer is not believed that nothing is in the way.
 
 use std::collections::BTreeSet;
 
-use tessera_catalog::{Change, Error as CatalogError};
-use tessera_legacy::{self as legacy, Absent, Credential, Folder};
+use tessera_catalog::{Change, CommitId, Error as CatalogError, RepositoryName};
+use tessera_legacy::{self as legacy, Absent, Credential, Entry, Folder, Page};
 
-use super::{Forwarding, There, conceal};
-use crate::{Draft, Error, Hub, Result, hold};
+use super::Forwarding;
+use crate::{Error, Result};
 
 const PATHS_AT_ONCE: usize = 500;
 
-impl Hub {
+impl Forwarding {
+    /// `head` is the commit that these changes are to follow, which the hub has just shown.
     pub(super) async fn refuse_file_and_folder(
         &self,
-        forwarding: &Forwarding,
-        Draft { caller, repository, proposal, .. }: &Draft,
+        name: &RepositoryName,
+        head: Option<CommitId>,
+        changes: &[Change],
     ) -> Result<()> {
-        let (repository, credential) = (repository.clone(), Credential::Operator);
-        let there = There { hub: self, forwarding, repository, credential };
-        let look = || async {
-            let in_the_way = |revision| there.files_in_the_way(revision, &proposal.changes);
-            let full_name = format!("refs/heads/{}", proposal.branch);
-            let found =
-                match forwarding.full_names.ask((&proposal.branch, &full_name), in_the_way).await {
-                    Err(Error::Legacy(error)) if error.absent() == Some(Absent::Revision) => {
-                        let (name, branch) = (&there.repository.name, &proposal.branch);
-                        self.require_no_commit(caller, name, branch).await.map(|()| BTreeSet::new())
-                    }
-                    found => found,
-                };
-            match found.and_then(|files| require_tree(files, &proposal.changes)) {
-                // The hub's tree no longer counts, and the catalog will judge the commit.
-                Err(_) if forwarding.migration.has_switched(&there.repository).await? => Ok(()),
-                judged => judged,
+        let Some(head) = head else { return require_tree(BTreeSet::new(), changes) };
+        match self.files_by_two_looks(name, head, changes).await {
+            Err(Error::Legacy(error)) if error.absent() == Some(Absent::Revision) => {
+                let reason = "it denied a commit that it had just shown".into();
+                Err(legacy::Error::NotSent { reason }.into())
             }
-        };
-        hold(look).await.map_err(|error| conceal(caller, &there.repository.name, error))
+            files => require_tree(files?, changes),
+        }
     }
-}
 
-impl There<'_> {
+    /// The same by another route, which lists every file of `theirs.commit`.
+    pub(super) async fn refuse_by_whole_tree(
+        &self,
+        theirs: &legacy::Repository,
+        changes: &[Change],
+    ) -> Result<()> {
+        require_tree(self.files_in(theirs, Folder::EVERYTHING).await?, changes)
+    }
+
+    async fn files_in(
+        &self,
+        theirs: &legacy::Repository,
+        folder: Folder<'_>,
+    ) -> Result<BTreeSet<String>> {
+        let hub = &**self.migration.legacy();
+        let listing = self.trees.list(hub, &Credential::Operator, theirs, folder).await?;
+        Ok(listing.iter().filter_map(|(path, file)| file.map(|_| path.clone())).collect())
+    }
+
+    /// The files that either of two looks shows to be in the way, and maybe others. The second is by
+    /// another route, if the whole tree fits in one of its pages.
+    async fn files_by_two_looks(
+        &self,
+        name: &RepositoryName,
+        head: CommitId,
+        changes: &[Change],
+    ) -> Result<BTreeSet<String>> {
+        if paths_put(changes).next().is_none() {
+            return Ok(BTreeSet::new());
+        }
+        let hub = self.migration.legacy();
+        let (files, page) = tokio::join!(biased;
+            self.files_in_the_way(name, head, changes),
+            hub.tree(&Credential::Operator, name, head, Folder::EVERYTHING, None),
+        );
+        let mut files = files?;
+        match page {
+            Ok(Page { items, next: None }) => {
+                files.extend(items.into_iter().filter_map(|it| it.file.map(|_| it.path)));
+            }
+            Ok(_) | Err(_) => files.extend(self.files_in_the_way(name, head, changes).await?),
+        }
+        Ok(files)
+    }
+
     /// The files that lie above or beneath a path which these changes put.
     async fn files_in_the_way(
         &self,
-        revision: &str,
+        name: &RepositoryName,
+        head: CommitId,
         changes: &[Change],
     ) -> Result<BTreeSet<String>> {
-        let put: BTreeSet<_> = paths_put(changes).collect();
-        let above: BTreeSet<_> = put.iter().flat_map(|path| folders_of(path)).collect();
-        let asked: Vec<_> = put.union(&above).collect();
-        let mut files = BTreeSet::new();
-        for paths in asked.chunks(PATHS_AT_ONCE) {
-            let paths: Vec<_> = paths.iter().map(|path| (**path).to_owned()).collect();
-            for legacy::Entry { path, file, .. } in self.paths(revision, &paths).await? {
-                if file.is_some() && above.contains(&*path) {
-                    files.insert(path);
-                } else if file.is_none() && put.contains(&*path) {
-                    let (theirs, all) =
-                        (self.revision(revision).await?, Folder { path: &path, recursive: true });
-                    let beneath = self.listing(&theirs, all).await?;
-                    files.extend(
-                        beneath.iter().filter_map(|(path, file)| file.map(|_| path.clone())),
-                    );
+        let (hub, operator) = (&**self.migration.legacy(), &Credential::Operator);
+        let (id, mut files) = (head.to_string(), BTreeSet::new());
+        for Entry { path, file, .. } in self.entries_in_the_way(name, &id, changes).await? {
+            if file.is_some() {
+                files.insert(path);
+            } else {
+                // Only the incarnation is taken from this answer, which may be of an older commit.
+                let theirs = hub.revision(operator, name, &id).await?;
+                let theirs = legacy::Repository { commit: Some(head), ..theirs };
+                let inside =
+                    self.files_in(&theirs, Folder { path: &path, recursive: true }).await?;
+                if inside.is_empty() {
+                    // A folder has a file. This stands for it, and goes only with the whole folder.
+                    files.insert(format!("{path}/"));
                 }
+                files.extend(inside);
             }
         }
         Ok(files)
+    }
+
+    /// The files where these changes need a folder, and the folders where they put a file.
+    async fn entries_in_the_way(
+        &self,
+        name: &RepositoryName,
+        revision: &str,
+        changes: &[Change],
+    ) -> Result<Vec<Entry>> {
+        let put: BTreeSet<_> = paths_put(changes).collect();
+        let above: BTreeSet<_> = put.iter().flat_map(|path| folders_of(path)).collect();
+        let asked: Vec<_> = put.union(&above).collect();
+        let (hub, mut found) = (self.migration.legacy(), Vec::new());
+        for paths in asked.chunks(PATHS_AT_ONCE) {
+            let paths: Vec<_> = paths.iter().map(|path| (**path).to_owned()).collect();
+            found.extend(hub.paths(&Credential::Operator, name, revision, &paths).await?);
+        }
+        found.retain(|it| if it.file.is_some() { &above } else { &put }.contains(&*it.path));
+        Ok(found)
     }
 }
 

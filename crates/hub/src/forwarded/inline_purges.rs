@@ -1,17 +1,22 @@
-//! Finds which of the legacy hub's inline files have been purged.
+//! Finds which of the legacy hub's inline files have been purged, or would be.
 //!
 //! A purge names a SHA-256, and hides every file with those bytes. The legacy hub lists an inline
 //! file only by git's id, so its SHA-256 is learnt by reading it. That is done once for each file,
-//! and only in a repository that has had a purge.
+//! and only in a repository that has a purge.
 
 use std::collections::BTreeSet;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::{BlobId, CommitId, Error as CatalogError, Repository};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tessera_catalog::{
+    BlobId, CommitId, DEFAULT_BRANCH, Error as CatalogError, RefName, Repository, Twin,
+};
 use tessera_chunking::Sha256;
+use tessera_legacy::{self as legacy, Folder, fits_a_url};
 use tessera_store::{Purges, RepositoryId};
 
+use super::There;
 use super::cached::get_or_read;
+use crate::twins::Sizes;
 use crate::{Error, Hub, Result};
 
 const READS_AT_ONCE: usize = 8;
@@ -28,14 +33,37 @@ impl Hub {
         &self,
         repository: &Repository,
         commit: CommitId,
-        files: Vec<(String, BlobId)>,
+        mut files: Vec<(String, BlobId)>,
     ) -> Result<BTreeSet<BlobId>> {
+        // Such a file cannot be read, and that must not keep its neighbours from being listed.
+        files.retain(|(path, _)| fits_a_url(path));
         if files.is_empty() || !self.has_purges(repository.id).await? {
             return Ok(BTreeSet::new());
         }
+        let blobs: Vec<_> = files.iter().map(|(_, blob)| *blob).collect();
+        let hashes = self.inline_hashes(repository, commit, files).await?;
+        self.confirm_if_purged(repository, &hashes).await?;
+        let mut purged = self.store.purged(repository.id, &hashes).await?;
+        if let Some(migration) = self.migration().filter(|_| purged.contains(&true)) {
+            // This may be the very commit that brings them back.
+            migration.settle_returns(repository, &hashes).boxed().await?;
+            purged = self.store.purged(repository.id, &hashes).await?;
+        }
+        Ok(blobs
+            .into_iter()
+            .zip(purged)
+            .filter_map(|(blob, purged)| purged.then_some(blob))
+            .collect())
+    }
+
+    async fn inline_hashes(
+        &self,
+        repository: &Repository,
+        commit: CommitId,
+        files: Vec<(String, BlobId)>,
+    ) -> Result<Vec<Sha256>> {
         let forwarding = self.forwarding.as_ref().expect("only forwarded reads come here");
         let legacy = forwarding.migration.legacy();
-        let blobs: Vec<_> = files.iter().map(|(_, blob)| *blob).collect();
         let hash = |(path, blob): (String, BlobId)| async move {
             let read = || async {
                 let content = legacy.read_inline(&repository.name, commit, &path).await?;
@@ -46,14 +74,41 @@ impl Hub {
             };
             get_or_read(&forwarding.inline_hashes, &blob, read).await
         };
-        let hashes = stream::iter(files).map(hash).buffered(READS_AT_ONCE).boxed();
-        let hashes: Vec<_> = hashes.try_collect().await?;
-        self.confirm_if_purged(repository, &hashes).await?;
-        let purged = self.store.purged(repository.id, &hashes).await?;
-        Ok(blobs
-            .into_iter()
-            .zip(purged)
-            .filter_map(|(blob, purged)| purged.then_some(blob))
-            .collect())
+        stream::iter(files).map(hash).buffered(READS_AT_ONCE).boxed().try_collect().await
+    }
+}
+
+impl There<'_> {
+    /// Those of these files that the legacy hub has as objects.
+    pub(crate) async fn sizes(self, files: &[Sha256]) -> Result<Sizes> {
+        let sizes = files.iter().zip(self.legacy().sizes(&self.repository.name, files).await?);
+        Ok(sizes.filter_map(|(sha256, size)| Some((*sha256, size?))).collect())
+    }
+
+    /// Like the catalog's. Only an inline file that is as long as one of the objects is read.
+    pub(crate) async fn find_only_inline(self, objects: &Sizes) -> Result<Option<Twin>> {
+        let sizes = BTreeSet::from_iter(objects.values().copied());
+        let (default, refs) =
+            futures::try_join!(self.revision(DEFAULT_BRANCH), self.clone().refs())?;
+        for (name, head) in refs {
+            let RefName::Branch(_) = name else { continue };
+            let theirs = legacy::Repository { commit: Some(head), ..default.clone() };
+            let (mut large, mut inline) = (BTreeSet::new(), Vec::new());
+            for (path, file) in self.listing(&theirs, Folder::EVERYTHING).await?.iter() {
+                let Some(file) = file else { continue };
+                large.extend(file.sha256);
+                if file.sha256.is_none() && sizes.contains(&file.size) && fits_a_url(path) {
+                    inline.push((path.clone(), file.blob));
+                }
+            }
+            let hashes = self.hub.inline_hashes(&self.repository, head, inline.clone()).await?;
+            let is_a_twin =
+                |sha256: &Sha256| objects.contains_key(sha256) && !large.contains(sha256);
+            if let Some(at) = hashes.iter().position(is_a_twin) {
+                let (sha256, (path, _)) = (hashes[at], inline.swap_remove(at));
+                return Ok(Some(Twin { sha256, branch: name, path }));
+            }
+        }
+        Ok(None)
     }
 }

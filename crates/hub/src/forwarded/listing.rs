@@ -6,13 +6,14 @@
 use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Caller, Origin};
+use tessera_accounts::{Caller, Origin};
 use tessera_catalog::{Error as CatalogError, RepositoryName};
-use tessera_legacy::{self as legacy, Listed};
+use tessera_legacy as legacy;
 use tessera_runtime::Timestamp;
 
-use super::Forwarding;
+use super::bookmark::Bookmark;
 use super::reads::summarise;
+use super::their_list::{TheirList, TheirPage};
 use crate::access::origin_of;
 use crate::{Filter, Hub, Page, Result, Summary};
 
@@ -22,10 +23,37 @@ const MARK: char = '~';
 
 #[derive(Serialize, Deserialize)]
 enum Place {
-    /// In this page of the legacy hub's list, past the last repository that was shown.
-    There { page: Option<legacy::Cursor>, after: Option<(RepositoryName, Timestamp)> },
+    /// In this page of the legacy hub's list.
+    There { page: Option<legacy::Cursor>, after: After },
     /// Among those born here, at this local cursor.
     Here(Option<String>),
+}
+
+/// How much of a page has been shown.
+#[derive(Default, Serialize, Deserialize)]
+struct After {
+    /// The last repository that was shown, which is all that release 0.1 writes or reads.
+    last: Option<(RepositoryName, Timestamp)>,
+    bookmark: Option<Bookmark>,
+}
+
+impl After {
+    /// The page that has this place now, and how many of its repositories lie before it.
+    async fn find(
+        &self,
+        list: &TheirList<'_>,
+        cursor: Option<legacy::Cursor>,
+    ) -> Result<Option<(TheirPage, usize)>> {
+        let page = list.read(cursor).await?;
+        Ok(match (&self.bookmark, &self.last) {
+            (Some(bookmark), _) => bookmark.find(list, page).await?,
+            (None, Some((name, created))) => {
+                let is_it = |it: &legacy::Repository| it.name == *name && it.created == *created;
+                page.repositories.iter().position(is_it).map(|at| (page, at + 1))
+            }
+            (None, None) => Some((page, 0)),
+        })
+    }
 }
 
 impl Hub {
@@ -43,7 +71,7 @@ impl Hub {
                 self.signer.verify(PURPOSE, signed).map_err(|_| CatalogError::InvalidCursor)?
             }
             None if !forwarding.migration.is_verified().await? => {
-                Place::There { page: None, after: None }
+                Place::There { page: None, after: After::default() }
             }
             Some(None) | None => return Ok(None),
         };
@@ -51,8 +79,8 @@ impl Hub {
         while items.len() < limit {
             place = match place {
                 Place::There { page, after } => {
-                    self.list_there(forwarding, caller, filter, (page, after), limit, &mut items)
-                        .await?
+                    let list = TheirList { migration: &forwarding.migration, filter };
+                    self.list_there(&list, caller, (page, after), limit, &mut items).await?
                 }
                 Place::Here(cursor) => {
                     let born_here =
@@ -80,52 +108,69 @@ impl Hub {
         Ok(Some(Page { items, next: Some(format!("{MARK}{signed}")) }))
     }
 
-    /// Adds what one legacy page has to show, up to `limit` in all, and says where to go on.
+    /// Adds what the legacy hub has to show, up to `limit` in all, and says where to go on.
     async fn list_there(
         &self,
-        forwarding: &Forwarding,
+        list: &TheirList<'_>,
         caller: &Caller,
-        filter: &Filter,
-        (page, after): (Option<legacy::Cursor>, Option<(RepositoryName, Timestamp)>),
+        (cursor, after): (Option<legacy::Cursor>, After),
         limit: usize,
         items: &mut Vec<Summary>,
     ) -> Result<Place> {
-        let listed = forwarding
-            .migration
-            .legacy()
-            .repositories(filter.kind, filter.owner.as_deref(), page.clone())
-            .await?;
-        let named = listed.items.into_iter().filter_map(|listed| match listed {
-            Listed::Repository(theirs) => Some(theirs),
-            Listed::Misnamed(_) => None,
-        });
-        let mut theirs: Vec<_> = named.collect();
-        if let Some((name, created)) = after {
-            // If that one has been deleted, its date still says roughly where it stood.
-            let exactly = theirs
-                .iter()
-                .position(|it| it.name == name && it.created == created)
-                .map(|at| at + 1);
-            theirs.drain(
-                ..exactly.unwrap_or_else(|| theirs.partition_point(|it| it.created < created)),
-            );
+        let found = after.find(list, cursor).await?;
+        let (mut page, mut passed) = found.ok_or(CatalogError::InvalidCursor)?;
+        loop {
+            let rest = &page.repositories[passed..];
+            if let Some(last) = self.add_listed(list, caller, rest, limit, items).await? {
+                let passed =
+                    page.repositories.iter().take_while(|it| it.name != last.0).count() + 1;
+                let following = match Bookmark::reaches_beyond(&page, passed) {
+                    true => list.following(&page).await?,
+                    false => None,
+                };
+                let bookmark = Some(Bookmark::new(&page, passed, following.as_ref()));
+                let after = After { last: Some(last), bookmark };
+                return Ok(Place::There { page: page.cursor, after });
+            }
+            if page.next.is_none() {
+                return Ok(Place::Here(None));
+            }
+            (page, passed) = match list.following(&page).await? {
+                Some(following) => (following, 0),
+                None => {
+                    let end = Bookmark::new(&page, page.repositories.len(), None);
+                    let found = end.find(list, list.read(page.cursor).await?).await?;
+                    found.ok_or(CatalogError::Contended)?
+                }
+            };
         }
-        theirs.retain(|it| filter.finds(&it.name));
+    }
+
+    /// Adds those of `theirs` that are to be shown. Returns the last, if it has reached the `limit`.
+    async fn add_listed(
+        &self,
+        list: &TheirList<'_>,
+        caller: &Caller,
+        theirs: &[legacy::Repository],
+        limit: usize,
+        items: &mut Vec<Summary>,
+    ) -> Result<Option<(RepositoryName, Timestamp)>> {
+        let theirs =
+            Vec::from_iter(theirs.iter().filter(|it| list.filter.finds(&it.name)).cloned());
 
         // The records are read after the list, as the forwarding rule requires.
-        let keys: Vec<_> = theirs.iter().map(|it| self.catalog.name_key(&it.name)).collect();
-        let records = self.store.metadata().get_many(&keys).await.map_err(CatalogError::from)?;
+        let names: Vec<_> = theirs.iter().map(|it| &it.name).collect();
+        let records = list.migration.records_after_listing(&names).await?;
         for (theirs, record) in theirs.into_iter().zip(records) {
-            let after = Some((theirs.name.clone(), theirs.created));
+            let last = (theirs.name.clone(), theirs.created);
             let mut summary = summarise(theirs);
-            let same = record.as_ref().map(|record| &record.value);
+            let same = record.as_ref();
             let same = same.filter(|ours| ours.authority.legacy_id() == Some(&summary.incarnation));
             let is_gated = summary.gated == Some(true) || same.is_some_and(|ours| ours.gated);
             summary.gated = is_gated.then_some(true);
             let origin = same.map_or(Origin::Legacy, origin_of);
-            if let Some(ours) =
-                record.map(|record| record.value).filter(|ours| ours.authority.is_switched())
-            {
+            let switched = record.filter(|ours| ours.authority.is_switched());
+            if let Some(ours) = &switched {
                 if ours.deleted || ours.authority.legacy_id() != Some(&summary.incarnation) {
                     continue;
                 }
@@ -137,15 +182,15 @@ impl Hub {
                 summary.commit = head.map(|head| head.commit);
                 summary.modified_at = head.map_or(summary.modified_at, |head| head.date);
             }
-            if !summary.private || caller.may(Access::Read, &summary.name.to_string(), origin) {
+            if !summary.private
+                || self.may_list(caller, &summary.name, origin, switched.as_ref())?
+            {
                 items.push(summary);
                 if items.len() == limit {
-                    return Ok(Place::There { page, after });
+                    return Ok(Some(last));
                 }
             }
         }
-        Ok(listed
-            .next
-            .map_or(Place::Here(None), |next| Place::There { page: Some(next), after: None }))
+        Ok(None)
     }
 }

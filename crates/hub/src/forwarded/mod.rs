@@ -10,19 +10,29 @@
 //! behind our back, now private, stays hidden.
 
 mod allowance;
+mod bookmark;
 mod bytes;
 mod cached;
 mod checks;
 mod downloads;
 mod early_copy;
 mod folders;
+mod fresh_paths;
 mod full_names;
+mod heads;
+mod hiding;
 mod inline_purges;
+mod last_part;
+mod lasting_copy;
 mod listing;
 mod objects;
+mod patience;
+mod queue;
 mod reads;
 mod receipts;
 mod relay;
+mod tally;
+mod their_list;
 mod trees;
 mod uploads;
 mod writes;
@@ -35,10 +45,12 @@ use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{BlobId, Error as CatalogError, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{Absent, Credential, LegacyHub};
+use tessera_metadata::Version;
 use tessera_migration::Migration;
 use tessera_runtime::{Budget, ErrorKind};
 use tessera_store::FileId;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 pub(crate) use early_copy::EarlyCopy;
 pub(crate) use receipts::Receipt;
@@ -68,10 +80,15 @@ pub(crate) struct Forwarding {
     receipts: Arc<receipts::Receipts>,
     full_names: Arc<full_names::FullNames>,
     trees: Arc<trees::Trees>,
+    /// The queues of commits that race for a branch.
+    queues: queue::Queues,
     /// The SHA-256 of inline files that this node has read.
     inline_hashes: Arc<Cache<BlobId, Sha256>>,
+    /// When this node first saw each tombstone that hides a file of the legacy hub's.
+    tombstones_seen: Arc<Cache<(FileId, Option<Version>), Instant>>,
     /// Files that are being sent from the store to the legacy hub.
     copies: Budget,
+    pub(crate) lasting_copies: Arc<lasting_copy::LastingCopies>,
     allowances: Arc<allowance::Allowances>,
 }
 
@@ -90,6 +107,8 @@ pub(crate) struct There<'a> {
     forwarding: &'a Forwarding,
     repository: Repository,
     credential: Credential,
+    /// A moment before any question was put.
+    asked_at: Instant,
 }
 
 impl There<'_> {
@@ -111,8 +130,10 @@ impl Hub {
         let migration = Migration::new(store, catalog, accounts, legacy, settings);
         let forwarding = Forwarding {
             copies: Budget::new(COPIES_TO_LEGACY),
+            lasting_copies: lasting_copy::LastingCopies::new(),
             allowances: allowance::Allowances::new(self.settings.daily_copy_bytes),
             inline_hashes: Cache::new(CACHED_FILES).into(),
+            tombstones_seen: Cache::new(CACHED_FILES).into(),
             migration,
             sizes: Cache::new(CACHED_FILES).into(),
             checked: bytes::checked_files().into(),
@@ -122,6 +143,7 @@ impl Hub {
             receipts: receipts::receipts().into(),
             full_names: Arc::default(),
             trees: trees::Trees::new().into(),
+            queues: queue::Queues::new(self.store.metadata().clone()),
         };
         Self { forwarding: Some(forwarding), ..self }
     }
@@ -188,11 +210,18 @@ impl Hub {
             let private = repository.private.then(|| repository.clone());
             let is_another = own.as_ref().is_some_and(|own| own.id != repository.id);
             let credential = if is_another { Credential::Anonymous } else { credential.clone() };
-            question(There { hub: self, forwarding, repository, credential })
-                .map(|answer| (private, answer))
+            question(There {
+                hub: self,
+                forwarding,
+                repository,
+                credential,
+                asked_at: Instant::now(),
+            })
+            .map(|answer| (private, answer))
         };
         let complete = |(private, answer)| complete(answer).map(|answer| (private, answer));
-        let answer = hold(|| forwarding.migration.read(name, seen.clone(), ask, complete)).await?;
+        let answer = hold(|| forwarding.migration.read(name, seen.clone(), ask, complete)).await;
+        let answer = self.conceal_lack_of_room(caller, name, answer).await?;
         let Some((private, answer)) = answer else { return Ok(None) };
         // Some errors arise before the hub has checked anybody's rights, such as that for a revision
         // which no URL can hold. They would show that the name exists. And a guest must be noted.
@@ -202,10 +231,14 @@ impl Hub {
             (Err(error), _) if is_insider => error.kind() != ErrorKind::Retry,
             (Err(_), _) => true,
         };
-        if must_check
-            && private.is_some()
-            && self.admit(caller, name, private, Access::Read).await.is_err()
+        if let Some(private) = private.filter(|_| must_check)
+            && let is_recorded = private.is_recorded()
+            && let Err(refusal) = self.admit(caller, name, Some(private), Access::Read).await
         {
+            // A stand-in is fresh, and a 507 for its record would show that the name exists.
+            if !is_recorded {
+                return Err(refusal);
+            }
             // The record may have been out of date.
             self.open(caller, name, Access::Read).await?;
         }

@@ -6,13 +6,14 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use tessera_catalog::{CommitId, DEFAULT_BRANCH, RefName};
 use tessera_chunking::Sha256;
-use tessera_legacy::{self as legacy, Folder, StoredObject, all_commits, all_pages};
+use tessera_legacy::{self as legacy, Folder, Object, StoredObject, all_commits, all_pages};
 
 use super::There;
 use crate::{LfsFile, Page, Result};
 
 const COMMITS_PER_PAGE: usize = 1000;
 const COMMITS_AT_ONCE: usize = 8;
+const ROOTS_AT_ONCE: usize = 1000;
 
 type Objects = BTreeMap<Sha256, StoredObject>;
 
@@ -35,25 +36,79 @@ impl There<'_> {
                 page.pop_last();
             }
         }
+        let only_here = self.only_here(&page, after, limit).await?;
+        let mut unnamed = BTreeSet::from_iter(only_here.keys().copied());
+        page.extend(only_here);
+        while page.len() > limit {
+            page.pop_last();
+        }
         let next = page.keys().next_back().filter(|_| page.len() == limit).map(Sha256::to_string);
         for purged in self.purged_among(page.keys().copied()).await? {
             page.remove(&purged);
         }
         if !names_refs {
-            self.name_refs(&mut page).await?;
+            unnamed.extend(
+                page.iter().filter(|(_, it)| !it.path.is_empty()).map(|(sha256, _)| *sha256),
+            );
+        }
+        let refs = self.name_refs(&mut page, &unnamed).await?;
+        if !names_refs {
+            self.search_history(&mut page, &refs).await?;
         }
         let items = page.into_values().map(|StoredObject { object, path, reference, pushed }| {
-            let legacy::Object { sha256, size } = object;
+            let Object { sha256, size } = object;
             LfsFile { sha256, size, path, reached_by: reference, pushed_at: pushed }
         });
         Ok(Page { items: items.collect(), next })
     }
 
-    /// Gives each file a ref that reaches it, and its path there if it is at that ref's head. Some
-    /// hubs name no refs, and a client would take all their files for abandoned.
-    async fn name_refs(&self, page: &mut Objects) -> Result<()> {
-        if unplaced(page).is_empty() {
-            return Ok(());
+    /// The objects in a page's range that we serve and the hub does not have, as when a gateway has
+    /// died between the two stores.
+    async fn only_here(
+        &self,
+        page: &Objects,
+        after: Option<Sha256>,
+        limit: usize,
+    ) -> Result<Objects> {
+        let (mut found, mut after) = (Objects::new(), after);
+        let last = page.keys().next_back().filter(|_| page.len() == limit);
+        while found.len() < limit {
+            let roots =
+                self.hub.store.list_roots(self.repository.id, after.as_ref(), ROOTS_AT_ONCE);
+            let mut roots = roots.await?;
+            roots.retain(|(sha256, _)| last.is_none_or(|last| sha256 < last));
+            after =
+                roots.last().filter(|_| roots.len() == ROOTS_AT_ONCE).map(|(sha256, _)| *sha256);
+            roots.retain(|(sha256, root)| !root.inline && !page.contains_key(sha256));
+            let objects =
+                roots.iter().map(|(sha256, root)| Object { sha256: *sha256, size: root.size });
+            let objects: Vec<_> = objects.collect();
+            let held = self.legacy().has(&self.repository.name, &objects).await?;
+            for ((object, (_, root)), _) in
+                objects.into_iter().zip(roots).zip(held).filter(|it| !it.1)
+            {
+                let (path, pushed) = (String::new(), root.created);
+                found.insert(object.sha256, StoredObject { object, path, reference: None, pushed });
+            }
+            if after.is_none() {
+                break;
+            }
+        }
+        Ok(found)
+    }
+
+    /// Gives these files a ref whose head has them, and their paths there. Some hubs name no refs,
+    /// and a client would take all their files for abandoned. Returns the refs, if any file has none yet.
+    async fn name_refs(
+        &self,
+        page: &mut Objects,
+        files: &BTreeSet<Sha256>,
+    ) -> Result<Vec<(RefName, CommitId)>> {
+        let are_named = |page: &Objects| {
+            files.iter().filter_map(|file| page.get(file)).all(|it| it.reference.is_some())
+        };
+        if are_named(page) {
+            return Ok(Vec::new());
         }
         let (default, mut refs) =
             futures::try_join!(self.revision(DEFAULT_BRANCH), self.clone().refs())?;
@@ -66,11 +121,11 @@ impl There<'_> {
             for (path, file) in self.listing(&theirs, Folder::EVERYTHING).await?.iter() {
                 place(page, name, path, *file);
             }
-            if unplaced(page).is_empty() {
-                return Ok(());
+            if are_named(page) {
+                return Ok(Vec::new());
             }
         }
-        self.search_history(page, &refs).await
+        Ok(refs)
     }
 
     /// Looks in every older version at the paths which the hub gives for the files that have no ref.

@@ -6,6 +6,7 @@
 //! Files are listed in two steps, as the legacy hub has no one route that gives both: the commit
 //! that the revision means, and then that commit's tree, which is cached (`trees.rs`).
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -13,10 +14,12 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use tessera_accounts::SealedText;
 use tessera_catalog::{
-    BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository, XetFile,
+    BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository, XetFile, check_path,
 };
 use tessera_chunking::{Hash, Sha256};
-use tessera_legacy::{self as legacy, Content, Folder, all_commits};
+use tessera_legacy::{
+    self as legacy, Content, Folder, all_commits, fits_a_url, revision_fits_a_url,
+};
 use tessera_runtime::charge;
 use tessera_store::{FileId, RepositoryId};
 use tokio::time::Instant;
@@ -24,6 +27,7 @@ use tokio::time::Instant;
 use super::There;
 use super::trees::Listing;
 use crate::browse::LISTED_FILE_BYTES;
+use crate::download::if_unrecorded;
 use crate::served::Sighting;
 use crate::{
     ContentTicket, Error, FileInfo, Hub, Info, Item, LogEntry, Page, Resolved, Result, Summary,
@@ -31,8 +35,8 @@ use crate::{
 };
 
 /// What the legacy hub says of a path.
-pub(crate) struct Named {
-    repository: Repository,
+pub(crate) struct Named<'a> {
+    there: There<'a>,
     resolved: legacy::Resolved,
 }
 
@@ -40,16 +44,19 @@ impl Hub {
     /// Adds what only we know: whether the file was purged, and its root if it has one.
     pub(crate) async fn complete(
         &self,
-        named: Result<Named>,
-        path: &str,
+        named: Result<Named<'_>>,
+        (revision, path): (&str, &str),
         sighting: Sighting,
     ) -> Result<(Repository, Resolved, SealedText)> {
-        let Named { repository, resolved: legacy::Resolved { commit, content } } = named?;
+        let Named { there, resolved: legacy::Resolved { commit, content } } = named?;
+        let repository = there.repository.clone();
         let missing = || Error::EntryNotFound { path: path.chars().take(1024).collect(), commit };
         let file = match content.ok_or_else(missing)? {
             Content::Inline { blob, size } => {
                 let file = vec![(path.to_owned(), blob)];
                 if !self.purged_inline(&repository, commit, file).await?.is_empty() {
+                    let hidden = [there.hash_of_hidden_inline(blob)];
+                    there.confirm_hiding((revision, commit), &hidden).await?;
                     return self.believe_refusal(&repository, Err(missing())).await;
                 }
                 FileInfo { size, blob, lfs: None, xet_hash: None, pointer_bytes: None }
@@ -63,9 +70,14 @@ impl Hub {
                     ([sha256], self.expect_legacy_download(file, known, sighting));
                 let (xet_hash, ()) =
                     futures::try_join!(xet_hash, self.confirm_if_purged(&repository, &files))?;
+                if xet_hash.is_none() {
+                    there.confirm_hiding((revision, commit), &files).await?;
+                }
                 let xet_hash = xet_hash.ok_or_else(missing);
                 let xet_hash = self.believe_refusal(&repository, xet_hash).await?;
-                FileInfo::new(tessera_catalog::File::lfs(sha256, size), Some(xet_hash))
+                // A pass of the chunk API names its repository only by the id in its record.
+                let xet_hash = repository.is_recorded().then_some(xet_hash);
+                FileInfo::new(tessera_catalog::File::lfs(sha256, size), xet_hash)
             }
         };
         let object = file.lfs.map(|sha256| legacy::Object { sha256, size: file.size });
@@ -81,26 +93,53 @@ impl Hub {
             unhashed_path: file.lfs.is_none().then(|| path.to_owned()),
             legacy_url: legacy_url.clone(),
             holder: None,
+            unrecorded: if_unrecorded(&repository),
         });
         Ok((repository, Resolved { commit, file, ticket, receipt: None }, legacy_url))
     }
 }
 
-impl There<'_> {
-    pub(crate) async fn resolve(self, revision: &str, path: &str) -> Result<Named> {
+impl<'a> There<'a> {
+    pub(crate) async fn resolve(self, revision: &str, path: &str) -> Result<Named<'a>> {
+        self.refuse_out_of_reach(revision, path).await?;
         let began = Instant::now();
+        let asked = self.for_a_url(revision).await?;
         let resolved =
-            self.legacy().resolve(&self.credential, &self.repository.name, revision, path).await?;
+            self.legacy().resolve(&self.credential, &self.repository.name, &asked, path).await?;
         self.forwarding.migration.note_round_trip(began.elapsed());
         self.note_served(revision, Some(resolved.commit)).await;
         if let Some(Content::Large(object)) = resolved.content {
             self.remember_size(object).await?;
         }
-        Ok(Named { repository: self.repository, resolved })
+        Ok(Named { there: self, resolved })
+    }
+
+    /// Keeps a path that exists, but that the hub cannot be asked for, from being called missing.
+    async fn refuse_out_of_reach(&self, revision: &str, path: &str) -> Result<()> {
+        if fits_a_url(path) || check_path(path).is_err() {
+            return Ok(());
+        }
+        // This route takes its paths in the body.
+        let paths = [path.to_owned()];
+        match Box::pin(self.clone().paths_info(revision, &paths)).await?.is_empty() {
+            true => Ok(()),
+            false => Err(Error::NotYetSwitched(self.repository.name.clone())),
+        }
+    }
+
+    /// The revision, or else the id of the ref that it names, if the hub cannot be asked for that name.
+    async fn for_a_url<'r>(&self, revision: &'r str) -> Result<Cow<'r, str>> {
+        if revision.is_empty() || revision_fits_a_url(revision) {
+            return Ok(revision.into());
+        }
+        let refs = self.legacy().refs(&self.credential, &self.repository.name).await?;
+        let is_meant = |name: &RefName| name.short() == revision || name.to_string() == revision;
+        let id = refs.into_iter().find_map(|(name, id)| is_meant(&name).then_some(id));
+        Ok(id.ok_or_else(|| no_revision(revision))?.to_string().into())
     }
 
     async fn note_served(&self, revision: &str, commit: Option<CommitId>) {
-        if let Some(commit) = commit {
+        if let Some(commit) = commit.filter(|_| self.repository.is_recorded()) {
             self.forwarding.migration.note_served(self.repository.id, revision, commit).await;
         }
     }
@@ -139,6 +178,11 @@ impl There<'_> {
             Some(commit) => self.hub.purged_inline(&self.repository, commit, inline).await?,
             None => BTreeSet::new(),
         };
+        if let Some(commit) = theirs.commit {
+            let inline = purged_inline.iter().map(|blob| self.hash_of_hidden_inline(*blob));
+            let hidden = Vec::from_iter(inline.chain(purged.iter().copied()));
+            self.confirm_hiding((revision, commit), &hidden).await?;
+        }
         let shown = files.into_iter().filter(|(_, file)| match file.sha256 {
             Some(sha256) => !purged.contains(&sha256),
             None => !purged_inline.contains(&file.blob),
@@ -155,6 +199,7 @@ impl There<'_> {
         after: &str,
         limit: usize,
     ) -> Result<Page<TreeEntry>> {
+        self.refuse_out_of_reach(revision, folder).await?;
         let theirs = self.revision(revision).await?;
         let commit = theirs.commit.ok_or_else(|| no_revision(revision))?;
         let listing = self.listing(&theirs, Folder { path: folder, recursive }).await?;
@@ -170,7 +215,8 @@ impl There<'_> {
             file: *file,
             folder_id: None,
         };
-        let items = self.entries(Some(commit), page.into_iter().map(entry).collect()).await?;
+        let items =
+            self.entries_at((revision, commit), page.into_iter().map(entry).collect()).await?;
         Ok(Page { items, next })
     }
 
@@ -190,14 +236,31 @@ impl There<'_> {
         let may_be_short_id = revision.parse::<CommitId>().is_err()
             && revision.bytes().all(|byte| byte.is_ascii_hexdigit());
         if !may_be_short_id && entries.iter().all(|entry| entry.file.is_some_and(is_enough)) {
-            return self.entries(None, entries).await;
+            let shown = self.entries(None, entries.clone()).await?;
+            if shown.len() == entries.len() {
+                return Ok(shown);
+            }
         }
-        // A folder's id is made from its commit's, and an inline file is read at a commit. This
-        // route does not give one.
+        // A folder's id is made from its commit's, and an inline or purged file is judged at a commit.
+        // This route does not give one.
         let commit = self.revision(revision).await?.commit.ok_or_else(|| no_revision(revision))?;
         let id = commit.to_string();
         let entries = if id == revision { entries } else { self.paths(&id, paths).await? };
-        self.entries(Some(commit), entries).await
+        self.entries_at((revision, commit), entries).await
+    }
+
+    /// What is shown of `entries`, which are those of the commit that `revision` has just meant.
+    pub(super) async fn entries_at(
+        &self,
+        (revision, commit): (&str, CommitId),
+        entries: Vec<legacy::Entry>,
+    ) -> Result<Vec<TreeEntry>> {
+        let shown = self.entries(Some(commit), entries.clone()).await?;
+        let paths = BTreeSet::from_iter(shown.iter().map(|entry| &entry.path));
+        let hidden = entries.iter().filter(|entry| !paths.contains(&entry.path));
+        let hidden = Vec::from_iter(hidden.filter_map(|it| Some(self.hash_of_hidden(&it.file?))));
+        self.confirm_hiding((revision, commit), &hidden).await?;
+        Ok(shown)
     }
 
     pub(crate) async fn file_even_if_purged(
@@ -217,16 +280,17 @@ impl There<'_> {
     ) -> Result<Vec<legacy::Entry>> {
         let paths: Vec<_> =
             paths.iter().map(|path| path.trim_end_matches('/').to_owned()).collect();
+        let asked = self.for_a_url(revision).await?;
         let found =
-            self.legacy().paths(&self.credential, &self.repository.name, revision, &paths).await?;
+            self.legacy().paths(&self.credential, &self.repository.name, &asked, &paths).await?;
         self.note_served(revision, revision.parse().ok()).await;
         let found: BTreeMap<_, _> = found.iter().map(|entry| (&entry.path, entry)).collect();
         Ok(paths.iter().filter_map(|path| found.get(path).copied().cloned()).collect())
     }
 
     pub(super) async fn revision(&self, revision: &str) -> Result<legacy::Repository> {
-        let ours = &self.repository;
-        let theirs = self.legacy().revision(&self.credential, &ours.name, revision).await?;
+        let (ours, asked) = (&self.repository, self.for_a_url(revision).await?);
+        let theirs = self.legacy().revision(&self.credential, &ours.name, &asked).await?;
         if ours.authority.legacy_id() != Some(&theirs.id) {
             // If that changes the record, the read is made again with the right purges.
             self.forwarding.migration.confirm(&ours.name, Some(ours.clone())).await?;
@@ -253,7 +317,11 @@ impl There<'_> {
         Ok((self.repository.id, self.forwarding.full_names.ask(names, files_at).await?))
     }
 
-    async fn files_at(self, revision: &str, paths: &[&str]) -> Result<Vec<Option<FileInfo>>> {
+    pub(crate) async fn files_at(
+        self,
+        revision: &str,
+        paths: &[&str],
+    ) -> Result<Vec<Option<FileInfo>>> {
         let wanted: Vec<_> = paths.iter().map(|path| (*path).to_owned()).collect();
         let files = self.paths_info(revision, &wanted).await?.into_iter().filter_map(|entry| {
             match entry.item {
@@ -263,6 +331,15 @@ impl There<'_> {
         });
         let files: BTreeMap<_, _> = files.collect();
         Ok(paths.iter().map(|path| files.get(*path).copied()).collect())
+    }
+
+    /// It asks only what a commit to that branch would, so that it fails no more often.
+    pub(crate) async fn branch_head(self, branch: &str) -> Result<Option<CommitId>> {
+        let wanted = RefName::Branch(branch.to_owned());
+        match self.clone().refs().await {
+            Ok(refs) => Ok(refs.into_iter().find_map(|(name, id)| (name == wanted).then_some(id))),
+            Err(_) => Ok(self.revision(branch).await?.commit),
+        }
     }
 
     pub(crate) async fn refs(self) -> Result<Vec<(RefName, CommitId)>> {
@@ -286,8 +363,8 @@ impl There<'_> {
         limit: usize,
     ) -> Result<Page<LogEntry>> {
         let (legacy, credential, name) = (self.legacy(), &self.credential, &self.repository.name);
-        let first =
-            legacy.commits_from(credential, name, revision, skip as usize, limit + 1).await?;
+        let asked = self.for_a_url(revision).await?;
+        let first = legacy.commits_from(credential, name, &asked, skip as usize, limit + 1).await?;
         let mut commits = first.items;
         let newest = commits.first().filter(|_| skip == 0).map(|newest| newest.id);
         let commit = newest.or(revision.parse().ok()).ok_or_else(|| no_revision(revision))?;
@@ -302,7 +379,7 @@ impl There<'_> {
         let next = commits.get(limit).map(|next| {
             HistoryCursor { commit, skip: skip + limit as u64, next: Some(next.id) }.to_string()
         });
-        let entry = |legacy::Commit { id, title, message, authors, date }| LogEntry {
+        let entry = |legacy::Commit { id, title, message, authors, date, .. }| LogEntry {
             id,
             title,
             message,

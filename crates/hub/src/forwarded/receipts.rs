@@ -126,3 +126,31 @@ impl Hub {
             .map_or_else(SealedText::default, |url| self.signer.seal_text(&url))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessera_chunking::Sha256;
+    use tessera_store::RepositoryId;
+
+    use super::*;
+
+    #[test]
+    fn only_another_size_for_the_receipts_own_file_is_refused() {
+        let (repository, sha256) = (RepositoryId::from_bytes([1; 16]), Sha256::of(b"file"));
+        let check = |size, asked| {
+            let (token, file) = (TokenId::ANONYMOUS, FileId { repository, sha256 });
+            let (legacy_url, at) = Default::default();
+            let receipt = Receipt { token, file, size, legacy_url, at };
+            receipt.check_size(&ContentTicket::by_hash(repository, asked, 4))
+        };
+        for told in [3, 5] {
+            let refusal = check(Some(told), sha256).unwrap_err();
+            assert!(
+                matches!(refusal, Error::WrongObjectSize { stored: 4, claimed, .. } if claimed == told)
+            );
+        }
+        assert!(check(Some(4), sha256).is_ok());
+        assert!(check(None, sha256).is_ok());
+        assert!(check(Some(3), Sha256::of(b"another")).is_ok());
+    }
+}

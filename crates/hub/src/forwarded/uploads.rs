@@ -65,7 +65,7 @@ impl Forwarding {
         (object, root): (Object, Root),
         rooted: Option<oneshot::Receiver<()>>,
     ) -> Result<()> {
-        let account = Holder::account(repository.id.account());
+        let account = Holder::account(repository.name.owner());
         let distinct_bytes = store.distinct_bytes(&root).await?;
         let withdrawal = self.allowances.withdraw(account, root.size, distinct_bytes);
         let mut withdrawal =
@@ -133,7 +133,7 @@ impl Hub {
     /// Notes that so many bytes of files have arrived for a repository, which earns its owner copies.
     pub(crate) fn note_received(&self, repository: RepositoryId, bytes: u64) {
         if let Some(forwarding) = &self.forwarding {
-            forwarding.allowances.earn(Holder::account(repository.account()), bytes);
+            forwarding.allowances.earn(self.store.payer(repository), bytes);
         }
     }
 

@@ -1,160 +1,168 @@
 //! Forwarded writes. One that finds its repository switched is made locally after all.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
-use futures::TryStreamExt;
+use futures::TryFutureExt;
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Change, CommitId, Error as CatalogError, File, Repository, RepositoryName};
+use tessera_catalog::{
+    BlobId, Change, CommitId, Error as CatalogError, ExpectedReturn, File, RefName, Repository,
+    RepositoryName,
+};
+use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Absent, Credential, NewCommit, Write};
-use tessera_migration::{Error as MigrationError, Forwarded};
-use tessera_runtime::{ErrorKind, random};
+use tessera_metadata::Error::Unsettled;
+use tessera_migration::{Condition, Error as MigrationError, Forwarded};
+use tessera_runtime::{ErrorKind, charge};
+use tessera_store::Error as StoreError;
 use tokio::time::{Instant, sleep};
 
 use super::{Forwarding, conceal, not_the_users_fault, not_uploaded};
+use crate::overtaken::leaves_doubt;
 use crate::upload::resembles_a_pointer;
 use crate::{Draft, Error, Hub, Result, hold};
 
 /// The legacy hub takes a commit as one request, so it has to be in memory as a whole.
 const MAX_INLINE_BYTES: u64 = 256 << 20;
-/// A commit that loses the race for its branch is sent again for this long, since its sender asked
-/// for no condition and would not try again. Each race has a winner, so all get their turn.
-const LONGEST_RACING: Duration = Duration::from_secs(120);
-const RACE_PAUSE: Duration = Duration::from_millis(50);
 /// A creation is sent again for this long while the legacy hub is busy with its name.
 const LONGEST_BUSY: Duration = Duration::from_secs(10);
 const BUSY_PAUSE: Duration = Duration::from_millis(250);
 
 impl Forwarding {
     /// The caller must have been admitted to `to` already.
-    async fn write(&self, caller: &Caller, to: &Repository, write: &Write) -> Result<Forwarded> {
+    pub(super) async fn write(
+        &self,
+        caller: &Caller,
+        to: &Repository,
+        write: &Write,
+    ) -> Result<Forwarded> {
+        self.write_on(Condition::Senders, caller, to, write).await
+    }
+
+    pub(super) async fn write_on(
+        &self,
+        condition: Condition,
+        caller: &Caller,
+        to: &Repository,
+        write: &Write,
+    ) -> Result<Forwarded> {
         let credential = credential_of(caller);
-        let outcome = self.migration.write(&credential, to, write).await.map_err(Error::from);
+        let outcome =
+            self.migration.write(&credential, to, write, condition).await.map_err(Error::from);
         outcome.map_err(|error| match conceal(caller, &to.name, error) {
             error if matches!(credential, Credential::Operator) => not_the_users_fault(error),
             error => error,
         })
     }
 
-    /// Like [`Self::write`], but keeps private or gated bytes out of the next repository of that
-    /// name, which may be public.
-    ///
-    /// The legacy hub goes by names, and before `migrate start` a name can get a new repository
-    /// while the commit is on its way. The hub's only condition is `parentCommit`, so a commit that
-    /// has none is given the present head of its branch, which another repository does not have.
-    async fn commit(
+    /// Like [`hold`], for a question that comes before a write. It waits for the legacy hub only as
+    /// long as the write itself would.
+    pub(crate) async fn hold_before_writing<T, F: Future<Output = Result<T>>>(
         &self,
-        caller: &Caller,
-        to: &Repository,
-        write: &mut Write,
-    ) -> Result<Forwarded> {
-        let is_inline = |change: &legacy::Change| matches!(change, legacy::Change::Inline { .. });
-        let branch = match write {
-            Write::Commit(new) if new.parent.is_none() && new.changes.iter().any(is_inline) => {
-                ((to.private || to.gated) && !to.seen_since_start).then(|| new.branch.clone())
+        question: impl Fn() -> F,
+    ) -> Result<T> {
+        let deadline = Instant::now() + self.migration.settings().hold;
+        let attempt = || async {
+            let began = Instant::now();
+            // Each read is itself repeated for a while, so another attempt would take as long again.
+            let is_last = || Instant::now() + began.elapsed() >= deadline;
+            match question().await {
+                Err(away @ Error::Legacy(_)) if is_last() => Ok(Err(away)),
+                // This lasts until the operator acts, so the user is told at once.
+                Err(doubt @ Error::Migration(MigrationError::HubNotCredible(_))) => Ok(Err(doubt)),
+                answer => answer.map(Ok),
             }
-            _ => None,
         };
-        let Some(branch) = branch else { return self.write(caller, to, write).await };
-        let began = Instant::now();
-        while let Some(head) = self.head_to_guard_with(caller, to, &branch).await? {
-            set_parent(write, Some(head.to_string()));
-            let outcome = self.write(caller, to, write).await;
-            set_parent(write, None);
-            if !matches!(&outcome, Err(Error::Legacy(refusal)) if refusal.status() == Some(412)) {
-                return outcome;
-            }
-            if began.elapsed() >= LONGEST_RACING {
-                return Err(MigrationError::Contended.into());
-            }
-            sleep(RACE_PAUSE.mul_f64(random())).await;
-        }
-        self.write(caller, to, write).await
+        hold(attempt).await?
     }
 
-    /// The head of a branch in this incarnation. `None` if the repository has switched, so that
-    /// nothing will be sent, or if the hub offers no way to get a head.
-    ///
-    /// A commit to a branch that does not exist is refused here, as it would be after the switch.
-    /// The exception is the first commit of a repository that the hub made with none. An empty
-    /// commit is made before it, which gives nothing away if it lands in another repository.
-    async fn head_to_guard_with(
+    /// The name's record, if a repository of that name is to be made on the legacy hub.
+    pub(crate) async fn prepare_to_create(
         &self,
-        caller: &Caller,
-        to: &Repository,
-        branch: &str,
-    ) -> Result<Option<CommitId>> {
-        let look = || hold(|| self.branch_there(caller, to, branch));
-        let Some(theirs) = look().await? else { return Ok(None) };
-        if theirs.commit.is_some() {
-            return Ok(theirs.commit);
-        }
-        let (title, message) = ("initial commit".to_owned(), String::new());
-        let empty = NewCommit {
-            branch: branch.to_owned(),
-            title,
-            message,
-            parent: None,
-            changes: Vec::new(),
-        };
-        match self.write(caller, to, &Write::Commit(empty)).await {
-            Err(Error::Legacy(refusal)) if refusal.status() == Some(400) => Ok(None),
-            Err(error) => Err(error),
-            Ok(_) => Ok(look().await?.and_then(|theirs| theirs.commit)),
-        }
+        creator: &Credential,
+        name: &RepositoryName,
+    ) -> Result<Option<Repository>> {
+        self.hold_before_writing(|| self.migration.prepare_to_create(creator, name).err_into())
+            .await
     }
 
-    /// Whether the legacy hub seems ready to make a commit. It alone can refuse one, so this only
-    /// decides whether the commit's purged files are brought back before it is sent.
-    async fn would_take(&self, draft: &Draft) -> Result<bool> {
-        let Draft { caller, repository, proposal, .. } = draft;
-        let head = match self.branch_there(caller, repository, &proposal.branch).await {
-            Ok(Some(theirs)) => theirs.commit.map(|head| head.to_string()),
-            Err(error) if error.kind() == ErrorKind::Retry => return Err(error),
-            Ok(None) | Err(_) => return Ok(false),
+    /// Notes a commit's purged files, so that they come back if it lands, whatever becomes of this node.
+    async fn expect_returns(&self, draft: &Draft) -> Result<()> {
+        let Draft { caller, repository, proposal, purged, .. } = draft;
+        let branch = &proposal.branch;
+        let Some(theirs) = self.branch_there(caller, repository, branch).await? else {
+            return Ok(());
         };
-        let is_head = |digits: &String| {
-            head.as_ref().is_some_and(|head| head.starts_with(&digits.to_ascii_lowercase()))
+        let files = puts(draft).filter(|(_, file)| purged.contains_key(&file.sha256));
+        let notes = files.map(|(path, file)| ExpectedReturn {
+            branch: branch.clone(),
+            head: theirs.commit,
+            title: None,
+            path: path.to_owned(),
+            blob: BlobId::of(&purged[&file.sha256]),
+            sha256: file.sha256,
+            mark: Some(proposal.id),
+        });
+        let notes: Vec<_> = notes.collect();
+        Ok(self.migration.expect_returns((repository.id, proposal.id), &notes).await?)
+    }
+
+    /// Deletes those notes, since the commit does not count. But a hub may make a commit after `head`
+    /// and yet refuse it. Then its files come back, and its outcome is called unknown.
+    async fn withdraw_returns(
+        &self,
+        draft: &Draft,
+        head: Option<CommitId>,
+        outcome: &Result<Forwarded>,
+    ) -> Result<()> {
+        let Draft { repository, proposal, purged, .. } = draft;
+        let made = match outcome {
+            Ok(_) | Err(Error::Legacy(legacy::Error::NotSent { .. })) => Ok(None),
+            Err(_) => {
+                let (name, branch) = (&repository.name, &proposal.branch);
+                self.migration.find_marked(name, branch, head, proposal.id).await
+            }
         };
-        if !proposal.parent.as_ref().is_none_or(is_head) {
-            return Ok(false);
+        // A note that stays does no harm: it is of this commit alone, and others will look for that.
+        match made {
+            Ok(Some(_)) => {
+                let files = Vec::from_iter(purged.keys().copied());
+                Box::pin(self.migration.settle_returns(repository, &files)).await.ok();
+                return Err(CatalogError::from(Unsettled).into());
+            }
+            Ok(None) => _ = self.migration.withdraw_returns((repository.id, proposal.id)).await,
+            Err(_) => {}
         }
-        let large: Vec<_> = puts(draft).filter(|it| it.1.lfs).map(|it| it.1.sha256).collect();
-        let legacy = self.migration.legacy();
-        Ok(large.is_empty() || !legacy.sizes(&repository.name, &large).await?.contains(&None))
+        Ok(())
     }
 
     /// The incarnation with the branch's head, or with no commit if it is empty. `None` if it has switched.
-    async fn branch_there(
+    pub(super) async fn branch_there(
         &self,
         caller: &Caller,
         to: &Repository,
         branch: &str,
     ) -> Result<Option<legacy::Repository>> {
         let legacy = self.migration.legacy();
-        let mut answer = legacy.revision(&Credential::Operator, &to.name, branch).await;
-        if answer.as_ref().is_err_and(|error| error.absent() == Some(Absent::Revision)) {
-            let described = legacy.repository(&to.name).await;
-            answer = match described {
+        // The bare name may mean a tag that hides the branch.
+        let full_name = format!("refs/heads/{branch}");
+        let question =
+            |revision| legacy.revision(&Credential::Operator, &to.name, revision).err_into();
+        let mut answer = self.full_names.ask((branch, &full_name), question).await;
+        if matches!(&answer, Err(Error::Legacy(error)) if error.absent() == Some(Absent::Revision))
+        {
+            answer = match legacy.repository(&to.name).await {
                 // Its first commit may have been made since the branch was asked for.
-                Ok(theirs) if theirs.commit.is_some() => {
-                    legacy.revision(&Credential::Operator, &to.name, branch).await
-                }
-                empty_or_failed => empty_or_failed,
+                Ok(theirs) if theirs.commit.is_some() => question(branch).await,
+                empty_or_failed => empty_or_failed.map_err(Error::from),
             };
         }
         match answer {
             Ok(theirs) if to.authority.legacy_id() == Some(&theirs.id) => Ok(Some(theirs)),
             _ if self.migration.has_switched(to).await? => Ok(None),
             Ok(_) => Err(CatalogError::RepositoryNotFound(to.name.clone()).into()),
-            Err(error) => Err(conceal(caller, &to.name, error.into())),
+            Err(error) => Err(conceal(caller, &to.name, error)),
         }
-    }
-}
-
-fn set_parent(write: &mut Write, parent: Option<String>) {
-    if let Write::Commit(new) = write {
-        new.parent = parent;
     }
 }
 
@@ -177,14 +185,7 @@ impl Hub {
     ) -> Result<Option<Repository>> {
         let Some(forwarding) = &self.forwarding else { return Ok(None) };
         let (creator, began) = (credential_of(caller), Instant::now());
-        let prepare = || async {
-            match forwarding.migration.prepare_to_create(&creator, name).await {
-                // This lasts until the operator acts, so the user is told at once.
-                Err(doubt @ MigrationError::HubNotCredible(_)) => Ok(Err(doubt)),
-                prepared => prepared.map(Ok),
-            }
-        };
-        while let Some(to) = hold(prepare).await?? {
+        while let Some(to) = forwarding.prepare_to_create(&creator, name).await? {
             match forwarding.write(caller, &to, &Write::Create { private }).await {
                 Ok(Forwarded::Done(_)) => return hold(|| self.catalog.lookup(name)).await,
                 // It is sent back only once the name is ours to give.
@@ -205,20 +206,20 @@ impl Hub {
     }
 
     /// Makes a write other than a commit on the legacy hub, or else returns the repository to make it in.
+    /// The caller must have been admitted to `repository` already.
     pub(crate) async fn write_there(
         &self,
         caller: &Caller,
-        name: &RepositoryName,
+        repository: Repository,
         write: Write,
     ) -> Result<Option<Repository>> {
-        let repository = self.open(caller, name, Access::Write).await?;
         let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
             return Ok(Some(repository));
         };
         match forwarding.write(caller, &repository, &write).await? {
             Forwarded::Done(_) => Ok(None),
             Forwarded::Ours | Forwarded::Missed(_) => {
-                self.open(caller, name, Access::Write).await.map(Some)
+                self.open(caller, &repository.name, Access::Write).await.map(Some)
             }
         }
     }
@@ -226,71 +227,134 @@ impl Hub {
     pub(crate) async fn commit_there(
         &self,
         forwarding: &Forwarding,
-        mut draft: Draft,
+        draft: &mut Draft,
     ) -> Result<CommitId> {
-        let (caller, name, id) =
-            (draft.caller.clone(), draft.repository.name.clone(), draft.repository.id);
-        self.refuse_file_and_folder(forwarding, &draft).await?;
-        let mut write = Write::Commit(self.spell_commit(&mut draft).await?);
+        let id = draft.repository.id;
+        let head = forwarding.fitting_head(draft, &BTreeSet::new()).await?;
+        let mut write = Write::Commit(self.spell_commit(draft).await?);
+        // The import will store these files, and is never refused.
+        let inline = puts(draft).filter(|(_, file)| !file.lfs);
+        let sizes = Vec::from_iter(inline.map(|(_, file)| (file.size, Some(file.sha256))));
+        hold(|| self.store.require_room(id, &sizes)).await?;
         if !draft.purged.is_empty() {
-            self.require_room_for_purged(&draft).await?;
-            if hold(|| forwarding.would_take(&draft)).await? {
-                // If the commit is applied anew, it must not undo a purge that came in between.
-                draft.unstored.retain(|sha256, _| !draft.purged.contains_key(sha256));
-                draft.proposal.brought_back.extend(draft.purged.keys());
-                self.bring_back_purged(&mut draft).await?;
-            }
+            forwarding.hold_before_writing(|| forwarding.expect_returns(draft)).await?;
         }
-        let mut outcome = forwarding.commit(&caller, &draft.repository, &mut write).await;
-        let large: Vec<_> =
-            puts(&draft).filter(|(_, file)| file.lfs).map(|(_, file)| file.sha256).collect();
-        // The legacy hub may lack a file that has its root, because a gateway died between the two
-        // stores, or because the hub denied the repository during the upload.
-        if is_bad_request(&outcome) && !large.is_empty() {
-            self.mirror(id, &large).await?;
-            outcome = forwarding.commit(&caller, &draft.repository, &mut write).await;
-            // A hub that denied the repository again was sent nothing. The user is not to blame.
-            if is_bad_request(&outcome)
-                && !self.lacking(forwarding, &draft.repository, &large).await?.is_empty()
-            {
-                let reason = "the legacy hub did not take a file of the commit".into();
-                return Err(legacy::Error::NotSent { reason }.into());
+        let outcome = self.send_commit(forwarding, draft, &mut write, head).await;
+        let may_count = match &outcome {
+            Ok(forwarded) => matches!(forwarded, Forwarded::Done(_)),
+            Err(Error::Legacy(legacy::Error::NotSent { .. })) => false,
+            Err(error) => leaves_doubt(error),
+        };
+        if !may_count && !draft.purged.is_empty() {
+            forwarding.withdraw_returns(draft, head, &outcome).await?;
+        }
+        if may_count {
+            // This lets the collector end the offers of its uploads. If the commit stands, a failure
+            // must not look like a refusal.
+            let large = large_files(draft);
+            match hold(|| self.catalog.note_forwarded(id, &large)).await {
+                Ok(()) | Err(Error::Catalog(CatalogError::Store(StoreError::Retired))) => {}
+                Err(_) => return Err(CatalogError::from(Unsettled).into()),
             }
         }
         let missed = match outcome? {
             Forwarded::Done(commit) => {
-                // Some are left only if the hub has taken a commit that it seemed about to refuse.
-                self.bring_back_purged(&mut draft).await?;
+                // The commit stands, so a failure must not look like a refusal.
+                let returned = Box::pin(self.return_files(forwarding, draft, &write)).await;
+                returned.map_err(|_| CatalogError::from(Unsettled))?;
                 return Ok(commit.expect("a commit that landed has an id"));
             }
             Forwarded::Missed(commit) => Some(commit),
             Forwarded::Ours => None,
         };
-        draft.repository = self.open(&caller, &name, Access::Write).await?;
-        if draft.repository.id != id {
-            return Err(CatalogError::RepositoryNotFound(name).into());
+        let (migration, branch) =
+            (&forwarding.migration, RefName::Branch(draft.proposal.branch.clone()));
+        let outcome = self.commit_here_after_all(draft).await;
+        let Some(missed) = missed else { return outcome };
+        match &outcome {
+            Ok(_) => {
+                if let Err(error) = migration.note_applied_anew(id, &branch, missed).await {
+                    tracing::warn!(%error, %missed, "verification will keep a needless branch for this commit");
+                }
+            }
+            Err(error) if leaves_doubt(error) => {}
+            Err(_) => migration.note_refused(id, missed).await?,
         }
-        let commit = self.commit_here(draft).await?;
-        if let Some(missed) = missed
-            && let Err(error) = forwarding.migration.note_applied_anew(id, missed).await
-        {
-            tracing::warn!(%error, %missed, "verification will keep a needless branch for this commit");
+        outcome
+    }
+
+    /// Makes a commit whose repository has switched since it was begun.
+    async fn commit_here_after_all(&self, draft: &mut Draft) -> Result<CommitId> {
+        let now = self.open(&draft.caller, &draft.repository.name, Access::Write).await?;
+        if now.id != draft.repository.id {
+            return Err(CatalogError::RepositoryNotFound(now.name).into());
         }
-        Ok(commit)
+        draft.repository = now;
+        self.commit_here(draft).await
+    }
+
+    async fn send_commit(
+        &self,
+        forwarding: &Forwarding,
+        draft: &Draft,
+        write: &mut Write,
+        mut head: Option<CommitId>,
+    ) -> Result<Forwarded> {
+        let repository = &draft.repository;
+        let mut outcome = self.race_for_branch(forwarding, draft, write, &mut head).await;
+        let large = large_files(draft);
+        // The legacy hub may lack a file that has its root, because a gateway died between the two
+        // stores, or because the hub denied the repository during the upload.
+        if is_bad_request(&outcome) && !large.is_empty() {
+            self.mirror(repository.id, &large).await?;
+            outcome = self.race_for_branch(forwarding, draft, write, &mut head).await;
+            // A hub that denied the repository again was sent nothing. The user is not to blame.
+            if is_bad_request(&outcome)
+                && !self.lacking(forwarding, repository, &large).await?.is_empty()
+            {
+                let reason = "the legacy hub did not take a file of the commit".into();
+                return Err(legacy::Error::NotSent { reason }.into());
+            }
+        }
+        outcome
+    }
+
+    /// Brings back the inline files of a commit that has landed, if they were purged before it.
+    async fn return_files(
+        &self,
+        forwarding: &Forwarding,
+        draft: &mut Draft,
+        write: &Write,
+    ) -> Result<()> {
+        let Write::Commit(new) = write else { unreachable!("only a commit carries files") };
+        let sender = (draft.repository.id, draft.proposal.id);
+        let purged = std::mem::take(&mut draft.purged);
+        hold(|| forwarding.migration.complete_returns(sender, &purged)).await?;
+        let inline =
+            draft.proposal.changes.iter().zip(&new.changes).filter_map(|both| match both {
+                (Change::Put(_, file), legacy::Change::Inline { content, .. }) => {
+                    Some((file.sha256, content.clone()))
+                }
+                _ => None,
+            });
+        let inline = inline.collect();
+        self.bring_back_twins(forwarding, draft, inline).await
     }
 
     /// The legacy hub knows nothing of purges, so they are enforced here.
     async fn spell_commit(&self, draft: &mut Draft) -> Result<NewCommit> {
         let id = draft.repository.id;
-        if puts(draft).filter(|(_, file)| !file.lfs).map(|(_, file)| file.size).sum::<u64>()
-            > MAX_INLINE_BYTES
-        {
+        let inline = puts(draft).filter(|(_, file)| !file.lfs);
+        let inline_bytes: u64 = inline.map(|(_, file)| file.size).sum();
+        if inline_bytes > MAX_INLINE_BYTES {
             let (what, limit) = (
                 "a commit to a repository that is still being migrated",
                 "256 MiB of inline files",
             );
             return Err(Error::TooLarge { what, limit, advice: "split it" });
         }
+        // Each file may have to be read back, and is then written into the request as base64.
+        charge((inline_bytes + inline_bytes * 4 / 3) as usize).await;
         let hashes: Vec<_> = puts(draft).map(|(_, file)| file.sha256).collect();
         let purged = hold(|| self.store.purged(id, &hashes)).await?;
         if let Some(((path, _), _)) =
@@ -299,7 +363,9 @@ impl Hub {
             return Err(not_uploaded(path));
         }
         for (sha256, _) in hashes.iter().zip(purged).filter(|(_, purged)| *purged) {
-            draft.purged.extend(draft.unstored.get(sha256).map(|bytes| (*sha256, bytes.clone())));
+            if let Some(content) = hold(|| self.inline_content(draft, sha256)).await? {
+                draft.keep_purged(*sha256, content)?;
+            }
         }
 
         let mut changes = Vec::new();
@@ -311,7 +377,8 @@ impl Hub {
                     legacy::Change::Large { path, sha256: *sha256, size }
                 }
                 Change::Put(_, file) => {
-                    let content = hold(|| self.inline_content(draft, &path, file)).await?;
+                    let content = hold(|| self.inline_content(draft, &file.sha256)).await?;
+                    let content = content.ok_or_else(|| Error::PurgedMeanwhile(path.clone()))?;
                     if resembles_a_pointer(&content, file.size) {
                         return Err(Error::ResemblesAPointer(path));
                     }
@@ -328,22 +395,10 @@ impl Hub {
             branch: proposal.branch.clone(),
             title: proposal.title.clone(),
             message: proposal.message.clone(),
+            mark: (!draft.purged.is_empty()).then_some(proposal.id),
             parent: proposal.parent.clone(),
             changes,
         })
-    }
-
-    async fn inline_content(&self, draft: &Draft, path: &str, file: &File) -> Result<Bytes> {
-        if let Some(content) = draft.unstored.get(&file.sha256).or(draft.purged.get(&file.sha256)) {
-            return Ok(content.clone());
-        }
-        let root = self
-            .store
-            .root(draft.repository.id, &file.sha256)
-            .await?
-            .ok_or_else(|| not_uploaded(path))?;
-        let content: BytesMut = self.store.read(&root, 0..root.size).try_collect().await?;
-        Ok(content.freeze())
     }
 }
 
@@ -352,6 +407,10 @@ fn puts(draft: &Draft) -> impl Iterator<Item = (&str, &File)> {
         Change::Put(path, file) => Some((&**path, file)),
         Change::DeleteFile(_) | Change::DeleteFolder(_) => None,
     })
+}
+
+fn large_files(draft: &Draft) -> Vec<Sha256> {
+    puts(draft).filter(|(_, file)| file.lfs).map(|(_, file)| file.sha256).collect()
 }
 
 fn is_bad_request<T>(outcome: &Result<T>) -> bool {

@@ -3,7 +3,9 @@
 mod batch;
 mod descriptions;
 mod download;
+mod git;
 mod history;
+mod marks;
 mod probe;
 mod redirect;
 mod resolve;
@@ -25,6 +27,7 @@ use tessera_chunking::Sha256;
 
 use transport::Clients;
 pub use transport::Deadlines;
+pub use urls::{fits_a_url, revision_fits_a_url};
 
 use crate::{Credential, Cursor, Error, Page, Result};
 

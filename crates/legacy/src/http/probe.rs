@@ -1,7 +1,7 @@
 //! Finds out what a token may do by trying it, since `whoami` need not say. Nothing is changed.
 
 use futures::TryFutureExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tessera_accounts::Access;
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
@@ -35,7 +35,16 @@ impl HttpHub {
         let unshown = all.iter().find(|it| it.private && shown.iter().all(|own| own.id != it.id));
         let mut names = Vec::from_iter(shown.iter().take(2).chain(unshown).map(|it| &it.name));
         names.extend(also.filter(|also| !names.contains(also)));
-        let tries = try_join_all(names.iter().map(|name| self.role_in(user, name)));
+        let tries = async {
+            let roles = join_all(names.iter().map(|name| self.role_in(user, name))).await;
+            // A repository in which the hub fails is passed over, unless the question is about it.
+            let has_answer = roles.iter().any(|role| matches!(role, Ok(Some(_))));
+            let roles = names.iter().zip(roles).map(|(name, role)| match role {
+                Err(_) if has_answer && Some(*name) != also => Ok(None),
+                role => role,
+            });
+            roles.collect::<Result<Vec<_>>>()
+        };
         let hidden = async {
             match shown.first() {
                 Some(seen) if all.iter().all(|it| it.id != seen.id) => {
@@ -50,7 +59,7 @@ impl HttpHub {
         let access = |role| if let Role::Everywhere(access) = role { Some(access) } else { None };
         let tried = names.into_iter().zip(roles);
         let tried = tried.filter_map(|(name, role)| Some((name.clone(), access(role?)))).collect();
-        Ok(Probe { role, tried, hidden_from_operator })
+        Ok(Probe { role, tried, hidden_from_operator, listed: [shown, all].concat() })
     }
 
     /// `None` if the answers show nothing about the token, as when the repository has been deleted.

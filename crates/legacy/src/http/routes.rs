@@ -12,7 +12,7 @@ use tessera_accounts::Access;
 use tessera_catalog::{BlobId, CommitId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 
-use super::urls::{with_path, with_revision};
+use super::urls::{with_path, with_ref, with_revision};
 use super::{HttpHub, download, transport, wire};
 use crate::{
     Body, Commit, Credential, Cursor, Entry, Error, Folder, Identity, LegacyHub, Listed, Object,
@@ -131,6 +131,10 @@ impl LegacyHub for HttpHub {
         let mut url = self.api(repository, &["refs"]);
         url.set_query(Some("include_prs=1"));
         self.get::<wire::Refs>(credential, url).await?.sorted()
+    }
+
+    async fn default_branch(&self, repository: &RepositoryName) -> Result<Option<String>> {
+        self.head_in_git(repository).await
     }
 
     async fn other_refs(&self, repository: &RepositoryName) -> Result<OtherRefs> {
@@ -328,7 +332,7 @@ impl HttpHub {
             "organization": repository.owner(),
             "type": repository.kind().plural().trim_end_matches('s'),
         });
-        let api = |noun, name| with_revision(self.api(repository, &[noun]), name);
+        let api = |noun, name| with_ref(self.api(repository, &[noun]), name);
         Ok(match write {
             Write::Create { private } => {
                 if let Some(private) = *private {

@@ -156,7 +156,7 @@ pub(super) async fn accept(reply: Response, silence: Duration) -> Result<Respons
         .unwrap_or_else(|| format!("the legacy hub answered with status {status}"));
     Err(match status {
         408 | 429 => Error::NotSent { reason: format!("status {status}: {message}") },
-        500.. => Error::unknown(format!("status {status}: {message}")),
+        500.. => Error::of_server(status, &message),
         _ => Error::Refused(Refusal { status, absent, message }),
     })
 }

@@ -10,11 +10,14 @@ use tessera_catalog::{BlobId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
 
+use super::marks::{split_mark, with_mark};
 use crate::{self as model, Change, Error, Listed, NewCommit, Result, Role};
 
 #[derive(Deserialize)]
 pub(super) struct Whoami {
     name: String,
+    #[serde(default)]
+    id: Value,
     #[serde(default)]
     orgs: Vec<Membership>,
     #[serde(default)]
@@ -25,19 +28,28 @@ pub(super) struct Whoami {
 #[serde(rename_all = "camelCase")]
 struct Membership {
     name: String,
+    #[serde(default)]
+    id: Value,
     role_in_org: Option<String>,
 }
 
 impl From<Whoami> for model::Identity {
     /// A role that we do not know is taken to be limited, and never to be a writer's.
-    fn from(Whoami { name, orgs, auth }: Whoami) -> Self {
+    fn from(Whoami { name, id, orgs, auth }: Whoami) -> Self {
         let role = |role: String| match &*role {
             "read" => Role::Everywhere(Access::Read),
             "write" | "admin" => Role::Everywhere(Access::Write),
             _ => Role::Limited,
         };
         let token = &auth["accessToken"];
+        let accounts = orgs.iter().map(|it| (&it.name, &it.id)).chain([(&name, &id)]);
+        let ids = accounts.filter_map(|(name, id)| match id {
+            Value::String(id) if !id.is_empty() => Some((name.clone(), id.clone())),
+            Value::Number(id) => Some((name.clone(), id.to_string())),
+            _ => None,
+        });
         Self {
+            ids: ids.collect(),
             user: name,
             organisations: orgs.into_iter().map(|it| (it.name, it.role_in_org.map(role))).collect(),
             reads_only: token["role"] == "read",
@@ -232,10 +244,12 @@ impl TryFrom<Commit> for model::Commit {
     type Error = Error;
 
     fn try_from(commit: Commit) -> Result<Self> {
+        let (message, mark) = split_mark(commit.message.as_deref().unwrap_or_default());
         Ok(Self {
             id: parse(&commit.id)?,
             title: commit.title.unwrap_or_default(),
-            message: commit.message.unwrap_or_default(),
+            message: message.to_owned(),
+            mark,
             date: date(commit.date),
             authors: commit.authors.into_iter().filter_map(|author| author.user).collect(),
         })
@@ -271,7 +285,8 @@ pub(super) struct Committed {
 
 /// A commit as the hub takes it: one JSON object a line.
 pub(super) fn commit_lines(commit: &NewCommit) -> String {
-    let mut header = json!({ "summary": commit.title, "description": commit.message });
+    let description = with_mark(&commit.message, commit.mark);
+    let mut header = json!({ "summary": commit.title, "description": description });
     if let Some(parent) = &commit.parent {
         header["parentCommit"] = parent.as_str().into();
     }

@@ -6,6 +6,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use super::answer::PROGRESS_KEY;
 use super::group::{Freshness, Group};
 use super::lane::Batch;
+use super::overdraft::unchecked;
 use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp, TxnRequest};
 use crate::engine::{Change, Entry, Verdict};
 use crate::{Error, MAX_BYTES, Partition, Result, Version};
@@ -110,61 +112,97 @@ impl Batch for Scans {
     }
 }
 
+/// What the commits of one batch have in common.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Terms {
+    /// The [round](super::fence) in which they began.
+    pub(super) round: u64,
+    /// Whether they may use the [overdraft](super::overdraft).
+    pub(super) makes_room: bool,
+}
+
 /// etcd tests the conditions of every nested transaction before it applies any. That is the same
 /// as running them in turn, provided that none touches a key that an earlier one writes.
 #[derive(Default)]
 pub(super) struct Commits {
-    transactions: Vec<RequestOp>,
+    transactions: Vec<TxnRequest>,
     written: HashSet<(Partition, Bytes)>,
     has_puts: bool,
+    terms: Terms,
     operations: usize,
     bytes: usize,
 }
 
 impl Batch for Commits {
-    type Call = (Partition, Change);
-    type Answer = Verdict;
+    type Call = (Partition, Arc<Change>, Terms);
+    /// `None` if its round was over, so that nothing was sent.
+    type Answer = Option<Verdict>;
 
-    fn try_add(&mut self, (partition, change): &Self::Call) -> bool {
+    fn try_add(&mut self, (partition, change, terms): &Self::Call) -> bool {
         let operations = self.operations + 1 + change.writes.len().max(2 * change.conditions.len());
         let bytes = self.bytes + change.bytes();
         let writes = || change.writes.iter().map(|(key, _)| (*partition, key.clone()));
         let conditions = change.conditions.iter().map(|(key, _)| (*partition, key.clone()));
         let fits = operations < MAX_BATCH_OPERATIONS
             && bytes <= MAX_BYTES
+            && *terms == self.terms
             && !writes().chain(conditions).any(|key| self.written.contains(&key));
         if !fits && !self.transactions.is_empty() {
             return false;
         }
         self.written.extend(writes());
         self.has_puts |= change.writes.iter().any(|(_, value)| value.is_some());
-        self.transactions.push(RequestOp::txn(transaction(*partition, change)));
-        (self.operations, self.bytes) = (operations, bytes);
+        self.transactions.push(transaction(*partition, change));
+        (self.operations, self.bytes, self.terms) = (operations, bytes, *terms);
         true
     }
 
-    async fn send(self, group: &Group) -> Result<Vec<Verdict>> {
-        let (count, mut operations) = (self.transactions.len(), self.transactions);
-        // This put counts the group's progress. It also makes etcd enforce its quota, for which it
-        // overlooks nested puts.
-        operations.extend(self.has_puts.then(|| RequestOp::put(PROGRESS_KEY, Bytes::new())));
-        operations
-            .extend(self.has_puts.then(|| group.joined.run.count_batch()).into_iter().flatten());
+    async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
+        let (count, fence) = (self.transactions.len(), &group.joined.run.fence);
+        let Terms { round, makes_room } = self.terms;
+        let Some(_turn) = fence.turn(round).await else { return Ok(vec![None; count]) };
+        let mut receipt = group.joined.run.receipts.next(count);
+        let mut operations = vec![fence.around(round, receipt.around(self.transactions))];
+        let is_unchecked = makes_room && group.overdraft.allows(self.bytes);
+        if self.has_puts {
+            // The first put counts the group's progress. They also make etcd enforce its quota, for
+            // which it overlooks nested puts.
+            let count = group.joined.run.count_batch();
+            let puts = vec![RequestOp::put(PROGRESS_KEY, Bytes::new()), count];
+            operations.extend(if is_unchecked { unchecked(puts) } else { puts });
+            operations.push(group.joined.run.read_count());
+        }
+        operations.push(receipt.read());
         let floor = group.joined.floor();
-        let Some(answer) = group.write(operations).await? else {
-            return Ok(vec![Verdict::Unknown; count]);
+        let answer = match group.write(operations).await {
+            // etcd applies what was under way when it filled, and then says that it is full.
+            Err(Error::Full) => {
+                let reads = vec![group.joined.run.read_count(), receipt.read()];
+                let found = group.read(reads, Freshness::Linearizable, Duration::ZERO).await;
+                match found {
+                    Ok(answer) if receipt.is_in(&answer) => Some(answer),
+                    // Only a batch that was given up on can have overwritten the receipt.
+                    Ok(_) if fence.round() == round => return Err(Error::Full),
+                    _ => None,
+                }
+            }
+            answer => answer?,
+        };
+        let Some(answer) = answer else {
+            // Its callers may have gone, and their clients may try again.
+            fence.end(round);
+            return Ok(vec![Some(Verdict::Unknown); count]);
         };
         if self.has_puts {
             group.joined.raise_floor(floor + 1);
-            group.joined.run.note_count(answer.results.last());
+            group.joined.run.note_count(answer.results.iter().nth_back(1));
             group.note_written(&answer);
+            if !is_unchecked {
+                group.overdraft.clear();
+            }
         }
-        let verdict = |response: ResponseOp| match response.txn {
-            Some(txn) if txn.succeeded => Verdict::Committed,
-            Some(_) => Verdict::Conflict,
-            None => Verdict::Unknown,
-        };
-        Ok(answer.results.into_iter().take(count).map(verdict).collect())
+        fence.note(round, &answer.results[0]);
+        Ok(receipt.confirm(group, &answer).await.into_iter().map(Some).collect())
     }
 }
 

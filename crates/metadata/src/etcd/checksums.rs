@@ -76,8 +76,15 @@ pub(super) fn holds_more(one: &Answer, other: &Answer) -> bool {
 }
 
 /// The group's own keys have no checksum. So any other that passes is a record which has lost its mark.
-fn is_damaged(found: &KeyValue) -> bool {
-    passes_checksum(found) != found.key.starts_with(RECORD_MARK)
+pub(crate) fn is_damaged(found: &KeyValue) -> bool {
+    passes_checksum(found) != found.key.starts_with(RECORD_MARK) && !is_foreign(found)
+}
+
+/// Another program's key, such as a probe's `ping`, may start with the mark. It is told from a damaged
+/// record by having neither a record's key nor a record's value, since damage leaves one of the two.
+fn is_foreign(found: &KeyValue) -> bool {
+    let is_text = found.key.iter().all(|byte| !byte.is_ascii_control());
+    is_text && unpack(found).is_none()
 }
 
 fn passes_checksum(found: &KeyValue) -> bool {

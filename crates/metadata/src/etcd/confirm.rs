@@ -22,8 +22,8 @@ use super::joined::Joined;
 use super::member::{Failure, Member};
 use super::wire::RequestOp;
 
-/// How often a member that has not yet reached the revision is asked again.
-const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// How often a member that has not yet come far enough is asked again.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What the other members say of an answer.
 #[derive(Debug, PartialEq, Eq)]

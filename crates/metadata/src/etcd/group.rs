@@ -30,6 +30,7 @@ use super::inspection::disagreement;
 use super::joined::Joined;
 use super::member::{Failure, Member};
 use super::metrics::Metrics;
+use super::overdraft::Overdraft;
 use super::roster::GROUP_SIZE;
 use super::unanimous::{self, UnanimousReads};
 use super::wire::{RequestOp, TxnRequest};
@@ -48,13 +49,13 @@ const GRACE_AFTER_ELECTION: Duration = Duration::from_millis(50);
 const PROBE_LIFETIME: Duration = Duration::from_secs(8);
 
 /// The pause after a member has refused, so that a group without a leader is not hammered.
-const PAUSE: Duration = Duration::from_millis(15);
+pub(super) const PAUSE: Duration = Duration::from_millis(15);
 
 /// How long one member gets to answer a glance.
 const GLANCE_PATIENCE: Duration = Duration::from_millis(100);
 
 /// How long the other members first get to confirm a read. It doubles with each attempt.
-const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
+pub(super) const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What a read must see. A batch is as strict as the strictest call in it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,6 +69,7 @@ pub(super) struct Group {
     pub(super) members: Vec<Member>,
     pub(super) joined: Joined,
     pub(super) disputes: Disputes,
+    pub(super) overdraft: Overdraft,
     pub(super) written: watch::Sender<Written>,
     /// Wakes the [inspection](super::inspection) when an answer has shown something amiss.
     pub(super) attention: Notify,
@@ -105,6 +107,7 @@ impl Group {
             members,
             joined,
             disputes,
+            overdraft: Overdraft::default(),
             written,
             attention,
             metrics,
@@ -348,7 +351,7 @@ impl Group {
         places.find(|place| !self.disputes.is_outvoted(*place)).unwrap_or(first % count)
     }
 
-    fn pass_over(&self, place: usize) {
+    pub(super) fn pass_over(&self, place: usize) {
         if self.preferred() == place {
             self.preferred.store(place + 1, Relaxed);
         }

@@ -15,7 +15,7 @@ use super::group::Group;
 use super::metrics::LaneMetrics;
 use crate::{Error, Result};
 
-const MAX_BATCHES_IN_FLIGHT: usize = 2;
+pub(super) const MAX_BATCHES_IN_FLIGHT: usize = 2;
 const MAX_WAITING_CALLS: usize = 20_000;
 
 /// How many calls that do not fit are passed over in search of those that do.

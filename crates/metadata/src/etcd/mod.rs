@@ -6,9 +6,11 @@
 //!
 //! No [`answer`] is believed as it stands. It must be from the group that the node has [`joined`],
 //! and from a member on its [`roster`], and a second member must [`confirm`] what one has read.
+//! The [`receipts`] of two members must agree on what became of a commit.
 //! Where they differ, [`checksums`] decide the [`disputes`] that counting cannot.
-//! [`checkpoints`] keep each group's progress outside it, [`runs`] count each process's writes, and
-//! [`inspection`] tells the operator.
+//! [`checkpoints`] keep each group's progress outside it, [`runs`] count each process's writes, a
+//! [`fence`] stops those that it has given up on, and [`inspection`] tells the operator.
+//! A full group gives an [`overdraft`] to the work that makes room.
 
 mod answer;
 pub(crate) mod batches;
@@ -16,13 +18,16 @@ mod checkpoints;
 pub(crate) mod checksums;
 mod confirm;
 mod disputes;
+mod fence;
 mod group;
 mod inspection;
 mod joined;
 mod lane;
 pub(crate) mod member;
 mod metrics;
+mod overdraft;
 mod pages;
+mod receipts;
 mod roster;
 mod runs;
 mod unanimous;
@@ -40,10 +45,11 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
+use tessera_runtime::Reserve;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
-use self::batches::{Commits, Gets, Scans};
+use self::batches::{Commits, Gets, Scans, Terms};
 use self::checkpoints::Checkpoints;
 use self::group::{Freshness, Group};
 use self::joined::Joined;
@@ -68,13 +74,30 @@ pub struct EtcdSettings {
     /// The client URLs of each group's members. The number and order of groups never change.
     pub groups: Vec<Vec<String>>,
     /// Tables to keep [several records to a key](BucketedEngine). The list never changes.
+    // At 6.25 million records, a member took 2.8 GiB in place of 5.5, and restarted in 14 s in
+    // place of 102. It is off because a small store gains nothing, and it costs a quarter of the
+    // swaps and a third more disk. Name `pack` and `hint` when creating a store whose groups will
+    // hold millions of records (journal/metadata-size.md).
     #[serde(default)]
     pub bucketed_tables: Vec<String>,
     /// Needed for `https://` URLs.
+    // It keeps whoever reaches etcd's ports from reading and changing the metadata. It is off
+    // because only the operator has certificates. Set it, and the guards' too, unless that network
+    // is private. Its cost was not measured (journal/bugs/plain_peer_ports_pass_for_tls.md).
     pub tls: Option<EtcdTls>,
 }
 
 impl EtcdSettings {
+    /// Fails if a group is empty, or a URL or a TLS file cannot be used. It sends nothing.
+    pub fn check(&self) -> Result<()> {
+        if self.groups.is_empty() || self.groups.iter().any(Vec::is_empty) {
+            let cause = "name at least one etcd group, and a member of each".into();
+            return Err(Error::Misconfigured { cause });
+        }
+        let mut urls = self.groups.iter().flatten();
+        urls.try_for_each(|url| Member::new(url, self.tls.as_ref()).map(drop))
+    }
+
     async fn join(&self, number: usize) -> Result<(Vec<Member>, Joined)> {
         let count = self.groups.len();
         let Some(urls) = number.checked_sub(1).and_then(|place| self.groups.get(place)) else {
@@ -114,10 +137,7 @@ impl EtcdEngine {
     /// Reaches every group, and checks that each has the place and the format that it had at first,
     /// has no more than three members, and is all that its URLs lead to.
     pub async fn connect(settings: EtcdSettings) -> Result<Arc<dyn Engine>> {
-        if settings.groups.is_empty() || settings.groups.iter().any(Vec::is_empty) {
-            let cause = "name at least one etcd group, and a member of each".into();
-            return Err(Error::Misconfigured { cause });
-        }
+        settings.check()?;
         let metrics = Metrics::default();
         let join = async |number: usize| {
             let (members, joined) = settings.join(number).await?;
@@ -208,8 +228,20 @@ impl Engine for EtcdEngine {
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
-        let call = self.lanes(partition).commits.call((partition, change));
-        timeout(CALL_DEADLINE, call).await.unwrap_or(Ok(Verdict::Unknown))
+        let Lanes { group, commits, .. } = self.lanes(partition);
+        let (fence, change) = (&group.joined.run.fence, Arc::new(change));
+        let deadline = Instant::now() + CALL_DEADLINE;
+        loop {
+            let round = fence.round();
+            let terms = Terms { round, makes_room: Reserve::is_open() };
+            let call = timeout_at(deadline, commits.call((partition, change.clone(), terms)));
+            if let Some(verdict) = call.await.unwrap_or(Ok(Some(Verdict::Unknown)))? {
+                if verdict == Verdict::Unknown {
+                    fence.end(round);
+                }
+                return Ok(verdict);
+            }
+        }
     }
 
     fn glancing(&self) -> Option<Arc<dyn Engine>> {

@@ -24,7 +24,9 @@ use bytes::Bytes;
 use tessera_runtime::{compute, random};
 use tokio::sync::watch;
 
+use super::fence::Fence;
 use super::group::{Freshness, Group};
+use super::receipts::Receipts;
 use super::wire::{Compare, Relation, RequestOp, ResponseOp};
 use crate::witness::Checkpoint;
 use crate::{Position, Result};
@@ -35,23 +37,35 @@ pub(super) struct Run {
     batches: watch::Sender<u64>,
     /// How many it has sent. A member that counts more than these is damaged.
     sent: AtomicU64,
+    pub(super) fence: Fence,
+    pub(super) receipts: Receipts,
 }
 
 impl Run {
     /// The id ends with the group's number, so that a position says which group can confirm it.
     pub(super) fn new(group: usize) -> Self {
         let id = random::<u64>() << u16::BITS | group as u64;
-        Self { id, batches: watch::Sender::new(0), sent: AtomicU64::new(0) }
+        Self {
+            id,
+            batches: watch::Sender::new(0),
+            sent: AtomicU64::new(0),
+            fence: Fence::of_run(id),
+            receipts: Receipts::of_run(id),
+        }
     }
 
     pub(super) fn position(&self) -> Position {
         Position { run: self.id, commits: *self.batches.borrow() }
     }
 
-    /// What a batch of commits ends with. The result of the last goes to [`Self::note_count`].
-    pub(super) fn count_batch(&self) -> [RequestOp; 2] {
+    pub(super) fn count_batch(&self) -> RequestOp {
         self.sent.fetch_add(1, Relaxed);
-        [RequestOp::put(key(self.id), Bytes::new()), RequestOp::get(key(self.id))]
+        RequestOp::put(key(self.id), Bytes::new())
+    }
+
+    /// Its result goes to [`Self::note_count`].
+    pub(super) fn read_count(&self) -> RequestOp {
+        RequestOp::get(key(self.id))
     }
 
     pub(super) fn note_count(&self, result: Option<&ResponseOp>) {

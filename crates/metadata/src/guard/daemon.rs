@@ -104,8 +104,9 @@ impl Daemon {
         Ok(Self { child, log })
     }
 
-    pub(super) fn pid(&self) -> u32 {
-        self.child.id().expect("it has not been waited for")
+    pub(super) fn pid(&self) -> Pid {
+        let pid = self.child.id().and_then(|pid| Pid::from_raw(pid as i32));
+        pid.expect("it has not been waited for")
     }
 
     /// Passes etcd's log on until it ends.
@@ -140,8 +141,12 @@ impl Daemon {
         }
         match timeout(STOP_PATIENCE, self.ending()).await {
             Ok(ending) => ending.map(drop),
-            Err(_) => self.child.kill().await.map_err(Error::io("end etcd")),
+            Err(_) => self.kill().await,
         }
+    }
+
+    pub(super) async fn kill(mut self) -> Result<()> {
+        self.child.kill().await.map_err(Error::io("end etcd"))
     }
 }
 

@@ -2,13 +2,21 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use super::wal::{self, LogEnd};
+use super::word::Word;
 use super::{Error, Result};
 
 /// The data of the member that was replaced, until its successor has caught up.
 const REPLACED: &str = "etcd.replaced";
+
+/// The database, among etcd's data. When a member is sent another, etcd renames that to this name.
+const DATABASE: &str = "member/snap/db";
+
+/// A second name of the database, which so outlasts one that is sent until that is found sound.
+const OWN_DATABASE: &str = "member/own.db";
 
 /// Present from before a learner first runs here until it has its vote.
 const JOINING: &str = "joining";
@@ -16,7 +24,7 @@ const JOINING: &str = "joining";
 /// An operator has said that the group has never run. An old image of the disk says so too.
 const NEW_GROUP: &str = "new-group";
 
-/// An operator has said that the log which this mark names has lost nothing.
+/// An operator has said that the log which this mark names has lost nothing. It names a [`Word`] too.
 const VOUCHED_FOR: &str = "vouched-for";
 
 /// The folder in which a member keeps its data.
@@ -30,7 +38,7 @@ impl Disk {
         if self.holds_a_member() {
             return Err(Error::invalid(format!("{} already holds a member", self.0.display())));
         }
-        self.mark(NEW_GROUP, None)
+        self.mark(NEW_GROUP, "")
     }
 
     /// Lets the next start go ahead on this disk as it is. Writes that only this disk and a lost
@@ -40,7 +48,9 @@ impl Disk {
         if log_end.is_none() {
             return Err(Error::invalid(format!("{} holds no log to vouch for", self.0.display())));
         }
-        self.mark(VOUCHED_FOR, log_end)
+        self.end_vouching()?;
+        let Word(word) = Word::give(&self.0).map_err(Error::io("write to /dev/shm"))?;
+        self.mark(VOUCHED_FOR, &format!("{word} {log_end:?}"))
     }
 
     /// Whether etcd has ever run here.
@@ -50,6 +60,11 @@ impl Disk {
 
     pub(super) fn etcd_data(&self) -> PathBuf {
         self.0.join("etcd")
+    }
+
+    /// Where the database is, and where one arrives that is sent.
+    pub(super) fn database_folder(&self) -> PathBuf {
+        self.etcd_data().join(DATABASE).parent().expect("it is in a folder").into()
     }
 
     /// A learner's log is not counted: it could be ahead of a voter's, but cannot elect anyone.
@@ -63,9 +78,25 @@ impl Disk {
     /// An operator's word holds only for the log about which it was given, so it cannot linger and
     /// let some later start through.
     pub(super) fn take_vouching(&self, log_end: Option<LogEnd>) -> Result<bool> {
-        let about = fs::read_to_string(self.0.join(VOUCHED_FOR));
-        let holds = about.is_ok_and(|about| about == format!("{log_end:?}"));
-        if holds { self.unmark(VOUCHED_FOR).map(|()| true) } else { Ok(false) }
+        let holds = self.vouching().is_some_and(|(_, about)| about == format!("{log_end:?}"));
+        if holds { self.end_vouching() } else { Ok(false) }
+    }
+
+    /// Returns whether an operator's word had still stood.
+    pub(super) fn end_vouching(&self) -> Result<bool> {
+        let has_stood = self.vouching().map(|(word, _)| word.take(&self.0));
+        Word::take_all(&self.0);
+        let Some(has_stood) = has_stood else { return Ok(false) };
+        if !has_stood {
+            tracing::warn!("an operator's word was used up, or given elsewhere or before a reboot");
+        }
+        self.unmark(VOUCHED_FOR).map(|()| has_stood)
+    }
+
+    fn vouching(&self) -> Option<(Word, String)> {
+        let mark = fs::read_to_string(self.0.join(VOUCHED_FOR)).ok()?;
+        let (word, about) = mark.split_once(' ')?;
+        Some((Word(word.parse().ok()?), about.into()))
     }
 
     pub(super) fn is_marked_new(&self) -> bool {
@@ -92,7 +123,7 @@ impl Disk {
             let renamed = fs::rename(self.etcd_data(), self.0.join(REPLACED));
             renamed.and_then(|()| self.sync()).map_err(self.cannot("set aside the data in"))?;
         }
-        self.mark(JOINING, None)?;
+        self.mark(JOINING, "")?;
         self.remove(self.etcd_data())
     }
 
@@ -102,6 +133,28 @@ impl Disk {
 
     pub(super) fn end_joining(&self) -> Result<()> {
         self.unmark(JOINING)
+    }
+
+    /// Gives the database its second name, unless some database has that.
+    pub(super) fn keep_database(&self) -> Result<()> {
+        let data = self.etcd_data();
+        match fs::hard_link(data.join(DATABASE), data.join(OWN_DATABASE)) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            linked => linked.map_err(self.cannot("link the database in")),
+        }
+    }
+
+    /// The inode of the database, if it has taken the place of the one that is kept.
+    pub(super) fn foreign_database(&self) -> Option<u64> {
+        let inode = |name| Some(fs::metadata(self.etcd_data().join(name)).ok()?.ino());
+        let (current, own) = (inode(DATABASE)?, inode(OWN_DATABASE)?);
+        (current != own).then_some(current)
+    }
+
+    /// Keeps the present database, and lets the earlier one go.
+    pub(super) fn adopt_database(&self) -> Result<()> {
+        fs::remove_file(self.etcd_data().join(OWN_DATABASE)).map_err(self.cannot("delete from"))?;
+        self.keep_database()
     }
 
     /// etcd syncs its files, but not the folders that it makes for them.
@@ -122,10 +175,10 @@ impl Disk {
         }
     }
 
-    fn mark(&self, name: &str, about: Option<LogEnd>) -> Result<()> {
+    fn mark(&self, name: &str, content: &str) -> Result<()> {
         let write = || {
             fs::create_dir_all(&self.0)?;
-            fs::write(self.0.join(name), format!("{about:?}"))?;
+            fs::write(self.0.join(name), content)?;
             File::open(self.0.join(name))?.sync_all()?;
             self.sync()
         };

@@ -21,7 +21,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_IDLE_STEPS: usize = 5;
 
 /// etcd keeps 5000 entries for a member that is behind, and more are written while it starts.
-const FAR_BEHIND: u64 = 1000;
+pub(super) const FAR_BEHIND: u64 = 1000;
 
 /// Why a step failed, for the log.
 type Setback = String;
@@ -29,8 +29,8 @@ type Setback = String;
 pub(super) struct Membership {
     pub(super) me: Peer,
     pub(super) others: [Peer; 2],
-    own_client: Member,
-    other_clients: [Member; 2],
+    pub(super) own_client: Member,
+    pub(super) other_clients: [Member; 2],
 }
 
 #[derive(Message)]
@@ -55,6 +55,12 @@ impl Membership {
         else {
             return Err(Error::invalid("name three members, exactly one of which is this one"));
         };
+        // etcd would take such a URL, and ask for no certificate there.
+        if guard.tls.is_some() && guard.members.iter().any(|member| !member.peer.is_secure()) {
+            return Err(Error::invalid(
+                "with TLS, each member's peer URL must begin with https://",
+            ));
+        }
         let client = |peer: &Peer| {
             Member::new(&peer.client.to_string(), guard.tls.as_ref()).map_err(Error::invalid)
         };
@@ -167,8 +173,7 @@ impl Membership {
         let StatusResponse { header, leader, .. } = status(sounder).await.ok()?;
         let id = header?.member_id;
         if leader != id {
-            let method = "/etcdserverpb.Maintenance/MoveLeader";
-            call::<Empty>(damaged, method, ById { id }).await.ok()?;
+            move_lead(damaged, id).await.ok()?;
         }
         Some(())
     }
@@ -190,7 +195,11 @@ pub(super) async fn write(via: &Member) -> Result<WriteResponse, Setback> {
     call(via, "/etcdserverpb.KV/DeleteRange", request).await
 }
 
-async fn status(of: &Member) -> Result<StatusResponse, Setback> {
+pub(super) async fn move_lead(leader: &Member, id: u64) -> Result<Empty, Setback> {
+    call(leader, "/etcdserverpb.Maintenance/MoveLeader", ById { id }).await
+}
+
+pub(super) async fn status(of: &Member) -> Result<StatusResponse, Setback> {
     call(of, "/etcdserverpb.Maintenance/Status", Empty {}).await
 }
 

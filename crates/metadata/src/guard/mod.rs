@@ -18,11 +18,14 @@
 //!
 //! A member whose disk is empty, or fails again and again, is replaced after a barrier:
 //! it leaves the group and joins as a learner, which has no vote until it has caught up.
+//! While a member runs, `vigil.rs` keeps it from passing on damage, and `arrival.rs` from taking any.
 //!
 //! Invariant (saved): a member's data is set aside only once the other two are
 //! shown to be sound, and is deleted only once its successor has the same records as
 //! one of them. `models/guard.pml` checks both invariants.
 
+mod arrival;
+mod bolt;
 mod comparison;
 mod daemon;
 mod disk;
@@ -32,7 +35,10 @@ mod membership;
 mod peer;
 mod report;
 mod suspicion;
+mod tripwire;
+mod vigil;
 mod wal;
+mod word;
 
 use std::cell::Cell;
 use std::path::PathBuf;
@@ -40,6 +46,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future;
+use rustix::process::Pid;
 use tessera_runtime::fault;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
@@ -110,6 +117,11 @@ enum Trouble {
     /// It is still a learner, and one of the two voters has stopped. That one has no barrier to wait
     /// for, and can start only when it hears that we are stopped too, and have no log.
     InTheWay,
+    /// It and another are damaged, or may be, and the third is falling so far behind that they would
+    /// soon send it their database.
+    Outrunning,
+    /// It is about to take a database that is damaged, or may be.
+    SentDamage,
 }
 
 impl Guard {
@@ -134,6 +146,14 @@ impl Guard {
                         }
                         Trouble::InTheWay => {
                             warn!("another member has stopped; this one will join again after it");
+                        }
+                        Trouble::Outrunning => {
+                            error!("what may be the only sound member is behind; this one waits for it");
+                        }
+                        Trouble::SentDamage => {
+                            warn!("this member was sent a database that did not pass; it starts again");
+                            daemon.kill().await?;
+                            continue;
                         }
                     }
                     daemon.stop().await?;
@@ -173,6 +193,7 @@ impl Guard {
             }
         }
         self.disk.unmark_new()?;
+        self.disk.end_vouching()?;
         if ground == Ground::Replacement {
             self.disk.begin_joining()?;
             (report.log_end, *suspicion) = (None, Suspicion::default());
@@ -262,7 +283,7 @@ impl Guard {
     async fn attend(
         &self,
         members: &Membership,
-        pid: u32,
+        pid: Pid,
         is_sound: &Cell<bool>,
     ) -> Result<Trouble> {
         if self.disk.is_joining() {
@@ -280,12 +301,30 @@ impl Guard {
             () = members.wait_until_serving() => {}
             () = members.wait_until_long_caught_up() => return Ok(Trouble::Broken),
         }
+        self.disk.keep_database()?;
+        let folder = self.disk.database_folder();
+        tokio::select! {
+            biased;
+            () = arrival::until_unsound(&folder, pid), if !fault::planted("BUG_SKIP_COMPARISON") => {
+                Ok(Trouble::SentDamage)
+            }
+            trouble = self.compare_and_watch(members, pid, is_sound) => trouble,
+        }
+    }
+
+    async fn compare_and_watch(
+        &self,
+        members: &Membership,
+        pid: Pid,
+        is_sound: &Cell<bool>,
+    ) -> Result<Trouble> {
         let compare = async || match fault::planted("BUG_SKIP_COMPARISON") {
             true => Some(Standing::Seconded),
             false => members.standing().await,
         };
         let mut standing = compare().await;
         if standing != Some(Standing::Outvoted) {
+            let pid = pid.as_raw_pid();
             info!(pid, "the member votes and answers");
             if let Some(file) = &self.pid_file {
                 let written = std::fs::write(file, format!("{pid}\n"));
@@ -302,6 +341,9 @@ impl Guard {
             _ => error!("the other two members have the same damage; {SEE_THE_RUNBOOK}"),
         }
         is_sound.set(true);
-        future::pending().await
+        if fault::planted("BUG_SKIP_COMPARISON") {
+            return future::pending().await;
+        }
+        vigil::keep(members, &self.disk).await
     }
 }

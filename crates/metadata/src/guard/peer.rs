@@ -44,6 +44,10 @@ impl FromStr for Peer {
 }
 
 impl Url {
+    pub(super) fn is_secure(&self) -> bool {
+        self.scheme == "https"
+    }
+
     pub(super) fn address(&self) -> String {
         format!("{}:{}", self.host, self.port)
     }

@@ -1,63 +1,117 @@
 //! Finds out which branch is a repository's default, and what a name means that is both a branch
-//! and a tag. The hub states neither, so both are read from its answers.
+//! and a tag. The hub's API states neither, so both are read from its answers.
 
 use std::collections::BTreeMap;
 
-use tessera_catalog::{CommitId, Conventions, Head, RefName, Repository};
+use tessera_catalog::{CommitId, Conventions, Head, RefName, Repository, RepositoryName};
 use tessera_legacy::{self as legacy, Credential, LegacyHub};
 use tessera_metadata::Transaction;
 
-use crate::{Error, Migration, Result};
+use crate::{Error, Migration, Obstacle, Reason, Result};
 
 /// Where several branches stand at the default commit, these are the likeliest to be the default.
 const USUAL_DEFAULTS: [&str; 2] = ["main", "master"];
 
-/// Stores the conventions of a sealed repository, on condition that the seal still stands.
-/// `theirs` must have been read after the refs were listed.
+impl Migration {
+    /// Stores the conventions of a copy that may go live without a switch, by `salvage` or `recover`.
+    pub(crate) async fn keep_conventions_so_far(
+        &self,
+        ours: &Repository,
+        heads: &[(RefName, Head)],
+    ) -> Result<()> {
+        if heads.iter().all(|(name, _)| *name == RefName::main()) {
+            return Ok(());
+        }
+        let theirs = self.incarnation_there(&ours.name).await?;
+        let theirs = theirs.filter(|it| ours.authority.legacy_id() == Some(&it.id));
+        keep_conventions(self, ours, &theirs.ok_or(Error::Overtaken)?, heads).await
+    }
+}
+
+/// Stores the conventions of a repository. If it has not switched, its record must not have changed,
+/// and so its seal must still stand. `theirs` must have been read after the refs were listed.
 pub(crate) async fn keep_conventions(
     migration: &Migration,
-    sealed: &Repository,
+    ours: &Repository,
     theirs: &legacy::Repository,
     heads: &[(RefName, Head)],
 ) -> Result<()> {
     let (legacy, metadata, catalog) = (&*migration.legacy, &migration.metadata, &migration.catalog);
     let (default_branch, tags_first, stored) = tokio::try_join!(
         biased;
-        default_branch(legacy, theirs, heads),
+        default_branch(migration, theirs, heads),
         tags_come_first(legacy, theirs, heads),
-        async { Ok(catalog.conventions(sealed.id).await?) },
+        async { Ok(catalog.conventions(ours.id).await?) },
     )?;
     let conventions = Conventions { default_branch, tags_first };
     if conventions == stored {
         return Ok(());
     }
-    let mut transaction = Transaction::new(sealed.id.partition());
-    transaction.require(&catalog.name_key(&sealed.name), Some(sealed.version));
-    transaction.put(&sealed.id.key(), &conventions);
+    let mut transaction = Transaction::new(ours.id.partition());
+    match ours.authority.is_switched() {
+        true => migration.store.require_alive(&mut transaction, ours.id),
+        false => transaction.require(&catalog.name_key(&ours.name), Some(ours.version)),
+    }
+    transaction.put(&ours.id.key(), &conventions);
     metadata.commit(transaction).await?.is_committed().then_some(()).ok_or(Error::Overtaken)
 }
 
 /// The branch that stands at the commit which the hub gives when no revision is named.
 async fn default_branch(
-    legacy: &dyn LegacyHub,
+    migration: &Migration,
     theirs: &legacy::Repository,
     heads: &[(RefName, Head)],
 ) -> Result<Option<String>> {
     let branches = || heads.iter().filter(|(name, _)| matches!(name, RefName::Branch(_)));
-    let branch_at = |commit: CommitId| {
-        let standing = branches().filter(|(_, head)| head.commit == commit);
-        let rank = |name: &&str| USUAL_DEFAULTS.iter().take_while(|usual| *usual != name).count();
-        standing.map(|(name, _)| name.short()).min_by_key(rank)
+    let branches_at = |commit: CommitId| -> Vec<_> {
+        branches().filter(|(_, head)| head.commit == commit).map(|(name, _)| name.short()).collect()
     };
     let Some(commit) = theirs.commit else { return Ok(None) };
-    let mut name = branch_at(commit);
-    if name.is_none() && branches().any(|(name, _)| *name != RefName::main()) {
+    let mut standing = branches_at(commit);
+    if standing.is_empty() && branches().any(|(name, _)| *name != RefName::main()) {
         // A forwarded commit has landed since the refs were listed. Its branch stood at a parent.
-        let revision = commit.to_string();
+        let (legacy, revision) = (&migration.legacy, commit.to_string());
         let page = legacy.commits(&Credential::Operator, &theirs.name, &revision, None).await?;
-        name = page.items.iter().find_map(|ancestor| branch_at(ancestor.id));
+        let mut at_ancestors = page.items.iter().map(|ancestor| branches_at(ancestor.id));
+        standing = at_ancestors.find(|names| !names.is_empty()).unwrap_or_default();
     }
-    Ok(name.filter(|name| *name != RefName::main().short()).map(str::to_owned))
+    let name = match standing[..] {
+        [] => return Ok(None),
+        [only] => only,
+        _ => choose_default(migration, &theirs.name, &standing).await?,
+    };
+    Ok((name != RefName::main().short()).then(|| name.to_owned()))
+}
+
+/// Which of several branches that stand at the default commit is the default.
+async fn choose_default<'a>(
+    migration: &Migration,
+    repository: &RepositoryName,
+    standing: &[&'a str],
+) -> Result<&'a str> {
+    let mut stated = migration.legacy.default_branch(repository).await;
+    if matches!(stated, Ok(None)) {
+        // One false refusal must not pass for a hub that has no git, since the choice is for good.
+        stated = migration.legacy.default_branch(repository).await;
+    }
+    let find = |name: &str| standing.iter().copied().find(|it| *it == name);
+    let usual = Vec::from_iter(USUAL_DEFAULTS.into_iter().filter_map(find));
+    match stated {
+        Ok(Some(name)) if let Some(name) = find(&name) => return Ok(name),
+        // The API takes `main` for granted, so it is doubted only where something speaks against it.
+        Ok(None) if usual == [RefName::main().short()] => return Ok(usual[0]),
+        Err(error) if error.absent().is_some() => return Err(error.into()),
+        Ok(_) | Err(_) => {}
+    }
+    let guess = usual.first().unwrap_or(&standing[0]);
+    let detail = format!(
+        "several branches stand at its default commit, and the legacy hub does not say which is the \
+         default. A commit to the default branch would show it. Our guess is {guess}"
+    );
+    migration
+        .require_waived(repository, vec![Obstacle::new(Reason::DefaultBranch, detail)])
+        .await?;
+    Ok(guess)
 }
 
 /// A hub has one rule for all such names, so it is asked about only one.

@@ -5,16 +5,18 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
+use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Absent};
 use tessera_runtime::fault;
 use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, Resumable, WriteOptions};
 
 use super::{Course, REQUESTS_AT_ONCE, Strand, Wanted};
 use crate::work::Haste;
-use crate::{Error, Migration, Result};
+use crate::{Error, Migration, Obstacle, Reason, Result};
 
 /// How many bad files one attempt names before it gives up on the rest.
 const MAX_NAMED: usize = 20;
+const PATH_CHARACTERS_SHOWN: usize = 200;
 
 impl Migration {
     /// Copies small files side by side and then the rest, newest first, going on past those that are bad.
@@ -89,6 +91,7 @@ impl Migration {
                 self.store.write(repository, claim, options, body).await
             }
         };
+        let path = if file.path.is_empty() { "an uncommitted object" } else { &file.path };
         let reason = match written {
             Ok(_) | Err(store::Error::Purged { .. }) => return Ok(()),
             // The wrong bytes may have been sent long ago. The store has forgotten them, and the hub
@@ -99,12 +102,11 @@ impl Migration {
                 format!("the legacy hub's bytes have another hash, {actual}")
             }
             Err(store::Error::Body(cause)) => match cause.downcast_ref() {
-                Some(Error::Legacy(error)) => self.blame(name, error.clone()).await?,
+                Some(Error::Legacy(error)) => self.blame(name, path, error.clone()).await?,
                 _ => return Err(store::Error::Body(cause).into()),
             },
             Err(error) => return Err(error.into()),
         };
-        let path = if file.path.is_empty() { "an uncommitted object" } else { &file.path };
         Err(Error::BadFiles(vec![format!("{path} (SHA-256 {sha256}): {reason}")]))
     }
 
@@ -143,7 +145,7 @@ impl Migration {
             |reason: &str| Error::BadFiles(vec![format!("{path} (commit {commit}): {reason}")]);
         let content = match self.legacy.read_inline(&repository.name, commit, path).await {
             Ok(content) => content,
-            Err(error) => return Err(bad(&self.blame(&repository.name, error).await?)),
+            Err(error) => return Err(bad(&self.blame(&repository.name, path, error).await?)),
         };
         self.metrics.copied_bytes.inc_by(content.len() as u64);
         let file = File::inline(&content);
@@ -159,14 +161,42 @@ impl Migration {
         }
     }
 
+    /// Hides an inline file that the hub cannot be asked for, if the operator agrees. Its SHA-256 is
+    /// unknown, so it is given a tombstone under a hash that no bytes have.
+    pub(crate) async fn leave_behind(
+        &self,
+        repository: &Repository,
+        path: &str,
+        blob: BlobId,
+        size: u64,
+    ) -> Result<File> {
+        let shown = format!("{path:.PATH_CHARACTERS_SHOWN$}");
+        let detail =
+            format!("a proxy could read `..` in {shown:?}, so the hub is not asked for it");
+        self.require_waived(&repository.name, vec![Obstacle::new(Reason::FileName, detail)])
+            .await?;
+        let mut sha256 = Sha256([0; 32]);
+        sha256.0[..blob.0.len()].copy_from_slice(&blob.0);
+        self.store.purge(repository.id, &[sha256]).await?;
+        Ok(File { sha256, size, blob, lfs: false })
+    }
+
     /// What is wrong with a file that could not be read, or an error if the file is not to blame.
-    async fn blame(&self, name: &RepositoryName, error: legacy::Error) -> Result<String> {
+    async fn blame(
+        &self,
+        name: &RepositoryName,
+        path: &str,
+        error: legacy::Error,
+    ) -> Result<String> {
         match (&error, error.absent()) {
             (legacy::Error::Refused(_), None | Some(Absent::Entry | Absent::Object))
             | (legacy::Error::WrongSize { .. }, _) => {}
             // A hub that keeps failing on one file may have lost it, unless it fails on everything.
             (legacy::Error::Unknown { .. }, _) => drop(self.legacy.repository(name).await?),
             _ => return Err(error.into()),
+        }
+        if error.is_outage() {
+            return Err(Error::NotServed(path.to_owned(), error));
         }
         Ok(error.to_string())
     }

@@ -23,12 +23,12 @@ pub(crate) async fn correct_refs(
 ) -> Result<Vec<(RefName, Head)>> {
     let metadata = &migration.metadata;
     correct(metadata, repository, |Ref(head)| head.as_mut()).await?;
-    let corrected = correct(metadata, repository, |ImportedRef(_, head, _)| Some(head)).await?;
+    let corrected = correct(metadata, repository, |ImportedRef(_, head, ..)| Some(head)).await?;
     if corrected.is_empty() {
         return Ok(Vec::new());
     }
     let now = BTreeMap::from_iter(migration.catalog.refs(repository).await?);
-    let corrected = corrected.into_iter().map(|ImportedRef(name, head, _)| (name, head));
+    let corrected = corrected.into_iter().map(|ImportedRef(name, head, ..)| (name, head));
     Ok(corrected.filter(|(name, head)| now.get(name).is_some_and(|now| now != head)).collect())
 }
 

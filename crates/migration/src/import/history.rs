@@ -10,13 +10,14 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{
     BlobId, Commit, CommitId, Edit, File, Head, IndexedFromStart, PointerLength, RefName,
-    Repository, Run, TagObject, TreeId,
+    Repository, TagObject, TreeId,
 };
-use tessera_legacy::{self as legacy, Files, Object};
+use tessera_legacy::{self as legacy, Files, Object, fits_a_url};
 use tessera_metadata::{Transaction, Version};
 use tessera_store::Purges;
 
 use super::ancestry::{Ancestry, Lineage};
+use super::oversized::{cut_text, is_too_long, long_path, record_bytes};
 use super::tags::AnnotatedTags;
 use super::trees::Trees;
 use super::{Import, Occasion, REQUESTS_AT_ONCE, Wanted};
@@ -55,10 +56,7 @@ struct Pending {
 
 impl Pending {
     fn message_bytes(&self) -> usize {
-        let legacy::Commit { title, message, authors, .. } = &self.commit;
-        let runs = self.lineage.merge.as_ref().map_or(0, |merge| merge.runs.len());
-        let text: usize = [title, message].into_iter().chain(authors).map(String::len).sum();
-        text + runs * size_of::<Run>()
+        record_bytes(&self.commit, &self.lineage)
     }
 }
 
@@ -91,8 +89,12 @@ impl Import<'_> {
         let limit =
             if self.occasion == Occasion::Sealed { SEALED_BATCH_ITEMS } else { BATCH_ITEMS };
         let (mut batch, mut items, mut listed_files) = (Vec::new(), 0, 0);
-        for (place, (commit, lineage)) in unseen.into_iter().enumerate() {
+        for (place, (mut commit, lineage)) in unseen.into_iter().enumerate() {
             let (before, after) = trees.next().await?;
+            let cuts = [cut_text(&mut commit, &lineage), long_path(commit.id, after)];
+            migration
+                .require_waived(&repository.name, cuts.into_iter().flatten().collect())
+                .await?;
             let changes = self.compare(&before, after);
             listed_files += after.len();
             items += 1 + changes.len();
@@ -142,7 +144,7 @@ impl Import<'_> {
             let files = catalog.tree(repository.id, head.tree).files("", "", usize::MAX).await?;
             before.extend(files.into_iter().map(|(path, file)| (path, file.into())));
         }
-        let commit = legacy::Commit { id, title, message, date, authors };
+        let commit = legacy::Commit { id, title, message, mark: None, date, authors };
         let (lineage, changes) = (Lineage { parent, height, merge }, self.compare(&before, files));
         self.store_batch(vec![Pending { commit, lineage, reached_by: None, changes }], &mut stored)
             .await
@@ -184,7 +186,7 @@ impl Import<'_> {
         let mut changes = Vec::new();
         for (path, file) in after {
             let old = before.remove(&**path);
-            if old != Some(file) {
+            if old != Some(file) && !is_too_long(path) {
                 changes.push((path.clone(), Some(*file)));
                 self.wanted.extend(file.sha256.map(|sha256| Wanted {
                     object: Object { sha256, size: file.size },
@@ -245,18 +247,23 @@ impl Import<'_> {
     }
 
     async fn copy_inline_files(&self, batch: &[Pending]) -> Result<BTreeMap<BlobId, File>> {
-        let mut places = BTreeMap::<BlobId, (CommitId, String)>::new();
+        let mut places = BTreeMap::<BlobId, (CommitId, String, u64)>::new();
         for Pending { commit, changes, .. } in batch {
             for (path, file) in changes {
-                if let Some(legacy::File { blob, sha256: None, .. }) = file {
-                    places.entry(*blob).or_insert_with(|| (commit.id, path.clone()));
+                if let Some(legacy::File { blob, sha256: None, size, .. }) = file
+                    && places.get(blob).is_none_or(|(_, other, _)| !fits_a_url(other))
+                {
+                    places.insert(*blob, (commit.id, path.clone(), *size));
                 }
             }
         }
         let (migration, repository) = (self.migration, self.repository);
         let paced = self.occasion == Occasion::Backlog;
-        let copy = |(blob, (commit, path)): (BlobId, (CommitId, String))| async move {
-            let file = migration.copy_inline(repository, commit, &path, blob).await?;
+        let copy = |(blob, (commit, path, size)): (BlobId, (CommitId, String, u64))| async move {
+            let file = match fits_a_url(&path) {
+                true => migration.copy_inline(repository, commit, &path, blob).await?,
+                false => migration.leave_behind(repository, &path, blob, size).await?,
+            };
             if paced {
                 migration.pace(file.size, Haste::Ordinary).await;
             }
@@ -274,11 +281,12 @@ impl Import<'_> {
         let (migration, repository) = (self.migration, self.repository);
         let mut tree = migration.catalog.tree(repository.id, TreeId::default());
         let mut commits = Vec::new();
+        let is_long = together[0].message_bytes() > MESSAGE_BYTES_TOGETHER;
         for Pending { commit, lineage, reached_by, changes } in together {
             let (Lineage { parent, height, merge }, edit) = (lineage, edit_of(changes, inline));
             tree.turn_to(parent.map(|parent| stored.heads[&parent].tree).unwrap_or_default());
             tree.apply(&edit).await?;
-            let legacy::Commit { id, title, message, date, authors } = commit;
+            let legacy::Commit { id, title, message, date, authors, .. } = commit;
             let commit =
                 Commit { parent, height, tree: tree.id(), title, message, authors, date, merge };
             stored.heads.insert(id, commit.head(id));
@@ -291,6 +299,10 @@ impl Import<'_> {
                 .catalog
                 .index_paths(&mut writes, repository.id, *id, reached_by, edit)
                 .await?;
+        }
+        if is_long {
+            let rest = std::mem::replace(&mut writes, Transaction::new(repository.id.partition()));
+            self.store(rest, stored).await?;
         }
         if std::mem::take(&mut stored.has_no_commit) {
             writes.put(&repository.id.key(), &IndexedFromStart);

@@ -13,6 +13,7 @@ mod copy;
 mod correction;
 mod history;
 mod order;
+mod oversized;
 mod refs;
 mod short_ids;
 mod strand;
@@ -31,6 +32,7 @@ use tessera_store::{Purged, RepositoryId, Root};
 pub(crate) use conventions::keep_conventions;
 pub(crate) use correction::correct_refs;
 pub(crate) use order::correct_order;
+pub(crate) use oversized::{is_too_long, long_path};
 pub(crate) use strand::{Course, Strand, StrandId, Wanted};
 
 use crate::work::Task;

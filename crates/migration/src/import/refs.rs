@@ -7,13 +7,16 @@
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
-use tessera_catalog::{AppliedAnew, CommitId, Head, ImportedRef, RefName, RefsWritten, Repository};
-use tessera_metadata::{MAX_OPERATIONS, Transaction};
+use tessera_catalog::{CommitId, Head, ImportedRef, RefName, RefsWritten, Repository};
+use tessera_metadata::{MAX_BYTES, MAX_OPERATIONS, Transaction};
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 
 use crate::backwards::Listing;
 use crate::{Error, Migration, Result};
+
+/// A change spells its ref's name in one condition, two keys and one record.
+const NAMES_PER_CHANGE: usize = 4;
 
 impl Migration {
     /// Makes these the repository's only refs. `seen` must have been read before they were listed,
@@ -26,11 +29,12 @@ impl Migration {
     ) -> Result<()> {
         assert!(!seen.authority.is_switched(), "a switched repository's refs are its users'");
         let (mut old, deletions_ended) = (listing.imported.clone(), listing.deletions_ended());
-        let mut changes = Vec::new();
+        let (mut changes, epoch) = (Vec::new(), self.epoch());
         for (name, head) in heads {
             let ended = deletions_ended.get(&name).copied().unwrap_or(0);
-            let (old, new) = (old.remove(&name), ImportedRef(name.clone(), head, ended));
-            if old.as_ref().is_none_or(|old| (old.value.1, old.value.2) != (head, ended)) {
+            let (old, new) = (old.remove(&name), ImportedRef(name.clone(), head, ended, epoch));
+            let known = old.as_ref().map(|old| (old.value.1, old.value.2, old.value.3));
+            if known != Some((head, ended, epoch)) {
                 changes.push((name, old.map(|old| old.version), Some(new)));
             }
         }
@@ -42,7 +46,9 @@ impl Migration {
             version =
                 now.filter(|now| !now.authority.is_switched()).map_or(version, |now| now.version);
         }
-        for batch in changes.chunks((MAX_OPERATIONS - 1) / 2) {
+        let longest = changes.iter().map(|(name, ..)| name.short().len()).max().unwrap_or(1);
+        let that_fit = MAX_BYTES / 2 / (NAMES_PER_CHANGE * longest).max(1);
+        for batch in changes.chunks(that_fit.clamp(1, (MAX_OPERATIONS - 1) / 2)) {
             let mut transaction = Transaction::new(seen.id.partition());
             transaction.require(&self.catalog.name_key(&seen.name), Some(version));
             transaction.put(&seen.id.key(), &RefsWritten);
@@ -89,22 +95,5 @@ impl Migration {
         commit: CommitId,
     ) -> Result<bool> {
         Ok(self.catalog.reaches(repository, head.commit, commit).await?)
-    }
-
-    /// Tells `verify` that this legacy commit needs no branch of its own.
-    pub async fn note_applied_anew(
-        &self,
-        repository: RepositoryId,
-        commit: CommitId,
-    ) -> Result<()> {
-        Ok(self.metadata.put(&AppliedAnew::key(repository, commit), &AppliedAnew).await?)
-    }
-
-    pub(crate) async fn was_applied_anew(
-        &self,
-        repository: RepositoryId,
-        commit: CommitId,
-    ) -> Result<bool> {
-        Ok(self.metadata.get(&AppliedAnew::key(repository, commit)).await?.is_some())
     }
 }

@@ -16,6 +16,8 @@ use tessera_legacy::{Object, StoredObject};
 use tessera_metadata::{Key, Record};
 use tessera_store::RepositoryId;
 
+use crate::bounds::{PHRASE_BYTES, shortened};
+
 /// A longer run of versions is cut, so that it too can be shared out. A cut costs at most one
 /// whole file: 2% more space where 90% of each version is shared with the one before.
 const MAX_FILES: usize = 512;
@@ -26,7 +28,7 @@ const WORTHWHILE_BYTES: u64 = 32 << 20;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Wanted {
     pub(crate) object: Object,
-    /// Empty if no commit names it.
+    /// For reports, so a long one is shortened. Empty if no commit names it.
     pub(crate) path: String,
     /// The files that it probably resembles, likeliest first.
     pub(crate) like: Vec<Sha256>,
@@ -78,6 +80,7 @@ impl Strand {
         let mut families = BTreeMap::<String, Vec<Wanted>>::new();
         for mut file in wanted {
             let family = families.entry(family_of(&file.path)).or_default();
+            file.path = shortened(&file.path, PHRASE_BYTES);
             let previous = family.last().map(|previous| previous.object.sha256);
             file.like.extend(previous.filter(|previous| !file.like.contains(previous)));
             family.push(file);

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Authority, Kind, RepositoryRecord};
-use tessera_legacy::{Listed, all_pages};
+use tessera_legacy::Listed;
 use tessera_metadata::{Key, Partition};
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, timeout};
@@ -200,7 +200,7 @@ impl Migration {
         let mut theirs = BTreeMap::<String, u64>::new();
         let listing = async {
             for kind in Kind::ALL {
-                let mut all = all_pages(|cursor| self.legacy.repositories(kind, None, cursor));
+                let mut all = self.list_all(kind, None);
                 while let Some(listed) = all.try_next().await.ok()? {
                     if let Listed::Repository(repository) = listed {
                         *theirs.entry(repository.name.owner().to_owned()).or_default() += 1;

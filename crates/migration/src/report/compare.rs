@@ -3,14 +3,15 @@
 //!
 //! Invariant (kept): a repository passes only if every commit that a legacy ref reaches is here
 //! with the same tree, and every legacy file, unless it was purged, was read back with its hash,
-//! from the object store and not from a cache. That read may be an earlier round's (`file_reader.rs`).
+//! from the object store and not from a cache. That read may be an earlier round's (`file_reader.rs`),
+//! until the round is about to release the hub (`last_reading.rs`).
 //!
 //! Each ref's history is listed whole here, whereas the import pieces it together from short
 //! listings, so that the two check each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tessera_catalog::{
     Commit, CommitId, File, Head, RefName, Repository, RepositoryName, TagObject,
 };
@@ -19,13 +20,13 @@ use tessera_legacy::{
 };
 
 use super::impostor::ADVICE;
-use super::read_back::Contents;
+use super::read_back::{Content, Contents};
 use super::verdict::Verdict;
-use crate::import::{Import, Occasion, correct_order, correct_refs};
+use crate::import::{Import, Occasion, correct_order, correct_refs, is_too_long, long_path};
 use crate::listing::is_listed;
 use crate::shadowed::{Recovery, shadowed};
 use crate::unsupported::{broken_refs, unsupported};
-use crate::{Error, Goal, Migration, Obstacle, Reason, Result};
+use crate::{Cause, Error, Goal, Migration, Obstacle, Reason, Result};
 
 const TREES_AT_ONCE: usize = 8;
 const PAGE_COMMITS: usize = 1000;
@@ -39,8 +40,15 @@ impl Migration {
             return self.judge_denial(name, verdict).await;
         };
         if self.legacy.refuses_operator(name).await? {
-            verdict.problems.push(format!("TESSERA_LEGACY_TOKEN may not write to it, {ADVICE}"));
-            return Ok(());
+            let detail = format!(
+                "TESSERA_LEGACY_TOKEN may not write to it. Either it is closed to everybody, as an \
+                 archived repository is, or the token is refused, {ADVICE}"
+            );
+            let obstacles = vec![Obstacle::new(Reason::Closed, detail)];
+            verdict.add(self.apply_waivers(&name.to_string(), obstacles).await?);
+            if !verdict.problems.is_empty() {
+                return Ok(());
+            }
         }
         let Some(ours) = self.copy_to_compare(&theirs, verdict).await? else { return Ok(()) };
 
@@ -49,6 +57,9 @@ impl Migration {
         let mut obstacles = unsupported(&theirs, &refs, &self.legacy.other_refs(name).await?);
         obstacles.retain(|obstacle| obstacle.reason != Reason::Gated || !ours.private);
         obstacles.extend(self.hidden_since_switch(&ours, &theirs).await?);
+        if !verdict.is_unswitched {
+            obstacles.extend(Box::pin(self.try_tokens(name)).await?);
+        }
         let mut judged = self.apply_waivers(&name.to_string(), obstacles).await?;
         if !verdict.is_unswitched {
             // A waiver allows a gated repository to become private, and not to stay public.
@@ -61,7 +72,7 @@ impl Migration {
             import.want_all_objects().await?;
             import.history(&refs).await?.broken_refs
         } else {
-            self.take_in_late(&ours, &refs, &objects, verdict).await?
+            self.take_in_late(&ours, &mut refs, &objects, verdict).await?
         };
         verdict.add(self.apply_waivers(&name.to_string(), broken_refs(&broken)).await?);
         let old_copies = self.settle_old_names(&ours).await?;
@@ -69,6 +80,7 @@ impl Migration {
         // The head came by another route, and before the refs. So it shows whether they were stale.
         if let Some(head) = theirs.commit
             && self.catalog.commit_by_id(ours.id, head).await?.is_none()
+            && !self.was_refused(ours.id, head).await?
         {
             let detail =
                 format!("the legacy hub calls {head} its head, but lists no ref that has it");
@@ -79,9 +91,8 @@ impl Migration {
         let pinned = self.lacking_pinned(&ours, &old_copies).await?;
         verdict.add(self.apply_waivers(&name.to_string(), pinned).await?);
         for legacy::StoredObject { object: Object { sha256, size }, .. } in objects {
-            contents
-                .entry(sha256)
-                .or_insert(("an uncommitted object".to_owned(), File::lfs(sha256, size)));
+            let (path, file) = ("an uncommitted object".to_owned(), File::lfs(sha256, size));
+            contents.entry(sha256).or_insert(Content { path, commit: None, file });
         }
         verdict.notes.extend(self.early_purges(ours.id).await?.iter().map(|sha256| {
             format!(
@@ -89,7 +100,15 @@ impl Migration {
                  the legacy hub directly since, it must be uploaded again through a gateway"
             )
         }));
-        self.read_all_back(&ours, contents, verdict).await
+        for copy in old_copies.into_iter().chain([ours.id]) {
+            verdict.notes.extend(self.notes_on_dropped(copy).await?);
+            verdict.notes.extend(self.notes_on_revived(copy).await?);
+        }
+        self.read_all_back(&ours, contents, verdict).await?;
+        if verdict.is_recovered && verdict.problems.is_empty() {
+            self.note_recovered(&theirs, ours.id).await?;
+        }
+        Ok(())
     }
 
     /// An obstacle if a repository is public here, although its owner has hidden it on the legacy hub.
@@ -112,7 +131,9 @@ impl Migration {
         let ours = self.catalog.lookup(name).await?;
         let is_held =
             ours.is_some_and(|ours| !ours.deleted && ours.authority.legacy_id().is_some());
-        if is_held || is_listed(&*self.legacy, name).await? {
+        // This round has listed the name, so a copy of it was hardly deleted before the start.
+        let is_set_aside = !self.denials(name, &[Cause::BeforeTheStart]).await?.is_empty();
+        if is_held || is_set_aside || is_listed(self, name).await? {
             self.report_denial(name, "the legacy hub says that it is not there", verdict).await?;
         }
         Ok(())
@@ -226,14 +247,19 @@ impl Migration {
             commits.extend(theirs);
         }
 
-        let trees = stream::iter(commits).map(|id| self.compare_tree(ours, id));
+        let trees =
+            stream::iter(commits).map(|id| self.compare_tree(ours, id).map_ok(move |it| (id, it)));
         let (mut trees, mut contents) = (trees.buffered(TREES_AT_ONCE).boxed(), Contents::new());
-        while let Some((files, found)) = trees.try_next().await? {
+        while let Some((id, (files, found))) = trees.try_next().await? {
             verdict.commits += 1;
             verdict.problems.extend(found.problems);
             verdict.notes.extend(found.notes);
             verdict.waived.extend(found.waived);
-            contents.extend(files.into_iter().map(|(path, file)| (file.sha256, (path, file))));
+            contents.extend(
+                files
+                    .into_iter()
+                    .map(|(path, file)| (file.sha256, Content { path, commit: Some(id), file })),
+            );
         }
         for (name, Head { commit, .. }) in correct_refs(self, ours.id).await? {
             verdict.notes.push(format!(
@@ -273,6 +299,10 @@ impl Migration {
         if theirs != listed {
             theirs = confirm_files(legacy, &ours.name, id, theirs, true).await?;
         }
+        let is_left_out =
+            |entry: &mut (String, _)| is_too_long(&entry.0) && !listed.contains(entry);
+        let left_out = long_path(id, &theirs.extract_if(.., is_left_out).collect());
+        found.add(self.apply_waivers(&ours.name.to_string(), Vec::from_iter(left_out)).await?);
         if theirs == listed {
             return Ok((files, found));
         }

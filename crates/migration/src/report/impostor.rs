@@ -2,7 +2,7 @@
 //! private repositories seem not to exist, so they would be neither copied nor missed.
 //!
 //! Invariant (kept): no verification passes with a token that is forbidden to write to a repository
-//! that it sees (`compare.rs`), or that still fails to see one that a user's token saw (here).
+//! that it sees, unless the operator says that it is closed (`compare.rs`), or that still fails to see one that a user's token saw (here).
 //! A token is *proved* once it may write to a repository that its holder has no ordinary right to.
 //! No verification passes with an unproved token that has replaced a proved one, unless an
 //! inventory vouches for the listing.
@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tessera_catalog::RepositoryName;
-use tessera_legacy::Error as LegacyError;
+use tessera_legacy::{Error as LegacyError, Identity};
 use tessera_metadata::{Key, Record, Transaction};
 
 use super::verdict::Finding;
@@ -21,8 +21,8 @@ use crate::{Migration, Result};
 pub(super) const ADVICE: &str = "so it is not an operator's, and other repositories may be hidden \
     from it: correct it on every node, and run `tessera migrate start` again";
 
-/// How many other owners' repositories are tried. One may be closed to everybody's writes.
-const OWNERS_TRIED: usize = 3;
+/// How many repositories are tried, since any of them may be closed to everybody's writes.
+const REPOSITORIES_TRIED: usize = 16;
 
 /// What is known of this node's operator's token.
 pub(crate) struct Evidence {
@@ -54,6 +54,24 @@ impl Record for Proved {
     const TABLE: &'static str = "migration-proved";
 }
 
+/// Whether a token's holder acts for this owner, and so needs no operator's rights there.
+pub(crate) fn is_holders(holder: &Identity, owner: &str) -> bool {
+    holder.user == owner || holder.organisations.contains_key(owner)
+}
+
+/// The repositories on which to try a token: first one of each owner's, and then the rest. Each
+/// part is taken from both ends of the list, since the oldest are the likeliest to be closed.
+pub(crate) fn trial_order<'a>(
+    listed: impl Iterator<Item = &'a RepositoryName>,
+) -> Vec<&'a RepositoryName> {
+    let (listed, mut owners) = (Vec::from_iter(listed), BTreeSet::new());
+    let from_both_ends =
+        listed.iter().zip(listed.iter().rev()).flat_map(|(&one, &other)| [one, other]);
+    let (firsts, rest): (Vec<_>, Vec<_>) =
+        from_both_ends.take(listed.len()).partition(|name| owners.insert(name.owner()));
+    firsts.into_iter().chain(rest).take(REPOSITORIES_TRIED).collect()
+}
+
 impl Migration {
     /// Records that a user sees this repository, and this node's operator's token does not.
     pub(crate) async fn note_hidden(&self, hidden: RepositoryName) -> Result<()> {
@@ -69,17 +87,13 @@ impl Migration {
         listed: impl IntoIterator<Item = &RepositoryName>,
     ) -> Result<Evidence> {
         let holder = self.legacy.operator().await?;
-        let mut owners = BTreeSet::new();
-        if let Some(holder) = &holder {
+        if holder.is_some() {
             self.refusals.note_operator_named().await?;
-            owners.extend(holder.organisations.keys().chain([&holder.user]).map(String::as_str));
         }
-        let mut others = Vec::new();
-        for name in listed {
-            if others.len() < OWNERS_TRIED && owners.insert(name.owner()) {
-                others.push(name);
-            }
-        }
+        let is_anothers = |name: &&RepositoryName| {
+            holder.as_ref().is_none_or(|holder| !is_holders(holder, name.owner()))
+        };
+        let others = trial_order(listed.into_iter().filter(is_anothers));
         if holder.is_none() && others.is_empty() {
             return Err(LegacyError::OperatorRejected.into());
         }

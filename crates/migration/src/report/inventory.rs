@@ -56,7 +56,7 @@ impl Migration {
             || self.progress(&name).await?.is_some()
             || !self.formers(&name).await?.is_empty();
         // The round itself reports a repository that the hub shows, and whose name is in use here.
-        if was_found || is_switched(&record) && self.incarnation_there(&name).await?.is_some() {
+        if was_found || is_switched(&record) && self.has_namesake_there(&name).await? {
             return Ok(None);
         }
         let detail = format!("{source}, but Tessera has not found it on the legacy hub");

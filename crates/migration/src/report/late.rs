@@ -1,26 +1,30 @@
 //! Takes in what reached the legacy hub after a repository's switch.
 //!
 //! Invariant (kept): a late object gets a root and a late commit a branch, so neither is lost with
-//! the legacy hub. No ref of the repository's users is moved.
+//! the legacy hub. No ref of the repository's users is moved. Only a commit that its gateway has
+//! refused is left out (`missed.rs`).
 
+use futures::TryStreamExt;
 use tessera_catalog::{CommitId, Error as CatalogError, Head, RefName, Repository};
-use tessera_legacy::StoredObject;
+use tessera_legacy::{Credential, StoredObject, all_commits};
 use tessera_store::RepositoryId;
 
 use super::verdict::Verdict;
-use crate::backwards::lost;
+use crate::backwards::{Heads, by_name, has_namesake, lost};
 use crate::import::{Import, Occasion, Wanted};
+use crate::missed::branch_for;
 use crate::{Migration, Obstacle, Reason, Result};
 
 impl Migration {
-    /// Returns the refs for which the legacy hub shows no commit.
+    /// Takes the refused commits off `refs`. Returns the refs for which the legacy hub shows no commit.
     pub(super) async fn take_in_late(
         &self,
         ours: &Repository,
-        refs: &[(RefName, CommitId)],
+        refs: &mut Vec<(RefName, CommitId)>,
         objects: &[StoredObject],
         verdict: &mut Verdict,
     ) -> Result<Vec<RefName>> {
+        self.leave_out_refused(ours, refs, verdict).await?;
         let wanted = objects.iter().cloned().map(Wanted::from);
         let late = self.lacking(ours.id, wanted.collect()).await?;
         let mut import = Import::new(self, ours, Occasion::Late);
@@ -34,6 +38,33 @@ impl Migration {
         }
         self.keep_late_refs(ours, imported.heads, verdict).await?;
         Ok(imported.broken_refs)
+    }
+
+    async fn leave_out_refused(
+        &self,
+        ours: &Repository,
+        refs: &mut Vec<(RefName, CommitId)>,
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        let at_switch = self.imported_refs(ours.id).await?;
+        for (name, listed) in std::mem::take(refs) {
+            let before = at_switch.get(&name).map(|head| head.commit);
+            let mut head = Some(listed);
+            while let Some(commit) = head
+                && head != before
+                && matches!(name, RefName::Branch(_))
+                && !self.may_import(ours.id, commit).await?
+            {
+                verdict.notes.push(format!(
+                    "legacy commit {commit} missed the switch and was refused, so it is left out"
+                ));
+                let mut earlier =
+                    all_commits(&*self.legacy, &Credential::Operator, &ours.name, commit, 1, 2);
+                head = earlier.try_next().await?.map(|parent| parent.id);
+            }
+            refs.extend(head.map(|head| (name, head)));
+        }
+        Ok(())
     }
 
     /// Imports the commits that were acknowledged under an old name too late for the switch to know.
@@ -64,35 +95,42 @@ impl Migration {
         heads: Vec<(RefName, Head)>,
         verdict: &mut Verdict,
     ) -> Result<()> {
-        let mut at_switch = self.imported_refs(ours.id).await?;
-        for (name, head) in heads {
-            let before = at_switch.remove(&name);
-            if before.is_some_and(|before| before.commit == head.commit) {
+        let (mut at_switch, listed) = (self.imported_refs(ours.id).await?, by_name(&heads));
+        if verdict.is_recovered && at_switch.is_empty() {
+            self.keep_conventions_so_far(ours, &heads).await?;
+        }
+        for (name, head) in &heads {
+            let (before, commit) = (at_switch.remove(name), head.commit);
+            if before.is_some_and(|before| before.commit == commit) {
                 continue;
             }
-            if verdict.is_recovered && self.recover_ref(ours.id, &name, head).await? {
+            if verdict.is_recovered && self.recover_ref(ours.id, name, *head).await? {
                 continue;
             }
-            let commit = head.commit;
-            if self.all_applied_anew(ours.id, before, head).await? {
+            if self.all_applied_anew(ours.id, before, *head).await? {
                 verdict.notes.push(format!(
                     "legacy commit {commit} missed the switch, and was applied anew"
                 ));
                 continue;
             }
-            let stem: String = name
-                .short()
-                .chars()
-                .take(48)
-                .filter(|it| it.is_ascii_alphanumeric() || "-_".contains(*it))
-                .collect();
-            let branch = RefName::Branch(format!("legacy-{stem}-{:.12}", commit.to_string()));
+            self.doubt_listing(ours, &listed, name, verdict).await?;
+            if let Some(before) = before
+                && self.reaches(ours.id, before, commit).await?
+            {
+                verdict.notes.push(format!(
+                    "{name} was moved back to commit {commit} on the legacy hub after the switch, \
+                     but not here"
+                ));
+                continue;
+            }
+            let branch = branch_for(name, commit);
             // A tombstone means that the owner has seen the branch, and deleted it.
             if self.metadata.get(&branch.key(ours.id)).await?.is_none() {
-                match self.catalog.create_ref(ours, &branch, head).await {
+                match self.catalog.create_ref(ours, &branch, *head).await {
                     Ok(()) | Err(CatalogError::RefExists(_)) => {}
                     Err(error) => return Err(error.into()),
                 }
+                self.drop_needless_branch(ours.id, name, commit).await?;
             }
             verdict.notes.push(format!(
                 "{name} moved to commit {commit} on the legacy hub after the switch, by a write that \
@@ -100,31 +138,37 @@ impl Migration {
                 branch.short()
             ));
         }
-        let deleted = at_switch.into_keys();
-        verdict.notes.extend(deleted.map(|name| {
-            format!("{name} was deleted on the legacy hub after the switch, but not here")
-        }));
+        for name in at_switch.into_keys() {
+            self.doubt_listing(ours, &listed, &name, verdict).await?;
+            verdict.notes.push(format!(
+                "{name} was deleted on the legacy hub after the switch, but not here"
+            ));
+        }
         Ok(())
     }
 
-    /// Whether a ref only moved forward from `before`, and only by commits that were applied anew.
-    async fn all_applied_anew(
+    /// Fails, so that the refs are listed again, unless a second route agrees on where this one stands.
+    async fn doubt_listing(
         &self,
-        repository: RepositoryId,
-        before: Option<Head>,
-        head: Head,
-    ) -> Result<bool> {
-        let mut next = Some(head.commit);
-        while let Some(id) = next {
-            if before.is_some_and(|before| before.commit == id) {
-                return Ok(true);
-            }
-            if !self.was_applied_anew(repository, id).await? {
-                break;
-            }
-            next =
-                self.catalog.commit_by_id(repository, id).await?.and_then(|commit| commit.parent);
+        ours: &Repository,
+        listed: &Heads<'_>,
+        name: &RefName,
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        // The hub rewrites these by itself, at any time.
+        if matches!(name, RefName::Other(_)) {
+            return Ok(());
         }
-        Ok(false)
+        let agrees = match self.head_by_another_route(ours, listed, name).await? {
+            Some(other) if listed.get(name).is_some_and(|head| head.commit == other) => true,
+            Some(other) => self.was_refused(ours.id, other).await?,
+            // Such a ref is asked for by its full name, which not every hub knows.
+            None => !listed.contains_key(name) || has_namesake(listed, name),
+        };
+        if agrees {
+            return Ok(());
+        }
+        let detail = format!("the legacy hub's list of refs disagrees with its answer for {name}");
+        self.report_denial(&ours.name, &detail, verdict).await
     }
 }

@@ -6,14 +6,17 @@ mod figures;
 mod file_reader;
 mod impostor;
 mod inventory;
+mod last_reading;
 mod late;
 mod plan;
 mod priority_sample;
 mod read_back;
 mod roll;
+mod standstill;
 mod status;
 mod tokens;
 mod unmatched;
+mod vanished;
 mod verdict;
 mod verify;
 
@@ -21,7 +24,9 @@ pub(crate) use census::Census;
 pub use figures::{
     AccountStatus, Blocked, Phase, Remaining, RepositoryStatus, Stage, Status, Tally,
 };
+pub(crate) use impostor::{is_holders, trial_order};
 pub use plan::Plan;
+pub(crate) use standstill::Standstill;
 pub use verdict::{Basis, Finding, ReadEarlier, Reread, Verification};
 pub(crate) use verify::MAX_FAILURES;
 

@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::{Chunker, Hash};
-use tessera_legacy::{Absent, Listed, Object, all_pages};
+use tessera_legacy::{Absent, Listed, Object};
 use tessera_runtime::{background, random};
 use tokio::time::Instant;
 
@@ -97,7 +97,7 @@ impl Migration {
         // The names are read first, since a cursor may not last for as long as the rest takes.
         let mut names = Vec::new();
         for kind in Kind::ALL {
-            let mut all = all_pages(|cursor| self.legacy.repositories(kind, None, cursor));
+            let mut all = self.list_all(kind, None);
             while let Some(listed) = all.try_next().await? {
                 let Listed::Repository(theirs) = listed else { continue };
                 names.extend(selection.covers(&theirs.name).then_some(theirs.name));

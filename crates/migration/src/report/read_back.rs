@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::{File, ReadBack, Repository};
+use tessera_catalog::{CommitId, File, ReadBack, Repository};
 use tessera_chunking::Sha256;
 use tessera_legacy::Object;
 use tessera_metadata::Transaction;
+use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 use tokio::time::{Instant, sleep};
 
@@ -34,11 +35,18 @@ const ON_THE_SPOT_BYTES: u64 = 32 << 20;
 const SHORTEST_POLL: Duration = Duration::from_millis(20);
 const LONGEST_POLL: Duration = Duration::from_secs(5);
 
-/// The files to read back, each with a name to report it by.
-pub(super) type Contents = BTreeMap<Sha256, (String, File)>;
+/// A file to read back, and one place at which the legacy hub has it.
+#[derive(Clone)]
+pub(super) struct Content {
+    pub(super) path: String,
+    pub(super) commit: Option<CommitId>,
+    pub(super) file: File,
+}
+
+pub(super) type Contents = BTreeMap<Sha256, Content>;
 
 impl Migration {
-    /// A large file that fails is copied again, while the legacy hub still has it.
+    /// A file that fails is copied again, while the legacy hub still has it.
     pub(super) async fn read_all_back(
         &self,
         ours: &Repository,
@@ -46,7 +54,7 @@ impl Migration {
         verdict: &mut Verdict,
     ) -> Result<()> {
         let round = self.round_record(verdict.round).await?;
-        let is_large = |files: &[(String, File)]| bytes_of(files) > ON_THE_SPOT_BYTES;
+        let is_large = |files: &[Content]| bytes_of(files) > ON_THE_SPOT_BYTES;
         let mut left: Vec<_> = contents.into_values().collect();
         if is_large(&left) {
             // An interrupted attempt may have left jobs, which are still reading.
@@ -57,6 +65,7 @@ impl Migration {
         let mut shared = usize::MAX;
         while is_large(&left) && left.len() < shared {
             shared = left.len();
+            fault::gate("verify-before-sharing").await;
             self.queue_read_backs(ours, &left).await?;
             self.await_read_backs(ours, &round).await?;
             left = self.without_valid_records(ours.id, left, &round, verdict).await?;
@@ -85,33 +94,33 @@ impl Migration {
     async fn without_valid_records(
         &self,
         repository: RepositoryId,
-        files: Vec<(String, File)>,
+        files: Vec<Content>,
         round: &Round,
         verdict: &mut Verdict,
-    ) -> Result<Vec<(String, File)>> {
+    ) -> Result<Vec<Content>> {
         let mut left = Vec::new();
         for batch in files.chunks(BATCH_FILES) {
             let reader = &FileReader::new(self, repository, round);
             let keys: Vec<_> =
-                batch.iter().map(|it| ReadBack::key(repository, it.1.sha256)).collect();
+                batch.iter().map(|it| ReadBack::key(repository, it.file.sha256)).collect();
             let records = batch.iter().zip(self.metadata.get_many(&keys).await?);
-            let checks = records.map(|((_, file), record)| async move {
+            let checks = records.map(|(Content { file, .. }, record)| async move {
                 let Some(record) = record.map(|it| it.value) else { return Ok(None) };
                 Ok::<_, Error>(reader.is_vouched_for(*file, &record).await?.then_some(record))
             });
             let checks = stream::iter(Vec::from_iter(checks)).buffered(FILES_AT_ONCE);
             let valid: Vec<_> = checks.boxed().try_collect().await?;
-            for ((path, file), record) in batch.iter().zip(valid) {
+            for (content, record) in batch.iter().zip(valid) {
                 match record {
-                    Some(record) => verdict.add_file(file.size, record.round, record.began),
-                    None => left.push((path.clone(), *file)),
+                    Some(it) => verdict.add_file(content.file.size, round, it.round, it.began),
+                    None => left.push(content.clone()),
                 }
             }
         }
         Ok(left)
     }
 
-    async fn queue_read_backs(&self, ours: &Repository, files: &[(String, File)]) -> Result<()> {
+    async fn queue_read_backs(&self, ours: &Repository, files: &[Content]) -> Result<()> {
         let partition = self.partition_of(&ours.name);
         for batches in batches(files).chunks(QUEUED_AT_ONCE) {
             let mut transaction = Transaction::new(partition);
@@ -138,23 +147,21 @@ impl Migration {
     async fn read_here(
         &self,
         ours: &Repository,
-        files: Vec<(String, File)>,
+        files: Vec<Content>,
         round: &Round,
         verdict: &mut Verdict,
     ) -> Result<()> {
         let reader = &FileReader::new(self, ours.id, round);
-        let reads = stream::iter(files.clone()).map(|(_, file)| reader.read(file));
+        let reads = stream::iter(files.clone()).map(|content| reader.read(content.file));
         let readings: Vec<_> = reads.buffered(FILES_AT_ONCE).boxed().try_collect().await?;
-        for ((path, file), reading) in files.into_iter().zip(readings) {
+        for (content, reading) in files.iter().zip(readings) {
+            let Content { path, file, .. } = content;
             match reading {
-                Reading::Sound(round, began) => verdict.add_file(file.size, round, began),
+                Reading::Sound(read_in, at) => verdict.add_file(file.size, round, read_in, at),
                 // A purge may come at any time, so it is looked for last.
                 Reading::Faulty(_) if self.store.purged(ours.id, &[file.sha256]).await?[0] => {}
                 Reading::Faulty(mut fault) => {
-                    let object = Object { sha256: file.sha256, size: file.size };
-                    let wanted = Wanted { object, path: path.clone(), like: Vec::new() };
-                    if file.lfs && self.copy_files(&ours.name, ours.id, vec![wanted]).await.is_ok()
-                    {
+                    if self.copy_again(ours, content).await.is_ok() {
                         fault += "; it has now been copied again, so the next round may pass";
                     }
                     verdict.problems.push(format!("{path} (SHA-256 {}): {fault}", file.sha256))
@@ -163,18 +170,28 @@ impl Migration {
         }
         Ok(())
     }
+
+    async fn copy_again(&self, ours: &Repository, content: &Content) -> Result<()> {
+        let Content { path, commit, file } = content;
+        if let Some(commit) = commit.filter(|_| !file.lfs) {
+            return self.copy_inline(ours, commit, path, file.blob).await.map(drop);
+        }
+        let object = Object { sha256: file.sha256, size: file.size };
+        let wanted = Wanted { object, path: path.clone(), like: Vec::new() };
+        self.copy_files(&ours.name, ours.id, vec![wanted]).await
+    }
 }
 
 /// Sizes come from pointers, which may state any number.
-fn bytes_of(files: &[(String, File)]) -> u64 {
-    files.iter().fold(0, |sum, (_, file)| sum.saturating_add(file.size))
+fn bytes_of(files: &[Content]) -> u64 {
+    files.iter().fold(0, |sum, content| sum.saturating_add(content.file.size))
 }
 
 /// Divides files into jobs of about equal size. A file that is larger than that is a job by itself.
-fn batches(files: &[(String, File)]) -> Vec<Vec<File>> {
+fn batches(files: &[Content]) -> Vec<Vec<File>> {
     let most_bytes = BATCH_BYTES.max(bytes_of(files) / USUAL_MOST_JOBS);
     let (mut batches, mut bytes) = (Vec::<Vec<File>>::new(), 0u64);
-    for (_, file) in files {
+    for Content { file, .. } in files {
         bytes = bytes.saturating_add(file.size);
         match batches.last_mut() {
             Some(last) if last.len() < BATCH_FILES && bytes <= most_bytes => last.push(*file),

@@ -19,7 +19,7 @@ use crate::{Migration, Obstacle, Reason, Result, Selection, SetAside};
 impl Migration {
     /// Queues the jobs of a round, and records what the round's listing rests on.
     pub(crate) async fn list_round(&self, round: u64, selection: &Selection) -> Result<()> {
-        let listing = WholeListing::take(&*self.legacy).await?;
+        let listing = WholeListing::take(self).await?;
         let token = self.examine_token(&listing.repositories).await?;
         fault::gate("worker-before-enrolling").await;
 
@@ -31,6 +31,9 @@ impl Migration {
         let partitions = stream::iter(self.metadata.partitions());
         let walks = partitions.map(|each| self.report_unlisted(each, &listing, selection, round));
         walks.buffered(self.partitions_at_once()).boxed().try_collect::<()>().await?;
+        if selection.is_everything() {
+            self.learn_old_names_again().await?;
+        }
         let unservable = self.report_unservable(&listing, selection, round).await?;
         let is_listed = |part: &Selection| {
             let mut others = listing.misnamed.iter().chain(listing.spaces.iter().flatten());
@@ -55,9 +58,15 @@ impl Migration {
         .await
     }
 
-    async fn queue_comparisons(&self, names: Vec<RepositoryName>, round: u64) -> Result<()> {
+    /// A listing is repeated if its worker dies, and must not then start a comparison a second time.
+    pub(super) async fn queue_comparisons(
+        &self,
+        names: Vec<RepositoryName>,
+        round: u64,
+    ) -> Result<()> {
         let partitions = names.iter().map(|name| self.partition_of(name)).collect();
-        let queueing = stream::iter(names).map(|name| self.submit(Task::Verify { name, round }));
+        let queueing =
+            stream::iter(names).map(|name| self.submit_once(Task::Verify { name, round }));
         queueing.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
         self.announce(partitions).await
     }
@@ -79,7 +88,7 @@ impl Migration {
                 continue;
             }
             if !is_adopted(&ours) {
-                if ours.authority.is_switched() && self.incarnation_there(&name).await?.is_some() {
+                if ours.authority.is_switched() && self.has_namesake_there(&name).await? {
                     self.queue_comparisons(vec![name], round).await?;
                 }
                 continue;
@@ -148,7 +157,7 @@ impl Migration {
         Ok(unswitched)
     }
 
-    async fn records_in(&self, partition: Partition) -> Result<Vec<Repository>> {
+    pub(crate) async fn records_in(&self, partition: Partition) -> Result<Vec<Repository>> {
         let mut records = self.metadata.scan_all(Key::<RepositoryRecord>::new(partition));
         let mut found = Vec::new();
         while let Some((key, record)) = records.try_next().await? {
@@ -169,7 +178,7 @@ pub(super) fn unservable(name: &str) -> Obstacle {
         true => Obstacle::new(Reason::Space, "Tessera holds only models and datasets"),
         false => Obstacle::new(
             Reason::RepositoryName,
-            "Tessera cannot serve this name: copy it to another, and delete it on the legacy hub",
+            "Tessera cannot serve this name: copy it to another, and then waive this",
         ),
     }
 }

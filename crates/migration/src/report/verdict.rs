@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
 use tessera_runtime::Timestamp;
 
+use crate::bounds::first_lines;
 use crate::control::HOME;
 use crate::waiver::Judged;
 use crate::{Error, Migration, Result, Selection};
@@ -41,10 +42,10 @@ impl Verdict {
         Self { round, ..Self::default() }
     }
 
-    /// Counts a file that had its hash in a read that began in `round`, at the time `began`.
-    pub(super) fn add_file(&mut self, size: u64, round: u64, began: Timestamp) {
+    /// Counts a file that had its hash in a read that began in round `read_in`, at the time `began`.
+    pub(super) fn add_file(&mut self, size: u64, round: &Round, read_in: u64, began: Timestamp) {
         (self.files, self.bytes) = (self.files + 1, self.bytes + size);
-        if round < self.round {
+        if !round.owns(read_in) {
             self.read_earlier.add(&ReadEarlier { files: 1, bytes: size, oldest: Some(began) });
         }
     }
@@ -67,6 +68,8 @@ pub(super) struct Round {
     pub(super) reread: Reread,
     /// The names in the selection that stand for no repository.
     pub(super) unmatched: Vec<Finding>,
+    /// Stored records have a number here, so its place cannot be given to another field.
+    pub(super) unused: u64,
 }
 
 impl Record for Round {
@@ -80,18 +83,26 @@ impl Round {
 
     /// Whether a read that began in round `number` can count for this one.
     pub(super) fn accepts(&self, number: u64) -> bool {
-        self.reread == Reread::Changed || number >= self.number
+        self.reread != Reread::All || self.owns(number)
+    }
+
+    /// Whether round `number` is this one, or a later one.
+    fn owns(&self, number: u64) -> bool {
+        number >= self.number
     }
 }
 
 /// Which files a round reads although an earlier round has read them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reread {
-    /// Those that failed, and those whose root, packs or objects have changed since.
+    /// Those that failed, and those whose root, packs or objects have changed since. Then all the others,
+    /// if nothing else keeps the round from saying that the legacy hub can be turned off.
     #[default]
     Changed,
     /// Every file.
     All,
+    /// Never the others, because the operator trusts that no disk has decayed.
+    OnlyChanged,
 }
 
 /// The files that a round did not read from their start, because an earlier round had, and nothing
@@ -208,20 +219,37 @@ impl Verification {
 
 impl Migration {
     pub(super) async fn record_verdict(&self, name: String, mut verdict: Verdict) -> Result<()> {
-        verdict.problems.truncate(FINDINGS_KEPT);
-        verdict.notes.truncate(FINDINGS_KEPT);
         let key = Key::<Verdict>::new(self.metadata.partition_of(name.as_bytes())).with(name);
+        if !self.was_asked_for(verdict.round).await? {
+            return Ok(());
+        }
         let seen = self.metadata.get(&key).await?;
         // A worker that stalled must not hide a later round's findings. Nor must one that repeats
         // a job hide a problem that this round has already found.
         let stands = |seen: &Verdict| {
             seen.round > verdict.round || seen.round == verdict.round && !seen.problems.is_empty()
         };
-        if seen.as_ref().is_some_and(|seen| stands(&seen.value)) {
+        if let Some(seen) = seen.as_ref().filter(|seen| stands(&seen.value))
+            && self.was_asked_for(seen.value.round).await?
+        {
             return Ok(());
+        }
+        // What this round's first comparison put right is not found again by its second.
+        if let Some(first) = seen.as_ref().filter(|seen| seen.value.round == verdict.round) {
+            verdict.notes.retain(|note| !first.value.notes.contains(note));
+            verdict.notes.splice(..0, first.value.notes.clone());
+        }
+        for findings in [&mut verdict.problems, &mut verdict.notes, &mut verdict.waived] {
+            *findings = first_lines(&findings[..findings.len().min(FINDINGS_KEPT)]);
         }
         let outcome = self.metadata.put_if(&key, seen.map(|seen| seen.version), &verdict).await?;
         outcome.is_committed().then_some(()).ok_or(Error::Contended)
+    }
+
+    /// A backup copies the count of rounds first, so it can hold jobs and verdicts of later ones.
+    async fn was_asked_for(&self, round: u64) -> Result<bool> {
+        Ok(round <= self.recent_control().await?.rounds_asked
+            || round <= self.current_control().await?.rounds_asked)
     }
 
     /// The record of a round. It is empty if a later round has replaced it.

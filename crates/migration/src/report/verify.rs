@@ -23,7 +23,7 @@ use crate::{Cause, Error, Migration, Result, Selection, SetAside};
 /// After this many failed attempts, a repository is reported as one that could not be checked.
 pub(crate) const MAX_FAILURES: u32 = 3;
 /// What a finding about no one repository is filed under.
-const THE_LISTING: &str = "the listing of the legacy hub";
+pub(super) const THE_LISTING: &str = "the listing of the legacy hub";
 
 impl Migration {
     /// Has workers compare the selected repositories with the legacy hub's. Returns the round.
@@ -61,6 +61,7 @@ impl Migration {
                 basis: basis.clone(),
                 reread,
                 unmatched: Vec::new(),
+                unused: 0,
             };
             transaction.put(&Round::key(), &round);
             let purpose = Purpose::Verify { round: number, selection: selection.clone() };
@@ -76,16 +77,25 @@ impl Migration {
         if control.rounds_asked != round {
             return Err(Error::Superseded);
         }
-        let queues = self.metadata.partitions().map(Key::new).collect();
-        if control.rounds_listed < round
-            || self.any_job(queues, |job| matches!(job.task, Task::Verify { .. })).await?
-        {
-            return Ok(None);
+        let mut unchecked = Vec::new();
+        if self.is_round_going_on(&control).await? {
+            unchecked = self.standstill(round, control.paused).await?;
+            if unchecked.is_empty() {
+                return Ok(None);
+            }
         }
         let set_aside = self.set_aside().await?;
         let mut report = self.add_up(round, &set_aside).await?;
         fault::gate("verify-after-adding-up").await;
         report.whole = control.round_is_whole;
+        if !unchecked.is_empty() && report.problems.is_empty() {
+            // It decides nothing, and perhaps nothing can be written.
+            return Ok(Some(Verification { problems: unchecked, ..report }));
+        }
+        report.problems.extend(unchecked);
+        if report.problems.is_empty() {
+            report.problems = self.vanished(&self.round_record(round).await?.selection).await?;
+        }
         let is_final = report.whole && report.unswitched == 0;
         if is_final && report.problems.is_empty() {
             report.problems = self.last_objections(&report.basis, &set_aside).await?;
@@ -93,6 +103,13 @@ impl Migration {
         report.passed = report.problems.is_empty();
         let is_finished = report.passed && is_final;
         report.legacy_can_be_turned_off = is_finished && report.basis.covers_every_owner();
+        // A finished round lets nodes go without the hub, even if its token is unproved.
+        if is_finished
+            && report.read_earlier.files > 0
+            && self.round_record(round).await?.reread != Reread::OnlyChanged
+        {
+            return self.begin_last_reading(round).await.map(|()| None);
+        }
 
         // A part that passes says nothing of the whole, but a part that fails does.
         let decides = report.whole || !report.passed;
@@ -191,7 +208,7 @@ impl Migration {
             self.reconcile(name).await?;
             return Ok(false);
         }
-        Ok(match self.neighbours.of(&former).await? {
+        Ok(match self.neighbours.of(&former, &self.first_listed().await?).await? {
             Neighbourhood::Stands => true,
             // A script that pushes every hour makes its repository again, also on an empty hub.
             Neighbourhood::Gone => false,
@@ -217,6 +234,10 @@ impl Migration {
             findings.push(Finding::new(THE_LISTING, message));
         }
         findings.extend(self.lost_since_proof().await?);
+        for (name, denial) in self.denied_old_names().await? {
+            let standing = self.apply_waivers(&name.to_string(), vec![denial]).await?.standing;
+            findings.extend(standing.iter().map(|it| Finding::new(&name, it.to_string())));
+        }
         if !basis.covers_every_owner() && self.any_token_was_proved().await? {
             let message = "an earlier TESSERA_LEGACY_TOKEN was shown to be an operator's, and \
                 nothing shows that this one is: correct it, or give --inventory";
@@ -227,9 +248,10 @@ impl Migration {
         let partitions = partitions.map(|each| self.unswitched_in(each, judged));
         let mut partitions = partitions.buffered(self.partitions_at_once()).boxed();
         while let Some(names) = partitions.try_next().await? {
-            let names = names.iter().take(FINDINGS_SHOWN - findings.len());
+            let names = names.iter().take(FINDINGS_SHOWN.saturating_sub(findings.len()));
             findings.extend(names.map(|name| Finding::new(name, "is not switched")));
         }
+        findings.truncate(FINDINGS_SHOWN);
         Ok(findings)
     }
 
@@ -252,6 +274,8 @@ impl Migration {
         match self.compare(name, &mut verdict).await {
             Err(Error::Superseded) => return Ok(()),
             Err(error) if may_pass(&error) && failures < MAX_FAILURES => return Err(error),
+            // This worker's own trouble says nothing of the repository.
+            Err(error) if error.is_unanswered() && !self.reaches_hub().await => return Err(error),
             Err(error @ Error::Blocked(_)) => verdict.problems.push(error.to_string()),
             Err(error) => verdict.problems.push(format!("could not be checked: {error}")),
             Ok(()) => {}

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Kind, RepositoryName};
+use tessera_catalog::{Kind, Repository as Ours, RepositoryName};
 use tessera_legacy::{Cursor, Listed, Repository};
 use tessera_runtime::fault;
 
 use super::ramp::Ramp;
 use super::{Job, Lease, Next, Task};
+use crate::authority::is_legacy;
 use crate::listing::others_than;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result, Selection};
 
@@ -33,11 +34,15 @@ impl Migration {
         let mut is_empty = false;
         match purpose {
             Purpose::Migrate { .. } => {
-                let enrolled = self.enrol_pages(lease, purpose, kind, cursor).await?;
+                let mut enrolled = self.enrol_pages(lease, purpose, kind, cursor).await?;
                 // Some may have fallen between two pages, if the listing moved meanwhile.
-                let others = others_than(&*self.legacy, &enrolled).await?;
+                let others = others_than(self, &enrolled).await?;
                 is_empty = enrolled.is_empty() && others.is_empty();
                 self.enrol_all(&others, &mut Ramp::default()).await?;
+                enrolled.extend(others.into_iter().map(|theirs| theirs.name));
+                self.enrol_unlisted(&enrolled).await?;
+                // This only lets `verify` doubt a later denial, so it must not hold up the listing.
+                self.learn_old_names_again().await.ok();
             }
             Purpose::Verify { round, selection } => {
                 self.list_round(*round, selection).await?;
@@ -73,7 +78,7 @@ impl Migration {
             let page = self.legacy.repositories(kind, None, cursor).await?;
             fault::gate("worker-before-enrolling").await;
             let mut repositories = Vec::new();
-            for listed in page.items {
+            for listed in page.items.iter().cloned() {
                 match listed {
                     Listed::Repository(theirs) => repositories.push(theirs),
                     Listed::Misnamed(name) => {
@@ -83,6 +88,8 @@ impl Migration {
             }
             enrolled.extend(repositories.iter().map(|theirs| theirs.name.clone()));
             self.enrol_all(&repositories, &mut ramp).await?;
+            // This comes last, since it then has to write only of the few that got no record.
+            self.sightings.note_listed(&page.items).await?;
             cursor = page.next;
             if cursor.is_none() {
                 match Kind::ALL.into_iter().find(|next| *next > kind) {
@@ -102,6 +109,25 @@ impl Migration {
             let enrolments = stream::iter(step.to_vec()).map(|it| self.enrol_to_migrate(it));
             enrolments.buffered(ramp.at_once()).boxed().try_collect::<()>().await?;
             self.announce(step.iter().map(|it| self.partition_of(&it.name)).collect()).await?;
+        }
+        Ok(())
+    }
+
+    /// Queues the repositories that a gateway has seen and the listing lacks. The job that each got
+    /// then has ended if an earlier start gave it no goal, and nothing else would set it aside.
+    async fn enrol_unlisted(&self, listed: &BTreeSet<RepositoryName>) -> Result<()> {
+        let control = self.current_control().await?;
+        let partitions = stream::iter(self.metadata.partitions()).map(|it| self.records_in(it));
+        let mut partitions = partitions.buffered(self.partitions_at_once()).boxed();
+        while let Some(records) = partitions.try_next().await? {
+            for Ours { name, .. } in records.into_iter().filter(is_legacy) {
+                if !listed.contains(&name)
+                    && control.goals.of(&name).is_some()
+                    && self.metadata.get(&self.jobs_of(&name)).await?.is_none()
+                {
+                    self.look_again(&name).await?;
+                }
+            }
         }
         Ok(())
     }

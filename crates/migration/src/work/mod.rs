@@ -6,6 +6,7 @@
 //! `queue` holds the jobs, `board` says where, and `search` picks one for which there is `room`.
 //! `demand` puts first what users are pulling. `pace` keeps to the operator's limits. Below them,
 //! `courtesy` makes copies give way to users, and `slowdown` does the same for requests.
+//! `reach` makes a worker stand back while the legacy hub does not answer it.
 
 mod board;
 mod contested;
@@ -16,6 +17,7 @@ mod overload;
 mod pace;
 mod queue;
 mod ramp;
+mod reach;
 mod room;
 mod search;
 mod slowdown;
@@ -33,9 +35,11 @@ pub(crate) use self::overload::OverloadLimit;
 pub(crate) use courtesy::Courtesy;
 pub(crate) use enrol::Purpose;
 pub(crate) use pace::{Credit, Haste};
-pub(crate) use queue::{Job, Lease, Task};
+pub(crate) use queue::{Job, Lease, MAX_PASSING_FAILURES, Task};
+pub(crate) use reach::Reach;
 pub(crate) use slowdown::RoundTrips;
 
+use crate::bounds::first_lines;
 use crate::report::MAX_FAILURES;
 use crate::switch::Left;
 use crate::{Error, Migration, Result};
@@ -69,6 +73,7 @@ impl Migration {
             _ = self.follow_slowdowns() => {}
             _ = self.dispatch() => {}
             _ = self.patrol() => {}
+            _ = self.settle_doubts() => {}
         }
     }
 
@@ -79,7 +84,8 @@ impl Migration {
         // Strands are long and use a core, so a worker adds one only when the others have had time to.
         let mut next_strand_at = Instant::now();
         loop {
-            let room = Room::beside(tasks.values(), self.settings.jobs, next_strand_at);
+            let mut room = Room::beside(tasks.values(), self.settings.jobs, next_strand_at);
+            room.is_cut_off = self.reach.is_doubted();
             let running =
                 |account: &str| tasks.values().filter(|it| it.account() == account).count();
             if let Some((key, seen)) = search.next(&room, running).await {
@@ -189,22 +195,28 @@ impl Migration {
     /// A failed job's count of failures, how long to put it off, and what to tell the operator.
     fn judge(&self, lease: &Lease, error: Error) -> (u32, Duration, Vec<String>) {
         let passing = error.is_overtaken() || error.kind() == ErrorKind::Retry;
-        let most = if passing { queue::MAX_PASSING_FAILURES } else { u32::MAX };
+        let most = if passing { MAX_PASSING_FAILURES } else { u32::MAX };
         let failures = lease.job.failures.saturating_add(1).min(most);
         if !error.is_overtaken() {
             let repository = lease.job.task.name().map(ToString::to_string);
             tracing::warn!(%error, repository, failures, "a migration job failed, and will be retried");
             self.metrics.failed_jobs.inc();
         }
+        if error.is_unanswered() {
+            self.reach.doubt();
+        }
         let delay = (FIRST_DELAY * (1 << (failures - 1).min(16))).min(LONGEST_DELAY);
         let problems = match error {
             Error::BadFiles(named) => named,
             Error::Blocked(obstacles) => obstacles.iter().map(ToString::to_string).collect(),
+            error @ Error::NotServed(..) => vec![error.to_string()],
+            // This worker may not try again for long, so the operator is told now.
+            error if error.is_unanswered() => vec![error.to_string()],
             _ if passing && failures < FAILURES_WORTH_TELLING => Vec::new(),
             error => vec![error.to_string()],
         };
         // The random part keeps two workers who broke each other's seals from meeting again.
-        (failures, delay.mul_f64(0.5 + random::<f64>() / 2.0), problems)
+        (failures, delay.mul_f64(0.5 + random::<f64>() / 2.0), first_lines(&problems))
     }
 }
 

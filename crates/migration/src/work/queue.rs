@@ -28,7 +28,7 @@ pub(super) const LONGEST_DELAY: Duration = Duration::from_secs(600);
 
 /// Passing faults count only up to this, which puts a job off for 8 s. So an outage neither outlasts
 /// its cause, nor blocks anything.
-pub(super) const MAX_PASSING_FAILURES: u32 = 6;
+pub(crate) const MAX_PASSING_FAILURES: u32 = 6;
 /// It takes half a minute to a minute to fail this often.
 const BLOCKING_FAILURES: u32 = MAX_PASSING_FAILURES + 3;
 
@@ -60,6 +60,11 @@ impl Task {
             | Self::Verify { name, .. }
             | Self::ReadBack { name, .. } => Some(name),
         }
+    }
+
+    /// Whether a round of `verify` has no result until this is done.
+    pub(crate) fn decides_a_round(&self) -> bool {
+        matches!(self, Self::Verify { .. } | Self::Enrol { purpose: Purpose::Verify { .. }, .. })
     }
 
     pub(super) fn moves_bytes(&self) -> bool {
@@ -161,12 +166,8 @@ impl Migration {
         self.jobs_of(name).with("read-back")
     }
 
-    /// Makes `transaction` queue a task afresh. Whoever holds it loses their lease, and so cannot
-    /// strike it off on the strength of what they saw before this.
-    ///
-    /// A repository's task must be [announced](Self::announce) afterwards.
-    pub(crate) fn enqueue(&self, transaction: &mut Transaction, task: Task) {
-        let key = match &task {
+    fn key_of_job(&self, task: &Task) -> Key<Job> {
+        match task {
             Task::Enrol { purpose: Purpose::Migrate { .. }, .. } => {
                 Key::new(HOME).with("\0migrate")
             }
@@ -178,7 +179,15 @@ impl Migration {
             Task::ReadBack { name, files, .. } => self.read_backs_of(name).with(files[0].sha256.0),
             Task::Repository(name) => self.jobs_of(name),
             Task::Strand { name, strand, .. } => self.jobs_of(name).with(strand),
-        };
+        }
+    }
+
+    /// Makes `transaction` queue a task afresh. Whoever holds it loses their lease, and so cannot
+    /// strike it off on the strength of what they saw before this.
+    ///
+    /// A repository's task must be [announced](Self::announce) afterwards.
+    pub(crate) fn enqueue(&self, transaction: &mut Transaction, task: Task) {
+        let key = self.key_of_job(&task);
         if task.name().is_none() {
             Notice::at(Notice::AT_ONCE, HOME).post_in(transaction);
         }
@@ -199,6 +208,16 @@ impl Migration {
             Transaction::new(task.name().map_or(HOME, |name| self.partition_of(name)));
         self.enqueue(&mut transaction, task);
         let _unconditional = self.metadata.commit(transaction).await?;
+        Ok(())
+    }
+
+    /// The same, unless the task is queued already. Whoever holds it then keeps their lease.
+    pub(crate) async fn submit_once(&self, task: Task) -> Result<()> {
+        let key = self.key_of_job(&task);
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, None);
+        self.enqueue(&mut transaction, task);
+        let _has_a_job_either_way = self.metadata.commit(transaction).await?;
         Ok(())
     }
 

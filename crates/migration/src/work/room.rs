@@ -23,6 +23,8 @@ pub(super) struct Room {
     reading_back: Vec<RepositoryId>,
     /// Whether the other workers have yet to have their turn at a strand.
     pub(super) is_too_soon: bool,
+    /// Whether this worker may be unable to reach the legacy hub.
+    pub(super) is_cut_off: bool,
 }
 
 impl Room {
@@ -40,6 +42,7 @@ impl Room {
             others: all - strands,
             reading_back,
             is_too_soon: Instant::now() < next_strand_at,
+            is_cut_off: false,
         }
     }
 
@@ -49,6 +52,11 @@ impl Room {
         if of_same_repository.count() >= READ_BACKS_PER_REPOSITORY {
             return false;
         }
+        if self.is_cut_off && job.task.reads_back().is_none() {
+            // Some jobs end without the hub, which may be gone for good. So one at a time is tried.
+            let is_idle = self.strands + self.others == self.reading_back.len();
+            return is_idle && !job.task.decides_a_round();
+        }
         let spare = job.demand().map_or(0, |_| self.places.div_ceil(PLACES_PER_SPARE));
         match job.task.moves_bytes() {
             true => self.strands < self.places + spare && !self.is_too_soon,
@@ -56,9 +64,19 @@ impl Room {
         }
     }
 
+    /// Whether a search should stop at this job. The jobs in hand may be waiting for read-backs, so
+    /// those must be found behind any number of others that have no place.
+    pub(super) fn is_worth_keeping(&self, job: &Job) -> bool {
+        let is_only_for_strands = self.others >= self.places && self.strands < self.places;
+        match self.is_cut_off {
+            true => job.task.reads_back().is_some() || self.fits(job),
+            false => !is_only_for_strands || job.task.moves_bytes() || self.fits(job),
+        }
+    }
+
     /// Whether there is a place for any job.
     pub(super) fn is_ample(&self) -> bool {
-        self.strands.max(self.others) < self.places
+        self.strands.max(self.others) < self.places && !self.is_cut_off
     }
 
     pub(super) fn is_only_for_demand(&self) -> bool {

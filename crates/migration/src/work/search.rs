@@ -146,7 +146,7 @@ impl<'a> Search<'a> {
             moves.extend(
                 notices.into_iter().filter(|it| Some(it.value.due) != due).map(|it| (it, due)),
             );
-            if let Some(cursor) = self.keep_from(page).filter(|_| queue.1.is_none()) {
+            if let Some(cursor) = self.keep_from(page, room).filter(|_| queue.1.is_none()) {
                 self.cursors.insert(queue, cursor);
             }
         }
@@ -187,7 +187,7 @@ impl<'a> Search<'a> {
     }
 
     /// Returns where the next page should start.
-    fn keep_from(&mut self, page: Vec<Found>) -> Option<Key<Job>> {
+    fn keep_from(&mut self, page: Vec<Found>, room: &Room) -> Option<Key<Job>> {
         let mut cursor = None;
         for jobs in page.chunk_by(|(_, left), (_, right)| {
             left.value.task.account() == right.value.task.account()
@@ -198,6 +198,7 @@ impl<'a> Search<'a> {
                 let is_handed_out =
                     |(other, version, _): &(_, _, _)| (other, *version) == (key, job.version);
                 job.value.is_due()
+                    && room.is_worth_keeping(&job.value)
                     && !self.handed_out.iter().any(is_handed_out)
                     && self.contested.may_take(key, &job.value)
             });

@@ -15,6 +15,7 @@ use tessera_metadata::{Key, Transaction};
 use tessera_runtime::{background, charge, fault};
 
 use super::excerpt::{Excerpt, Sources};
+use super::first_release::packs_without_offer;
 use super::inspection::Inspection;
 use super::{FileHashAlias, Upload};
 use crate::advertise::Novelty;
@@ -84,6 +85,7 @@ struct Shard<'a> {
     checked: Checked,
     /// The keys of the upload's pins. Each pack that it has sent has one.
     pins: &'a BTreeSet<Key<Pin>>,
+    packs_without_offer: BTreeSet<Hash>,
     inspection: Inspection<'a>,
 }
 
@@ -142,10 +144,10 @@ impl Store {
             sources: self.sources((upload, &pins), files, may_read).await?,
             checked: self.0.checked_uploads.of(upload, &pins),
             pins: keys,
+            packs_without_offer: packs_without_offer(&pins),
             inspection: Inspection::new(self, upload, keys),
         };
-        let mut spent = upload.spent_pins(&pins, files);
-        drop(pins);
+        let (mut spent, keeps_pins) = self.spent_pins(pins, files).await;
         let (mut verified, mut failure, has_failed) = (Vec::new(), None, AtomicBool::new(false));
         // A future takes kilobytes, so each is made only when its turn comes. After a failure no
         // more are begun, and those that have begun finish, so that their pins can be dropped.
@@ -171,17 +173,23 @@ impl Store {
         }
         fault::gate("shard-before-roots").await;
         spent.extend(shard.inspection.take_marks());
+        let mut stub = verified.last().filter(|_| keeps_pins).map(|it| upload.stub(&it.sha256));
         // A shard of one file drops its pins with its root. In another, later files still need them.
         let mut tidying = None;
         if files.len() == 1 && spent.len() <= PINS_DROPPED_WITH_A_ROOT {
             let tidying = tidying.insert(Transaction::new(upload.repository.partition()));
             spent.drain(..).for_each(|pin| tidying.delete(&pin));
+            stub.take().inspect(|(key, pin)| tidying.put(key, pin));
         }
         let rooted = stream::iter(verified)
             .map(|file| self.commit_file(upload.repository, file, tidying.take()))
             .buffered(FILES_AT_ONCE);
         let rooted: Vec<_> = rooted.try_collect().await?;
         self.unpin(&spent).await;
+        if let Some((key, pin)) = &stub {
+            // Without it the upload only ends later.
+            self.pin_all(&[(key, pin)]).await.ok();
+        }
         Ok(Some(rooted.into_iter().flatten().collect()))
     }
 
@@ -227,7 +235,13 @@ impl Store {
             sources.find(pack).is_none()
                 && !checked.has(&upload.pin_key(pack.as_bytes()), pack, chunks)
         });
-        self.require_grants(upload.grantee, &named).await.map_err(|error| match error {
+        let mut granted = self.require_grants(upload.grantee, &named).await;
+        if let Err(Error::NotGranted { .. }) = granted {
+            let pinned = &shard.packs_without_offer;
+            Box::pin(self.honour_first_release(upload, pinned, &mut named)).await?;
+            granted = self.require_grants(upload.grantee, &named).await;
+        }
+        granted.map_err(|error| match error {
             Error::NotGranted { pack } if Excerpt::parse(&pack).is_some() => Error::Gone { pack },
             error => error,
         })?;
@@ -268,10 +282,10 @@ impl Store {
         let Shard { upload, sources, .. } = shard;
         let (mut runs, mut tree, mut samples) =
             (ManifestBuilder::new(), TreeHasher::new(), Samples::default());
-        let (mut size, mut unbroken_chunks) = (0, 0);
+        let (mut size, mut unbroken_chunks, payer) = (0, 0, self.payer(upload.repository));
         for (terms, reach) in batches(&file.terms) {
-            let manifest_bytes = runs.encoded_bytes();
-            let memory = self.0.verifying.memory(upload.repository, reach * PART_BYTES).await;
+            let kept_before = kept_bytes(&runs, &samples);
+            let memory = self.0.verifying.memory(payer, reach * PART_BYTES).await;
             let parts = self.parts_of(terms, sources).await?;
             let opening: Vec<_> = parts.iter().flatten().map(|(pack, _)| *pack).collect();
             let open = |pack| self.open_named(pack);
@@ -281,7 +295,7 @@ impl Store {
                 let wrong = || Error::WrongTerm { pack: term.pack };
                 for (_, chunks) in parts {
                     let pack = opened.next().await.expect("one is opened for each part")?;
-                    let _turn = self.0.verifying.take(upload.repository, repeats).await;
+                    let _turn = self.0.verifying.take(payer, repeats).await;
                     let numbers = chunks.start as usize..chunks.end as usize;
                     let entries = pack.table.entries().get(numbers).ok_or_else(wrong)?;
                     for (number, entry) in chunks.zip(entries) {
@@ -310,7 +324,7 @@ impl Store {
                 }
             }
             drop((opened, memory));
-            charge(COPIES_OF_MANIFEST * (runs.encoded_bytes() - manifest_bytes)).await;
+            charge(kept_bytes(&runs, &samples) - kept_before).await;
         }
         if tree.file_hash() != file.file_hash {
             return Err(Error::WrongFileHash {
@@ -323,16 +337,16 @@ impl Store {
 
     /// A file's SHA-256: by reading it.
     async fn digest(&self, upload: &Upload, root: &Root, repeats: u64) -> Result<Sha256> {
-        let key = (upload.repository, root.file_hash);
+        let (key, payer) = ((upload.repository, root.file_hash), self.payer(upload.repository));
         let (mut offset, mut hasher) = self.0.partial_digests.get(&key).unwrap_or_default();
         while offset < root.size {
             let bytes = READ_BYTES.min(root.size - offset);
-            let memory = self.0.verifying.memory(upload.repository, bytes).await;
+            let memory = self.0.verifying.memory(payer, bytes).await;
             let mut steps = self.read_to_hash(root, offset).try_chunks(CHUNKS_PER_DIGEST_STEP);
             let (mut next, mut taken) = (steps.try_next().await, 0);
             while let Some(chunks) = next.map_err(|failed| failed.1)? {
                 // The turn ends with the hashing, so a slow object store keeps nobody else waiting.
-                let turn = self.0.verifying.take(upload.repository, repeats).await;
+                let turn = self.0.verifying.take(payer, repeats).await;
                 offset += chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
                 let hashing = background(move || {
                     let _turn = turn;
@@ -349,6 +363,11 @@ impl Store {
         }
         Ok(hasher.finish())
     }
+}
+
+/// The memory that a file takes until all of its shard has been verified.
+fn kept_bytes(runs: &ManifestBuilder, samples: &Samples) -> usize {
+    COPIES_OF_MANIFEST * runs.encoded_bytes() + samples.memory_bytes()
 }
 
 /// The terms in the groups that are looked up together. With each comes the number of chunks from

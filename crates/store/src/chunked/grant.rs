@@ -28,7 +28,7 @@ pub struct Grantee(pub [u8; 16]);
 /// Lets one grantee name some chunks of one pack. Losing it only makes a client send them again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Grant {
-    chunks: ChunkSet,
+    pub(super) chunks: ChunkSet,
     /// When it was last given or, give or take a week, used.
     pub renewed: Timestamp,
 }
@@ -47,13 +47,22 @@ impl Grant {
         Self { chunks, renewed: Timestamp::now() }
     }
 
-    /// It lies beside the pack's record, and its suffix starts with the pack's hash. Version 0.1
-    /// also gave grants for offers. Its keys lack the last part, so those no longer count.
+    /// It lies beside the pack's record, and its suffix starts with the pack's hash.
     fn key(metadata: &Metadata, pack: &Hash, grantee: Grantee) -> Key<Self> {
-        Key::new(metadata.partition_of(pack.as_bytes()))
-            .with(pack.as_bytes())
-            .with(grantee.0)
-            .with("sent")
+        Self::prefix(metadata, pack).with(grantee.0).with("sent")
+    }
+
+    /// Where version 0.1 kept a grant, which it also gave for offers. Its grantee was the token alone.
+    pub(super) fn first_release_key(
+        metadata: &Metadata,
+        pack: &Hash,
+        grantee: Grantee,
+    ) -> Key<Self> {
+        Self::prefix(metadata, pack).with(&grantee.0[..8]).with([0; 8])
+    }
+
+    fn prefix(metadata: &Metadata, pack: &Hash) -> Key<Self> {
+        Key::new(metadata.partition_of(pack.as_bytes())).with(pack.as_bytes())
     }
 }
 

@@ -108,7 +108,7 @@ impl<'a> Inspection<'a> {
             return Ok(());
         }
         let bytes = READ_BYTES.min((chunks.len() * MAX_CHUNK_BYTES) as u64);
-        let memory = store.0.verifying.memory(self.reader, bytes).await;
+        let memory = store.0.verifying.memory(store.payer(self.reader), bytes).await;
         if !store.inspect_pack(&pack, &chunks, Waiting::ForWritableCells).await? {
             return Err(Error::damaged(&pack, "it does not read back"));
         }

@@ -7,6 +7,7 @@
 mod accept;
 mod excerpt;
 mod expected;
+mod first_release;
 mod grant;
 mod guess;
 mod inspection;
@@ -14,8 +15,9 @@ mod offer;
 mod receive;
 mod turns;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
@@ -53,11 +55,15 @@ impl Upload {
         Pin::key(self.repository, self.id, label)
     }
 
-    /// Those of its `pins` that it no longer needs once `files` are roots.
+    /// An empty pin that is named for a file of an accepted shard: see [`Pin::stub_of`].
+    fn stub(&self, file: &Sha256) -> (Key<Pin>, Pin) {
+        (self.pin_key(file.as_bytes()), Pin::of(Pinned::Packs(Vec::new())))
+    }
+
+    /// Those of its `pins` that it no longer needs once `files` have been refused.
     ///
-    /// No request ends an upload, and another shard may be on its way: so packs that were sent but
-    /// are in none of these files stay pinned.
-    fn spent_pins(&self, pins: &[StoredPin], files: &[StatedFile]) -> Vec<Key<Pin>> {
+    /// Its client will start again, but may name packs that were sent and are in none of these files.
+    fn useless_pins(&self, pins: &[StoredPin], files: &[StatedFile]) -> Vec<Key<Pin>> {
         let named: BTreeSet<_> =
             files.iter().flat_map(|file| &file.terms).map(|term| term.pack).collect();
         let spent = pins.iter().filter(|(key, pin)| match &pin.value.pinned {
@@ -127,10 +133,49 @@ impl Store {
     }
 
     /// Drops the pins that an upload no longer needs, now that `files` have been refused.
-    /// [`Self::accept`] does the same when it succeeds.
     pub async fn end_upload(&self, upload: &Upload, files: &[StatedFile]) -> Result<()> {
-        self.unpin(&upload.spent_pins(&self.pins_of(upload).await?, files)).await;
+        self.unpin(&upload.useless_pins(&self.pins_of(upload).await?, files)).await;
         Ok(())
+    }
+
+    /// Those of an upload's `pins` whose work the roots of `files` take over, and whether there are others.
+    ///
+    /// No request ends an upload, and another shard may be on its way. So an offer stays pinned, and
+    /// so does a pack of which these files leave anything out.
+    async fn spent_pins(
+        &self,
+        pins: Vec<StoredPin>,
+        files: &[StatedFile],
+    ) -> (Vec<Key<Pin>>, bool) {
+        let mut named = BTreeMap::<_, Vec<_>>::new();
+        for term in files.iter().flat_map(|file| &file.terms) {
+            named.entry(term.pack).or_default().push(&term.chunks);
+        }
+        let (mut spent, mut keeps_any) = (Vec::new(), false);
+        for (key, Versioned { value: Pin { pinned, offer, .. }, .. }) in pins {
+            let Pinned::Packs(packs) = pinned else { continue };
+            let is_spent = match &packs[..] {
+                _ if offer.is_some() => false,
+                [] => true,
+                [sent] => match named.get_mut(sent) {
+                    Some(terms) => self.are_all_of(sent, terms).await,
+                    None => false,
+                },
+                // This is an offer of version 0.1.
+                _ => false,
+            };
+            spent.extend(is_spent.then_some(key));
+            keeps_any |= !is_spent;
+        }
+        (spent, keeps_any)
+    }
+
+    /// Whether these ranges, which have not been checked yet, name every chunk of a pack.
+    async fn are_all_of(&self, pack: &Hash, terms: &mut [&Range<u32>]) -> bool {
+        terms.sort_by_key(|term| term.start);
+        let end =
+            terms.iter().fold(0, |end, it| if it.start <= end { end.max(it.end) } else { end });
+        self.open_pack(pack).await.is_ok_and(|pack| end as usize >= pack.table.entries().len())
     }
 
     async fn pins_of(&self, upload: &Upload) -> Result<Vec<StoredPin>> {

@@ -6,8 +6,6 @@
 
 use tessera_runtime::{Budget, Charge, Holder, Pool, Share, background_threads};
 
-use crate::RepositoryId;
-
 /// A file is repetitive if it is this many times longer than the distinct chunks that it names.
 const MOST_REPEATS: u64 = 16;
 /// Several times the largest charge, so that any file can be verified however little is set.
@@ -31,8 +29,8 @@ impl Turns {
     }
 
     /// Waits for memory, which must be given back before any more is waited for.
-    pub(super) async fn memory(&self, repository: RepositoryId, bytes: u64) -> Charge {
-        let mut charge = self.memory.open(Holder::account(repository.account()));
+    pub(super) async fn memory(&self, payer: Holder, bytes: u64) -> Charge {
+        let mut charge = self.memory.open(payer);
         if !charge.try_grow(bytes) {
             Box::pin(charge.grow(bytes)).await;
         }
@@ -40,8 +38,8 @@ impl Turns {
     }
 
     /// The right to take one step for a file that has `repeats` chunks for each distinct one.
-    pub(super) async fn take(&self, repository: RepositoryId, repeats: u64) -> Share {
+    pub(super) async fn take(&self, payer: Holder, repeats: u64) -> Share {
         let pool = if repeats > MOST_REPEATS { &self.repetitive } else { &self.all };
-        pool.take(repository.account(), 1).await
+        pool.take(&payer.to_bytes(), 1).await
     }
 }

@@ -7,13 +7,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use tessera_cache::{Flights, Promised, Span};
+use parking_lot::Mutex;
+use tessera_cache::{Closed, Flights, Promised, Span};
 use tessera_chunking::Hash;
-use tessera_runtime::Gate;
 use tessera_runtime::phase::inherit;
 use tokio::time::Instant;
 
 use super::due::Due;
+use super::lanes::Lanes;
 use super::open::Route;
 use super::plan::Piece;
 use super::{Form, OpenPack, Reading};
@@ -28,15 +29,15 @@ const CHUNKS_PER_TURN: usize = 8;
 pub(super) struct Fetching {
     /// By pack and number, so that one pack's damage fails no reader of another.
     flights: Flights<(Hash, u32), Error, Due>,
-    pub(super) memory: Gate,
+    pub(super) memory: Lanes,
     /// What the object store has been asked for. A turn ends before decoding, which may wait for a core.
-    pub(super) depth: Gate,
+    pub(super) depth: Lanes,
 }
 
 impl Fetching {
     pub(super) fn new(settings: &Settings) -> Self {
         let [memory, depth] =
-            [settings.read_memory_bytes, settings.read_depth_bytes].map(|it| Gate::new(it.max(1)));
+            [settings.read_memory_bytes, settings.read_depth_bytes].map(Lanes::new);
         Self { flights: Flights::default(), memory, depth }
     }
 }
@@ -125,58 +126,81 @@ impl Store {
         let plain_bytes: u64 =
             numbers.iter().map(|&n| u64::from(entries[n as usize].plain_bytes)).sum();
         self.0.metrics.missed_bytes.inc_by(plain_bytes);
-        // The stored bytes and the decoded ones are in memory together.
-        let _memory = due.queue(|at| fetching.memory.enter(2 * plain_bytes, at)).await;
-
-        let fetched = self
-            .with_pack(pack.clone(), route, |pack, route| {
-                self.fetch(pack, numbers.clone(), (route, form), &due)
-            })
-            .await;
-        for (position, &number) in numbers.iter().enumerate() {
-            let chunk =
-                fetched.as_ref().map(|chunks| chunks[position].clone()).map_err(Error::clone);
-            fetching.flights.land(
-                &(pack.hash, number),
-                cache,
-                entries[number as usize].hash,
-                chunk,
-            );
+        let left = Mutex::new(numbers.to_vec());
+        let closed = Mutex::new(BTreeMap::<u32, Closed<Error>>::new());
+        let land = |number: u32, chunk: Result<Bytes>| match closed.lock().remove(&number) {
+            Some(flight) => flight.land(chunk),
+            None => {
+                let hash = entries[number as usize].hash;
+                fetching.flights.land(&(pack.hash, number), cache, hash, chunk);
+            }
+        };
+        let attempt = || {
+            let fetch = self.with_pack(pack.clone(), route, |pack, route| {
+                self.fetch(pack, &left, &land, (route, form), &due)
+            });
+            // The stored bytes and the decoded ones are in memory together.
+            fetching.memory.run(pack.object.cell, 2 * plain_bytes, &due, fetch)
+        };
+        let mut outcome = attempt().await;
+        if let Err(Error::Gone { .. }) = outcome {
+            // Someone may have joined since the pack was stored again. So its absence counts only
+            // if it is seen after the last of them.
+            let close = |&number: &u32| (number, fetching.flights.close(&(pack.hash, number)));
+            *closed.lock() = left.lock().iter().map(close).collect();
+            outcome = Box::pin(attempt()).await;
+        }
+        if let Err(error) = outcome {
+            left.lock().iter().for_each(|&number| land(number, Err(error.clone())));
         }
         self.0.metrics.cached_bytes.set(cache.used_bytes() as i64);
     }
 
-    /// Fetches, decodes and verifies some chunks, whose numbers ascend.
+    /// Fetches, decodes, verifies and lands the chunks that are `left`, whose numbers ascend.
+    ///
+    /// It fails if any is still left, being swept or damaged. The others have landed by then, since
+    /// they may be all that the reader of another file wants.
     async fn fetch(
         &self,
         pack: Arc<OpenPack>,
-        numbers: Arc<[u32]>,
+        left: &Mutex<Vec<u32>>,
+        land: &(dyn Fn(u32, Result<Bytes>) + Sync),
         (route, form): (Route, Form),
         due: &Due,
-    ) -> Result<Vec<Bytes>> {
-        let places: Option<Vec<_>> = numbers.iter().map(|&number| stored(&pack, number)).collect();
-        let places = places.ok_or(Error::Gone { pack: pack.hash })?;
-        let range = places[0].start..places[places.len() - 1].end;
-        let mut position = range.start;
-        let depth = &self.0.reading.fetching.depth;
-        let turn = due.queue(|at| depth.enter(range.end - range.start, at)).await;
+    ) -> Result<()> {
+        let fetching = &self.0.reading.fetching;
+        let places: Vec<_> = left
+            .lock()
+            .iter()
+            .filter_map(|&number| Some((number, stored(&pack, number)?)))
+            .collect();
+        let mut failure = Error::Gone { pack: pack.hash };
+        let Some(((_, first), (_, last))) = places.first().zip(places.last()) else {
+            return Err(failure);
+        };
+        let (mut position, range) = (first.start, first.start..last.end);
         let span =
             Span { object: pack.object.clone(), object_bytes: pack.table.object_bytes(), range };
-        let mut pieces = Pieces(self.fetch_span(&span, route).await?.into());
-        drop(turn);
-        let mut chunks = Vec::with_capacity(numbers.len());
-        for (&number, place) in numbers.iter().zip(places) {
+        let get = self.fetch_span(&span, route);
+        let fetched =
+            fetching.depth.run(pack.object.cell, last.end - first.start, due, get).await?;
+        let (mut pieces, mut sound) = (Pieces(fetched.into()), Vec::with_capacity(places.len()));
+        for (count, (number, place)) in (1..).zip(places) {
             let entry = &pack.table.entries()[number as usize];
             pieces.skip((place.start - position) as usize);
             position = place.end;
-            let stored = pieces.take((place.end - place.start) as usize);
-            let kept = form.keep(entry, &stored);
-            chunks.push(kept.map_err(|error| Error::damaged(&pack.hash, error))?);
-            if chunks.len() % CHUNKS_PER_TURN == 0 {
+            match form.keep(entry, &pieces.take((place.end - place.start) as usize)) {
+                Ok(chunk) => sound.push((number, chunk)),
+                Err(error) => failure = Error::damaged(&pack.hash, error),
+            }
+            if count % CHUNKS_PER_TURN == 0 {
                 tokio::task::yield_now().await;
             }
         }
-        Ok(chunks)
+        let mut left = left.lock();
+        left.retain(|number| sound.binary_search_by_key(number, |it| it.0).is_err());
+        sound.into_iter().for_each(|(number, chunk)| land(number, Ok(chunk)));
+        if left.is_empty() { Ok(()) } else { Err(failure) }
     }
 
     pub(super) async fn fetch_span(&self, span: &Span, route: Route) -> Result<Vec<Bytes>> {

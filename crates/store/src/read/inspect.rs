@@ -21,6 +21,7 @@ use tessera_runtime::{ErrorKind, background};
 use tokio::time::Instant;
 
 use super::OpenPack;
+use super::due::Due;
 use super::whole::ATTEMPTS;
 use crate::silence::Waiting;
 use crate::{Error, Result, Root, Store};
@@ -120,9 +121,9 @@ impl Store {
     }
 
     async fn get_in_turn(&self, object: &ObjectKey, span: Range<u64>) -> Result<Bytes> {
-        let (depth, due) = (&self.0.reading.fetching.depth, Instant::now() + DEFERENCE);
-        let _turn = depth.enter(span.end - span.start, due).await;
-        Ok(self.objects().get(object, span).await?)
+        let (depth, due) = (&self.0.reading.fetching.depth, Due::new(Instant::now() + DEFERENCE));
+        let get = self.objects().get(object, span.clone());
+        Ok(depth.run(object.cell, span.end - span.start, &due, get).await?)
     }
 
     async fn read_back(&self, pack: Arc<OpenPack>, chunks: &ChunkSet) -> Result<()> {

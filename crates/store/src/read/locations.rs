@@ -19,6 +19,7 @@ use tessera_formats::Table;
 use tessera_objects::ObjectKey;
 use tokio::time::{Instant, timeout};
 
+use super::due::Due;
 use super::{Form, OpenPack};
 use crate::manifest::PlacedRun;
 use crate::{Manifest, Root, Store};
@@ -93,7 +94,16 @@ impl Store {
             {
                 let within = wanted.start - placed.start..wanted.end - placed.start;
                 let span = estimate(stored, run.bytes, within);
-                let shortcut = self.read_located(run.pack, object, span, form);
+                let shortcut = async move {
+                    let (cell, bytes) = (object.0.cell, 3 * (span.end - span.start));
+                    let read = self.read_located(run.pack, object, span, form);
+                    self.0
+                        .reading
+                        .fetching
+                        .memory
+                        .run(cell, bytes, &Due::new(Instant::now()), read)
+                        .await
+                };
                 reads.push(async move { self.open_by(&run.pack, shortcut).await.ok() });
             }
         }
@@ -109,8 +119,6 @@ impl Store {
         form: Form,
     ) -> Option<OpenPack> {
         let reading = &self.0.reading;
-        let _memory =
-            reading.fetching.memory.enter(3 * (span.end - span.start), Instant::now()).await;
         let get = |range| self.blocks().get_uncached(object, range);
         self.0.metrics.fetches.inc_by(2);
         let both = join(get(0..u64::from(*table_bytes)), get(span.clone()));

@@ -17,6 +17,7 @@ mod due;
 mod fetch;
 mod form;
 mod inspect;
+mod lanes;
 mod locations;
 mod open;
 mod plan;

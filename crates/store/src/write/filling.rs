@@ -41,7 +41,7 @@ impl Filling {
             unsettled_bytes: 0,
             spare: None,
             spool: None,
-            disk: store.0.memory.open_disk(repository),
+            disk: store.0.memory.open_disk(store.payer(repository)),
         }
     }
 
@@ -101,6 +101,6 @@ impl Filling {
     }
 }
 
-fn failed(error: io::Error) -> Error {
+pub(super) fn failed(error: io::Error) -> Error {
     Error::Spool(error.into())
 }

@@ -263,7 +263,7 @@ impl<'a> Finder<'a> {
             let Ok(pack) = pack else { continue };
             let entries = pack.table.entries();
             let chunks = usable.iter().map(|number| (entries[number as usize].hash, number));
-            known.learn(pack.hash, chunks, &stretch[&pack.hash]);
+            known.learn(pack.hash, chunks.collect(), &stretch[&pack.hash]);
         }
         Ok(unsound)
     }

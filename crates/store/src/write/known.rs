@@ -1,12 +1,18 @@
 //! The chunks that one write knows the place of. It forgets the oldest, so its size is bounded.
+//!
+//! A sender can keep this table for as long as it likes, so it is charged, and nobody waits for that.
+//! A write whose account has no more to spare forgets sooner, which costs only space.
 
 use std::collections::{HashMap, HashSet};
 
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
+use tessera_runtime::Charge;
 
 /// Chunks to a generation: 16 GiB of file, in some 20 MiB.
 const GENERATION_CHUNKS: usize = 256 << 10;
+/// What a chunk or a pack takes in a map that has just grown, and so is more than half empty.
+const ENTRY_BYTES: u64 = 104;
 
 /// A pack, as this write numbers them. A new pack has a slot before it has a hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
@@ -26,6 +32,8 @@ pub(super) struct Known {
     learned: HashSet<Slot>,
     young: Generation,
     old: Generation,
+    /// An import has none: the operator chooses how many there are, and no sender stalls them.
+    charge: Option<Charge>,
 }
 
 #[derive(Default)]
@@ -36,6 +44,10 @@ struct Generation {
 }
 
 impl Known {
+    pub(super) fn new(charge: Option<Charge>) -> Self {
+        Self { charge, ..Self::default() }
+    }
+
     pub(super) fn place_of(&self, chunk: &Hash) -> Option<Place> {
         self.young.chunks.get(chunk).or_else(|| self.old.chunks.get(chunk)).map(|found| found.0)
     }
@@ -58,13 +70,10 @@ impl Known {
 
     /// Learns the usable chunks of an earlier pack. Of two copies, one that is `in_use` wins: the
     /// other was left behind by the fragmentation cap.
-    pub(super) fn learn(
-        &mut self,
-        pack: Hash,
-        chunks: impl Iterator<Item = (Hash, u32)>,
-        in_use: &ChunkSet,
-    ) {
-        self.make_room();
+    pub(super) fn learn(&mut self, pack: Hash, chunks: Vec<(Hash, u32)>, in_use: &ChunkSet) {
+        if !self.make_room(chunks.len() + 2) {
+            return;
+        }
         let slot = self.old.packs.get(&pack).copied().unwrap_or_else(|| self.new_slot());
         self.name(slot, pack);
         self.learned.insert(slot);
@@ -75,12 +84,14 @@ impl Known {
                 *known = copy;
             }
         }
+        self.give_back_unused();
     }
 
     /// Notes where a chunk has just been put.
     pub(super) fn put(&mut self, chunk: Hash, place: Place) {
-        self.make_room();
-        self.young.chunks.insert(chunk, (place, true));
+        if self.make_room(1) {
+            self.young.chunks.insert(chunk, (place, true));
+        }
     }
 
     pub(super) fn new_slot(&mut self) -> Slot {
@@ -98,9 +109,22 @@ impl Known {
         self.packs[slot.0 as usize]
     }
 
-    fn make_room(&mut self) {
-        if self.young.chunks.len() >= GENERATION_CHUNKS {
-            self.old = std::mem::take(&mut self.young);
+    /// Whether so many more entries may be added.
+    fn make_room(&mut self, entries: usize) -> bool {
+        let bytes = entries as u64 * ENTRY_BYTES;
+        let grow =
+            |charge: &mut Option<Charge>| charge.as_mut().is_none_or(|it| it.try_grow(bytes));
+        if self.young.chunks.len() < GENERATION_CHUNKS && grow(&mut self.charge) {
+            return true;
         }
+        self.old = std::mem::take(&mut self.young);
+        self.give_back_unused();
+        grow(&mut self.charge)
+    }
+
+    fn give_back_unused(&mut self) {
+        let entries = |it: &Generation| it.chunks.len() + it.packs.len();
+        let entries = self.packs.len() + entries(&self.young) + entries(&self.old);
+        self.charge.iter_mut().for_each(|charge| charge.shrink_to(entries as u64 * ENTRY_BYTES));
     }
 }

@@ -12,6 +12,7 @@
 //! The disk has a quota, which senders keep too, so nobody waits for that either: an upload with
 //! neither spare memory nor disk is refused. Slow ones leave memory first, and so are refused first.
 //! No account may have more of the disk than it leaves free, so one cannot get the others refused.
+//! Memory for the chunks that uploads know of (`known.rs`) comes on top, and is shared by the same rule.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use tessera_runtime::{Budget, Charge, Holder, Pool, Share};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use crate::{RepositoryId, UploadId};
+use crate::UploadId;
 
 /// Stock clients send up to 64 packs at once, which would be 4 GiB for one upload.
 const PACKS_PER_UPLOAD: u32 = 4;
@@ -28,6 +29,8 @@ const LOADING_KIB_PER_UPLOAD: u32 = 96 << 10;
 /// Far inside the two minutes of silence after which some clients give up on a pack.
 const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(10);
 const SLOW_BYTES_PER_SECOND: usize = 1 << 20;
+/// Half of it holds all that one upload can know.
+const LEAST_KNOWN_BYTES: u64 = 128 << 20;
 
 /// Memory that is given back when this is dropped.
 pub(crate) type Reservation = OwnedSemaphorePermit;
@@ -36,6 +39,7 @@ pub(crate) struct Memory {
     spare: Arc<Semaphore>,
     spare_bytes: usize,
     disk: Budget,
+    known: Budget,
     passing: Arc<Semaphore>,
     passing_bytes: usize,
     loading_kib: Pool,
@@ -50,6 +54,7 @@ impl Memory {
             spare: Arc::new(Semaphore::new(5 * eighth)),
             spare_bytes: 5 * eighth,
             disk: Budget::new(disk_bytes),
+            known: Budget::new((bytes / 4).max(LEAST_KNOWN_BYTES)),
             passing: Arc::new(Semaphore::new(eighth)),
             passing_bytes: eighth,
             loading_kib: Pool::with_most_for_one(loading_kib, LOADING_KIB_PER_UPLOAD),
@@ -62,9 +67,14 @@ impl Memory {
         take(&self.spare, bytes, held)
     }
 
-    /// An empty charge for room on the disk, to the account that owns this repository.
-    pub(super) fn open_disk(&self, repository: RepositoryId) -> Charge {
-        self.disk.open(Holder::account(repository.account()))
+    /// An empty charge for room on the disk.
+    pub(super) fn open_disk(&self, payer: Holder) -> Charge {
+        self.disk.open(payer)
+    }
+
+    /// The same, for the chunks that an upload knows of.
+    pub(super) fn open_known(&self, payer: Holder) -> Charge {
+        self.known.open(payer)
     }
 
     /// Whether something that has gathered only `bytes` in all this time should give its spare

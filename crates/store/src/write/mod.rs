@@ -25,10 +25,13 @@ mod packer;
 mod predecessor;
 mod resume;
 mod rivals;
+mod shelf;
 mod spool;
 
+use std::convert::Infallible;
+
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, TryStreamExt, stream};
 use tessera_chunking::{Sha256, TreeHasher};
 use tessera_formats::ChunkSet;
 use tessera_metadata::Transaction;
@@ -48,12 +51,14 @@ use self::packer::Packer;
 pub use self::resume::{PartialImport, Resumable};
 pub use self::rivals::Importing;
 use self::rivals::Rivals;
+pub use self::shelf::Shelf;
 use crate::advertise::Novelty;
 use crate::checked::Checked;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
 use crate::pin::Pins;
 use crate::rely::{Ending, Outset, PINS_DROPPED_WITH_A_ROOT, Secured};
+use crate::unrooted::Written;
 use crate::{Error, FileId, Origin, Recent, RepositoryId, Result, Root, Store};
 
 /// Files up to this size lie in their roots: a pack would cost more than they do.
@@ -107,7 +112,23 @@ impl Store {
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
-        self.write_with(Pins::new(repository), claim, options, None, body).await
+        assert_ne!(options.origin, Origin::Draft, "only a commit gives such a file its root");
+        let (sha256, written) =
+            self.write_with(Pins::new(repository), claim, options, None, body).await?;
+        Ok((sha256, written.root().clone()))
+    }
+
+    /// Stores an inline file, and stops short of its root unless it has one already.
+    pub(crate) async fn write_inline(
+        &self,
+        repository: RepositoryId,
+        sha256: Sha256,
+        content: Bytes,
+    ) -> Result<Written> {
+        let claim = Claim { size: content.len() as u64, sha256: Some(sha256) };
+        let options = WriteOptions { like: Vec::new(), origin: Origin::Draft, inline: true };
+        let body = stream::iter([Ok::<_, Infallible>(content)]);
+        Ok(self.write_with(Pins::new(repository), claim, options, None, body).await?.1)
     }
 
     async fn write_with<E>(
@@ -117,7 +138,7 @@ impl Store {
         options: WriteOptions,
         resumable: Option<&mut Resumable>,
         body: impl Stream<Item = Result<Bytes, E>> + Send,
-    ) -> Result<(Sha256, Root)>
+    ) -> Result<(Sha256, Written)>
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
@@ -155,13 +176,16 @@ impl Store {
         rivals: Option<&Rivals<'_>>,
         resumable: Option<&mut Resumable>,
         body: impl Stream<Item = Result<Bytes>>,
-    ) -> Result<(Sha256, Root)> {
+    ) -> Result<(Sha256, Written)> {
         let stored = Stored::default();
         let mut writer = Writer {
             store: self,
             inspector: self.0.settings.inspect_reused.then(Inspector::default),
             convoy: (options.origin != Origin::Import).then(|| Convoy::new(&self.0.leads, &stored)),
-            known: Known::default(),
+            known: Known::new(
+                (options.origin != Origin::Import)
+                    .then(|| self.0.memory.open_known(self.payer(pins.repository))),
+            ),
             finder: Finder::new(self, pins, claim.size, rivals),
             packer: Packer::new(self, pins, &stored),
             tree: TreeHasher::new(),
@@ -202,20 +226,28 @@ impl Store {
         draft.root.is_cut_here = true;
         let file = FileId { repository: pins.repository, sha256 };
         let commit = async {
-            let checked = pins.checked.lock().clone();
+            let stops_short = options.origin == Origin::Draft && !outset.has_root();
+            // The write's other pins end with it, so a file that outlives it needs one of its own.
+            let checked =
+                if stops_short { Checked::default() } else { pins.checked.lock().clone() };
             let secured = self.secure((pins.repository, pins.upload), draft, &checked).await?;
             stored.send_modify(|all| all.extend(last_hash));
             self.inspect(&inspector.unwrap_or_default().suspects).await.ok();
+            if stops_short {
+                self.note_recent(file, claim.size).await;
+                return Ok(Written::Secured(secured));
+            }
             let outset = claim.sha256.and(Some(outset));
-            self.end_write(pins, rivals, secured, (&sha256, options.origin), outset).await
+            let root = self.end_write(pins, rivals, secured, (&sha256, options.origin), outset);
+            root.await.map(Written::Rooted)
         };
         let advertise = self.advertise((file, claim.size), samples, novelty);
-        let (root, ()) = futures::join!(commit, advertise);
-        let root = root?;
+        let (written, ()) = futures::join!(commit, advertise);
+        let written = written?;
         for twin in finder.damaged_twins(&sha256) {
-            self.heal(twin, &root).await.ok();
+            self.heal(twin, written.root()).await.ok();
         }
-        Ok((sha256, root))
+        Ok((sha256, written))
     }
 
     /// Reads, in one call, what the making of the root will need and the roots of the files `like`.
@@ -268,15 +300,20 @@ impl Store {
         claim: Claim,
         options: WriteOptions,
         body: impl Stream<Item = Result<Bytes>>,
-    ) -> Result<(Sha256, Root)> {
+    ) -> Result<(Sha256, Written)> {
         let bytes = body::collect(body, claim.size).await?;
         let sha256 = Sha256::of(&bytes);
         claim.check_sha256(sha256)?;
         let root = Root::embedding(bytes, options.inline);
         let upload = (pins.repository, pins.upload);
         let secured = self.secure(upload, Draft::of(root), &Checked::default()).await?;
+        if options.origin == Origin::Draft
+            && self.patiently(|| self.root(pins.repository, &sha256)).await?.is_none()
+        {
+            return Ok((sha256, Written::Secured(secured)));
+        }
         let file = (&sha256, options.origin);
-        Ok((sha256, self.make_root(secured, file, Ending::default()).await?))
+        Ok((sha256, Written::Rooted(self.make_root(secured, file, Ending::default()).await?)))
     }
 }
 

@@ -51,11 +51,16 @@ impl<'a> Packer<'a> {
         let new = window.iter().zip(&places).filter(|(_, place)| place.is_none());
         let mut encoded = encode_all(new.map(|(chunk, _)| chunk)).await;
 
+        // A chunk may come twice in one window, and `known` may have no room for it.
+        let mut packed = HashMap::new();
         for (chunk, place) in window.iter().zip(places) {
             let place = match (place, encoded.remove(&chunk.hash)) {
                 (Some(place), _) => place,
-                (None, Some(encoded)) => self.pack(chunk, encoded, known).await?,
-                (None, None) => known.place_of(&chunk.hash).expect("it was packed in this window"),
+                (None, Some(encoded)) => {
+                    let place = self.pack(chunk, encoded, known).await?;
+                    *packed.entry(chunk.hash).or_insert(place)
+                }
+                (None, None) => packed[&chunk.hash],
             };
             self.unlisted.push((place, chunk.plain.len() as u32));
         }

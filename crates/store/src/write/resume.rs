@@ -124,6 +124,7 @@ impl Resumable {
         let claim = Claim { size, sha256: Some(self.file.sha256) };
         let options = WriteOptions { like, origin: Origin::Import, inline: false };
         let written = store.write_with(pins, claim, options, Some(&mut self), rest).await;
+        let written = written.map(|(sha256, written)| (sha256, written.root().clone()));
         self.end(&written).await;
         written
     }

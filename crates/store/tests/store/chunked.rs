@@ -6,9 +6,10 @@ use std::convert::Infallible;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tessera_chunking::{Chunker, Hash, Sha256, TreeHasher, verification_hash};
+use tessera_runtime::{Budget, Meter, OverBudget, SharedHolder};
 use tessera_store::{
-    Error, Grantee, Pin, Reach, RepositoryId, Root, Settings, StatedFile, Store, Term, Upload,
-    UploadId, WriteOptions,
+    Error, Grantee, Hint, Pin, Pinned, Reach, RepositoryId, Root, Settings, StatedFile, Store,
+    Term, Upload, UploadId, WriteOptions,
 };
 
 use crate::fixture::{
@@ -48,7 +49,12 @@ pub(crate) fn stated(pack: Hash, first: u32, chunks: &[Bytes]) -> StatedFile {
     }
 }
 
-async fn send(store: &Store, upload: &Upload, name: Hash, chunks: &[Bytes]) -> Result<(), Error> {
+pub(crate) async fn send(
+    store: &Store,
+    upload: &Upload,
+    name: Hash,
+    chunks: &[Bytes],
+) -> Result<(), Error> {
     store.receive_pack(upload, name, stream::iter([Ok::<_, Infallible>(chunks.to_vec())])).await
 }
 
@@ -93,6 +99,32 @@ async fn files_that_must_take_turns_with_memory_are_all_hashed_whole() {
         async move { store.accept(&upload, &files, async |_| false).await }
     });
     assert_eq!(futures::future::try_join_all(shards).await.unwrap().concat().len(), 10);
+}
+
+/// Tiny chunks that were chosen because they are all sampled, in a pack that has been sent.
+async fn all_sampled(store: &Store, upload: &Upload) -> StatedFile {
+    let tiny = (0u32..).map(|number| Bytes::from(number.to_le_bytes().to_vec()));
+    let sampled = tiny.filter(|chunk| Hash::of_chunk(chunk).is_sampled_at(1));
+    let chunks: Vec<_> = sampled.take(2048).collect();
+    send(store, upload, tree(&chunks).pack_hash(), &chunks).await.unwrap();
+    stated(tree(&chunks).pack_hash(), 0, &chunks)
+}
+
+#[tokio::test]
+async fn a_small_file_gets_few_hints_whatever_chunks_it_chooses() {
+    let (store, upload) = (store(), upload(repository("a"), 1));
+    let file = all_sampled(&store, &upload).await;
+    store.accept(&upload, &[file], async |_| false).await.unwrap();
+    assert!(records::<Hint>(&store).await.len() <= 64);
+}
+
+#[tokio::test]
+async fn the_samples_of_a_shards_files_are_charged() {
+    let (store, upload) = (store(), upload(repository("a"), 1));
+    let files = vec![all_sampled(&store, &upload).await; 400];
+    let meter = Meter::new(Budget::new(2 << 20), SharedHolder::default());
+    let accepted = meter.run(store.accept(&upload, &files, async |_| false)).await;
+    assert_eq!(accepted.err(), Some(OverBudget::TooLarge));
 }
 
 #[tokio::test]
@@ -296,12 +328,21 @@ async fn an_offer_outlives_its_upload_only_while_its_file_may_be_read() {
 
     // The upload that was open at the purge keeps its promise, but only until it ends.
     store.accept(&first, &shard, async |_| true).await.unwrap();
+    store.metadata().delete_all(Pin::prefix(den, first.id)).await.unwrap();
     assert!(store.accept(&first, &shard, async |_| true).await.is_err());
 }
 
-/// A known issue, and expected to fail: `journal/bugs/first_shard_unpins_the_second.md`.
 #[tokio::test]
-#[should_panic = "Gone"]
+async fn a_pack_stays_pinned_while_a_later_shard_may_name_the_rest_of_it() {
+    let (store, upload, chunks) = (store(), upload(repository("a"), 1), chunks(&noise(1, MIB)));
+    let pack = tree(&chunks).pack_hash();
+    send(&store, &upload, pack, &chunks).await.unwrap();
+    store.accept(&upload, &[stated(pack, 0, &chunks[..3])], async |_| false).await.unwrap();
+    let holds_it = |pin: &Pin| matches!(&pin.pinned, Pinned::Packs(packs) if *packs == [pack]);
+    assert!(records::<Pin>(&store).await.iter().any(holds_it));
+}
+
+#[tokio::test]
 async fn an_offer_holds_for_every_shard_of_its_upload() {
     let (store, upload, file) = (store(), upload(repository("a"), 1), noise(1, MIB));
     write(&store, upload.repository, &file).await;

@@ -7,11 +7,15 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use tessera_chunking::{Hash, TreeHasher};
 use tessera_runtime::{ErrorKind, random};
-use tessera_store::{Grantee, PackRecord, Settings, Store, Upload, UploadId, WriteOptions};
+use tessera_store::{
+    Grantee, PackRecord, Settings, StatedFile, Store, Upload, UploadId, WriteOptions,
+};
 use tokio::sync::oneshot;
 
+use crate::chunked::{send, stated, tree};
 use crate::fixture::{
-    MIB, assert_reads, claim, counter, noise, records, repository, store_with, write, write_as,
+    MIB, assert_reads, claim, counter, edited, noise, records, repository, store_with,
+    unique_bytes, write, write_as,
 };
 
 fn store_with_mib(mib: u64) -> Store {
@@ -123,4 +127,47 @@ async fn packs_on_disk_keep_to_their_quota_and_give_it_back() {
     let (other, (name, chunks)) =
         (Upload { repository: repository("b"), ..upload() }, chunks(6, 1));
     store.receive_pack(&other, name, stream::iter([Ok::<_, Infallible>(chunks)])).await.unwrap();
+}
+
+/// Each test has a process of its own.
+fn resident_bytes() -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<usize>().unwrap() << 10
+}
+
+#[tokio::test]
+async fn stalled_uploads_remember_only_their_accounts_share_of_chunks() {
+    let (store, upload) = (store_with_mib(16), upload());
+    // One chunk of each of many full packs.
+    let (mut firsts, mut terms) = (Vec::new(), Vec::new());
+    for numbers in Vec::from_iter(0..24 * 8192u32).chunks(8192) {
+        let chunks = Vec::from_iter(numbers.iter().map(|it| it.to_le_bytes().to_vec().into()));
+        let pack = tree(&chunks).pack_hash();
+        send(&store, &upload, pack, &chunks).await.unwrap();
+        terms.extend(stated(pack, 0, &chunks[..1]).terms);
+        firsts.push(chunks[0].clone());
+    }
+    let file = StatedFile { terms, ..stated(Hash([0; 32]), 0, &firsts) };
+    let like = vec![store.accept(&upload, &[file], async |_| false).await.unwrap()[0].0];
+
+    let (file, before) = (Bytes::from(noise(1, MIB)), resident_bytes());
+    for _ in 0..40 {
+        let options = WriteOptions { like: like.clone(), ..WriteOptions::default() };
+        let (store, claim, (body, stalled)) =
+            (store.clone(), claim(&file), stalling(file.slice(..1)));
+        tokio::spawn(async move { store.write(upload.repository, claim, options, body).await });
+        stalled.await.unwrap();
+    }
+    let grown_mib = resident_bytes().saturating_sub(before) / MIB;
+    assert!(grown_mib < 160, "they hold {grown_mib} MiB");
+
+    // The account can still store a file that repeats itself, and another still deduplicates.
+    let repetitive = noise(2, MIB).repeat(20);
+    assert_reads(&store, &write(&store, upload.repository, &repetitive).await, &repetitive).await;
+    let (other, file) = (repository("b"), noise(3, 8 * MIB));
+    write(&store, other, &file).await;
+    let before = unique_bytes(&store).await;
+    write(&store, other, &edited(&file, 0..1, 4)).await;
+    assert!(unique_bytes(&store).await - before < MIB);
 }

@@ -1,9 +1,14 @@
 //! Damage gives an error and never wrong bytes, and an upload heals it.
 
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use futures::stream;
 use tessera_chunking::Sha256;
 use tessera_metadata::Key;
 use tessera_store::{Error, PackRecord, Root, Settings, Store};
 
+use crate::chunked::{stated, tree, upload};
 use crate::fixture::{
     MIB, assert_reads, cold, edited, moved, noise, read, records, repository, store, store_with,
     write,
@@ -33,6 +38,40 @@ async fn a_flipped_bit_anywhere_is_an_error_until_the_file_is_uploaded_again() {
         write(&cold(&store), repository, &file).await;
         assert_reads(&store, &root, &file).await;
     }
+}
+
+#[tokio::test]
+async fn a_reader_does_not_get_the_error_of_one_whose_fetch_it_has_joined() {
+    let (store, file) = (store(), noise(1, MIB));
+    let root = write(&store, repository("a"), &file).await;
+    let node = cold(&store);
+    read(&node, &root, root.size - 1..root.size).await.unwrap();
+    flip(&store, &records::<PackRecord>(&store).await[0], &[MIB / 4]).await;
+    let (doomed, sound) =
+        tokio::join!(biased; read(&node, &root, 0..root.size), read(&node, &root, 0..9));
+    assert!(doomed.is_err());
+    assert_eq!(sound.unwrap(), file[..9]);
+}
+
+#[tokio::test]
+async fn healing_that_changes_a_files_hash_ends_what_was_cached_of_it() {
+    let (store, owner, file) = (store(), repository("a"), noise(1, MIB));
+    let (upload, odd) =
+        (upload(owner, 1), Vec::from_iter(file.chunks(50_000).map(Bytes::copy_from_slice)));
+    let (pack, body) = (tree(&odd).pack_hash(), [Ok::<_, Infallible>(odd.clone())]);
+    store.receive_pack(&upload, pack, stream::iter(body)).await.unwrap();
+    let (_, old) =
+        store.accept(&upload, &[stated(pack, 0, &odd)], async |_| false).await.unwrap().remove(0);
+    store
+        .objects()
+        .put(&records::<PackRecord>(&store).await[0].object, Bytes::new().into())
+        .await
+        .unwrap();
+    assert_damaged(&store, &old).await;
+
+    let cached_under = store.purges_version(owner).await.unwrap();
+    assert_ne!(write(&cold(&store), owner, &file).await.file_hash, old.file_hash);
+    assert_ne!(store.purges_version(owner).await.unwrap(), cached_under);
 }
 
 #[tokio::test]

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -21,7 +23,11 @@ use crate::fixture::{MIB, claim, cold, noise, repository, write, write_as};
 #[derive(Default)]
 pub(crate) struct LosesAReply {
     engine: MemoryEngine,
-    meanwhile: Mutex<Option<BoxFuture<'static, ()>>>,
+    pub(crate) meanwhile: Mutex<Option<BoxFuture<'static, ()>>>,
+    /// While this is set, every write of a quota's record meets a conflict, after a second.
+    pub(crate) quotas_conflict: AtomicBool,
+    /// If this is set, the next scan takes five seconds.
+    pub(crate) scan_stalls: AtomicBool,
     /// How many pins there were after each commit that wrote or removed one.
     pub(crate) pin_counts: Mutex<Vec<usize>>,
 }
@@ -38,12 +44,20 @@ impl Engine for LosesAReply {
         range: Range<Bytes>,
         limit: usize,
     ) -> Result<Vec<(Bytes, Entry)>> {
+        if self.scan_stalls.swap(false, Ordering::Relaxed) {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
         self.engine.scan(partition, range, limit).await
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
         let changes_a_root = change.writes.iter().any(|(key, _)| key.starts_with(b"root/"));
         let changes_a_pin = change.writes.iter().any(|(key, _)| key.starts_with(b"pin/"));
+        let changes_a_quota = change.writes.iter().any(|(key, _)| key.starts_with(b"quota/"));
+        if changes_a_quota && self.quotas_conflict.load(Ordering::Relaxed) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            return Ok(Verdict::Conflict);
+        }
         let verdict = self.engine.commit(partition, change).await?;
         let pins = self.engine.scan(partition, "pin/".into().."pin0".into(), 100).await?;
         self.pin_counts.lock().extend(changes_a_pin.then_some(pins.len()));

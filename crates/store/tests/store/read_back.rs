@@ -17,12 +17,13 @@ use tessera_store::{
     Origin, PackRecord, Pin, Pinned, RepositoryId, Root, Settings, StatedFile, Store, Upload,
     UploadId, WriteOptions,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::chunked::{chunks, stated, tree, upload};
 use crate::damage::flip;
 use crate::fixture::{
-    MIB, assert_reads, claim, cold, edited, noise, records, repository, store, write, write_as,
+    MIB, assert_reads, claim, cold, edited, noise, read, records, repository, store, write,
+    write_as,
 };
 
 /// Less than git-lfs waits for an answer.
@@ -36,6 +37,7 @@ struct Faulty {
     bucket: MemoryBucket,
     next_put: Mutex<Option<Harm>>,
     each_get_takes: Mutex<Duration>,
+    down_until: Mutex<Option<Instant>>,
 }
 
 #[async_trait]
@@ -49,6 +51,10 @@ impl Bucket for Faulty {
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let down_until = *self.down_until.lock();
+        if let Some(end) = down_until {
+            sleep_until(end).await;
+        }
         let delay = *self.each_get_takes.lock();
         if !delay.is_zero() {
             sleep(delay).await;
@@ -112,6 +118,22 @@ async fn shard_of_offered(store: &Store, upload: &Upload, file: &[u8]) -> [State
     [stated(offered[0].hash, 1, &chunks[1..])]
 }
 
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_frozen_cell_leave_room_for_those_of_another() {
+    let (_thread, owner) = (on_this_thread(), repository("a"));
+    let (stalled, sound) = (noise(1, 8 * MIB), noise(2, MIB));
+    let (store, freeze) = beside_an_old_cell(owner, &stalled).await;
+    let stalled_root = write(&store, owner, &stalled).await;
+    let sound_root = write(&store, owner, &sound).await;
+    let [read_memory_bytes, read_depth_bytes] = [2 * MIB as u64, MIB as u64];
+    let node = store.reopen(Settings { read_memory_bytes, read_depth_bytes, ..inspecting() });
+    read(&node, &stalled_root, 0..1).await.unwrap();
+    freeze();
+    timeout(CLIENTS_PATIENCE, read(&node, &stalled_root, 0..stalled_root.size)).await.unwrap_err();
+    let answer = timeout(CLIENTS_PATIENCE, read(&node, &sound_root, 0..sound_root.size)).await;
+    assert!(answer.expect("it waits for the other cell").unwrap() == sound);
+}
+
 #[tokio::test]
 async fn a_new_pack_that_its_cell_did_not_keep_is_stored_again() {
     let harms: [Harm; 3] = [
@@ -166,7 +188,8 @@ async fn a_shard_that_is_sent_again_goes_on_reading_back_where_any_node_stopped(
         }
     }
     let is_of_packs = |pin: &Pin| matches!(pin.pinned, Pinned::Packs(_));
-    assert!(!records::<Pin>(&store).await.iter().any(is_of_packs));
+    let left = records::<Pin>(&store).await.into_iter().filter(is_of_packs);
+    assert_eq!(left.count(), 2, "only the offer and the shard's stub stay");
 }
 
 #[tokio::test(start_paused = true)]
@@ -230,5 +253,29 @@ async fn a_silent_cells_chunks_are_not_offered_and_a_shard_that_names_them_is_to
         let accept = node.accept(&upload, &shard, async |_| false);
         let refusal = timeout(CLIENTS_PATIENCE, accept).await.unwrap().unwrap_err();
         assert!(refusal.to_string().contains("cell 0 does not answer"), "{refusal}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_outwaits_a_restart_of_a_cell_that_takes_writes_but_not_its_death() {
+    let _threads = on_this_thread();
+    for (outage_s, is_outwaited) in [(50, true), (86_400, false)] {
+        let (upload, file) = (upload(repository("a"), 1), noise(1, 2 * MIB));
+        let (metadata, old) = (Metadata::in_memory(4), Arc::new(Faulty::default()));
+        let both = Objects::new(Owner::default(), vec![old.clone(), Arc::new(Faulty::default())]);
+        let first = both.clone().writing_to(vec![Cell(0)]).unwrap();
+        write(&Store::new(metadata.clone(), first, inspecting()), upload.repository, &file).await;
+        let store = Store::new(metadata, both, inspecting());
+        let shard = shard_of_offered(&store, &upload, &file).await;
+        *old.down_until.lock() = Some(Instant::now() + Duration::from_secs(outage_s));
+
+        // Some clients hang up after two minutes, and are then never told to send those chunks.
+        let accept = || store.accept(&upload, &shard, async |_| false);
+        let first = timeout(Duration::from_secs(100), accept()).await.expect("it waits too long");
+        let next = timeout(CLIENTS_PATIENCE, accept()).await.expect("the next waits as well");
+        for outcome in [first, next] {
+            assert_eq!(outcome.is_ok(), is_outwaited);
+            assert!(outcome.err().is_none_or(|it| it.to_string().contains("does not answer")));
+        }
     }
 }

@@ -1,20 +1,22 @@
 //! `tessera backup`. It reaches the engines itself, so it works while no node does.
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tessera_accounts::Account;
+use tessera_accounts::Accounts;
 use tessera_admin::Error as AdminError;
 use tessera_catalog::{Alias, Catalog};
 use tessera_metadata::backup::{self, Contents};
 use tessera_metadata::{Candidate, Identity, Key, Metadata, Record};
-use tessera_migration::OldCopies;
+use tessera_migration::{Migration, OldCopies};
 use tessera_runtime::ErrorKind;
 use tessera_store::PackRecord;
 use tokio::fs::File;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::take_over;
@@ -23,12 +25,16 @@ use crate::node::Engines;
 use crate::output::Output;
 use crate::settings::Settings;
 use crate::units;
+use crate::user::at_named_path;
 
 /// The tables whose records are written before a record in another partition relies on them: a
 /// pack before a root, a name in its owner's index and under its legacy id before the repository,
-/// an old name before the switch, and a user before a token.
-const WRITTEN_FIRST: [&str; 5] =
-    [PackRecord::TABLE, Catalog::NAME_INDEX, Alias::TABLE, OldCopies::NAME_INDEX, Account::TABLE];
+/// an old name and a token's trial before the switch, and a user and the notes of a token before it.
+const WRITTEN_FIRST: [&[&str]; 3] = [
+    &[PackRecord::TABLE, Catalog::NAME_INDEX, Alias::TABLE, OldCopies::NAME_INDEX],
+    &Accounts::TABLES,
+    &Migration::TOKEN_NOTES,
+];
 
 /// A node waits for ever for its cells, but a backup that hung would hold up the next one.
 const PROOF_PATIENCE: Duration = Duration::from_secs(60);
@@ -157,31 +163,47 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     Ok(())
 }
 
-async fn create(path: &Path, mut engines: Engines, output: Output) -> Result<Contents> {
+async fn create(path: &Path, engines: Engines, output: Output) -> Result<Contents> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().context("name a file")?;
     let cannot_write = || format!("cannot write to {}", folder.display());
-    // The temporary file is private to this user, as the backup must be.
-    let draft = tempfile::NamedTempFile::new_in(folder).with_context(cannot_write)?;
-    let mut file = File::from_std(draft.reopen()?);
+    // The temporary file is private to the operator, as the backup must be.
+    let draft = at_named_path(folder, || tempfile::NamedTempFile::new_in(folder))
+        .with_context(cannot_write)?;
+    let written = write(File::from_std(draft.as_file().try_clone()?), &path, engines).await;
+    // The draft is moved in here, so that it can be deleted after a failure.
+    at_named_path(folder, || {
+        let (contents, aside) = written?;
+        draft.as_file().sync_all().with_context(cannot_write)?;
+        if let Some(kept) = aside {
+            fs::rename(&path, &kept).with_context(cannot_write)?;
+            let kept = kept.display();
+            output.note(format!("The earlier backup is of another store. It is now {kept}."));
+        }
+        draft.persist(&path).with_context(cannot_write)?;
+        fs::File::open(folder)?.sync_all()?;
+        Ok(contents)
+    })
+}
+
+/// Fills the draft of a backup for `path`. It also returns where to move the file that is there.
+async fn write(
+    mut draft: File,
+    path: &Path,
+    mut engines: Engines,
+) -> Result<(Contents, Option<PathBuf>)> {
     let (metadata, store) = prove(&mut engines).await?;
-    let aside = place_aside(&path, store).await?;
+    let aside = place_aside(path, store).await?;
     if aside.is_some() && !holds_a_pack(&metadata).await.map_err(AdminError::from)? {
         let fix = "this store holds no large file, and the earlier backup is of another store; check \
                    that its disk is mounted, or move that backup away";
         return Err(failure(ErrorKind::Invalid, fix));
     }
-    let contents = backup::create(metadata.into_engine(), &WRITTEN_FIRST, &mut file).await;
+    let last = WRITTEN_FIRST.concat();
+    let contents = backup::create(metadata.into_engine(), &last, &mut draft).await;
     let contents = contents.map_err(AdminError::from)?;
-    file.sync_all().await.with_context(cannot_write)?;
-    if let Some(kept) = aside {
-        tokio::fs::rename(&path, &kept).await.with_context(cannot_write)?;
-        output
-            .note(format!("The earlier backup is of another store. It is now {}.", kept.display()));
-    }
-    draft.persist(&path).with_context(cannot_write)?;
-    File::open(folder).await?.sync_all().await?;
-    Ok(contents)
+    draft.flush().await.with_context(|| format!("cannot write {}", path.display()))?;
+    Ok((contents, aside))
 }
 
 /// Opens the store as a node does. One that no node would serve from must not be given today's date.
@@ -190,9 +212,13 @@ async fn prove(engines: &mut Engines) -> Result<(Metadata, Identity)> {
     let found = Candidate::existing(engines.metadata_engine().await?).await;
     let identity = found.map_err(AdminError::from)?.identity();
     engines.partitions = identity.partitions;
-    let unproved = "the cells did not confirm in time that this store is current; try again";
-    let opened = timeout(PROOF_PATIENCE, engines.open()).await;
-    let (metadata, _) = opened.map_err(|_| failure(ErrorKind::Retry, unproved))??;
+    let (tell, cause) = watch::channel("no answer came; try again".to_owned());
+    let opening = engines.open_telling(|cause| drop(tell.send_replace(cause)));
+    let opened = timeout(PROOF_PATIENCE, opening).await.map_err(|_| {
+        let unproved = "the cells did not confirm in time that this store is current";
+        failure(ErrorKind::Retry, format!("{unproved}: {}", *cause.borrow()))
+    });
+    let (metadata, _) = opened??;
     Ok((metadata, identity))
 }
 
@@ -200,7 +226,7 @@ async fn prove(engines: &mut Engines) -> Result<(Metadata, Identity)> {
 /// another store is never replaced. Returns where to move the file at `path`, if it is one.
 async fn place_aside(path: &Path, ours: Identity) -> Result<Option<PathBuf>> {
     let cannot_read = || format!("cannot read the earlier {}", path.display());
-    let earlier = match File::open(path).await {
+    let earlier = match open_named(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => backup::label(file.with_context(cannot_read)?).await.ok(),
     };
@@ -218,22 +244,26 @@ async fn holds_a_pack(metadata: &Metadata) -> tessera_metadata::Result<bool> {
 }
 
 async fn verify(path: &Path) -> Result<Contents> {
-    Ok(backup::verify(open(path).await?).await.map_err(AdminError::from)?)
+    Ok(backup::verify(open(path)?).await.map_err(AdminError::from)?)
 }
 
 async fn load(path: &Path, engines: &Engines) -> Result<(Contents, Candidate)> {
-    let contents = backup::contents(open(path).await?).await.map_err(AdminError::from)?;
+    let contents = backup::contents(open(path)?).await.map_err(AdminError::from)?;
     let partitions = contents.label.identity.partitions;
     if partitions != engines.partitions {
         let fix =
             format!("the backup has {partitions} partitions; set `partitions = {partitions}`");
         return Err(failure(ErrorKind::Invalid, fix));
     }
-    let candidate = backup::restore(engines.metadata_engine().await?, open(path).await?).await;
+    let candidate = backup::restore(engines.metadata_engine().await?, open(path)?).await;
     Ok((contents, candidate.map_err(AdminError::from)?))
 }
 
-async fn open(path: &Path) -> Result<File> {
+fn open(path: &Path) -> Result<File> {
     let missing = |error| failure(ErrorKind::NotFound, format!("{}: {error}", path.display()));
-    File::open(path).await.map_err(missing)
+    open_named(path).map_err(missing)
+}
+
+fn open_named(path: &Path) -> io::Result<File> {
+    at_named_path(path, || fs::File::open(path)).map(File::from_std)
 }

@@ -27,9 +27,15 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Args {
     /// Also read every chunk, and compare it with its hash
+    // It finds damage inside an object; how much sooner than the scrub was not measured. It is off
+    // because it reads every byte, which takes weeks at 18 PB. Give it after a disk's fault
+    // (journal/resuming.md).
     #[arg(long)]
     read_data: bool,
     /// Go on with the last check of this kind, if it was interrupted. What it had finished is not read again
+    // With it, a check that was killed at 80% cost 1.02 to 1.05 runs in all, and not 1.8. It is off
+    // because it can pass although a pack was damaged before it began. Give it soon after an
+    // interruption (journal/resuming.md).
     #[arg(long)]
     resume: bool,
     /// Read no faster than this [default: no limit]

@@ -5,7 +5,7 @@ use clap::parser::ValueSource;
 use clap::{ArgMatches, Args as _};
 use serde::Serialize;
 
-use crate::node::Engines;
+use crate::node::{Engines, check};
 use crate::output::{Output, table};
 use crate::settings::{Settings, file};
 
@@ -16,7 +16,8 @@ Examples:
 
 /// Check a node's settings, and show where each value comes from
 ///
-/// It takes the same flags, variables and file as `serve`, starts nothing, and shows no secret.
+/// It takes the same flags, variables and file as `serve`, starts nothing, and shows no secret. It
+/// reads the files that the settings name, so run it on the node's machine, as the node's user.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Args {
@@ -32,6 +33,7 @@ struct Setting {
 }
 
 pub(crate) fn run(Args { settings }: Args, output: Output, matches: &ArgMatches) -> Result<()> {
+    check(&settings)?;
     let engines = Engines::configured(&settings)?;
     let in_file = settings.config.as_deref().map(file::read).transpose()?.unwrap_or_default();
     let matches = file::innermost(matches);

@@ -1,6 +1,6 @@
 //! `tessera etcd`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde_json::json;
@@ -14,6 +14,7 @@ use crate::exit::failure;
 use crate::node::{Engines, StopSignals, raise_file_limit, start_logging};
 use crate::output::Output;
 use crate::settings::Logging;
+use crate::user::become_owner_of;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -47,7 +48,8 @@ enum Verb {
     /// Let a waiting member start without the others, on your word that its disk has lost nothing
     ///
     /// This is for a group in which one member is gone for good while another is stopped. If the
-    /// disk was in fact rolled back, acknowledged writes may be lost.
+    /// disk was in fact rolled back, acknowledged writes may be lost. Run it on the guard's machine,
+    /// or in its container. Your word holds for one start, and ends with a reboot.
     #[command(after_help = "Examples:\n  tessera etcd vouch --data /var/lib/tessera-etcd")]
     Vouch(Data),
     /// Go on with a group that came back from old disks, and give up the writes that it has lost
@@ -91,6 +93,9 @@ struct Run {
     #[arg(long, value_name = "FILE", default_value = "etcd")]
     etcd: PathBuf,
     /// The authority whose certificates clients and peers must show
+    // It keeps whoever reaches etcd's ports from reading and changing the metadata. It is off
+    // because only the operator has certificates. Set it unless that network is private. Its cost
+    // was not measured (journal/bugs/plain_peer_ports_pass_for_tls.md).
     #[arg(long, value_name = "FILE", requires_all = ["tls_certificate", "tls_key"])]
     tls_ca: Option<PathBuf>,
     /// This member's certificate, good for both serving and connecting
@@ -113,11 +118,11 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let failed = |error: GuardError| failure(error.kind(), error);
     match args.verb {
         Verb::Create(Data { data }) => {
-            Disk(data.clone()).mark_new().map_err(failed)?;
+            open_disk(&data)?.mark_new().map_err(failed)?;
             output.result(&json!({ "new": data }), "The next `tessera etcd run` founds the group.");
         }
         Verb::Vouch(Data { data }) => {
-            Disk(data.clone()).vouch().map_err(failed)?;
+            open_disk(&data)?.vouch().map_err(failed)?;
             output.result(
                 &json!({ "vouched_for": data }),
                 "The member will start on this disk, once.",
@@ -140,12 +145,24 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
             raise_file_limit();
             let (certificate, key) = (run.tls_certificate, run.tls_key);
             let tls = run.tls_ca.map(|ca| EtcdTls { ca, certificate, key });
-            let guard =
-                Guard { group, members, name, disk: Disk(data.data), etcd, flags, tls, pid_file };
+            let guard = Guard {
+                group,
+                members,
+                name,
+                disk: open_disk(&data.data)?,
+                etcd,
+                flags,
+                tls,
+                pid_file,
+            };
             guard.run(StopSignals::new()?.next()).await.map_err(failed)?;
         }
     }
     Ok(())
+}
+
+fn open_disk(data: &Path) -> Result<Disk> {
+    become_owner_of(data).map(|()| Disk(data.into()))
 }
 
 /// A store that cannot be opened cannot be taken over either. Most likely another of its groups has

@@ -65,6 +65,9 @@ struct Run {
     #[arg(long)]
     dry_run: bool,
     /// Go on with the last run, if it was interrupted and had the same grace. Garbage that is newer than that run may stay
+    // With it, a run that was killed at 80% cost 1.06 to 1.13 runs in all, and not 1.8. It is off
+    // because it leaves newer garbage. Give it after a long run was interrupted
+    // (journal/resuming.md).
     #[arg(long, conflicts_with = "dry_run")]
     resume: bool,
 }
@@ -78,6 +81,9 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
                 cap: run.max_delete,
                 bytes_per_second: run.rate,
                 dry_run: run.dry_run,
+                // With it, a run that was killed at 80% cost 1.06 to 1.13 runs in all, and not 1.8.
+                // It is off because it leaves newer garbage. Give it after a long run was
+                // interrupted (journal/resuming.md).
                 resume: run.resume,
             };
             let report: Report = operator.post("/api/collection", &new).await?;

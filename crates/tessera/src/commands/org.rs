@@ -27,6 +27,9 @@ enum Verb {
         #[arg(value_parser = name)]
         organisation: String,
         /// It is the same as the legacy hub's account of this name
+        // It lets one account have a name's rights on both sides; there is no gain to measure. It
+        // is off because a stranger may have registered that name on the hub. Give it if you know
+        // that they are the same (journal/legacy-rights.md).
         #[arg(long)]
         same_accounts: bool,
     },
@@ -41,6 +44,9 @@ enum Verb {
         #[arg(long, default_value = "write", value_parser = ["read", "write"])]
         role: String,
         /// Where only the legacy hub has one of these names, it means the hub's account
+        // It lets one account have a name's rights on both sides; there is no gain to measure. It
+        // is off because a stranger may have registered that name on the hub. Give it if you know
+        // that they are the same (journal/legacy-rights.md).
         #[arg(long)]
         same_accounts: bool,
     },

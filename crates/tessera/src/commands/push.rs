@@ -37,6 +37,9 @@ pub(crate) struct Args {
     #[arg(long)]
     public: bool,
     /// Commit a large file even though some process still has it open for writing
+    // It lets a push go on beside a process that holds a file open; there is no gain to measure. It
+    // is off because a half-written checkpoint would be committed. Give it if you know that the
+    // writer has finished (journal/local-files.md).
     #[arg(long)]
     allow_open: bool,
 }

@@ -27,6 +27,9 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Args {
     /// Count now, however long that takes
+    // It gives exact figures in place of the last count's. It is off because counting took 6.5 s at
+    // 800,000 packs, and grows with the store. Give it if you need the effect of what you have just
+    // done (journal/large-stores.md).
     #[arg(long)]
     recount: bool,
     #[command(flatten)]
@@ -35,7 +38,8 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(Args { recount, operator }: Args, output: Output) -> Result<()> {
     let request = operator.request(Method::GET, "/api/status")?.query(&StatusQuery { recount });
-    let status: Status = operator.json(request).await?;
+    let mut status: Status = operator.json(request).await?;
+    status.nodes = status.nodes.into_iter().map(Node::with_readiness).collect();
     output.result(&status, describe(&status));
     Ok(())
 }
@@ -76,7 +80,10 @@ fn describe(Status { census, nodes, problems }: &Status) -> String {
         let packs = counted(census.damaged_packs, "pack");
         lines.push(format!("DAMAGED       {packs}; run `tessera check` to list the files"));
     }
-    lines.extend(problems.iter().map(|problem| format!("PROBLEM       {problem}")));
+    // A node of an earlier release does not name the unready ones itself.
+    let unready = nodes.iter().filter_map(Node::problem).take(LISTED_NODES);
+    let problems = problems.iter().cloned().chain(unready.filter(|it| !problems.contains(it)));
+    lines.extend(problems.map(|problem| format!("PROBLEM       {problem}")));
 
     let is_listed = |node: &&Node| nodes.len() <= LISTED_NODES || node.state != NodeState::Live;
     let rows: Vec<_> = nodes.iter().filter(is_listed).map(row).collect();

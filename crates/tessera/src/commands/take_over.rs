@@ -10,6 +10,7 @@ use tessera_catalog::Catalog;
 use tessera_chunking::Sha256;
 use tessera_collector::{Collector, DamagedFile, TakeoverProgress, relink};
 use tessera_metadata::Candidate;
+use tessera_migration::mend_after_loss;
 use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner};
 use tessera_ownership::Takeover;
 use tessera_runtime::ErrorKind;
@@ -23,13 +24,22 @@ pub(super) struct Options {
     /// Copy the objects of an embedded store, which are in DATA/objects, into the first cell
     #[arg(long, value_name = "DIR")]
     copy_objects_from: Option<PathBuf>,
-    /// Accept an empty bucket for this cell, whose objects are gone for good. It may be repeated
+    /// Accept a bucket without claims for this cell: an empty one, or one that has lost only those. It may be repeated
+    // It lets a restore go on without a cell; there is no gain to measure. It is off because a
+    // mistyped bucket looks the same as a lost one. Give it only for a cell that you know to be
+    // lost (journal/bugs/lost_claims_cannot_be_taken_over.md).
     #[arg(long, value_name = "NUMBER")]
     lost_cell: Vec<u16>,
     /// Go on without the files that an earlier attempt listed. That attempt printed the code
+    // It lets a restore finish although files cannot be read; there is no gain to measure. It is
+    // off because those files are then lost for good. Give it once you have read the list, and
+    // cannot bring their objects back (journal/restored-files.md).
     #[arg(long, value_name = "CODE")]
     give_up: Option<String>,
     /// Go on from where the last attempt was interrupted, and do not look again at what it found in order
+    // With it, a restore that was killed at 80% cost 1.01 to 1.04 runs in all, and not 1.8. It is
+    // off because it would not see what the operator has put right since. Give it after an
+    // interruption, if nothing was changed (journal/resuming.md).
     #[arg(long)]
     resume: bool,
 }
@@ -58,7 +68,8 @@ pub(super) async fn run(
     let interrupted_epoch = taking_over.interrupted_epoch.filter(|_| options.resume);
     let progress = TakeoverProgress::begin(&store, interrupted_epoch).await?;
     let found = relink(&store, &progress).await?;
-    let collector = Collector::new(store.clone(), Catalog::new(store), Default::default());
+    let catalog = Catalog::new(store.clone());
+    let collector = Collector::new(store.clone(), catalog.clone(), Default::default());
     let files = collector.find_unreadable(found.doubtful, &progress).await?;
     progress.discard().await?;
     let (lost, code) = (&files.lost, code_of(&files.lost));
@@ -66,6 +77,13 @@ pub(super) async fn run(
         return Err(refusal(lost, &code));
     }
     collector.give_up(&files).await?;
+    // A store with one group has gone back as a whole.
+    let is_out_of_step =
+        engines.groups_in_use() > 1 && store.metadata().noted_loss().await?.is_some();
+    if is_out_of_step && mend_after_loss(&store, &catalog).await? {
+        output
+            .note("The legacy hub may be needed again. Run `tessera migrate start` and `verify`.");
+    }
     taking_over.finish().await?;
 
     output.note(format!(

@@ -44,9 +44,15 @@ enum Verb {
         #[arg(long, value_name = "TIME", value_parser = parse_duration)]
         expires: Option<Duration>,
         /// Refuse a name that is in use on either side, and give no rights in what others make under it on the legacy hub
+        // It keeps the user apart from a namesake on the legacy hub; there is no gain to measure.
+        // It is off because it locked out honest users of the hub who had no repository yet. Give
+        // it for someone who has no account there (journal/legacy-rights.md).
         #[arg(long, conflicts_with = "same_accounts")]
         new_user: bool,
         /// The user is the same as the legacy hub's user of this name, even if none has been seen
+        // It lets one account have a name's rights on both sides; there is no gain to measure. It
+        // is off because a stranger may have registered that name on the hub. Give it if you know
+        // that they are the same (journal/legacy-rights.md).
         #[arg(long)]
         same_accounts: bool,
     },

@@ -19,6 +19,7 @@ use tessera_runtime::ErrorKind;
 use super::witness::{CellWitness, Place};
 use crate::exit::failure;
 use crate::settings::{Settings, file};
+use crate::user::become_owner_of;
 
 const METADATA: &str = "metadata.sqlite";
 const OBJECTS: &str = "objects";
@@ -36,7 +37,9 @@ pub(crate) struct Engines {
 }
 
 impl Engines {
+    /// From here on, a process of root's acts as the owner of the data directory.
     pub(crate) fn configured(settings: &Settings) -> Result<Self> {
+        become_owner_of(&settings.data)?;
         let etcd: Option<EtcdSettings> = file::section(settings.config.as_deref(), "etcd")?;
         let cells: Vec<_> = file::section(settings.config.as_deref(), "cells")?.unwrap_or_default();
         if etcd.is_some() && cells.is_empty() {
@@ -53,6 +56,28 @@ impl Engines {
         })
     }
 
+    /// Fails if either engine's settings could never work. It opens neither.
+    pub(super) fn check(&self) -> Result<(), AdminError> {
+        self.etcd.iter().try_for_each(EtcdSettings::check)?;
+        let invalid = |fix: String| Err(AdminError::new(ErrorKind::Invalid, fix));
+        for (number, cell) in self.cells.iter().enumerate() {
+            S3Bucket::new(cell.clone())?;
+            let is_same =
+                |it: &S3Settings| it.bucket == cell.bucket && it.endpoint == cell.endpoint;
+            if self.cells[..number].iter().any(is_same) {
+                return invalid(format!("cell {number} repeats another; give each its own bucket"));
+            }
+        }
+        let count = self.cells.len().max(1);
+        match self.write_cells.iter().find(|cell| usize::from(cell.0) >= count) {
+            Some(Cell(number)) => invalid(format!(
+                "`write_cells` names cell {number}, but the cells are numbered from 0 to {}",
+                count - 1
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// Whether the metadata is in the data directory, so that every node runs on this machine.
     pub(crate) fn is_embedded(&self) -> bool {
         self.etcd.is_none()
@@ -66,6 +91,11 @@ impl Engines {
     /// The etcd groups, if the metadata is in etcd.
     pub(crate) fn etcd(&self) -> Option<&EtcdSettings> {
         self.etcd.as_ref()
+    }
+
+    /// How many etcd groups hold a partition. An embedded store counts as one.
+    pub(crate) fn groups_in_use(&self) -> usize {
+        self.etcd.as_ref().map_or(1, |etcd| etcd.groups.len()).min(self.partitions.into())
     }
 
     /// The metadata engine, whatever it holds.
@@ -124,7 +154,15 @@ impl Engines {
     /// Opens the store, and proves that it owns its cells and has lost no writes. It waits for as
     /// long as either engine leaves that in doubt.
     pub(crate) async fn open(&self) -> Result<(Metadata, Objects), AdminError> {
-        let (metadata, identity) = until_answered(|| async {
+        self.open_telling(|cause| tracing::warn!("waiting: {cause}")).await
+    }
+
+    /// The same, for a caller who gives up in the end, and must then say what it has waited for.
+    pub(crate) async fn open_telling(
+        &self,
+        tell: impl Fn(String),
+    ) -> Result<(Metadata, Objects), AdminError> {
+        let (metadata, identity) = until_answered(&tell, || async {
             Ok(Metadata::open(self.metadata_engine().await?, self.partitions).await?)
         })
         .await?;
@@ -135,23 +173,22 @@ impl Engines {
         }
         let location = self.location()?;
         let join = || async { Ok(join(&metadata, objects.clone(), location).await?) };
-        let objects = until_answered(join).await?;
+        let objects = until_answered(&tell, join).await?;
         let witness =
             Arc::new(CellWitness::new(&objects, self.place_of_objects(), self.data.clone()));
-        until_answered(|| async { Ok(metadata.use_witness(witness.clone()).await?) }).await?;
+        until_answered(&tell, || async { Ok(metadata.use_witness(witness.clone()).await?) })
+            .await?;
         Ok((metadata, objects))
     }
 }
 
-async fn until_answered<T, F>(ask: impl Fn() -> F) -> Result<T, AdminError>
+async fn until_answered<T, F>(tell: impl Fn(String), ask: impl Fn() -> F) -> Result<T, AdminError>
 where
     F: Future<Output = Result<T, AdminError>>,
 {
     loop {
         match ask().await {
-            Err(AdminError { kind: ErrorKind::Retry, message }) => {
-                tracing::warn!("waiting: {message}")
-            }
+            Err(AdminError { kind: ErrorKind::Retry, message }) => tell(message),
             outcome => return outcome,
         }
         tokio::time::sleep(RETRY_PAUSE).await;

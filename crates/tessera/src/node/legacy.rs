@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use axum::http::HeaderMap;
 use tessera_legacy::{Deadlines, HttpHub, LegacyHub};
 use tessera_runtime::{ErrorKind, background_threads};
 
-use super::own_requests::StoreMark;
 use crate::exit::failure;
 use crate::settings::{Migration, secret};
 
@@ -22,14 +22,15 @@ pub(super) struct Legacy {
 }
 
 impl Legacy {
-    pub(super) fn configured(settings: &Migration, mark: &StoreMark) -> Result<Option<Self>> {
+    /// Every request to it will carry `headers`.
+    pub(super) fn configured(settings: &Migration, headers: &HeaderMap) -> Result<Option<Self>> {
         let Some(url) = &settings.legacy else { return Ok(None) };
         let token = secret("TESSERA_LEGACY_TOKEN", settings.legacy_token_file.as_deref())?;
         let fix = "--legacy needs that hub's operator token; set TESSERA_LEGACY_TOKEN";
         let token = token.ok_or_else(|| failure(ErrorKind::Invalid, fix))?;
         let deadlines = Deadlines { silence: settings.legacy_timeout, ..Deadlines::default() };
         let hub = HttpHub::new(url.as_str(), &token, deadlines);
-        let hub = hub.and_then(|hub| hub.sending(&mark.headers()));
+        let hub = hub.and_then(|hub| hub.sending(headers));
         let hub = Arc::new(hub.map_err(|error| failure(ErrorKind::Invalid, error))?);
         let settings = tessera_migration::Settings {
             jobs: settings.migration_jobs.map_or(background_threads().max(LEAST_JOBS), usize::from),

@@ -1,6 +1,7 @@
 //! A node's life: bind, open the engines, serve, drain.
 
 mod availability;
+mod check;
 mod connections;
 mod engines;
 mod legacy;
@@ -30,6 +31,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::check::check;
 pub(crate) use self::engines::Engines;
 use self::listener::Listener;
 pub(crate) use self::process::{StopSignals, raise_file_limit, start_logging};
@@ -45,6 +47,9 @@ const REDIRECT_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     start_logging(&settings.logging)?;
+    check(settings)?;
+    let tls = Tls::configured(&settings.network)?;
+    tls::reload_on_hangups(tls.clone())?;
     raise_file_limit();
     process::make_room_for_files(settings.limits.max_connections);
     process::arrange_memory(&settings.limits);
@@ -58,9 +63,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
         .with_context(|| format!("cannot create {}; choose another with --data", data.display()))?;
     let admin_token = admin_token(settings, output)?;
 
-    // These are checked first, so that a node with wrong settings never takes a connection.
     let direct_url = direct_url(settings)?;
-    let tls = Tls::configured(network)?;
     let bind = async |address: &str, flag: &str| {
         let hint = || format!("cannot listen on {address}; choose another address with {flag}");
         Listener::bind(address, tls.clone(), &network.trusted_proxies).await.with_context(hint)
@@ -92,7 +95,6 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let Assembly { gateway, admin, mut workers, watch } =
         Reserve::open_to(Assembly::new(settings, node, &admin_token, probes)).await?;
 
-    let gateway = refuse_once_replaced(gateway, &watch);
     let for_operators = refuse_once_replaced(admin.router(), &watch);
 
     let mut signals = StopSignals::new()?;

@@ -1,6 +1,7 @@
 //! Keeps a node's list of peers up to date from their heartbeats, and slows its migration while
 //! they say that most gateways are overloaded.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -10,6 +11,8 @@ use tessera_admission::Admission;
 use tessera_migration::Migration;
 use tessera_peers::{Direct, Gateway, Peers};
 use tokio::net::lookup_host;
+
+use super::availability::Availability;
 
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Every node reads every heartbeat, so a large cluster looks less often. It need not hurry: a peer
@@ -21,11 +24,16 @@ pub(super) async fn follow(
     peers: Peers,
     migration: Option<Migration>,
     admission: Option<Admission>,
+    availability: Option<Arc<Availability>>,
 ) {
     loop {
         admin.set_overloaded(admission.as_ref().is_some_and(Admission::is_overloaded));
         let mut pause = LEAST_PAUSE;
-        if let Ok((gateways, workers)) = admin.live_nodes().await {
+        let nodes = admin.live_nodes().await;
+        if let Some(availability) = &availability {
+            availability.compare_with(nodes.as_ref().map_or(&[], |(gateways, _)| gateways));
+        }
+        if let Ok((gateways, workers)) = nodes {
             pause += PAUSE_PER_NODE * gateways.len().max(workers) as u32;
             if let Some(migration) = &migration {
                 let overloaded = gateways.iter().filter(|gateway| gateway.overloaded).count();

@@ -12,10 +12,13 @@ use tracing_subscriber::EnvFilter;
 use crate::exit::failure;
 use crate::settings::{Limits, LogFormat, Logging};
 
+pub(super) fn log_filter(logging: &Logging) -> Result<EnvFilter> {
+    EnvFilter::try_new(&logging.log)
+        .map_err(|error| failure(ErrorKind::Invalid, format!("the log filter is wrong: {error}")))
+}
+
 pub(crate) fn start_logging(logging: &Logging) -> Result<()> {
-    let filter = EnvFilter::try_new(&logging.log).map_err(|error| {
-        failure(ErrorKind::Invalid, format!("the log filter is wrong: {error}"))
-    })?;
+    let filter = log_filter(logging)?;
     // A full disk under the log must not take the node down, as reporting that error would.
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)

@@ -13,7 +13,7 @@ use tessera_runtime::ErrorKind;
 /// These still answer, so that the node is looked at and not merely restarted.
 const ALWAYS_ANSWERED: [&str; 2] = ["/health/live", "/metrics"];
 
-/// Wraps all that one address serves.
+/// Clients' routes are wrapped before they are counted, so that the refusals raise an alert.
 pub(super) fn refuse_once_replaced(router: Router, watch: &Watch) -> Router {
     router.layer(middleware::from_fn_with_state(watch.clone(), answer))
 }
@@ -25,9 +25,6 @@ async fn answer(State(watch): State<Watch>, request: Request, next: Next) -> Res
     }
     let checked = async {
         watch.check().await?;
-        if request.uri().path() == "/health/ready" {
-            watch.check_confirmed()?;
-        }
         let may_write = !request.method().is_safe();
         let mut response = next.run(request).await;
         if may_write && response.body().size_hint().exact().is_none() {

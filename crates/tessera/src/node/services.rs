@@ -23,6 +23,7 @@ use super::availability::Availability;
 use super::legacy::Legacy;
 use super::only_gateway::GatewayLocks;
 use super::own_requests::StoreMark;
+use super::replaced::refuse_once_replaced;
 use crate::settings::{Settings, secret};
 
 pub(super) struct Assembly {
@@ -50,7 +51,7 @@ impl Assembly {
             Store::new(metadata.clone(), objects.clone(), store_settings(settings, &engines)?);
         let signer = Signer::open(&metadata).await.map_err(AdminError::from)?;
         let mark = StoreMark::of(&signer);
-        let legacy = Legacy::configured(&settings.migration, &mark)?;
+        let legacy = Legacy::configured(&settings.migration, &mark.headers())?;
         let accounts = Accounts::new(metadata.clone(), [admin_token])
             .with_legacy_operator(legacy.as_ref().map(|legacy| &*legacy.token));
         let audit_log = tessera_accounts::AuditLog::new(metadata.clone(), &node.name);
@@ -65,13 +66,17 @@ impl Assembly {
                 daily_copy_bytes: settings.migration.legacy_copy_allowance,
             },
         );
-        if engines.is_embedded() && settings.roles.contains(&Role::Gateway) {
+        let is_gateway = settings.roles.contains(&Role::Gateway);
+        // If that cannot be found out, there may be some.
+        let has_older_gateways =
+            is_gateway && hub.catalog().enlist_with_first_release(&node.name).await.unwrap_or(true);
+        if engines.is_embedded() && is_gateway {
             let locks =
                 GatewayLocks::take(&settings.data).context("cannot lock the data directory")?;
-            hub = hub.alone_when(move || locks.is_alone());
+            hub = hub.alone_when(move || !has_older_gateways && locks.is_alone());
         }
         let own = legacy.as_ref().map(|legacy| (&*legacy.address, legacy.hub.clone()));
-        let attachment = Arc::new(Attachment::new(metadata.clone(), hub.catalog().clone(), own));
+        let attachment = Arc::new(Attachment::new(store.clone(), hub.catalog().clone(), own));
         // If this fails, the node is not ready until a later check succeeds.
         let _ = attachment.check().await;
         if let Some(legacy) = legacy {
@@ -139,6 +144,7 @@ impl Assembly {
         if engines.has_cells() {
             store.blocks().share_with(peers.clone());
         }
+        let watch = Watch::new(metadata, objects);
         let services = Services {
             hub: hub.clone(),
             store,
@@ -149,20 +155,27 @@ impl Assembly {
             collection,
             migration: migration.clone(),
             attachment,
+            watch: watch.clone(),
         };
+        let name = node.name.clone();
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
-        workers.spawn(super::peers::follow(admin.clone(), peers, migration, admission));
-        let watch = Watch::new(metadata, objects);
-        if let Some((steering, socket)) = steering.zip(probes) {
-            let availability = Availability::new(admin.clone(), watch.clone());
-            workers.spawn(availability.clone().keep_checking());
+        let availability = steering
+            .as_ref()
+            .map(|_| Availability::new(admin.clone(), name, engines.groups_in_use()));
+        if let Some(availability) = availability.clone() {
+            workers.spawn(availability.keep_checking());
+        }
+        let follow = super::peers::follow;
+        workers.spawn(follow(admin.clone(), peers, migration, admission, availability.clone()));
+        if let Some(((steering, socket), availability)) = steering.zip(probes).zip(availability) {
             steering.answer_probes(
                 socket,
                 move || availability.is_available(),
                 move |root, until| hub.accept_root(root, until),
             )?;
         }
-        let gateway = mark.refuse_own(admin.observe(gateway)).merge(for_peers);
+        let [gateway, for_peers] = [gateway, for_peers].map(|it| refuse_once_replaced(it, &watch));
+        let gateway = for_peers.merge(mark.refuse_own(admin.observe(gateway)));
         Ok(Self { gateway, admin, workers, watch })
     }
 }

@@ -10,6 +10,7 @@ use tessera_runtime::ErrorKind;
 use toml::{Table, Value};
 
 use crate::exit::failure;
+use crate::user::as_operator;
 
 /// The keys that hold tables, and so have no flag. Their readers call [`section`].
 const SECTIONS: [&str; 2] = ["etcd", "cells"];
@@ -40,7 +41,7 @@ pub(crate) fn innermost(matches: &ArgMatches) -> &ArgMatches {
 }
 
 pub(crate) fn read(path: &Path) -> Result<Table> {
-    Ok(std::fs::read_to_string(path)?.parse()?)
+    Ok(as_operator(|| std::fs::read_to_string(path))?.parse()?)
 }
 
 fn with_defaults(mut command: Command, matches: &ArgMatches, file: Table) -> Result<Command> {

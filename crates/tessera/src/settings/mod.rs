@@ -15,7 +15,8 @@ use tessera_admin::Role;
 use tessera_runtime::ErrorKind;
 
 use crate::exit::failure;
-use crate::units::{parse_bytes, parse_duration, parse_rate};
+use crate::units::{parse_bytes, parse_duration, parse_lease, parse_memory, parse_rate};
+use crate::user::at_named_path;
 
 pub(crate) const DEFAULT_DATA: &str = "tessera-data";
 
@@ -84,15 +85,26 @@ pub(crate) struct Network {
     pub(crate) node_url: Option<reqwest::Url>,
     /// Where clients can reach this gateway without the load balancer. Gateways that have one
     /// redirect downloads to each other, and probe each other's load by UDP on the --listen port
+    // Steering. With it and front gateways, a cluster sent 1.07 bytes for each one served, where
+    // version 0.1 sent 1.6, and had 93% of pulls on time at 12 Gb/s, to that version's 60%. Its own
+    // share of that was not measured. It is off because each gateway needs a public name, a
+    // certificate and a UDP port. Turn it on wherever clients can reach each gateway
+    // (journal/steering.md).
     #[arg(long, env = "TESSERA_DIRECT_URL", value_name = "URL")]
     pub(crate) direct_url: Option<reqwest::Url>,
     /// The proxies whose X-Forwarded-For is believed, as addresses or networks such as 10.0.0.0/8.
     /// Without it, all anonymous clients behind a proxy share one address's part of the node
+    // It gives each anonymous client behind a proxy a part of its own; that gain was not measured.
+    // It is off because anyone can forge the header. Set it if clients come through a proxy that
+    // appends to it (journal/request-budget.md).
     #[arg(long, env = "TESSERA_TRUSTED_PROXIES", value_name = "NETWORKS", value_delimiter = ',')]
     #[arg(value_parser = parse_network)]
     pub(crate) trusted_proxies: Vec<IpNet>,
     /// Whether this gateway redirects every long download to one that has a --direct-url, and so
     /// stays quick for resolves and short downloads
+    // Three fronts raised the pulls on time from 97 to 99.5%, in one comparison. It is off because
+    // it needs steering, and a balancer that routes by method. Turn it on for one gateway in five
+    // if short pulls are late at peak (journal/steering.md).
     #[arg(long, env = "TESSERA_FRONT", value_name = "BOOL", default_value_t = false)]
     #[arg(action = clap::ArgAction::Set)]
     pub(crate) front: bool,
@@ -101,6 +113,9 @@ pub(crate) struct Network {
     #[arg(value_parser = parse_duration)]
     pub(crate) url_lifetime: Duration,
     /// A PEM certificate chain. With it, both addresses speak TLS. SIGHUP reloads it
+    // It keeps tokens and files from whoever is on the path. It is off because only the operator
+    // has a certificate. Set it unless a proxy ends TLS or all clients are on this machine. Its
+    // cost was not measured: the benchmarks use none (journal/main-job.md).
     #[arg(long, env = "TESSERA_TLS_CERTIFICATE", value_name = "FILE")]
     pub(crate) tls_certificate: Option<PathBuf>,
     /// The certificate's PEM private key
@@ -112,9 +127,16 @@ pub(crate) struct Network {
     pub(crate) admin_token_file: Option<PathBuf>,
     /// A file with the token that /metrics needs, used unless TESSERA_METRICS_TOKEN is set
     /// [default: it needs none]
+    // It hides the node's figures from others who reach the admin address; there is no gain to
+    // measure. It is off because no label names a user or a repository. Set it if the figures
+    // themselves are secret. The journal has no entry: see docs/monitoring.md.
     #[arg(long, env = "TESSERA_METRICS_TOKEN_FILE", value_name = "FILE")]
     pub(crate) metrics_token_file: Option<PathBuf>,
     /// How long to go on taking connections after SIGTERM, while /health/ready already fails
+    // It lets a load balancer stop sending before connections are refused; that gain was not
+    // measured. It is off because a node that has no balancer would only stop later. Behind one,
+    // set it to the time that the balancer takes to notice. The journal has no entry: see
+    // docs/production.md.
     #[arg(long, env = "TESSERA_DRAIN_DELAY", value_name = "TIME", default_value = "0s")]
     #[arg(value_parser = parse_duration)]
     pub(crate) drain_delay: Duration,
@@ -137,6 +159,9 @@ pub(crate) struct Limits {
     #[arg(value_parser = clap::value_parser!(u64).range(1..=100))]
     pub(crate) cache_decoded_percent: Option<u64>,
     /// Disk for more blocks, under the node's directory. It starts empty, and is used only with S3
+    // It spares S3 the reads that memory cannot hold; that gain was not measured. It is off because
+    // only the operator knows whether the disk is fast and has room. Set it on a gateway with a
+    // local SSD (journal/cache.md).
     #[arg(long, env = "TESSERA_CACHE_DISK", value_name = "SIZE", default_value = "0")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) cache_disk: u64,
@@ -147,6 +172,10 @@ pub(crate) struct Limits {
     pub(crate) read_ahead: u64,
     /// The speed at which a download counts as on time, such as 62500kB/s. A gateway that cannot
     /// give it to all downloads gives it to some, and holds the others. With 0 it never holds any
+    // It is meant to keep some pulls on time in an overload, but this rule has gained only in a
+    // model of a full link. That is why it is off: on the reference cluster 13.3 Gb/s were on time
+    // with it and 13.9 without. Try it only where the gateways' links are what is full
+    // (journal/overload.md).
     #[arg(long, env = "TESSERA_DOWNLOAD_PACE", value_name = "RATE", default_value = "0")]
     #[arg(value_parser = parse_rate)]
     pub(crate) download_pace: u64,
@@ -174,7 +203,7 @@ pub(crate) struct Limits {
     pub(crate) request_memory: u64,
     /// Memory for all uploads together. Beyond it, packs fill in the node's directory
     #[arg(long, env = "TESSERA_UPLOAD_MEMORY", value_name = "SIZE", default_value = "4GiB")]
-    #[arg(value_parser = parse_bytes)]
+    #[arg(value_parser = parse_memory)]
     pub(crate) upload_memory: u64,
     /// How much those packs may take there together, and one account's half of it. Beyond that,
     /// uploads are told to try again
@@ -188,6 +217,9 @@ pub(crate) struct Limits {
     pub(crate) resume_interval: u64,
     /// How much a whole-file upload may add to its new bytes by storing scattered chunks again, so
     /// that it is read in fewer requests
+    // 3 saves a tenth of the requests for cold reads late in a long chain. It is off because the
+    // gain in time was within the noise, and chains of ten checkpoints grew by 0.8 to 2.4%. Set it
+    // if the object store's requests are dearer than its space (journal/fragmentation.md).
     #[arg(long, env = "TESSERA_REWRITE_PERCENT", value_name = "PERCENT", default_value = "0")]
     pub(crate) rewrite_percent: u8,
     /// Whether uploads, copies and imports read back the stored chunks that they reuse. Without that,
@@ -239,7 +271,7 @@ pub(crate) struct Migration {
     pub(crate) migration_jobs: Option<u16>,
     /// How long after a worker was last heard from its jobs go to others
     #[arg(long, env = "TESSERA_MIGRATION_LEASE", value_name = "TIME", default_value = "10s")]
-    #[arg(value_parser = parse_duration)]
+    #[arg(value_parser = parse_lease)]
     pub(crate) migration_lease: Duration,
     /// How long a request waits for a switch before calling it off. It doubles each time, thrice
     #[arg(long, env = "TESSERA_SEAL_PATIENCE", value_name = "TIME", default_value = "1s")]
@@ -280,8 +312,9 @@ pub(crate) fn secret(variable: &str, file: Option<&Path>) -> Result<Option<Strin
     let Some(file) = file else { return Ok(None) };
     let wrong =
         |problem: String| failure(ErrorKind::Invalid, format!("{}: {problem}", file.display()));
-    let text = std::fs::read_to_string(file).map_err(|error| wrong(error.to_string()))?;
-    if std::fs::metadata(file)?.permissions().mode() & 0o007 != 0 {
+    let text = at_named_path(file, || std::fs::read_to_string(file));
+    let text = text.map_err(|error| wrong(error.to_string()))?;
+    if at_named_path(file, || std::fs::metadata(file))?.permissions().mode() & 0o007 != 0 {
         return Err(wrong("every user can read this secret; run `chmod o= FILE`".to_owned()));
     }
     match text.trim() {

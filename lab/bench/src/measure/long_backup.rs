@@ -96,8 +96,7 @@ async fn commit(
         message: String::new(),
         author: "ada".into(),
         changes: futures::future::try_join_all((0..folders).map(add)).await?,
-        returning: Default::default(),
-        brought_back: Default::default(),
+        inline: Default::default(),
     };
     Ok(catalog.commit(repository, &proposal).await.map(drop)?)
 }

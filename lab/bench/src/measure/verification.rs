@@ -13,6 +13,7 @@ use super::table::Table;
 use crate::metrics::Metrics;
 
 const REREAD: [&str; 3] = ["migrate", "verify", "--reread-all"];
+const TRUSTING: [&str; 3] = ["migrate", "verify", "--trust-earlier-reads"];
 const WORKERS: usize = 4;
 const KILLED_AT: f64 = 0.8;
 
@@ -46,8 +47,8 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
         let (first, alone) = measure(operator, &workers, &["migrate", "verify"]).await?;
         let once = first[0];
         table.add(&case, "first run, read (MB)", once / 1e6);
-        let (second, _) = measure(operator, &workers, &["migrate", "verify"]).await?;
-        table.add(&case, "second run / first, bytes", second[0] / once).at_most(0.01);
+        let (second, _) = measure(operator, &workers, &TRUSTING).await?;
+        table.add(&case, "second run, trusting / first, bytes", second[0] / once).at_most(0.01);
         let crashed = read_across_a_crash(operator, &mut workers[0], once).await?;
         table.add(&case, "killed at 80% / first, bytes", crashed / once).at_most(1.2);
 

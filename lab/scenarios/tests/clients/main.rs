@@ -5,6 +5,7 @@ mod errors;
 mod matrix;
 mod operations;
 mod overwrites;
+mod repeats;
 mod resuming;
 mod stale;
 
@@ -41,6 +42,14 @@ scenarios![
     operations::every_repository_operation_works_through_python,
     deduplication::each_kind_of_client_deduplicates_against_the_other,
     deduplication::a_copy_in_another_repository_is_stored_once,
+    repeats::a_replaced_folder_keeps_its_unchanged_files,
+    repeats::an_upload_that_changes_nothing_makes_no_commit,
+    repeats::a_retried_upload_never_undoes_a_later_commit,
+    repeats::a_retried_upload_that_nobody_overtook_is_made_once,
+    repeats::the_same_commit_can_be_made_again_on_purpose,
+    repeats::so_it_can_without_cookies,
+    repeats::a_first_deletion_is_not_taken_for_a_repeat,
+    repeats::nor_is_a_single_file_whose_cookie_is_old,
     errors::python_raises_the_exception_that_fits,
     errors::a_stranger_can_neither_read_nor_write,
     errors::a_full_quota_is_explained_and_loses_nothing,

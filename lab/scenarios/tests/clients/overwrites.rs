@@ -2,10 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use lab_cluster::Node;
 use lab_driver::{Edit, Protocol, Repository};
 use lab_scenarios::files::{MIB, ensure_same, noise};
 use lab_scenarios::{Deployment, Direction, Fault, Kind, RealClient, Relay, User};
-use lab_tools::python::{RELEASES, XET_1_5, XET_1_8};
+use lab_tools::python::{RELEASES, XET_1_2, XET_1_5, XET_1_8};
 use reqwest::Method;
 use serde_json::json;
 
@@ -179,12 +180,53 @@ async fn nor_does_it_when_a_failed_connection_has_cost_it_its_cookies() -> Resul
     run_in_every_release_without_xet(&format!("{FORGET}{OVERTAKEN_DOWNLOAD}")).await
 }
 
+const ASK: &str = "meanwhile = lambda: hub.get_hf_file_metadata(hub.hf_hub_url(id, path))\n";
+
+#[tokio::test]
+async fn a_release_that_says_that_xet_is_off_is_not_misled_by_another_thread() -> Result<()> {
+    let on = Deployment::embedded().await?;
+    let (user, model) = with_first_version(&on).await?;
+    let client = RealClient::new(Kind::PythonWithoutXet(XET_1_8), &user)?;
+    let program = format!("{PRELUDE}{ASK}{OVERTAKEN_DOWNLOAD}");
+    client.python(&program, json!({ "id": model.id() })).await.map(drop)
+}
+
+#[tokio::test]
+async fn nor_does_it_when_another_thread_has_been_told_of_the_newer_version() -> Result<()> {
+    run_in_every_release_without_xet(&format!("{ASK}{OVERTAKEN_DOWNLOAD}")).await
+}
+
+/// The download's GET goes to another gateway than its HEAD did, and without cookies.
+const MOVE: &str = "\
+direct_get = downloads.http_get
+def get_elsewhere(url, *args, **options):
+    downloads.http_get = direct_get
+    return direct_get(url.replace(api.endpoint, arguments['other']), *args, **options)
+downloads.http_get = get_elsewhere
+";
+
+/// Runs a download that is overtaken, in a release that forgets its cookies, behind two gateways.
+async fn move_to_another_gateway(meanwhile: &str) -> Result<()> {
+    let on = Deployment::embedded().await?;
+    let other = Node::options().beside(on.node().expect("it is embedded")).start().await?;
+    let (user, model) = with_first_version(&on).await?;
+    let client = RealClient::new(Kind::PythonWithoutXet(XET_1_2), &user)?;
+    let program = format!("{PRELUDE}{MOVE}meanwhile = {meanwhile}\n{OVERTAKEN_DOWNLOAD}");
+    client.python(&program, json!({ "id": model.id(), "other": other.url })).await.map(drop)
+}
+
+#[tokio::test]
+async fn nor_does_it_when_its_retry_reaches_another_gateway() -> Result<()> {
+    move_to_another_gateway("hub.utils.reset_sessions").await
+}
+
 /// A known issue, and expected to fail: `journal/bugs/library_without_cookies_misfiles.md`.
 #[tokio::test]
 #[should_panic = "AssertionError: misfiled"]
-async fn nor_does_it_when_another_thread_has_been_told_of_the_newer_version() {
-    const ASK: &str = "meanwhile = lambda: hub.get_hf_file_metadata(hub.hf_hub_url(id, path))\n";
-    run_in_every_release_without_xet(&format!("{ASK}{OVERTAKEN_DOWNLOAD}")).await.unwrap();
+async fn nor_does_it_when_it_has_no_cookies_and_its_token_has_been_told_of_the_newer_version() {
+    let ask = "hub.get_hf_file_metadata(hub.hf_hub_url(id, path))";
+    let forget = "hub.utils.reset_sessions()";
+    move_to_another_gateway(&format!("lambda: ({forget}, {ask}, {forget})")).await.unwrap();
 }
 
 #[tokio::test]
@@ -216,6 +258,83 @@ assert read() == new
     run_in_every_release_without_xet(PROGRAM).await
 }
 
+/// `file` has been read from when the path is overwritten.
+const OPEN_FILE: &str = "\
+files = hub.HfFileSystem()
+open_file = lambda: files.open(f'{id}/{path}', cache_type='none')
+file = open_file()
+file.read(100)
+new = overwrite()
+def ensure_refused():
+    try:
+        file.read(100)
+    except Exception as error:
+        assert 'open it again' in str(error), error
+    else:
+        raise AssertionError('it read on')
+def ensure_new(start):
+    with open_file() as again:
+        again.seek(start)
+        assert again.read(100) + again.read(100) == new[start:start + 200]
+";
+
+#[tokio::test]
+async fn an_open_file_does_not_read_on_in_a_newer_version() -> Result<()> {
+    run_in_every_release_without_xet(&format!("{OPEN_FILE}ensure_refused()\nensure_new(9)")).await
+}
+
+/// A known issue, and expected to fail: `journal/bugs/file_system_read_mixes.md`.
+#[tokio::test]
+#[should_panic = "AssertionError: it read on"]
+async fn nor_does_it_read_on_once_its_folder_has_been_listed_again() {
+    let program = format!("{OPEN_FILE}files.ls(id, refresh=True)\nensure_refused()");
+    run_in_every_release_without_xet(&program).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_file_that_is_listed_again_or_read_from_its_start_is_the_newer_version() -> Result<()> {
+    const PROGRAM: &str = "\
+ensure_new(0)
+new = overwrite()
+files.invalidate_cache()
+ensure_new(9)
+";
+    run_in_every_release_without_xet(&format!("{OPEN_FILE}{PROGRAM}")).await
+}
+
+/// It is how pyarrow reads.
+#[tokio::test]
+async fn a_pool_of_threads_reads_a_file_that_is_opened_anew_and_does_not_read_on() -> Result<()> {
+    const PROGRAM: &str = "\
+from concurrent.futures import ThreadPoolExecutor
+pool = ThreadPoolExecutor(1)
+for _ in range(2):
+    files.invalidate_cache()
+    file = open_file()
+    file.seek(9)
+    assert pool.submit(file.read, 100).result() == new[9:109]
+    new = overwrite()
+pool.submit(ensure_refused).result()
+";
+    run_in_every_release_without_xet(&format!("{OPEN_FILE}{PROGRAM}")).await
+}
+
+/// A known issue, and expected to fail: `journal/bugs/honest_request_is_refused_once.md`.
+#[tokio::test]
+#[should_panic = "run the download again"]
+async fn a_stream_is_served_after_downloads_of_two_versions() {
+    const PROGRAM: &str = "\
+hub.hf_hub_download(id, path)
+new = overwrite()
+hub.hf_hub_download(id, path)
+assert hub.HfFileSystem().open(f'{id}/{path}', block_size=0).read() == new
+";
+    let on = Deployment::embedded().await.unwrap();
+    let (user, model) = with_first_version(&on).await.unwrap();
+    let client = RealClient::new(Kind::Python(XET_1_2), &user).unwrap();
+    client.python(&format!("{PRELUDE}{PROGRAM}"), json!({ "id": model.id() })).await.unwrap();
+}
+
 #[tokio::test]
 async fn another_head_in_the_process_does_not_let_a_stream_resume() -> Result<()> {
     const PROGRAM: &str = "\
@@ -223,6 +342,22 @@ url, session = hub.hf_hub_url(id, path), hub.utils.get_session()
 headers = hub.utils.build_hf_headers()
 assert session.get(url, headers=headers).status_code == 200
 overwrite()
+hub.get_hf_file_metadata(url)
+assert session.get(url, headers={**headers, 'Range': 'bytes=9-'}).status_code == 412
+";
+    run_in_every_release_without_xet(PROGRAM).await
+}
+
+#[tokio::test]
+async fn nor_does_it_once_other_paths_have_pushed_the_streams_cookie_out() -> Result<()> {
+    const PROGRAM: &str = "\
+session, headers = hub.utils.get_session(), hub.utils.build_hf_headers()
+others = [f'{number}.txt' for number in range(40)]
+api.create_commit(id, [hub.CommitOperationAdd(it, b'x') for it in others], commit_message='Add')
+for it in [path, *others]:
+    assert session.get(hub.hf_hub_url(id, it), headers=headers).status_code == 200
+overwrite()
+url = hub.hf_hub_url(id, path)
 hub.get_hf_file_metadata(url)
 assert session.get(url, headers={**headers, 'Range': 'bytes=9-'}).status_code == 412
 ";

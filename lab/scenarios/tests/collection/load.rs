@@ -33,6 +33,12 @@ fn derived(number: usize) -> Vec<u8> {
     [source, noise((SOURCES + number) as u64, 4_096)].concat()
 }
 
+/// Until this, an upload may have another shard to come, and keeps what it was promised.
+async fn commit(model: &Repository, number: usize, file: &Pointer) -> Result<()> {
+    model.commit("main", &[Edit::Large(&number.to_string(), file)]).await?;
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn sweeping_in_a_loop_harms_none_of_thousands_of_uploads() -> Result<()> {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
@@ -57,12 +63,14 @@ async fn sweeping_in_a_loop_harms_none_of_thousands_of_uploads() -> Result<()> {
         promised.wait().await;
         purged.wait().await;
         upload.finish().await.context("an upload could not use what it was promised")?;
+        commit(model, number, &pointer).await?;
         Ok((model, pointer, number))
     };
     let racing = async |number: usize| -> Result<Acknowledged<'_>> {
         let (model, content) = (&targets[number % SOURCES], Content::from(derived(number)));
         let (pointer, protocol) = (content.pointer().await, Protocol::BOTH[number / SOURCES % 2]);
         model.upload(protocol, "main", &pointer, &content).await?;
+        commit(model, number, &pointer).await?;
         Ok((model, pointer, number))
     };
     let purge = async {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lab_driver::{Content, Edit, Protocol};
 use lab_scenarios::files::{MIB, ensure_same, noise};
 use lab_scenarios::{Kind, RealClient, User, ensure_file, overtake};
@@ -192,6 +192,47 @@ async fn compaction_under_an_open_upload_spares_what_it_was_promised() -> Result
     model.commit("main", &[Edit::Large(PATH, &pointer)]).await?;
     assert_eq!(site.collect().await?["compacted_packs"], 1);
     ensure_file(&model, "main", PATH, &third).await
+}
+
+/// Uploads two files, and commits the first before the second's shard is sent. The second's
+/// `source`, if it has one, is purged meanwhile.
+async fn commit_between_two_shards(has_source: bool) -> Result<()> {
+    let (site, bytes) = (Site::start().await?, noise(2, MIB));
+    let model = site.model("model").await?;
+    let source = match has_source {
+        true => Some(model.push(Protocol::WholeFile, "main", "old", &bytes[..]).await?.pointer),
+        false => None,
+    };
+    let (mut upload, second) = (model.xet_upload("main").await?, &bytes[..MIB / 2]);
+    let mut pointers = Vec::new();
+    for content in [Content::from(noise(1, MIB)), Content::from(second)] {
+        pointers.push(content.pointer().await);
+        upload.add(&content.pointer().await, &content).await?;
+    }
+    let later = upload.shard.files.split_off(1);
+    upload.finish().await?;
+    model.commit("main", &[Edit::Large("first", &pointers[0])]).await?;
+    if let Some(source) = source {
+        model.purge(&source.sha256).await?;
+    }
+    site.collect().await?;
+
+    upload.shard.files = later;
+    upload.finish().await.context("the second shard was refused")?;
+    model.commit("main", &[Edit::Large(PATH, &pointers[1])]).await?;
+    ensure_file(&model, "main", PATH, second).await
+}
+
+#[tokio::test]
+async fn a_pack_that_was_sent_outlives_the_commit_of_its_uploads_other_file() -> Result<()> {
+    commit_between_two_shards(false).await
+}
+
+/// A known issue, and expected to fail: `journal/bugs/first_shard_unpins_the_second.md`.
+#[tokio::test]
+#[should_panic = "the second shard was refused"]
+async fn an_offer_outlives_the_commit_of_its_uploads_other_file() {
+    commit_between_two_shards(true).await.unwrap();
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::fs;
 use anyhow::{Result, ensure};
 use lab_cluster::Node;
 use lab_driver::{Content, Protocol};
+use lab_s3::{Config, Fault, S3, Verb};
 use lab_scenarios::files::{MIB, next_checkpoint, noise};
 use lab_scenarios::{ensure_file, eventually};
 use serde_json::Value;
@@ -133,4 +134,32 @@ async fn workers_collect_by_themselves() -> Result<()> {
     let status = site.node.operator.json(&["gc", "status"]).await?;
     ensure!(status["pace"]["paused"] == true && status["last_run"]["error"].is_null(), "{status}");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_paused_collection_sends_no_more_deletions_until_it_is_resumed() -> Result<()> {
+    const PACKS: usize = 12;
+    const CONNECTIONS: usize = 4;
+    let cell = S3::start().await?;
+    let config = Config::new(&format!("{}max_writes = {CONNECTIONS}", cell.section()), &[])?;
+    let options = Node::options().env("TESSERA_GC_INTERVAL", "200ms").env("TESSERA_GC_GRACE", "0s");
+    let site = Site::with(options.env("TESSERA_PARTITIONS", "1").args(&config.arguments())).await?;
+    let (model, operator) = (site.model("mistake").await?, &site.node.operator);
+    for seed in 0..PACKS as u64 {
+        model.push(Protocol::WholeFile, "main", PATH, noise(seed, 70_000)).await?;
+    }
+    cell.misbehave(|it| it.is_for_pack(Verb::Delete).then_some(Fault::Hold));
+    model.delete().await?;
+    eventually("deletions are on their way", async || Ok(cell.faults() >= CONNECTIONS)).await?;
+
+    operator.run(&["gc", "pause"]).await?;
+    let has_stopped = async || Ok(site.node.process.log().contains("collection is paused"));
+    eventually("the run stands still", has_stopped).await?;
+    cell.behave();
+    // This needs a connection too, so it comes after any deletion that was waiting for one.
+    site.model_with("later", &noise(99, 70_000)).await?;
+    ensure!(cell.packs().len() > PACKS - CONNECTIONS);
+
+    operator.run(&["gc", "resume"]).await?;
+    eventually("the rest goes", async || Ok(cell.packs().len() == 1)).await
 }

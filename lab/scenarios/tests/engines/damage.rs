@@ -1,16 +1,18 @@
 //! One etcd member whose database has a flipped bit.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use anyhow::{Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use lab_cluster::{Cluster, Options};
 use lab_driver::{Client, Protocol};
 use lab_s3::S3;
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
-use tessera_metadata::{Error, EtcdEngine, Key, Metadata, Partition};
+use tempfile::TempDir;
+use tessera_metadata::{Error, EtcdEngine, Key, Metadata, Partition, Transaction};
 
 use crate::{MEMBERS, Note, Notebook, ONE_ETCD_GROUP, etcdctl, node_on};
 
@@ -20,8 +22,10 @@ const NAME: &str = "precious";
 type Spot = (&'static str, usize);
 
 const IN_THE_KEY: Spot = ("note/", 1);
+const IN_THE_VERSION: Spot = ("note/", 24);
 const IN_THE_VALUE: Spot = ("note/", 39);
 const IN_THE_KEY_OF_A_ROOT: Spot = ("root/", 1);
+const IN_THE_NUMBER_OF_A_FENCE: Spot = ("fences/", 36);
 
 /// etcd takes every entry up to this index for one that it has already applied.
 const IN_THE_APPLIED_INDEX: Spot = ("consistent_index", 19);
@@ -29,6 +33,9 @@ const AT_THE_END_OF_THE_APPLIED_INDEX: Spot = ("consistent_index", 23);
 
 /// More than etcd keeps behind a snapshot, so a member that misses them is sent a whole database.
 const ENTRIES_BEYOND_THE_LOG: usize = 5500;
+
+/// Fewer than that, but enough for a guard to take a member that misses them for far behind.
+const ENTRIES_WITHIN_THE_LOG: usize = 1500;
 
 /// Enough that the damaged member is all but certain to be some client's first choice.
 const CLIENTS: usize = 30;
@@ -69,7 +76,11 @@ fn flip_bits(cluster: &Cluster, member: usize, (text, offset): Spot, bits: u8) -
 /// A group that takes snapshots often, and whose leader has been damaged while it runs. The places
 /// of its members are returned too, the leader's first.
 async fn group_with_a_damaged_leader(spot: Spot) -> Result<(Cluster, [usize; 3])> {
-    let options = Options { etcd_flags: vec!["--snapshot-count=10".into()], ..Options::default() };
+    damage_the_leader(spot, Options::default()).await
+}
+
+async fn damage_the_leader(spot: Spot, options: Options) -> Result<(Cluster, [usize; 3])> {
+    let options = Options { etcd_flags: vec!["--snapshot-count=10".into()], ..options };
     let cluster = Cluster::temporary(ONE_ETCD_GROUP, options).await?;
     Notebook::open(&cluster).await?.write(NAME).await?;
     lengthen_log(&cluster.etcd_config().groups[0][0], 50).await?;
@@ -188,6 +199,46 @@ async fn without_a_second_members_confirmation_the_same_damage_hides_the_record(
 }
 
 #[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
+async fn a_write_that_two_sound_members_refuse_is_not_acknowledged() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, guards_that_do_not_compare()).await?;
+    // The damaged member makes a note again whoever answers, so each can be misjudged only once.
+    let names: Vec<_> = (0..CLIENTS).map(|number| format!("{NAME}{number}")).collect();
+    let notebook = Notebook::open(&cluster).await?;
+    future::try_join_all(names.iter().map(|name| notebook.write(name))).await?;
+    flush(&cluster, 0)?;
+    cluster.kill(MEMBERS[0]).await?;
+    flip(&cluster, 0, IN_THE_KEY)?;
+    cluster.start(MEMBERS[0]).await?;
+    for (client, name) in clients(&cluster).await?.iter().zip(&names) {
+        ensure!(client.write(name).await.is_err(), "the damaged member was believed");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_write_that_two_sound_members_take_is_not_called_a_conflict() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let (writers, mut writes) = (clients(&cluster).await?, Vec::new());
+    for (number, writer) in writers.iter().enumerate() {
+        let key = Key::new(Partition(0)).with(&format!("{number:08}")[..]);
+        let mut transaction = Transaction::new(Partition(0));
+        transaction.put(&key, &Note);
+        let version = writer.0.commit(transaction).await?.version();
+        let mut transaction = Transaction::new(Partition(0));
+        transaction.require(&key, version);
+        transaction.put(&key, &Note);
+        writes.push(writer.0.commit(transaction));
+    }
+    flush(&cluster, 0)?;
+    flip(&cluster, 0, IN_THE_VERSION)?;
+    for outcome in future::try_join_all(writes).await? {
+        ensure!(outcome.is_committed(), "the damaged member was believed");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn the_guard_replaces_a_member_whose_records_differ_from_the_other_twos() -> Result<()> {
     let (_cluster, urls) = group_with_a_damaged_member(Options::default()).await?;
     let own_keys = ["get", "p", "q", "--keys-only", "--consistency=s"];
@@ -217,10 +268,179 @@ async fn a_member_that_was_long_stopped_is_not_filled_from_a_damaged_leader() ->
     Ok(())
 }
 
-/// The first two members that are returned have the same damage, as after a long pause of the second.
+/// Pauses a follower for more writes than etcd keeps, and wakes it once `sound` leads.
+async fn pause_until_led_by(cluster: &Cluster, follower: usize, sound: usize) -> Result<()> {
+    let url = &cluster.etcd_config().groups[0][sound..=sound];
+    cluster.pause(MEMBERS[follower])?;
+    lengthen_log(&url[0], ENTRIES_BEYOND_THE_LOG).await?;
+    let leads = async || Ok(etcdctl(url, &["endpoint", "status"])?.contains(", true, "));
+    eventually("the sound member leads", leads).await?;
+    cluster.resume(MEMBERS[follower])?;
+    // After it is sent a database, etcd refuses writes until it has applied one from another member.
+    let catches_up = async || Ok(takes_a_write(cluster, sound) && takes_a_write(cluster, follower));
+    eventually("the follower catches up", catches_up).await
+}
+
+fn takes_a_write(cluster: &Cluster, member: usize) -> bool {
+    etcdctl(&cluster.etcd_config().groups[0][member..=member], &["del", "never"]).is_ok()
+}
+
+#[tokio::test]
+async fn a_damaged_leader_gives_way_while_a_follower_is_paused_and_is_then_replaced() -> Result<()>
+{
+    let (cluster, [damaged, paused, sound]) = group_with_a_damaged_leader(IN_THE_KEY).await?;
+    pause_until_led_by(&cluster, paused, sound).await?;
+    ensure!(holds_the_note(&cluster, paused));
+    eventually("it has the note again", async || Ok(holds_the_note(&cluster, damaged))).await
+}
+
+/// Guards that never get past these gates, which are closed for as long as the folder lasts.
+fn guards_held_at(gates: &[&str]) -> Result<(Options, TempDir)> {
+    let folder = TempDir::new()?;
+    gates.iter().try_for_each(|gate| fs::write(folder.path().join(gate), ""))?;
+    let environment = [("TESSERA_GATES".into(), folder.path().display().to_string())].into();
+    Ok((Options { environment, ..Options::default() }, folder))
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "gates exist only in debug builds")]
+async fn a_damaged_leader_loses_the_lead_although_its_own_guard_stands_still() -> Result<()> {
+    let (options, _gates) = guards_held_at(&["guard.read_own"])?;
+    let (cluster, [_, paused, sound]) = damage_the_leader(IN_THE_KEY, options).await?;
+    pause_until_led_by(&cluster, paused, sound).await?;
+    ensure!(holds_the_note(&cluster, paused));
+    Ok(())
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "gates exist only in debug builds")]
+async fn a_member_takes_no_damaged_database_although_every_guard_stands_still() -> Result<()> {
+    let gates = ["guard.read_own", "guard.read_leader", "guard.read_sent"];
+    let (options, gates) = guards_held_at(&gates)?;
+    let (cluster, [leader, paused, sound]) = damage_the_leader(IN_THE_KEY, options).await?;
+    cluster.pause(MEMBERS[paused])?;
+    lengthen_log(&cluster.etcd_config().groups[0][leader], 2 * ENTRIES_BEYOND_THE_LOG).await?;
+    cluster.resume(MEMBERS[paused])?;
+    let folder = cluster.data(MEMBERS[paused]).join("etcd/member");
+    let is_sent = async || {
+        let inode = |name| folder.join(name).metadata().map(|it| it.ino());
+        let mut names = fs::read_dir(folder.join("snap"))?.flatten().map(|it| it.file_name());
+        let has_arrived = names.any(|name| name.to_string_lossy().ends_with(".snap.db"));
+        Ok(has_arrived || inode("snap/db")? != inode("own.db")?)
+    };
+    eventually("it is sent a database", is_sent).await?;
+    let catches_up = async || Ok(takes_a_write(&cluster, sound) && takes_a_write(&cluster, paused));
+    ensure!(!catches_up().await?, "it went on without its guard");
+
+    fs::remove_file(gates.path().join("guard.read_sent"))?;
+    eventually("it catches up", catches_up).await?;
+    ensure!(holds_the_note(&cluster, paused));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_member_takes_a_sound_database_without_a_restart() -> Result<()> {
+    let options = Options { etcd_flags: vec!["--snapshot-count=10".into()], ..Options::default() };
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, options).await?;
+    let (notebook, name) = (Notebook::open(&cluster).await?, cluster.etcd_leader(0).await?);
+    // Notes of many sizes give the database branches, and leaves of several pages.
+    let names: Vec<_> = (0..300).map(|it| format!("{it}-{}", "x".repeat(10 * it))).collect();
+    future::try_join_all(names.iter().map(|name| notebook.write(name))).await?;
+    notebook.0.delete_all(Key::<Note>::new(Partition(0)).with(&names[7][..])).await?;
+    let leader = MEMBERS.iter().position(|member| *member == name).expect("it is a member");
+    let paused = (leader + 1) % 3;
+    cluster.pause(MEMBERS[paused])?;
+    lengthen_log(&cluster.etcd_config().groups[0][leader], 2 * ENTRIES_BEYOND_THE_LOG).await?;
+    cluster.resume(MEMBERS[paused])?;
+    let log = || fs::read_to_string(cluster.log_file(MEMBERS[paused]));
+    eventually("it takes it", async || Ok(log()?.contains("has a new database"))).await?;
+    ensure!(log()?.matches("starting etcd").count() == 1);
+    Ok(())
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "gates exist only in debug builds")]
+async fn the_last_good_copy_is_not_left_behind_however_long_the_guards_take_to_read() -> Result<()>
+{
+    let (options, _gates) = guards_held_at(&["guard.read_own", "guard.read_leader"])?;
+    let (cluster, [leader, filled, good]) = damage_the_leader(IN_THE_KEY, options).await?;
+    let url = &cluster.etcd_config().groups[0][leader];
+    let has_said =
+        |words| anyhow::Ok(fs::read_to_string(cluster.log_file(MEMBERS[filled]))?.contains(words));
+    flush(&cluster, filled)?;
+    cluster.pause(MEMBERS[filled])?;
+    // What was on its way to the paused member must not bring it back within the log.
+    lengthen_log(url, 2 * ENTRIES_BEYOND_THE_LOG).await?;
+    cluster.resume(MEMBERS[filled])?;
+    eventually("it is sent a database", async || has_said("has a new database")).await?;
+    let kept = fs::read(cluster.data(MEMBERS[filled]).join("etcd/member/own.db"))?;
+    ensure!(kept.windows(5).any(|text| text == b"note/"), "it has not kept its own");
+
+    cluster.pause(MEMBERS[good])?;
+    tokio::select! {
+        _ = lengthen_log(url, ENTRIES_WITHIN_THE_LOG) => {}
+        stopped = eventually("the member stops", async || has_said("waits for it")) => stopped?,
+    }
+    eventually("the group takes no more writes", async || Ok(!takes_a_write(&cluster, leader)))
+        .await?;
+    cluster.resume(MEMBERS[good])?;
+    eventually("all are back", async || Ok((0..3).all(|it| takes_a_write(&cluster, it)))).await?;
+    ensure!(holds_the_note(&cluster, good));
+    Ok(())
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "gates exist only in debug builds")]
+async fn a_guard_does_not_rest_until_it_has_read_a_new_database() -> Result<()> {
+    let (options, gates) = guards_held_at(&["guard.read_own", "guard.rest"])?;
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, options).await?;
+    let has_said =
+        |words| anyhow::Ok(fs::read_to_string(cluster.log_file(MEMBERS[0]))?.contains(words));
+    let url = &cluster.etcd_config().groups[0][..1];
+    eventually("it is defragmented", async || Ok(etcdctl(url, &["defrag"]).is_ok())).await?;
+    eventually("the guard sees that", async || has_said("has a new database")).await?;
+
+    MEMBERS[1..].iter().try_for_each(|member| cluster.pause(member))?;
+    // A process stops only some time after its signal.
+    eventually("they have stopped", async || Ok(etcdctl(url, &["del", "never"]).is_err())).await?;
+    fs::remove_file(gates.path().join("guard.read_own"))?;
+    eventually("a first reading fails", async || has_said("cannot be read yet")).await?;
+    MEMBERS[1..].iter().try_for_each(|member| cluster.resume(member))?;
+    eventually("a later one passes", async || has_said("has passed its checksums")).await
+}
+
+#[tokio::test]
+async fn two_damaged_members_do_not_leave_the_only_good_copy_behind() -> Result<()> {
+    let (cluster, [leader, follower, good]) = group_with_a_damaged_leader(IN_THE_KEY).await?;
+    flush(&cluster, follower)?;
+    flip(&cluster, follower, IN_THE_KEY)?;
+    let has_said =
+        |words| anyhow::Ok(fs::read_to_string(cluster.log_file(MEMBERS[leader]))?.contains(words));
+    // Few enough writes that the follower keeps its own database.
+    cluster.pause(MEMBERS[follower])?;
+    let urls = cluster.etcd_config().groups.remove(0);
+    lengthen_log(&urls[good], ENTRIES_WITHIN_THE_LOG).await?;
+    eventually("the leader finds its damage", async || has_said("fail their checksums")).await?;
+    cluster.resume(MEMBERS[follower])?;
+    eventually("it finds the other's", async || has_said("only one member is sound")).await?;
+
+    cluster.pause(MEMBERS[good])?;
+    tokio::select! {
+        _ = lengthen_log(&urls[follower], ENTRIES_WITHIN_THE_LOG) => {}
+        stopped = eventually("the leader stops", async || has_said("waits for it")) => stopped?,
+    }
+    eventually("the group takes no more writes", async || Ok(!takes_a_write(&cluster, follower)))
+        .await?;
+    cluster.resume(MEMBERS[good])?;
+    eventually("all are back", async || Ok((0..3).all(|it| takes_a_write(&cluster, it)))).await?;
+    ensure!(holds_the_note(&cluster, good));
+    Ok(())
+}
+
+/// The first two members that are returned have the same damage, as if no guard had been in time.
 async fn group_whose_leader_has_passed_damage_on(spot: Spot) -> Result<(Cluster, [usize; 3])> {
-    let (mut cluster, places @ [leader, follower, _]) = group_with_a_damaged_leader(spot).await?;
-    cluster.set_environment(guards_that_do_not_compare().environment);
+    let (mut cluster, places @ [leader, follower, _]) =
+        damage_the_leader(spot, guards_that_do_not_compare()).await?;
     leave_behind(&cluster, follower, leader).await?;
     cluster.set_environment(Options::default().environment);
     Ok((cluster, places))
@@ -276,6 +496,72 @@ async fn a_key_that_is_damaged_in_every_copy_stops_collection() -> Result<()> {
     ensure!(cell.packs() == packs, "the file's chunks were deleted");
     ensure!(outcome.is_err_and(|error| format!("{error:#}").contains("fail their checksums")));
     Ok(())
+}
+
+/// Has each writer put a note of its own, on no condition.
+async fn each_puts(writers: &[Notebook], name: &str) -> Result<()> {
+    let puts = writers.iter().enumerate().map(|(number, writer)| async move {
+        writer.0.put(&Key::new(Partition(0)).with(&format!("{name}{number}")[..]), &Note).await
+    });
+    Ok(future::try_join_all(puts).await.map(drop)?)
+}
+
+/// Writers that have each put one note, and whose fences are too high in the first member's copy.
+async fn writers_with_damaged_fences() -> Result<(Cluster, Vec<Notebook>)> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let urls = cluster.etcd_config().groups.remove(0);
+    let writers = future::try_join_all((0..CLIENTS).map(|_| Notebook::open(&cluster))).await?;
+    each_puts(&writers, "first").await?;
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    for run in etcdctl(&urls, &["get", "--prefix", "batches/", "--keys-only"])?.split_whitespace() {
+        let key = BASE64_STANDARD.encode(run.replace("batches", "fences"));
+        let fence = serde_json::json!({"key": key, "value": BASE64_STANDARD.encode([0; 8])});
+        let put = http.post(format!("{}/v3/kv/put", urls[0])).body(fence.to_string());
+        put.send().await?.error_for_status()?;
+    }
+    flush(&cluster, 0)?;
+    flip(&cluster, 0, IN_THE_NUMBER_OF_A_FENCE)?;
+    Ok((cluster, writers))
+}
+
+#[tokio::test]
+async fn a_member_whose_fence_is_damaged_has_no_applied_write_called_a_conflict() -> Result<()> {
+    let (_cluster, writers) = writers_with_damaged_fences().await?;
+    // Each writer's commits are spread over many batches, so that one ends the round of others.
+    let writes = writers.iter().enumerate().flat_map(|(number, writer)| {
+        (0..20).map(move |note| async move {
+            tokio::time::sleep(std::time::Duration::from_millis(note)).await;
+            writer.write(&format!("second{number}-{note}")).await
+        })
+    });
+    future::try_join_all(writes).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_member_whose_fence_is_damaged_has_no_write_sent_without_end() -> Result<()> {
+    let (cluster, writers) = writers_with_damaged_fences().await?;
+    each_puts(&writers, "second").await?;
+    let urls = cluster.etcd_config().groups.remove(0);
+    let fields = etcdctl(&urls[1..2], &["get", "p", "q", "--keys-only", "--write-out=fields"])?;
+    let puts: Vec<_> = fields.lines().filter_map(|it| it.strip_prefix("\"Version\" : ")).collect();
+    // After any unknown outcome, `Metadata::commit` may send a write up to eight times.
+    let is_within_limit = |times: &&str| times.parse::<u32>().is_ok_and(|times| times <= 8);
+    ensure!(puts.len() == 2 * CLIENTS && puts.iter().all(is_within_limit), "{puts:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_key_that_another_program_has_put_does_not_stop_collection() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    notebook.write(NAME).await?;
+    for key in ["p", "ping", "probe/health"] {
+        etcdctl(
+            &cluster.etcd_config().groups[0],
+            &["put", key, "a value of some length, in words"],
+        )?;
+    }
+    Ok(notebook.0.check_replicas().await?)
 }
 
 #[tokio::test]

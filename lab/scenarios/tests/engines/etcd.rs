@@ -3,11 +3,12 @@
 use anyhow::Result;
 use futures::future;
 use lab_cluster::{Cluster, Options, Shape};
+use lab_scenarios::{Relay, eventually};
 use tessera_metadata::{
     Error, EtcdEngine, EtcdSettings, EtcdTls, Key, Metadata, Partition, conformance,
 };
 
-use crate::{MEMBERS, Note, Notebook, ONE_ETCD_GROUP};
+use crate::{MEMBERS, Note, Notebook, ONE_ETCD_GROUP, etcdctl};
 
 #[tokio::test]
 async fn three_groups_conform_and_know_their_places() -> Result<()> {
@@ -217,5 +218,33 @@ async fn a_glance_finds_an_old_record_whichever_member_is_frozen() -> Result<()>
         while glance.scan(&table, None, 2).await?.len() != 1 {}
         cluster.resume(member)?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_attempt_that_arrives_after_its_write_was_undone_has_no_effect() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let (mut settings, key) = (cluster.etcd_config(), Key::new(Partition(0)).with("undone"));
+    let (urls, relay) = (settings.groups[0].clone(), Relay::to(&settings.groups[0][0]).await?);
+    settings.groups[0][0] = relay.url.clone();
+    let other = Notebook::open(&cluster).await?;
+    relay.delay("note/undone");
+    // Each client chooses at random the member that takes its writes.
+    let mut writers = Vec::new();
+    while !relay.has_struck() {
+        let writer = Metadata::new(EtcdEngine::connect(settings.clone()).await?, 1);
+        writer.put(&key, &Note).await?;
+        other.0.delete(&key).await?;
+        writers.push(writer);
+    }
+
+    let progress = || {
+        let fields = etcdctl(&urls[1..2], &["get", "quota", "--write-out=fields"])?;
+        anyhow::Ok(fields.lines().find(|line| line.contains("Version")).map(str::to_owned))
+    };
+    let before = progress()?;
+    relay.deliver();
+    eventually("the attempt has arrived", async || Ok(progress()? != before)).await?;
+    assert!(!other.has("undone").await?);
     Ok(())
 }

@@ -53,6 +53,10 @@ async fn outvote_the_only_witness(
 
 async fn the_write_is_kept(keep_old_disk: bool) -> Result<()> {
     let (cluster, notebook) = outvote_the_only_witness(Options::default(), keep_old_disk).await?;
+    ensure_the_write_is_kept(&cluster, &notebook).await
+}
+
+async fn ensure_the_write_is_kept(cluster: &Cluster, notebook: &Notebook) -> Result<()> {
     let answer = timeout(ELECTIONS, notebook.has("acknowledged")).await;
     assert!(answer.is_err(), "B and C answered without A: {answer:?}");
 
@@ -189,6 +193,56 @@ async fn with_one_member_gone_for_good_a_second_needs_an_operators_word() -> Res
     eventually("the group answers", async || Ok(notebook.has("acknowledged").await.is_ok()))
         .await?;
     assert!(notebook.has("acknowledged").await?);
+    Ok(())
+}
+
+/// The member's next start is on the disk that was vouched for, or else on an image from just before that.
+async fn an_image_brings_back_no_word(starts_on_that_disk: bool) -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    cluster.kill(B).await?;
+    lab_tools::run(
+        Command::new(binary("tessera")?).args(["etcd", "vouch", "--data"]).arg(cluster.data(B)),
+    )?;
+    let old = TempDir::new()?;
+    copy_disk(&cluster.data(B), old.path())?;
+    if !starts_on_that_disk {
+        fs::remove_file(cluster.data(B).join("vouched-for"))?;
+    }
+    cluster.start(B).await?;
+    cluster.up().await?;
+
+    cluster.kill(C).await?;
+    notebook.write("acknowledged").await?;
+    cluster.pause(A)?;
+    // C starts once it hears that B has no log, and then lacks only B's vote.
+    swap_disk(&cluster, B, None).await?;
+    tokio::try_join!(cluster.start(B), cluster.start(C))?;
+    assert!(timeout(ELECTIONS, notebook.has("acknowledged")).await.is_err());
+    swap_disk(&cluster, B, Some(&old)).await?;
+    cluster.start(B).await?;
+    ensure_the_write_is_kept(&cluster, &notebook).await
+}
+
+#[tokio::test]
+async fn an_image_of_a_disk_does_not_bring_back_an_operators_word() -> Result<()> {
+    an_image_brings_back_no_word(true).await
+}
+
+#[tokio::test]
+async fn an_operators_word_ends_with_a_start_on_another_disk_too() -> Result<()> {
+    an_image_brings_back_no_word(false).await
+}
+
+#[tokio::test]
+async fn with_tls_a_plain_peer_url_is_refused() -> Result<()> {
+    let folder = TempDir::new()?;
+    let members =
+        ["a", "b", "c"].map(|it| format!("--member={it}=https://localhost:1,http://localhost:2"));
+    let mut guard = Command::new(binary("tessera")?);
+    guard.args(["etcd", "run", "--group=g", "--name=a", "--data"]).arg(folder.path()).args(members);
+    let output = guard.args(["--tls-ca=ca", "--tls-certificate=ours", "--tls-key=key"]).output()?;
+    assert!(String::from_utf8(output.stderr)?.contains("peer URL must begin with https://"));
     Ok(())
 }
 

@@ -4,6 +4,7 @@ mod backup;
 mod ceph;
 mod damage;
 mod etcd;
+mod full;
 mod guard;
 mod members;
 mod nodes;
@@ -15,7 +16,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
-use lab_cluster::{Cluster, Node, Shape};
+use lab_cluster::{Cluster, Node, NodeOptions, Shape};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Record, Transaction};
 
@@ -77,15 +78,24 @@ fn etcdctl(urls: &[String], arguments: &[&str]) -> Result<String> {
     command.env("ETCDCTL_API", "3").args(["--endpoints", &urls.join(",")]).args(arguments);
     let output = command.output()?;
     anyhow::ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    Ok(String::from_utf8(output.stdout)?)
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }
 
 /// A node on a cluster's etcd and a bucket in memory, and the file that says so.
 async fn node_on(cluster: &Cluster, cell: &lab_s3::S3) -> Result<(Node, lab_s3::Config)> {
+    node_with(Node::options(), cluster, cell).await
+}
+
+/// The same, with these options.
+async fn node_with(
+    options: NodeOptions,
+    cluster: &Cluster,
+    cell: &lab_s3::S3,
+) -> Result<(Node, lab_s3::Config)> {
     let groups = serde_json::to_string(&cluster.etcd_config().groups)?;
     let config =
         lab_s3::Config::new(&format!("partitions = 8\n[etcd]\ngroups = {groups}"), &[cell])?;
-    let options = Node::options().env("TESSERA_CACHE_MEMORY", "0").args(&config.arguments());
+    let options = options.env("TESSERA_CACHE_MEMORY", "0").args(&config.arguments());
     Ok((options.start().await?, config))
 }
 

@@ -7,14 +7,16 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use futures::future;
-use lab_cluster::{Cluster, Node, Options, Shape};
+use lab_cluster::{Cluster, LegacyHub, Node, Options, Shape};
 use lab_driver::{Client, Protocol, Repository};
 use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::files::noise;
 use lab_scenarios::{ensure_file, eventually};
 use tempfile::TempDir;
 
-use crate::{Notebook, ONE_ETCD_GROUP, ask, copy_disk, etcdctl, node_on, until_health_says};
+use crate::{
+    Notebook, ONE_ETCD_GROUP, ask, copy_disk, etcdctl, node_on, node_with, until_health_says,
+};
 
 const PATH: &str = "weights.bin";
 const REPOSITORIES: u64 = 8;
@@ -145,6 +147,69 @@ async fn the_only_group_of_a_store_goes_back_while_no_node_runs_and_the_loss_is_
     run(&["backup", "release"]).await?;
     operator.run(&["check", "--read-data"]).await?;
     push(&models, 2).await
+}
+
+/// Gives the second group its `old` disks, and goes on without what it has lost.
+async fn accept_loss(
+    cluster: &Cluster,
+    old: &TempDir,
+    node: &mut Node,
+    config: &lab_s3::Config,
+) -> Result<()> {
+    node.process.kill();
+    exchange_disks(cluster, Some(old)).await?;
+    for words in [&["etcd", "accept-loss", "--group", "2"][..], &["backup", "take-over"]] {
+        node.operator.run(&[words, &config.arguments()].concat()).await?;
+    }
+    node.process.restart().await
+}
+
+#[tokio::test]
+async fn a_repository_that_outlasts_the_loss_of_another_groups_writes_is_listed() -> Result<()> {
+    let shape = Shape { etcd_groups: 2, ..ONE_ETCD_GROUP };
+    let (cluster, cell) =
+        (Cluster::temporary(shape, Options::default()).await?, S3::start().await?);
+    let (mut node, config) = node_on(&cluster, &cell).await?;
+    let old = exchange_disks(&cluster, None).await?;
+    let client = Client::new(&node.url).token(&node.operator.token);
+    let owners: Vec<_> = (0..32).map(|number| format!("owner{number}")).collect();
+    for owner in &owners {
+        client.model(&format!("{owner}/model")).create(false).await?;
+    }
+    accept_loss(&cluster, &old, &mut node, &config).await?;
+    for owner in &owners {
+        let exists = client.model(&format!("{owner}/model")).info("main").await.is_ok();
+        let listed = client.list(&format!("/api/models?author={owner}")).await?;
+        ensure!(listed.len() == usize::from(exists), "{owner} is shown {listed:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_legacy_hub_is_asked_again_once_a_group_has_lost_what_was_verified() -> Result<()> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
+    let models_at = |url: &str| {
+        let client = Client::new(url).token("hf_ada");
+        Vec::from_iter((0..REPOSITORIES).map(|it| client.model(&format!("ada/r{it}"))))
+    };
+    for model in models_at(&legacy.url) {
+        model.create(false).await?;
+    }
+    push(&models_at(&legacy.url), 0).await?;
+    let shape = Shape { etcd_groups: 2, ..ONE_ETCD_GROUP };
+    let (cluster, cell) =
+        (Cluster::temporary(shape, Options::default()).await?, S3::start().await?);
+    let (mut node, config) =
+        node_with(Node::options().legacy(&legacy.url), &cluster, &cell).await?;
+    let old = exchange_disks(&cluster, None).await?;
+    node.operator.migrate().await?;
+    accept_loss(&cluster, &old, &mut node, &config).await?;
+    ensure!(node.operator.json(&["migrate", "status"]).await?["phase"] != "verified");
+    for number in 0..REPOSITORIES {
+        let model = Client::new(&node.url).model(&format!("ada/r{number}"));
+        model.resolve("main", PATH).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]

@@ -2,10 +2,15 @@
 
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, LegacyHub, Liar, Node, NodeOptions, Ready};
-use lab_driver::Client;
+use lab_driver::{Client, Protocol};
 use lab_scenarios::eventually;
 
-use crate::world::{ADA, WEIGHTS, World, ensure_file, ensure_refused, weights};
+use crate::denials::collect;
+use crate::salvage::legacy_id;
+use crate::world::{
+    ADA, Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, status, texts,
+    weights,
+};
 
 const ID: &str = "ada/model";
 
@@ -26,7 +31,7 @@ async fn ensure_not_serving(node: &Node, words: &str) -> Result<()> {
 }
 
 /// Restarts a node with other arguments, and waits only until its process answers.
-async fn restart_with(node: &mut Node, legacy: Option<&str>) -> Result<()> {
+pub(crate) async fn restart_with(node: &mut Node, legacy: Option<&str>) -> Result<()> {
     let launch = &mut node.process.launch;
     if let Some(at) = launch.arguments.iter().position(|argument| argument == "--legacy") {
         launch.arguments.drain(at..at + 2);
@@ -59,6 +64,79 @@ async fn a_running_node_stops_serving_when_another_gives_the_store_a_legacy_hub(
 }
 
 #[tokio::test]
+async fn detaching_before_the_start_frees_the_hubs_names_and_destroys_nothing_unasked() -> Result<()>
+{
+    let mut world = World::start().await?;
+    world.old_model(ID).await?.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+    world.worker.process.terminate().await?;
+    restart_with(&mut world.gateway, None).await?;
+    world.migrate(&["detach"]).await?;
+
+    let operator = Client::new(&world.gateway.url).token(ADMIN_TOKEN);
+    ensure!(operator.list("/api/models").await?.is_empty(), "a dead name is listed");
+    assert_eq!(status(operator.model(ID).refs().await), 404);
+    operator.model(ID).create(false).await?;
+
+    let stored = collect(&world).await?;
+    let ids = texts(&world.migrate(&["set-aside"]).await?, "legacy_id");
+    world.migrate(&["drop", ID, &ids[0]]).await?;
+    ensure!(collect(&world).await? < stored, "its files were not freed");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_that_is_not_ready_says_so_and_stands_in_for_no_other() -> Result<()> {
+    let legacy = LegacyHub::start().await?;
+    let sound = in_front_of(&legacy).start().await?;
+    let mut other = in_front_of(&legacy).beside(&sound).start().await?;
+    let is_removable = async || anyhow::Ok(probe(&sound, "removable").await?.0 == 200);
+    eventually("the other is heard from", is_removable).await?;
+
+    restart_with(&mut other, None).await?;
+    let is_shown = async || Ok(sound.operator.run(&["status"]).await?.contains("is not ready: "));
+    eventually("it is shown as not ready", is_shown).await?;
+    ensure!(!is_removable().await?, "the only gateway that serves may be stopped");
+
+    restart_with(&mut other, Some(&legacy.url)).await?;
+    eventually("the other stands in again", is_removable).await
+}
+
+#[tokio::test]
+async fn an_unready_node_is_described_in_words_that_earlier_commands_know() -> Result<()> {
+    let legacy = LegacyHub::start().await?;
+    let mut node = in_front_of(&legacy).start().await?;
+    restart_with(&mut node, None).await?;
+    let operator = &node.operator;
+    let is_shown = async || Ok(operator.run(&["status", "--json"]).await?.contains("\"unready\""));
+    eventually("this release's command calls it unready", is_shown).await?;
+
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let request = http.get(format!("{}/api/status", operator.admin_url));
+    let sent = request.bearer_auth(&operator.token).send().await?.text().await?;
+    ensure!(!sent.contains("\"unready\"") && sent.contains("is not ready: "), "{sent}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_outlives_a_copy_that_is_dropped_while_the_hub_is_detached() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    model.purge(&first_large_file(&model).await?).await?;
+    world.worker.process.terminate().await?;
+    restart_with(&mut world.gateway, None).await?;
+    world.migrate(&["detach"]).await?;
+    let ids = texts(&world.migrate(&["set-aside"]).await?, "legacy_id");
+    world.migrate(&["drop", ID, &ids[0]]).await?;
+    collect(&world).await?;
+
+    restart_with(&mut world.gateway, Some(&world.legacy.url)).await?;
+    eventually("the node is ready", async || Ok(probe(&world.gateway, "ready").await?.0 == 200))
+        .await?;
+    assert_eq!(status(model.resolve("main", WEIGHTS).await), 404);
+    Ok(())
+}
+
+#[tokio::test]
 async fn nodes_may_go_without_the_legacy_hub_only_once_verify_has_passed() -> Result<()> {
     let mut world = World::start().await?;
     let (model, url) = (world.old_model(ID).await?, world.legacy.url.clone());
@@ -77,6 +155,42 @@ async fn nodes_may_go_without_the_legacy_hub_only_once_verify_has_passed() -> Re
     ensure!(world.worker.operator.run(&["migrate", "verify"]).await.is_err());
     ensure!(probe(&world.gateway, "ready").await?.0 == 200);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_hub_is_not_detached_while_a_copy_is_set_aside() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let id = legacy_id(&model).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    world.restart_hub_empty().await?;
+    world.migrate(&["start"]).await?;
+    world.blocked_by("denied").await?;
+    // This may be refused for another reason at first, while the hub is listed once more.
+    eventually("the copy is named", async || {
+        let refusal = world.migrate(&["detach", "--unverified"]).await.err();
+        Ok(format!("{:#}", refusal.context("it was detached")?).contains("is set aside"))
+    })
+    .await?;
+    world.migrate(&["salvage", ID, &id]).await?;
+    world.migrate(&["detach", "--unverified"]).await?;
+    restart_with(&mut world.gateway, None).await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn the_old_copy_of_a_renamed_repository_does_not_keep_a_hub_attached() -> Result<()> {
+    let mut world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    world.old_model("ada/old").await?.info("main").await?;
+    let names = serde_json::json!({ "fromRepo": "ada/old", "toRepo": ID });
+    world.direct("ada/old").client().post("/api/repos/move", &names).await?;
+    world.switch_all().await?;
+    ensure!(world.migrate(&["set-aside"]).await?.to_string().contains("ada/old"));
+    world.legacy.process.kill();
+    world.migrate(&["detach", "--unverified"]).await?;
+    restart_with(&mut world.gateway, None).await?;
+    ensure_file(&world.model(ID), "main", WEIGHTS, &weights(0)).await
 }
 
 #[tokio::test]
@@ -112,6 +226,20 @@ async fn a_new_address_must_lead_to_the_same_hub_or_have_the_operators_word() ->
     restart_with(&mut world.gateway, Some(&other.url)).await?;
     world.migrate(&["attach", &other.url]).await?;
     ensure!(probe(&world.gateway, "ready").await?.0 == 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_that_does_not_serve_tells_clients_no_address() -> Result<()> {
+    let mut world = World::start().await?;
+    world.old_model(ID).await?.info("main").await?;
+    restart_with(&mut world.gateway, None).await?;
+    ensure_not_serving(&world.gateway, &world.legacy.url).await?;
+    for route in ["/health/ready", "/api/models"] {
+        let answer = reqwest::get(format!("{}{route}", world.gateway.url)).await?;
+        let (status, text) = (answer.status(), answer.text().await?);
+        ensure!(status == 503 && !text.contains(&world.legacy.url), "{status} {text}");
+    }
     Ok(())
 }
 

@@ -1,7 +1,7 @@
 //! A legacy hub whose refs go backwards, and commits that no ref reaches any more.
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::Lie;
+use lab_cluster::{Liar, Lie, Lying};
 use lab_driver::{Content, Edit, Protocol};
 use lab_scenarios::{eventually, overtake};
 use serde_json::json;
@@ -248,6 +248,109 @@ async fn a_listing_that_lacks_a_write_from_before_the_start_blocks_the_switch(
     Ok(())
 }
 
+/// Has the hub go on saying of `side`, by both routes, what it says now.
+pub(crate) async fn freeze_side<'a>(
+    world: &World,
+    liar: &'a Liar,
+) -> Result<impl FnOnce() -> [Lying; 2] + use<'a>> {
+    const ROUTE: &str = "/api/models/ada/model/revision/side";
+    let refs = Lie::refs(ID, world.direct(ID).refs().await?);
+    let alone = match world.direct(ID).info("side").await {
+        Ok(answer) => Lie::answer(ROUTE, answer),
+        Err(_) => Lie::refuse(|_, path| path == ROUTE, 404, "RevisionNotFound"),
+    };
+    Ok(move || [refs, alone].map(|lie| liar.tell(lie)))
+}
+
+#[tokio::test]
+async fn a_hub_that_is_stale_on_every_route_undoes_no_early_write_to_a_branch() -> Result<()> {
+    for write in ["commit", "creation", "deletion"] {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        if write != "creation" {
+            direct.create_branch("side", "main").await?;
+        }
+        let go_stale = freeze_side(&world, &liar).await?;
+        match write {
+            "creation" => model.create_branch("side", "main").await?,
+            "deletion" => model.delete_branch("side").await?,
+            _ => drop(model.commit("side", &[Edit::Inline(NOTE, b"second")]).await?),
+        }
+        let (refs, lying) = (direct.refs().await?, go_stale());
+        world.migrate(&["start"]).await?;
+        world.blocked_by("went-backwards").await?;
+        drop(lying);
+        world.wait().await?;
+        ensure!(model.refs().await? == refs && direct.refs().await? == refs, "after a {write}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hub_that_makes_an_impossible_commit_is_sent_no_other() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    for branch in ["side", "other"] {
+        model.create_branch(branch, "main").await?;
+        direct.delete_branch(branch).await?;
+    }
+    let made = Lie::answer("", json!({ "commitOid": "1".repeat(40) }));
+    let made = liar.tell(made.only(|_, path| path.contains("/commit/")));
+    world.migrate(&["start"]).await?;
+    world.blocked_by("went-backwards").await?;
+    assert_eq!(made.times(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_rename_does_not_let_a_stale_listing_undo_an_early_commit() -> Result<()> {
+    const NEW: &str = "ada/new";
+    let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    direct.create_branch("side", "main").await?;
+    let stale = direct.refs().await?;
+    model.commit("side", &[Edit::Inline(NOTE, b"second")]).await?;
+    direct.client().post("/api/repos/move", &json!({ "fromRepo": ID, "toRepo": NEW })).await?;
+    let lying = liar.tell(Lie::refs(NEW, stale));
+    world.migrate(&["start"]).await?;
+    world.blocked_by("went-backwards").await?;
+    lying.end();
+    world.wait().await?;
+    ensure_file(&world.model(NEW), "side", NOTE, b"second").await
+}
+
+#[tokio::test]
+async fn a_hub_that_is_stale_on_every_route_drops_no_early_tag() -> Result<()> {
+    for write in ["creation", "deletion", "move back", "creation again"] {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        let older = write_note(&direct, "older").await?;
+        write_note(&direct, "newer").await?;
+        if write != "creation" {
+            direct.create_tag("side", "main").await?;
+        }
+        if write == "creation again" {
+            model.delete_tag("side").await?;
+        }
+        let go_stale = freeze_side(&world, &liar).await?;
+        if matches!(write, "deletion" | "move back") {
+            model.delete_tag("side").await?;
+        }
+        match write {
+            "deletion" => {}
+            "move back" => model.create_tag("side", &older).await?,
+            _ => model.create_tag("side", "main").await?,
+        }
+        let (refs, lying) = (direct.refs().await?, go_stale());
+        world.migrate(&["start"]).await?;
+        world.blocked_by("went-backwards").await?;
+        drop(lying);
+        world.wait().await?;
+        ensure!(model.refs().await? == refs && direct.refs().await? == refs, "after a {write}");
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_listing_with_a_stale_main_blocks_the_switch_although_its_head_is_stored() -> Result<()> {
     for kind in ["tags", "branches"] {
@@ -288,5 +391,33 @@ async fn direct_writes_before_the_start_may_undo_those_of_gateways() -> Result<(
     let refs = model.refs().await?;
     world.switch_all().await?;
     ensure!(model.refs().await? == refs);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_early_tag_is_tested_on_no_branch_if_the_default_is_in_doubt() -> Result<()> {
+    for legacy in [&[][..], &["--git", "--no-git-transport"]] {
+        let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        direct.create_branch("trunk", "main").await?;
+        for tag in ["side", "gone", "back"] {
+            model.create_tag(tag, "main").await?;
+        }
+        model.delete_tag("back").await?;
+        direct.create_tag("back", "main").await?;
+        direct.delete_tag("gone").await?;
+        let go_stale = freeze_side(&world, &liar).await?;
+        model.delete_tag("side").await?;
+
+        // Had that branch been deleted a moment ago, such a write would make it again.
+        let writes = liar.tell(Lie::edit(|_, path| path.contains("/branch/"), |_| {}));
+        let (refs, lying) = (direct.refs().await?, go_stale());
+        world.migrate(&["start"]).await?;
+        world.blocked_by("went-backwards").await?;
+        drop(lying);
+        world.wait().await?;
+        ensure!(writes.times() == 0, "the hub was asked to make a branch");
+        ensure!(model.refs().await? == refs && direct.refs().await? == refs);
+    }
     Ok(())
 }

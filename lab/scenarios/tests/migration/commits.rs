@@ -1,11 +1,16 @@
 //! A commit that is forwarded does no more harm than one that is made here.
 
-use anyhow::{Result, ensure};
-use lab_cluster::Lie;
-use lab_driver::{Client, Edit};
-use lab_scenarios::overtake;
+use std::time::{Duration, Instant};
 
-use crate::world::{NOTE, Setup, World, ensure_file, status, write_note};
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use lab_cluster::{Liar, Lie, Lying};
+use lab_driver::{Client, Edit, Protocol, Repository};
+use lab_scenarios::overtake;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::world::{ADA, NOTE, Setup, World, counted, ensure_file, status, weights, write_note};
 
 const ID: &str = "ada/model";
 
@@ -65,17 +70,367 @@ async fn a_branch_that_the_hub_denies_is_not_taken_to_have_no_folders() -> Resul
     ensure_file(&model, "main", "runs/a", b"text").await
 }
 
-/// A known issue, and expected to fail: `journal/bugs/racing_push_deletes_a_folder.md`.
 #[tokio::test]
-#[should_panic = "the folder was replaced"]
-async fn a_file_does_not_take_the_place_of_a_folder_that_is_made_meanwhile() {
-    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await.unwrap();
-    let (model, direct) = (world.old_model(ID).await.unwrap(), world.direct(ID));
-    let gate = world.gateway.gates.close("write-before-forward").unwrap();
-    let file = async { anyhow::Ok(model.commit("main", &[Edit::Inline("runs", b"a")]).await?) };
-    let folder = async { Ok(direct.commit("main", &[Edit::Inline("runs/a", b"a")]).await?) };
-    let _outcomes = overtake(gate, file, folder).await.unwrap();
-    assert!(model.resolve("main", "runs/a").await.is_ok(), "the folder was replaced");
+async fn a_file_does_not_take_the_place_of_a_folder_that_is_made_meanwhile() -> Result<()> {
+    for (slow, quick) in [("runs", "runs/a"), ("runs/a", "runs")] {
+        let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        let (gate, edits) =
+            (world.gateway.gates.close("write-before-forward")?, [Edit::Inline(slow, b"slow")]);
+        let rival = async { Ok(direct.commit("main", &[Edit::Inline(quick, b"quick")]).await?) };
+        let (outcome, _) = overtake(gate, model.commit("main", &edits), rival).await?;
+        assert_eq!(status(outcome), 400, "{slow} has replaced {quick}");
+        ensure_file(&model, "main", quick, b"quick").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn many_commits_to_one_branch_at_once_all_get_their_turn() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let before = model.commits("main").await?.len();
+    let commit =
+        async |number| model.commit("main", &[Edit::Inline(&format!("{number}"), b"")]).await;
+    try_join_all((0..40).map(commit)).await?;
+    assert_eq!(model.commits("main").await?.len(), before + 40);
+    // One round of collisions is enough to form a queue.
+    ensure!(counted(&world.gateway, "forwarded_writes").await? < 3 * 40);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_reaches_a_private_branch_that_a_tag_hides() -> Result<()> {
+    let world =
+        World::with(Setup { legacy: &["--git", "--prefer-tags"], ..Setup::default() }).await?;
+    let (model, direct) = (world.model(ID), world.direct(ID));
+    direct.create(true).await?;
+    direct.create_branch("v1", "main").await?;
+    direct.create_tag("v1", "main").await?;
+    direct.commit("v1", &[Edit::Inline(NOTE, b"first")]).await?;
+    model.commit("v1", &[Edit::Inline(NOTE, b"second")]).await?;
+    assert_eq!(counted(&world.gateway, "forwarded_writes").await?, 1);
+    ensure_file(&model, "refs/heads/v1", NOTE, b"second").await
+}
+
+#[tokio::test]
+async fn a_commit_does_not_need_the_list_of_refs() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    let _failing = liar.tell(Lie::refuse(|_, path| path.ends_with("/refs"), 500, "Down"));
+    write_note(&model, "second").await?;
+    ensure_file(&world.direct(ID), "main", NOTE, b"second").await
+}
+
+#[tokio::test]
+async fn a_folder_that_only_a_stale_list_of_refs_leads_to_is_in_nobodys_way() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    direct.commit("main", &[Edit::Inline("runs/a", b"a")]).await?;
+    let _stale = liar.tell(Lie::refs(ID, direct.refs().await?));
+    direct.commit("main", &[Edit::Delete("runs/a")]).await?;
+    model.commit("main", &[Edit::Inline("runs", b"file")]).await?;
+    ensure_file(&direct, "main", "runs", b"file").await
+}
+
+/// Makes the folder `runs` on a git hub, which goes on showing the head from before it by every route.
+async fn hide_new_head() -> Result<(World, Liar, [Lying; 2])> {
+    let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    world.old_model(ID).await?;
+    let direct = world.direct(ID);
+    let (refs, main) = (direct.refs().await?, direct.info("main").await?);
+    direct.commit("main", &[Edit::Inline("runs/a", b"a")]).await?;
+    let alone = Lie::answer("", main).only(|_, path| path.contains("/revision/"));
+    let lying = [Lie::refs(ID, refs), alone].map(|lie| liar.tell(lie));
+    Ok((world, liar, lying))
+}
+
+#[tokio::test]
+async fn a_commit_that_loses_every_race_lands_unless_something_is_in_its_way() -> Result<()> {
+    let (world, _liar, _lying) = hide_new_head().await?;
+    let model = world.model(ID);
+    write_note(&model, "second").await?;
+    assert_eq!(status(model.commit("main", &[Edit::Inline("runs", b"a")]).await), 400);
+    ensure_file(&model, "main", NOTE, b"second").await?;
+    ensure_file(&model, "main", "runs/a", b"a").await
+}
+
+#[tokio::test]
+async fn a_commit_that_loses_every_race_lands_if_it_deletes_what_is_in_its_way() -> Result<()> {
+    let (world, _liar, _lying) = hide_new_head().await?;
+    let replacement = [Edit::DeleteFolder("runs"), Edit::Inline("runs", b"file")];
+    world.model(ID).commit("main", &replacement).await?;
+    ensure_file(&world.direct(ID), "main", "runs", b"file").await
+}
+
+#[tokio::test]
+async fn a_commit_keeps_its_condition_however_many_races_it_has_lost() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let losing = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 412, ""));
+    let rival = async {
+        losing.told(30).await?;
+        let on_its_way = world.gateway.gates.close("write-before-forward")?;
+        on_its_way.reached().await?;
+        direct.commit("main", &[Edit::Inline("runs/a", b"a")]).await?;
+        losing.end();
+        on_its_way.open();
+        anyhow::Ok(())
+    };
+    let (outcome, rival) = tokio::join!(model.commit("main", &[Edit::Inline("runs", b"a")]), rival);
+    assert_eq!(status(outcome), 400);
+    rival?;
+    ensure_file(&direct, "main", "runs/a", b"a").await
+}
+
+#[tokio::test]
+async fn a_commit_that_loses_every_race_replaces_no_folder_that_it_has_not_seen() {
+    let (world, liar, _lying) = hide_new_head().await.unwrap();
+    let unseen = Lie::answer("", json!([])).only(|_, path| path.contains("/paths-info/"));
+    let _unseen = liar.tell(unseen);
+    let _outcome = world.model(ID).commit("main", &[Edit::Inline("runs", b"a")]).await;
+    assert!(world.direct(ID).resolve("main", "runs/a").await.is_ok(), "the folder was replaced");
+}
+
+#[tokio::test]
+async fn one_route_that_hides_a_folder_does_not_get_it_replaced() -> Result<()> {
+    // With pages of one entry the tree counts as large, and only a single false answer is noticed.
+    for legacy in [&["--git"][..], &["--git", "--page-size=1"]] {
+        let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        direct.commit("main", &[Edit::Inline("runs/a", b"a")]).await?;
+        for (route, put) in
+            [("/paths-info/", "runs"), ("/paths-info/", "runs/a/b"), ("/tree/", "runs")]
+        {
+            let lie = Lie::answer("", json!([])).only(move |_, path| path.contains(route));
+            let _lying = liar.tell(if legacy.len() > 1 { lie.once() } else { lie });
+            let outcome = model.commit("main", &[Edit::Inline(put, b"file")]).await;
+            assert_eq!(status(outcome), 400, "{put} landed while {route} lied");
+        }
+        ensure_file(&direct, "main", "runs/a", b"a").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_is_checked_against_the_parent_that_its_sender_names() -> Result<()> {
+    let (world, _liar, _lying) = hide_new_head().await?;
+    let (model, direct) = (world.model(ID), world.direct(ID));
+    let head = direct.resolve("main", "runs/a").await?.commit;
+    for parent in [&head, &head[..8]] {
+        let clash = [Edit::Inline("runs", b"file")];
+        assert_eq!(status(model.commit_after("main", Some(parent), "Clash", &clash).await), 400);
+    }
+    model.commit_after("main", Some(&head), "Fits", &[Edit::Inline("runs/b", b"b")]).await?;
+    ensure_file(&direct, "main", "runs/a", b"a").await
+}
+
+#[tokio::test]
+async fn of_the_first_commits_of_an_empty_repository_only_one_goes_without_a_condition()
+-> Result<()> {
+    /// A first commit that stalls for this long is a known issue.
+    const TURN: Duration = Duration::from_secs(10);
+    let legacy = &["--git", "--born-empty", "--commit-delay=500ms"];
+    let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    let other = world.another_gateway().await?;
+    let (here, there) = (world.model(ID), Client::new(&other.url).token(ADA).model(ID));
+    here.create(false).await?;
+    let (file, folder) = ([Edit::Inline("runs", b"file")], [Edit::Inline("runs/a", b"a")]);
+    let began = Instant::now();
+    let (file, folder) = tokio::join!(here.commit("main", &file), there.commit("main", &folder));
+    let statuses = [status(file), status(folder)];
+    ensure!(matches!(statuses, [200, 400] | [400, 200]) || began.elapsed() >= TURN, "{statuses:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stale_list_of_refs_does_not_keep_a_commit_from_its_branch() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let _stale = liar.tell(Lie::refs(ID, direct.refs().await?));
+    direct.create_branch("side", "main").await?;
+    write_note(&direct, "second").await?;
+    for branch in ["main", "side"] {
+        model.commit(branch, &[Edit::Inline(NOTE, b"third")]).await?;
+        ensure_file(&direct, branch, NOTE, b"third").await?;
+    }
+    Ok(())
+}
+
+/// Commits a note as a release of `huggingface_hub` whose commits are compared with their branch.
+async fn write_note_as_library(world: &World, base64: &str) -> Result<()> {
+    let model = world.model(ID);
+    let file = json!({ "path": NOTE, "encoding": "base64", "content": base64 });
+    let lines = [("header", json!({ "summary": "Save" })), ("file", file)];
+    let body = lines.map(|(key, value)| json!({ "key": key, "value": value }).to_string());
+    let request = model.client().request(Method::POST, &format!("/api/models/{ID}/commit/main"));
+    let request = request.header("user-agent", "hf_hub/1.23.0").body(body.join("\n"));
+    // Without any cookie it might be a retry, and would be sought in the log.
+    request.header("cookie", "tn=none.0").send().await?.error_for_status()?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_that_only_a_stale_replica_calls_unchanged_is_made() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    let direct = world.direct(ID);
+    let old = write_note(&direct, "on").await?;
+    let log = json!([{ "id": old, "title": "Save", "message": "", "authors": [], "date": "2027-01-01T00:00:00.000Z" }]);
+    let log = Lie::answer("", log).only(|_, path| path.contains("/commits/"));
+    let _stale = [Lie::refs(ID, direct.refs().await?), log].map(|lie| liar.tell(lie));
+    write_note(&direct, "off").await?;
+    write_note_as_library(&world, "b24=").await?;
+    ensure_file(&direct, "main", NOTE, b"on").await
+}
+
+#[tokio::test]
+async fn a_retry_is_compared_again_if_its_branch_has_left_the_head_that_was_read() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    write_note_as_library(&world, "b24=").await?;
+    let refs = direct.refs().await?;
+    write_note(&direct, "off").await?;
+    let _stale = liar.tell(Lie::refs(ID, refs).once());
+    let file = json!({ "path": NOTE, "encoding": "base64", "content": "b24=" });
+    let lines = [("header", json!({ "summary": "Save" })), ("file", file)];
+    let body = lines.map(|(key, value)| json!({ "key": key, "value": value }).to_string());
+    let request = model.client().request(Method::POST, &model.api("commit/main"));
+    let retry = request.header("user-agent", "hf_hub/1.23.0").body(body.join("\n"));
+    assert_eq!(retry.send().await?.status(), 412);
+    ensure_file(&direct, "main", NOTE, b"off").await
+}
+
+/// If it were told that the branch has its file, it would report success and send nothing.
+#[tokio::test]
+async fn the_library_is_not_given_a_replicas_word_on_what_a_branch_has() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let head = write_note(&model, "on").await?;
+    let post = async |release, route, body: String| -> Result<serde_json::Value> {
+        let request = model.client().request(Method::POST, &format!("/api/models/{ID}/{route}"));
+        let request = request.header("user-agent", format!("hf_hub/{release}")).body(body);
+        Ok(request.send().await?.error_for_status()?.json().await?)
+    };
+    let list = json!({ "files": [{ "path": NOTE, "size": 2, "sample": "b24=" }] });
+    let file = json!({ "path": NOTE, "encoding": "base64", "content": "b24=" });
+    let lines = [("header", json!({ "summary": "Save" })), ("file", file)];
+    let commit = lines.map(|(key, value)| json!({ "key": key, "value": value }).to_string());
+    for release in ["0.25.2", "1.8.0", "2.9.0"] {
+        let answer = post(release, "preupload/main", list.to_string()).await?;
+        assert!(answer["files"][0]["oid"].is_null(), "{release} was told {answer}");
+        assert_eq!(post(release, "commit/main", commit.join("\n")).await?["commitOid"], head);
+    }
+    Ok(())
+}
+
+/// What the library is told of the note. It leaves out a copy that seems to change nothing.
+async fn describe_note(model: &Repository, revision: &str) -> Result<serde_json::Value> {
+    let request =
+        model.client().request(Method::POST, &model.api(&format!("paths-info/{revision}")));
+    let request = request.header("user-agent", "hf_hub/2.9.0").json(&json!({ "paths": [NOTE] }));
+    Ok(request.send().await?.error_for_status()?.json().await?)
+}
+
+#[tokio::test]
+async fn the_library_does_not_compare_a_copy_at_a_commit_that_the_branch_has_left() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let _stale = [
+        Lie::answer("/api/models/ada/model/paths-info/main", describe_note(&direct, "main").await?),
+        Lie::answer("/api/models/ada/model/revision/main", direct.info("main").await?),
+    ]
+    .map(|lie| liar.tell(lie));
+    let stale_refs = Lie::refs(ID, direct.refs().await?);
+    write_note(&direct, "second").await?;
+    let truth = &describe_note(&direct, "main").await?[0]["oid"];
+    assert_eq!(&describe_note(&model, "main").await?[0]["oid"], truth);
+
+    // While every route is stale, the request is held.
+    let lying = liar.tell(stale_refs);
+    let catch_up = async move { lying.told(2).await };
+    let (told, ()) = tokio::try_join!(describe_note(&model, "main"), catch_up)?;
+    assert_eq!(&told[0]["oid"], truth);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_library_is_told_of_paths_on_a_branch_that_leaves_every_head() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    model.info("main").await?;
+    let mut busy = vec![Lie::refuse(|_, path| path.contains("/commit/"), 412, "Moved")];
+    for note in ["second", "third", "fourth"] {
+        let earlier = direct.info("main").await?;
+        busy.push(Lie::answer("/api/models/ada/model/revision/main", earlier).once());
+        write_note(&direct, note).await?;
+    }
+    let _busy = Vec::from_iter(busy.into_iter().map(|lie| liar.tell(lie)));
+    let truth = &describe_note(&direct, "main").await?[0]["oid"];
+    assert_eq!(&describe_note(&model, "main").await?[0]["oid"], truth);
+    Ok(())
+}
+
+#[tokio::test]
+async fn two_stale_replicas_are_not_taken_for_a_busy_branch() -> Result<()> {
+    const ROUTE: &str = "/api/models/ada/model/revision/main";
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    model.info("main").await?;
+    let first = Lie::answer(ROUTE, direct.info("main").await?).once();
+    write_note(&direct, "second").await?;
+    let second = Lie::answer(ROUTE, direct.info("main").await?);
+    write_note(&direct, "third").await?;
+    let _stale = [first, second].map(|lie| liar.tell(lie));
+    let truth = &describe_note(&direct, "main").await?[0]["oid"];
+    assert_eq!(&describe_note(&model, "main").await?[0]["oid"], truth);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_library_is_told_of_a_file_that_was_replaced_and_purged_as_it_asked() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let old = model.push(Protocol::WholeFile, "main", NOTE, weights(1)).await?.pointer;
+    let earlier = direct.info("main").await?;
+    model.push(Protocol::WholeFile, "main", NOTE, weights(2)).await?;
+    model.purge(&old.sha256).await?;
+    let _from_before_both = [
+        Lie::answer("/api/models/ada/model/revision/main", earlier).once(),
+        Lie::refuse(|_, path| path.contains("/commit/"), 500, "Busy"),
+    ]
+    .map(|lie| liar.tell(lie));
+    let truth = &describe_note(&direct, "main").await?[0]["oid"];
+    assert_eq!(&describe_note(&model, "main").await?[0]["oid"], truth);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_library_is_told_of_paths_where_no_head_can_be_confirmed() -> Result<()> {
+    let (world, liar) =
+        World::with_liar(Setup { legacy: &["--prefer-tags"], ..Setup::default() }).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    direct.create_tag("tag", "main").await?;
+    direct.create_tag("both", "main").await?;
+    write_note(&direct, "second").await?;
+    direct.create_branch("both", "main").await?;
+    let is_told = async |revision| {
+        let truth = describe_note(&direct, revision).await?;
+        anyhow::Ok(describe_note(&model, revision).await?[0]["oid"] == truth[0]["oid"])
+    };
+    assert!(is_told("tag").await? && is_told("both").await?);
+    let _read_only = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 500, "Down"));
+    assert!(is_told("main").await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_of_the_library_needs_no_log() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    let _failing = liar.tell(Lie::refuse(|_, path| path.contains("/commits/"), 500, "Down"));
+    write_note_as_library(&world, "b24=").await?;
+    ensure_file(&world.direct(ID), "main", NOTE, b"on").await
 }
 
 #[tokio::test]
@@ -87,5 +442,18 @@ async fn the_plain_hub_refuses_a_path_that_would_be_both_a_file_and_a_folder() -
     for edits in [&[put("a")][..], &[put("a/b/c")], &[put("c"), put("c/d")]] {
         assert_eq!(status(direct.commit("main", edits).await), 400, "{edits:?}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn inline_files_need_room_in_the_quota_before_the_switch_too() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    world.gateway.operator.run(&["quota", "set", "ada", "1MB"]).await?;
+    assert_eq!(status(write_note(&model, "second").await), 403);
+    ensure_file(&world.direct(ID), "main", NOTE, b"first").await?;
+    model.commit("main", &[Edit::Inline("again.txt", b"first")]).await?;
     Ok(())
 }

@@ -1,7 +1,9 @@
 //! A repository is made as its maker asked, or she is told that it was not.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
-use lab_cluster::Lie;
+use lab_cluster::{ADMIN_TOKEN, Lie};
 use lab_driver::Client;
 use serde_json::json;
 
@@ -17,6 +19,21 @@ async fn a_copy_that_was_not_made_is_not_said_to_exist() -> Result<()> {
     world.switch_all().await?;
     assert_eq!(status(model.duplicate("ada/backup").await), 200);
     assert_eq!(status(model.duplicate("ada/backup").await), 409);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_name_that_is_set_aside_is_not_said_to_exist() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model("ada/model").await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    world.direct("ada/model").delete().await?;
+    let refusal = model.create(false).await.expect_err("the name is reserved");
+    ensure!(
+        refusal.status() == Some(503) && refusal.to_string().contains("set-aside"),
+        "{refusal}"
+    );
     Ok(())
 }
 
@@ -71,6 +88,20 @@ async fn an_organisations_private_default_is_not_overruled() -> Result<()> {
 }
 
 #[tokio::test]
+async fn the_operator_does_not_overrule_an_organisations_private_default_either() -> Result<()> {
+    let world = World::start().await?;
+    world.old_model("lab/old").await?;
+    world.switch_all().await?;
+    let operator = Client::new(&world.gateway.url).token(ADMIN_TOKEN);
+    for (owner, private) in [("lab", true), ("ada", false), ("ours", false)] {
+        operator.post(CREATE, &json!({ "organization": owner, "name": "new" })).await?;
+        let info = operator.model(&format!("{owner}/new")).info("main").await?;
+        assert_eq!(info["private"], private, "{owner}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_hub_that_is_busy_with_a_name_is_not_taken_to_have_it() -> Result<()> {
     let (world, liar) = World::with_liar(Setup::default()).await?;
     let busy = || Lie::refuse(|_, path| path == CREATE, 409, "");
@@ -98,4 +129,17 @@ async fn a_name_in_a_requests_body_may_be_in_any_case_that_the_hub_accepted() ->
     world.model("ada/Secret").delete().await?;
     assert_eq!(status(secret.refs().await), 404);
     ensure_file(&base, "main", NOTE, b"first").await
+}
+
+#[tokio::test]
+async fn a_duplicate_does_not_wait_for_a_dead_hub_as_it_would_for_an_engine() -> Result<()> {
+    const ENGINES_HOLD: Duration = Duration::from_secs(120);
+    let mut world = World::start().await?;
+    let model = world.old_model("ada/model").await?;
+    world.switch_all().await?;
+    world.legacy.process.kill();
+    let began = Instant::now();
+    assert_eq!(status(model.duplicate("ada/copy").await), 503);
+    ensure!(began.elapsed() < ENGINES_HOLD);
+    Ok(())
 }

@@ -9,8 +9,8 @@ use reqwest::Method;
 use serde_json::Value;
 
 use crate::world::{
-    BOB, NOTE, Setup, WEIGHTS, World, catching, ensure_file, status, texts, weights,
-    write_note_meanwhile,
+    BOB, NOTE, Setup, WEIGHTS, World, catching, ensure_file, ensure_refused, status, texts,
+    weights, write_note_meanwhile,
 };
 
 const ID: &str = "ada/model";
@@ -31,7 +31,7 @@ async fn ensure_as_it_was(model: &Repository) -> Result<()> {
 }
 
 /// Collects at once, and returns how many bytes of objects are left.
-async fn collect(world: &World) -> Result<u64> {
+pub(crate) async fn collect(world: &World) -> Result<u64> {
     world.gateway.operator.run(&["gc", "run", "--grace=0s"]).await?;
     Ok(world.gateway.objects()?.iter().map(|(_, bytes)| bytes).sum())
 }
@@ -100,9 +100,11 @@ async fn a_denial_after_the_start_blocks_the_migration_until_the_hub_is_right(
         world.blocked_by("denied").await?;
         ensure!(collect(&world).await? == stored, "our copy was collected");
         ensure!(texts(&set_aside(&world).await?.into(), "cause") == ["unexplained"]);
+        let Err(refusal) = model.create(false).await else { anyhow::bail!("it was shadowed") };
+        // Many a passing trouble is a 503 too.
         ensure!(
-            model.create(false).await.is_err_and(|error| error.status() == Some(409)),
-            "it was shadowed"
+            refusal.status() == Some(503) && refusal.to_string().contains("set-aside"),
+            "{refusal}"
         );
         lying.end();
 
@@ -622,4 +624,28 @@ async fn an_owner_is_not_told_of_her_own_gate_when_her_repository_is_deleted() -
     let (written, ()) = overtake(asking, model.create_branch("side", "main"), delete).await?;
     ensure!(written.is_err_and(|error| error.status() == Some(404)));
     Ok(())
+}
+
+#[tokio::test]
+async fn a_repository_that_verify_has_listed_is_not_taken_for_deleted_before_the_start()
+-> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("lab/older").await?;
+    let model = world.old_model(ID).await?;
+    model.info("main").await?;
+    let (denial, hiding) = (liar.tell(Lie::no_repository(ID)), liar.tell(Lie::unlisted(ID)));
+    ensure!(model.info("main").await.is_err());
+    world.switch_all().await?;
+
+    // Only the round's own listing is true.
+    hiding.end();
+    let listed = world.worker.gates.close("worker-before-enrolling")?;
+    let hide = async { Ok(liar.tell(Lie::unlisted(ID))) };
+    let (verdict, hiding) =
+        lab_scenarios::overtake(listed, world.migrate(&["verify"]), hide).await?;
+    ensure_refused(verdict, &[ID, "denied: "])?;
+
+    drop((denial, hiding));
+    world.switch_all().await?;
+    world.migrate(&["verify"]).await.map(drop)
 }

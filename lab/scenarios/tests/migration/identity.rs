@@ -65,6 +65,45 @@ async fn a_purge_does_not_reach_the_repository_that_had_the_name_before() -> Res
 }
 
 #[tokio::test]
+async fn a_purge_outlives_the_copy_in_which_it_was_made() -> Result<()> {
+    for is_uploaded_again in [false, true] {
+        let (mut site, _) = Site::start(Quirks::real_hub()).await?;
+        let [first, _] = clones(&site, false).await?;
+        let (model, renamed) = (site.ada.model(&first), site.ada.model("ada/old"));
+        let id = model.info("main").await?["_id"].as_str().unwrap_or_default().to_owned();
+        model.purge(&first_large_file(&model).await?).await?;
+        if is_uploaded_again {
+            model.push(Protocol::WholeFile, "main", "again", weights(0)).await?;
+        }
+        site.hub.rename(&first, "ada/old")?;
+        model.create(false).await?;
+        site.migrate(&["drop", &first, &id]).await?;
+        for _ in 0..2 {
+            site.node.operator.run(&["gc", "run", "--grace=0s"]).await?;
+        }
+        site.before_and_after(async |_| {
+            ensure!(renamed.resolve("main", WEIGHTS).await.is_ok() == is_uploaded_again);
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_that_a_rename_overtakes_stays_in_the_audit_log() -> Result<()> {
+    let (site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").large(WEIGHTS, &weights(0)).make()?;
+    let sha256 = first_large_file(&site.model).await?;
+    let held = site.node.gates.close("purge-before-tombstones")?;
+    let rename = async { site.hub.rename(ID, "ada/new") };
+    overtake(held, site.model.purge(&sha256), rename).await?.0.ok();
+    let log = site.node.operator.json(&["audit"]).await?.to_string();
+    ensure!(log.split(&format!("{ID}/lfs-files")).count() == 2 && log.contains(&sha256), "{log}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_upload_that_a_rename_keeps_from_the_hub_is_refused() -> Result<()> {
     let cases =
         Protocol::BOTH.into_iter().flat_map(|protocol| [(protocol, false), (protocol, true)]);
@@ -80,6 +119,27 @@ async fn an_upload_that_a_rename_keeps_from_the_hub_is_refused() -> Result<()> {
             is_name_reused.then(|| site.hub.create(ID)).transpose()
         };
         let (uploaded, _) = overtake(held, upload, rename).await?;
+        ensure!(uploaded.is_err_and(|error| error.status() == Some(503)), "{protocol} lost it");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_upload_is_refused_if_its_repository_moves_to_another_owner_without_a_redirect()
+-> Result<()> {
+    for protocol in Protocol::BOTH {
+        let (world, liar) =
+            World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+        let (model, content) = (world.old_model(ID).await?, Content::from(weights(1)));
+        let pointer = content.pointer().await;
+        let held = world.gateway.gates.close("upload-before-legacy")?;
+        let upload = model.upload(protocol, "main", &pointer, &content);
+        let rename = async {
+            let (hub, names) = (world.direct(ID), json!({ "fromRepo": ID, "toRepo": "lab/new" }));
+            hub.client().post("/api/repos/move", &names).await?;
+            Ok(liar.tell(Lie::no_repository(ID)))
+        };
+        let (uploaded, _no_redirect) = overtake(held, upload, rename).await?;
         ensure!(uploaded.is_err_and(|error| error.status() == Some(503)), "{protocol} lost it");
     }
     Ok(())

@@ -56,3 +56,54 @@ async fn a_client_that_ignores_nothing_is_still_told_how_to_send_a_large_file() 
     assert_eq!(texts(&answer["files"], "uploadMode"), ["lfs"]);
     Ok(())
 }
+
+#[tokio::test]
+async fn no_rule_applies_to_a_file_that_the_branch_has() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model("ada/model").await?;
+    let rules = Edit::Inline(".gitignore", b".env\n*.py\n");
+    model.commit("main", &[rules, Edit::Inline("train.py", b"pass")]).await?;
+    for _ in ["before the switch", "after it"] {
+        assert_eq!(ignored(&model, "main", None).await?, [".env"]);
+        assert!(ignored(&model, "main", Some("*.py")).await?.is_empty());
+        world.switch_all().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stale_replica_does_not_exempt_a_deleted_file_from_the_rules() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model("ada/model").await?, world.direct("ada/model"));
+    model.commit("main", &[Edit::Inline(".env", b"leaked")]).await?;
+    let paths = json!({ "paths": [".env"] });
+    let earlier = direct.client().post(&direct.api("paths-info/main"), &paths).await?;
+    model.commit("main", &[Edit::Delete(".env")]).await?;
+    let by_name = |_: &_, path: &str| path.contains("/paths-info/") && path.ends_with("main");
+    let _stale = liar.tell(Lie::edit(by_name, move |answer| *answer = earlier.clone()));
+    assert_eq!(ignored(&model, "main", Some(".env")).await?, [".env"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn nor_does_it_subject_a_committed_file_to_them() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model("ada/model").await?;
+    model.commit("main", &[Edit::Inline("train.py", b"pass")]).await?;
+    let by_name = |_: &_, path: &str| path.contains("/paths-info/") && path.ends_with("main");
+    let _stale = liar.tell(Lie::edit(by_name, |answer| *answer = json!([])));
+    assert!(ignored(&model, "main", Some("*.py")).await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_tag_with_the_branchs_name_does_not_subject_its_file_to_the_rules() -> Result<()> {
+    let world =
+        World::with(Setup { legacy: &["--git", "--prefer-tags"], ..Setup::default() }).await?;
+    let (model, direct) = (world.old_model("ada/model").await?, world.direct("ada/model"));
+    direct.create_branch("both", "main").await?;
+    direct.commit("both", &[Edit::Inline("train.py", b"pass")]).await?;
+    direct.create_tag("both", "main").await?;
+    assert!(ignored(&model, "both", Some("*.py")).await?.is_empty());
+    Ok(())
+}

@@ -1,10 +1,15 @@
 //! Small files that a commit carries, where their bytes mean something else as well.
 
-use anyhow::{Result, ensure};
-use lab_driver::{Content, Edit, Protocol};
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use lab_cluster::Lie;
+use lab_driver::{Client, Content, Edit, Protocol};
 use lab_scenarios::overtake;
 
-use crate::world::{Setup, WEIGHTS, World, ensure_file, weights};
+use crate::world::{
+    ADA, NOTE, Setup, WEIGHTS, World, ensure_file, first_large_file, status, weights, write_note,
+};
 
 const ID: &str = "ada/model";
 
@@ -21,25 +26,271 @@ async fn a_purged_file_is_back_by_the_time_that_the_legacy_hub_has_its_commit() 
 }
 
 #[tokio::test]
-async fn a_commit_that_is_applied_anew_does_not_bring_its_file_back_a_second_time() -> Result<()> {
+async fn a_commit_that_is_applied_anew_brings_its_file_back_only_then() -> Result<()> {
     let world = World::start().await?;
     let (model, secret) = (world.old_model(ID).await?, weights(0));
     let sha256 = Content::from(secret.clone()).pointer().await.sha256;
     model.purge(&sha256).await?;
     let on_its_way = world.gateway.gates.close("write-before-forward")?;
-    let purge_again_and_switch = async {
-        ensure_file(&model, "main", WEIGHTS, &secret).await?;
-        model.purge(&sha256).await?;
-        world.switch_all().await
+    let switch_and_purge_again = async {
+        ensure!(model.resolve("main", WEIGHTS).await.is_err(), "it is back before its commit");
+        world.switch_all().await?;
+        ensure!(model.resolve("main", WEIGHTS).await.is_err(), "the switch brought it back");
+        Ok(model.purge(&sha256).await?)
     };
     let edits = [Edit::Inline("copy", &secret), Edit::Inline("other", b"other")];
-    overtake(on_its_way, model.commit("main", &edits), purge_again_and_switch).await?.0?;
-    ensure!(model.resolve("main", WEIGHTS).await.is_err(), "the second purge was undone");
+    overtake(on_its_way, model.commit("main", &edits), switch_and_purge_again).await?.0?;
+    ensure_file(&model, "main", "copy", &secret).await?;
     ensure_file(&model, "main", "other", b"other").await
 }
 
 #[tokio::test]
-async fn a_large_commit_is_refused_if_a_file_that_it_brought_back_is_purged_again() -> Result<()> {
+async fn a_commit_that_has_landed_does_not_bring_its_file_back_a_second_time() -> Result<()> {
+    for is_read_first in [false, true] {
+        let world = World::start().await?;
+        let (model, secret) = (world.old_model(ID).await?, weights(0));
+        let sha256 = first_large_file(&model).await?;
+        model.purge(&sha256).await?;
+        let landed = world.gateway.gates.close("write-after-forward")?;
+        let purge_again = async {
+            if is_read_first {
+                ensure_file(&model, "main", "copy", &secret).await?;
+            }
+            Ok(model.purge(&sha256).await?)
+        };
+        let edits = [Edit::Inline("copy", &secret)];
+        overtake(landed, model.commit("main", &edits), purge_again).await?.0?;
+        world.switch_all().await?;
+        ensure!(model.resolve("main", WEIGHTS).await.is_err(), "the second purge was undone");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_whose_gateway_died_has_its_purged_file_only_if_it_landed() -> Result<()> {
+    for (gate, has_landed) in [("write-before-forward", false), ("write-after-forward", true)] {
+        let mut world = World::start().await?;
+        let (model, secret) = (world.old_model(ID).await?, weights(0));
+        model.purge(&first_large_file(&model).await?).await?;
+        let (held, edits) = (world.gateway.gates.close(gate)?, [Edit::Inline("copy", &secret)]);
+        let die = async {
+            world.gateway.process.kill();
+            Ok(())
+        };
+        ensure!(overtake(held, model.commit("main", &edits), die).await?.0.is_err());
+        world.gateway.process.restart().await?;
+        write_note(&model, "second").await?;
+        world.switch_all().await?;
+        match has_landed {
+            true => ensure_file(&model, "main", "copy", &secret).await?,
+            false => ensure!(model.resolve("main", WEIGHTS).await.is_err(), "it came back"),
+        }
+    }
+    Ok(())
+}
+
+/// Has the legacy hub answer a commit of a purged file with this status, and then makes another
+/// commit of the same title. The file must stay away. Returns the status that the first one got.
+async fn fail_a_commit_of_a_purged_file(hubs_status: u16, code: &'static str) -> Result<u16> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    model.purge(&Content::from(&b"first"[..]).pointer().await.sha256).await?;
+    let failing = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), hubs_status, code));
+    let answer = status(write_note(&model, "first").await);
+    failing.end();
+    model.commit("main", &[Edit::Inline("other", b"other")]).await?;
+    ensure!(model.resolve("main", NOTE).await.is_err(), "it came back");
+    world.switch_all().await?;
+    ensure!(model.resolve("main", NOTE).await.is_err(), "it came back at the switch");
+    Ok(answer)
+}
+
+#[tokio::test]
+async fn a_commit_that_the_legacy_hub_refuses_brings_no_purged_file_back() -> Result<()> {
+    assert_eq!(fail_a_commit_of_a_purged_file(400, "Refused").await?, 400);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_later_commit_of_the_same_title_is_not_taken_for_one_that_never_landed() -> Result<()> {
+    assert_ne!(fail_a_commit_of_a_purged_file(500, "Failed").await?, 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_namesake_that_was_on_its_way_is_not_taken_for_a_commit_that_never_landed() -> Result<()>
+{
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, other) = (world.old_model(ID).await?, world.another_gateway().await?);
+    model.purge(&Content::from(&b"first"[..]).pointer().await.sha256).await?;
+    let fail = async {
+        let _failing = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 500, "Failed"));
+        Ok(write_note(&Client::new(&other.url).token(ADA).model(ID), "first").await)
+    };
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let namesake = model.commit("main", &[Edit::Inline("other", b"other")]);
+    let (namesake, failed) = overtake(on_its_way, namesake, fail).await?;
+    assert_eq!((status(namesake), status(failed)), (200, 503));
+    ensure!(model.resolve("main", NOTE).await.is_err(), "it came back");
+    world.switch_all().await?;
+    ensure!(model.resolve("main", NOTE).await.is_err(), "it came back at the switch");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_that_the_legacy_hub_makes_and_yet_refuses_has_its_purged_file() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let model = world.old_model(ID).await?;
+    model.purge(&Content::from(&b"first"[..]).pointer().await.sha256).await?;
+    let _disowning = liar.tell(Lie::disown(|_, path| path.contains("/commit/"), 400).once());
+    let answer = model.commit("main", &[Edit::Inline("copy", b"first")]).await;
+    ensure_file(&model, "main", "copy", b"first").await?;
+    assert_eq!(status(answer), 503, "a commit that was made must not be called refused");
+    world.switch_all().await?;
+    ensure_file(&model, "main", "copy", b"first").await
+}
+
+#[tokio::test]
+async fn a_marked_commit_is_found_although_a_tag_or_a_stale_log_hides_its_branch() -> Result<()> {
+    let legacy = &["--git", "--prefer-tags"];
+    for has_tag in [true, false] {
+        let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+        let model = world.old_model(ID).await?;
+        model.create_branch("v1", "main").await?;
+        model.purge(&Content::from(&b"first"[..]).pointer().await.sha256).await?;
+        let old_log = model.client().get(&model.api("commits/v1")).await?;
+        let _stale = liar.tell(
+            Lie::answer("", old_log).only(move |_, path| !has_tag && path.ends_with("/commits/v1")),
+        );
+        if has_tag {
+            model.create_tag("v1", "main").await?;
+        }
+        let _disowning = liar.tell(Lie::disown(|_, path| path.contains("/commit/"), 400).once());
+        assert_eq!(status(model.commit("v1", &[Edit::Inline("copy", b"first")]).await), 503);
+        ensure_file(&model, "refs/heads/v1", "copy", b"first").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_that_brings_a_file_back_keeps_its_own_message() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let model = world.old_model(ID).await?;
+    model.purge(&Content::from(&b"first"[..]).pointer().await.sha256).await?;
+    write_note(&model, "first").await?;
+    let (log, client) = (model.api("commits/main"), model.client());
+    assert_eq!(client.get(&log).await?[0]["message"], "");
+    world.switch_all().await?;
+    assert_eq!(client.get(&log).await?[0]["message"], "");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_is_not_held_up_by_inline_files_of_other_sizes() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    let object = model.push(Protocol::WholeFile, "main", "old", &b"a secret"[..]).await?.pointer;
+    let searched = world.gateway.gates.close("purge-before-tombstones")?;
+    let commit = async {
+        write_note(&model, "second").await?;
+        // Another search would have to list the new head.
+        Ok(liar.tell(Lie::refuse(|_, path| path.contains("/tree/"), 400, "Refused")))
+    };
+    let (purged, refusing) = overtake(searched, model.purge(&object.sha256), commit).await?;
+    refusing.end();
+    purged?;
+    ensure!(model.resolve("main", "old").await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_that_is_refused_keeps_no_file_from_coming_back() -> Result<()> {
+    let world = World::start().await?;
+    let (model, text) = (world.old_model(ID).await?, b"{}\n".repeat(500));
+    let object = model.push(Protocol::WholeFile, "main", "old", &text[..]).await?.pointer;
+    model.commit("main", &[Edit::Delete("old")]).await?;
+    let files = [Content::from(&b"first"[..]).pointer().await.sha256, object.sha256];
+    model.purge(&files[0]).await?;
+
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let searched = world.gateway.gates.close("purge-before-tombstones")?;
+    let edits = [Edit::Inline("copy", b"first"), Edit::Inline("twin", &text)];
+    let mut commit = Box::pin(model.commit("main", &edits));
+    tokio::select! {
+        made = &mut commit => bail!("the commit was not held: {made:?}"),
+        reached = on_its_way.reached() => reached?,
+    }
+    let land = async {
+        on_its_way.open();
+        Ok(commit.await?)
+    };
+    let (purged, _) = overtake(searched, model.purge_all(&files), land).await?;
+    ensure!(status(purged) == 409);
+    ensure_file(&model, "main", "copy", b"first").await
+}
+
+#[tokio::test]
+async fn a_purge_that_has_taken_objects_spares_a_late_twin_and_is_not_refused() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.switch_all().await?;
+    let mut texts = BTreeMap::new();
+    for text in (1..=130).map(|length| "x".repeat(length)) {
+        let content = Content::from(text.as_bytes());
+        let pointer = content.pointer().await;
+        model.upload(Protocol::WholeFile, "main", &pointer, &content).await?;
+        texts.insert(pointer.sha256, text);
+    }
+    let objects = Vec::from_iter(texts.keys().cloned());
+    // Objects go in the order of their hashes, and in several transactions.
+    let (_, last) = texts.pop_last().expect("there are many");
+    let searched = world.gateway.gates.close("purge-before-tombstones")?;
+    let commit = async { Ok(write_note(&model, &last).await?) };
+    overtake(searched, model.purge_all(&objects), commit).await?.0?;
+    ensure!(model.large_files().await?.iter().all(|file| {
+        file["fileOid"].as_str().is_some_and(|sha256| !texts.contains_key(sha256))
+    }));
+    ensure_file(&model, "main", NOTE, last.as_bytes()).await
+}
+
+#[tokio::test]
+async fn an_inline_commit_that_races_the_purge_of_an_unused_twin_keeps_its_file() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let (commit_is_held, purge_is_held) = ("write-before-forward", "purge-before-tombstones");
+    for (number, gate) in [commit_is_held, purge_is_held, purge_is_held].into_iter().enumerate() {
+        if number == 2 {
+            world.switch_all().await?;
+        }
+        let (path, text) = (format!("{number}.json"), format!("[{number}]\n").repeat(500));
+        let object = model.push(Protocol::WholeFile, "main", "old", text.as_bytes()).await?.pointer;
+        model.commit("main", &[Edit::Delete("old")]).await?;
+        let (held, edits) =
+            (world.gateway.gates.close(gate)?, [Edit::Inline(&path, text.as_bytes())]);
+        let (commit, purge) = (model.commit("main", &edits), model.purge(&object.sha256));
+        if gate == commit_is_held {
+            overtake(held, commit, async { Ok(purge.await?) }).await?.0?;
+        } else {
+            ensure!(status(overtake(held, purge, async { Ok(commit.await?) }).await?.0) == 409);
+        }
+        ensure_file(&model, "main", &path, text.as_bytes()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_large_commit_has_all_its_files_although_one_is_purged_again_meanwhile() -> Result<()> {
+    purge_again_at("commit-before-ref", 69).await
+}
+
+#[tokio::test]
+async fn a_large_commit_has_all_its_files_although_one_that_it_brought_back_is_purged_again()
+-> Result<()> {
+    purge_again_at("commit-between-roots", 0).await
+}
+
+/// Holds a commit of 70 purged files at `gate`, and purges the one whose hash has that `rank`.
+async fn purge_again_at(gate: &'static str, rank: usize) -> Result<()> {
     let world = World::start().await?;
     let model = world.old_model(ID).await?;
     world.switch_all().await?;
@@ -48,14 +299,49 @@ async fn a_large_commit_is_refused_if_a_file_that_it_brought_back_is_purged_agai
         hashes.push(Content::from(text.as_bytes()).pointer().await.sha256);
     }
     futures::future::try_join_all(hashes.iter().map(|sha256| model.purge(sha256))).await?;
-    // Those with the highest hashes do not fit in the commit's transaction, and come back first.
+    // Those with the highest hashes do not fit in the commit's first transaction.
     hashes.sort();
     let edits = Vec::from_iter(texts.iter().map(|text| Edit::Inline(text, text.as_bytes())));
-    let last_step = world.gateway.gates.close("commit-before-ref")?;
-    let purge = async { Ok(model.purge(&hashes[69]).await?) };
-    let (made, ()) = overtake(last_step, model.commit("main", &edits), purge).await?;
-    ensure!(made.is_err(), "a commit was acknowledged without one of its files");
+    let held = world.gateway.gates.close(gate)?;
+    let purge = async { Ok(model.purge(&hashes[rank]).await?) };
+    overtake(held, model.commit("main", &edits), purge).await?.0?;
+    for text in &texts {
+        ensure_file(&model, "main", text, text.as_bytes()).await?;
+    }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_large_commit_that_is_refused_at_its_last_step_brings_nothing_back() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.switch_all().await?;
+    let texts = Vec::from_iter((0..63).map(|n| format!("text-{n}")));
+    let edits = Vec::from_iter(texts.iter().map(|text| Edit::Inline(text, text.as_bytes())));
+    model.create_branch("side", &model.commit("main", &edits).await?).await?;
+    let purge = async |text: &String| {
+        model.purge(&Content::from(text.as_bytes()).pointer().await.sha256).await
+    };
+    futures::future::try_join_all(texts.iter().map(purge)).await?;
+    let last_step = world.gateway.gates.close("commit-before-ref")?;
+    let delete = async { Ok(model.delete_branch("side").await?) };
+    ensure!(overtake(last_step, model.commit("side", &edits), delete).await?.0.is_err());
+    for text in &texts {
+        ensure!(model.resolve("main", text).await.is_err(), "{text} came back");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_brings_back_an_inline_file_that_is_purged_while_it_is_under_way() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.switch_all().await?;
+    let sha256 = Content::from(&b"second"[..]).pointer().await.sha256;
+    let last_step = world.gateway.gates.close("commit-before-ref")?;
+    let purge = async { Ok(model.purge(&sha256).await?) };
+    overtake(last_step, write_note(&model, "second"), purge).await?.0?;
+    ensure_file(&model, "main", NOTE, b"second").await
 }
 
 #[tokio::test]
@@ -144,17 +430,31 @@ async fn a_purge_finds_an_inline_twin_in_a_part_of_the_tree_that_branches_share(
 
 #[tokio::test]
 async fn an_object_that_looks_unused_is_not_purged_while_a_branch_has_it_inline() -> Result<()> {
-    let world = World::start().await?;
-    let (model, text) = (world.old_model(ID).await?, b"{}\n".repeat(500));
-    let object = model.push(Protocol::WholeFile, "main", "old.json", &text[..]).await?.pointer;
-    world.switch_all().await?;
-    model.commit("main", &[Edit::Inline("new.json", &text), Edit::Delete("old.json")]).await?;
-    ensure!(model.purge(&object.sha256).await.is_err_and(|error| error.status() == Some(409)));
-    ensure_file(&model, "main", "new.json", &text).await?;
+    for is_switched in [true, false] {
+        let world = World::start().await?;
+        let (model, text) = (world.old_model(ID).await?, b"{}\n".repeat(500));
+        let direct = world.direct(ID);
+        let object = direct.push(Protocol::WholeFile, "main", "old.json", &text[..]).await?.pointer;
+        if is_switched {
+            world.switch_all().await?;
+        }
+        model.commit("main", &[Edit::Inline("new.json", &text), Edit::Delete("old.json")]).await?;
+        ensure!(model.purge(&object.sha256).await.is_err_and(|error| error.status() == Some(409)));
+        ensure_file(&model, "main", "new.json", &text).await?;
 
-    // Whoever purges an object that the branch does use means its bytes to go.
-    model.push(Protocol::WholeFile, "main", "old.json", &text[..]).await?;
-    model.purge(&object.sha256).await?;
-    ensure!(model.resolve("main", "new.json").await.is_err());
+        // Whoever purges an object that the branch does use means its bytes to go.
+        model.push(Protocol::WholeFile, "main", "old.json", &text[..]).await?;
+        model.purge(&object.sha256).await?;
+        ensure!(model.resolve("main", "new.json").await.is_err());
+    }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_of_the_hash_that_is_all_zeros_hides_no_inline_file() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    write_note(&model, "text").await?;
+    model.purge(&"0".repeat(64)).await?;
+    ensure_file(&model, "main", NOTE, b"text").await
 }

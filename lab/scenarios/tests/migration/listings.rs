@@ -3,6 +3,7 @@
 use anyhow::Result;
 use lab_cluster::Lie;
 use lab_driver::Client;
+use reqwest::Method;
 use serde_json::Value;
 
 use crate::world::{ADA, Setup, World, status, texts, write_note};
@@ -49,4 +50,52 @@ async fn a_gated_repository_is_not_called_open() -> Result<()> {
     assert_eq!(model.client().list("/api/models").await?[0]["gated"], true);
     assert!(listed(model.client(), "gated=False").await?.is_empty());
     Ok(())
+}
+
+#[tokio::test]
+async fn deleting_what_was_listed_neither_hides_nor_repeats_the_rest() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let ada = Client::new(&world.gateway.url).token(ADA);
+    let newest_first = |all: &mut Value| all.as_array_mut().into_iter().for_each(|it| it.reverse());
+    let _reversed = liar.tell(Lie::edit(|_, path| path == "/api/models", newest_first));
+    let mut all: Vec<_> = (0..45).map(|number| format!("ada/{number}")).collect();
+    for id in &all {
+        world.direct(id).create(false).await?;
+    }
+    all.reverse();
+
+    // Keeping only the first deletes more than a cursor remembers behind it.
+    assert_eq!(list_and_delete(&ada, 20, 1).await?, all);
+    Ok(())
+}
+
+#[tokio::test]
+async fn deletions_hide_nothing_on_a_hub_that_pages_by_offset() -> Result<()> {
+    for (limit, kept) in [(20, 0), (20, 15), (7, 0), (33, 1)] {
+        let legacy = &["--offset-pages", "--page-size=20"];
+        let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+        let all: Vec<_> = (0..70).map(|number| format!("ada/{number}")).collect();
+        for id in &all {
+            world.direct(id).create(false).await?;
+        }
+        let ada = Client::new(&world.gateway.url).token(ADA);
+        assert_eq!(list_and_delete(&ada, limit, kept).await?, all, "{limit} at a time");
+    }
+    Ok(())
+}
+
+/// Lists Ada's repositories, and deletes all but the first few of each page before it asks for the next.
+async fn list_and_delete(ada: &Client, limit: usize, kept: usize) -> Result<Vec<String>> {
+    let (mut shown, mut next) = (Vec::new(), Some(format!("/api/models?author=ada&limit={limit}")));
+    while let Some(path) = next {
+        let reply = ada.request(Method::GET, &path).send().await?.error_for_status()?;
+        let link = reply.headers().get("link").map(|link| link.to_str()).transpose()?;
+        next = link.and_then(|link| link.split(['<', '>']).nth(1)).map(str::to_owned);
+        let page = texts(&reply.json().await?, "id");
+        for id in page.iter().skip(kept) {
+            ada.model(id).delete().await?;
+        }
+        shown.extend(page);
+    }
+    Ok(shown)
 }

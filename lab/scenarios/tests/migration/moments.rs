@@ -2,9 +2,11 @@
 
 use anyhow::{Context, Result};
 use lab_driver::{Client, Content, Edit, Protocol, XetSession};
-use lab_scenarios::eventually;
+use lab_scenarios::{eventually, overtake};
 
-use crate::world::{BOB, WEIGHTS, World, ensure_file, texts};
+use crate::world::{
+    BOB, WEIGHTS, World, counted, ensure_file, first_large_file, status, texts, weights,
+};
 
 const ID: &str = "ada/model";
 
@@ -50,4 +52,41 @@ async fn a_purged_inline_file_is_as_absent_before_the_switch_as_after() -> Resul
 
     model.commit("main", &[Edit::Inline("tokenizer.json", &text)]).await?;
     ensure_file(&model, "main", "tokenizer.json", &text).await
+}
+
+#[tokio::test]
+async fn a_file_that_is_replaced_and_purged_while_the_legacy_hub_answers_is_found() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let elsewhere = world.another_gateway().await?;
+    let (old, answered) =
+        (first_large_file(&model).await?, elsewhere.gates.close("read-after-forward")?);
+    let replace = async {
+        let new = model.push(Protocol::WholeFile, "main", WEIGHTS, weights(7)).await?;
+        model.purge(&old).await?;
+        Ok(new.pointer)
+    };
+    let reader = model.at(&elsewhere.url);
+    let (found, new) = overtake(answered, reader.resolve("main", WEIGHTS), replace).await?;
+    assert_eq!(found?.etag, new.sha256);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_that_was_purged_long_ago_makes_no_read_begin_anew() -> Result<()> {
+    let world = World::start().await?;
+    let (model, elsewhere) = (world.old_model(ID).await?, world.another_gateway().await?);
+    let reader = model.at(&elsewhere.url);
+    model.purge(&first_large_file(&model).await?).await?;
+    assert_eq!(status(reader.resolve("main", WEIGHTS).await), 404);
+
+    let before = counted(&elsewhere, "forwarded_reads").await?;
+    let rotate = async {
+        let other = model.push(Protocol::WholeFile, "main", "other.bin", weights(7)).await?;
+        Ok(model.purge(&other.pointer.sha256).await?)
+    };
+    let answered = elsewhere.gates.close("read-after-forward")?;
+    assert_eq!(status(overtake(answered, reader.resolve("main", WEIGHTS), rotate).await?.0), 404);
+    assert_eq!(counted(&elsewhere, "forwarded_reads").await?, before + 1);
+    Ok(())
 }

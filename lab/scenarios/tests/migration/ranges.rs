@@ -2,12 +2,14 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use lab_cluster::Node;
 use lab_driver::{Protocol, Repository};
 use lab_scenarios::files::{MIB, ensure_same, noise};
 use lab_scenarios::{Kind, RealClient, User};
 
-use crate::world::{ADA, WEIGHTS, World, counted};
+use crate::world::{ADA, Setup, WEIGHTS, World, counted};
 
 const ID: &str = "ada/model";
 const SIZE: usize = 20 * MIB + 17;
@@ -28,7 +30,11 @@ impl LargeFile {
     }
 
     async fn of(size: usize) -> Result<Self> {
-        let (world, bytes) = (World::start().await?, noise(1, size));
+        Self::on(World::start().await?, size).await
+    }
+
+    async fn on(world: World, size: usize) -> Result<Self> {
+        let bytes = noise(1, size);
         let direct = world.direct(ID);
         direct.create(false).await?;
         let pushed = direct.push(Protocol::WholeFile, "main", WEIGHTS, bytes.clone()).await?;
@@ -116,6 +122,59 @@ async fn a_huge_file_is_checked_for_a_download_and_not_for_a_glance_at_its_foote
     file.ensure_range(Protocol::WholeFile, HUGE_SIZE - 100, HUGE_SIZE).await?;
     assert_eq!(counted(&file.world.gateway, "relayed_bytes").await?, 100);
     ensure!(file.model.pull(Protocol::Xet, "main", WEIGHTS).await.is_err(), "it was not checked");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_download_in_parts_does_not_end_until_a_slow_hub_has_sent_a_sound_file() -> Result<()> {
+    const PART: usize = 8 * MIB;
+    let download = async |is_damaged: bool| {
+        let setup = Setup { legacy: &["--total-rate=4MB"], ..Setup::default() };
+        let file = LargeFile::on(World::with(setup).await?, HUGE_SIZE).await?;
+        if is_damaged {
+            file.flip_a_bit()?;
+        }
+        let part = |start| file.ensure_range(Protocol::WholeFile, start, start + PART);
+        try_join_all((1..8).map(|number| part(number * PART))).await?;
+        let last = file.ensure_range(Protocol::Xet, HUGE_SIZE - MIB - PART, HUGE_SIZE).await;
+        ensure!(last.is_err() == is_damaged, "the download ended with {last:?}");
+        Ok(())
+    };
+    tokio::try_join!(download(false), download(true)).map(drop)
+}
+
+#[tokio::test]
+async fn nor_does_it_end_if_its_last_part_comes_through_another_gateway() -> Result<()> {
+    const PART: usize = 8 * MIB;
+    let setup = Setup { legacy: &["--total-rate=4MB"], ..Setup::default() };
+    let file = LargeFile::on(World::with(setup).await?, HUGE_SIZE).await?;
+    let other = Node::options().legacy(&file.world.legacy.url).beside(&file.world.gateway);
+    let other = other.start().await?;
+    file.flip_a_bit()?;
+    let part = |start| file.ensure_range(Protocol::WholeFile, start, start + PART);
+    try_join_all((1..8).map(|number| part(number * PART))).await?;
+    let (model, end) = (file.model.at(&other.url), (HUGE_SIZE - PART) as u64..HUGE_SIZE as u64);
+    let last = model.pull_range(Protocol::WholeFile, "main", WEIGHTS, end).await;
+    ensure!(last.is_err(), "the download ended");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reader_that_asks_for_all_the_rest_and_takes_a_little_does_not_wait_for_the_whole_file()
+-> Result<()> {
+    let setup = Setup { legacy: &["--total-rate=3MB"], ..Setup::default() };
+    let file = LargeFile::on(World::with(setup).await?, HUGE_SIZE).await?;
+    let url = format!("{}/{ID}/resolve/main/{WEIGHTS}", file.world.gateway.url);
+    for start in (1..10).map(|number| number * MIB) {
+        let request = reqwest::Client::new().get(&url).header("Range", format!("bytes={start}-"));
+        let (mut response, mut taken) = (request.send().await?.error_for_status()?, Vec::new());
+        while taken.len() < MIB {
+            taken.extend(response.chunk().await?.context("it ended early")?);
+        }
+        ensure_same(&taken[..MIB], &file.bytes[start..start + MIB])?;
+    }
+    let relayed = counted(&file.world.gateway, "relayed_bytes").await?;
+    ensure!(relayed < HUGE_SIZE as u64, "the hub sent {relayed} bytes");
     Ok(())
 }
 

@@ -33,7 +33,7 @@ impl Site {
         Ok((Self::through(&url, hub).await?, git))
     }
 
-    async fn through(url: &str, hub: GitBackedHub) -> Result<Self> {
+    pub(crate) async fn through(url: &str, hub: GitBackedHub) -> Result<Self> {
         let node = Node::options().legacy(url).start().await?;
         let ada = Client::new(&node.url).token(ADA);
         ada.get("/api/whoami-v2").await?;
@@ -69,7 +69,11 @@ impl Site {
 }
 
 /// Where the gateway redirects a request for another name, if it does.
-async fn redirect(client: &Client, method: Method, path: &str) -> Result<Option<String>> {
+pub(crate) async fn redirect(
+    client: &Client,
+    method: Method,
+    path: &str,
+) -> Result<Option<String>> {
     let reply = client.request(method, path).json(&json!({})).send().await?;
     Ok(match reply.status() {
         StatusCode::TEMPORARY_REDIRECT => Some(reply.headers()["location"].to_str()?.to_owned()),

@@ -171,15 +171,22 @@ async fn requests_that_need_a_new_token_share_one_examination() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_push_before_the_start_costs_ten_requests() -> Result<()> {
+async fn a_push_before_the_start_costs_twelve_requests() -> Result<()> {
     let world = World::with(LONG_MEMORY).await?;
     let (model, content) = (world.old_model(ID).await?, Content::from(weights(1)));
     for _ in 0..8 {
         model.preupload("main", WEIGHTS, &content).await?;
     }
     // The client would have made four: the preupload, a batch, a verification and the commit.
-    let expected =
-        [("paths-info", 2), ("repository", 4), ("batch", 2), ("verify", 1), ("commit", 1)];
+    let expected = [
+        ("paths-info", 2),
+        ("repository", 4),
+        ("batch", 2),
+        ("verify", 1),
+        ("refs", 1),
+        ("tree", 1),
+        ("commit", 1),
+    ];
     ensure_requests(&world, &expected, async {
         Ok(model.push(Protocol::WholeFile, "main", WEIGHTS, content).await.map(drop)?)
     })

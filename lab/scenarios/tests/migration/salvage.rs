@@ -1,14 +1,19 @@
 //! A legacy hub that has really lost a repository, of which Tessera has a copy.
 
 use anyhow::{Context, Result, ensure};
-use lab_driver::{Protocol, Repository};
+use lab_cluster::{ADMIN_TOKEN, Gate, Liar, Lie};
+use lab_driver::{Client, Protocol, Repository};
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{eventually, overtake};
 
-use crate::world::{NOTE, WEIGHTS, World, ensure_file, ensure_refused, weights, write_note};
+use crate::world::{
+    NOTE, Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, status, weights,
+    write_note,
+};
 
 const ID: &str = "ada/model";
 
-async fn legacy_id(model: &Repository) -> Result<String> {
+pub(crate) async fn legacy_id(model: &Repository) -> Result<String> {
     Ok(model.info("main").await?["_id"].as_str().context("no id")?.to_owned())
 }
 
@@ -46,7 +51,7 @@ async fn a_copy_that_lacks_a_file_and_a_commit_is_served_only_if_the_loss_is_acc
     world.migrate(&["start"]).await?;
     copying.reached().await?;
     let has_refs = async || Ok(world.migrate(&["status", ID]).await?["found_bytes"].is_u64());
-    lab_scenarios::eventually("its history is imported", has_refs).await?;
+    eventually("its history is imported", has_refs).await?;
     write_note(&model, "never imported").await?;
     world.direct(ID).delete().await?;
 
@@ -73,4 +78,125 @@ async fn a_copy_with_no_history_keeps_what_was_uploaded_through_a_gateway() -> R
     world.migrate(&["salvage", ID, &id, "--accept-loss"]).await?;
     model.commit("main", &[lab_driver::Edit::Large(WEIGHTS, &pushed.pointer)]).await?;
     ensure_file(&model, "main", WEIGHTS, &weights(1)).await
+}
+
+#[tokio::test]
+async fn a_copy_that_lacks_an_acknowledged_change_of_a_ref_is_not_called_whole() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let id = legacy_id(&model).await?;
+    model.create_branch("side", "main").await?;
+    model.create_branch("kept", "main").await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    world.migrate(&["pause"]).await?;
+    model.create_tag("v1", "main").await?;
+    model.create_branch("release", "main").await?;
+    model.delete_branch("side").await?;
+    world.direct(ID).delete().await?;
+
+    ensure_refused(world.migrate(&["salvage", ID, &id]).await, &["3 branches or tags"])?;
+    ensure!(world.migrate(&["salvage", ID, &id, "--accept-loss"]).await?["stale_refs"] == 3);
+    Ok(())
+}
+
+const LARGE: &str = "large.bin";
+
+fn large() -> Vec<u8> {
+    noise(1, 17 * MIB)
+}
+
+/// A repository whose history is imported, and whose large file is not copied until the gate opens.
+async fn half_copied() -> Result<(World, Liar, Gate)> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("lab/other").await?;
+    world.old_model(ID).await?;
+    world.direct(ID).push(Protocol::WholeFile, "main", LARGE, large()).await?;
+    let copying = world.worker.gates.close("worker-before-copy")?;
+    world.migrate(&["start"]).await?;
+    copying.reached().await?;
+    let has_refs = async || Ok(world.migrate(&["status", ID]).await?["found_bytes"].is_u64());
+    eventually("its history is imported", has_refs).await?;
+    Ok((world, liar, copying))
+}
+
+#[tokio::test]
+async fn a_salvage_that_the_hubs_return_overtakes_gives_up_no_file() -> Result<()> {
+    let (mut world, liar, copying) = half_copied().await?;
+    let (model, id) = (world.model(ID), legacy_id(&world.direct(ID)).await?);
+    let lies = [Lie::no_repository(ID), Lie::unlisted(ID)].map(|it| liar.tell(it));
+    let naming = world.gateway.gates.close("salvage-before-naming")?;
+    let returning = async {
+        drop(lies);
+        eventually("it has returned", async || Ok(model.info("main").await.is_ok())).await
+    };
+    let salvage = ["salvage", ID, &id, "--accept-loss"];
+    ensure!(overtake(naming, world.migrate(&salvage), returning).await?.0.is_err());
+    copying.open();
+    world.switch_all().await?;
+    world.turn_off().await?;
+    ensure_file(&model, "main", LARGE, &large()).await
+}
+
+#[tokio::test]
+async fn a_salvage_that_stalls_can_be_finished_and_then_takes_no_upload() -> Result<()> {
+    let (world, _liar, _copying) = half_copied().await?;
+    let (model, id) = (world.model(ID), legacy_id(&world.direct(ID)).await?);
+    world.direct(ID).delete().await?;
+    let salvage = ["migrate", "salvage", ID, &id, "--accept-loss"];
+    let named = world.gateway.gates.close("salvage-after-naming")?;
+    let finishing = async {
+        ensure!(world.worker.operator.json(&salvage).await?["lost_files"] != 0);
+        ensure!(status(model.resolve("main", LARGE).await) == 404);
+        Ok(model.push(Protocol::WholeFile, "main", LARGE, large()).await?)
+    };
+    overtake(named, world.gateway.operator.json(&salvage), finishing).await?.0?;
+    ensure_file(&model, "main", LARGE, &large()).await
+}
+
+#[tokio::test]
+async fn what_was_purged_before_a_salvage_is_not_recovered() -> Result<()> {
+    ensure_stays_purged(&["purge", "salvage"]).await
+}
+
+#[tokio::test]
+async fn what_was_purged_since_a_salvage_is_not_recovered() -> Result<()> {
+    ensure_stays_purged(&["salvage", "purge"]).await
+}
+
+#[tokio::test]
+async fn what_was_purged_in_a_salvaged_copy_is_not_recovered_after_its_deletion() -> Result<()> {
+    ensure_stays_purged(&["purge", "salvage", "delete"]).await?;
+    ensure_stays_purged(&["salvage", "purge", "delete"]).await
+}
+
+/// Takes these steps with a whole copy, and then recovers the hub's repository.
+async fn ensure_stays_purged(steps: &[&str]) -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("lab/other").await?;
+    world.old_model(ID).await?;
+    let model = Client::new(&world.gateway.url).token(ADMIN_TOKEN).model(ID);
+    let id = legacy_id(&model).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    for step in steps {
+        match *step {
+            "purge" => model.purge(&first_large_file(&model).await?).await?,
+            "salvage" => {
+                let _lies = [Lie::no_repository(ID), Lie::unlisted(ID)].map(|it| liar.tell(it));
+                world.migrate(&["salvage", ID, &id]).await?;
+            }
+            _ => {
+                model.delete().await?;
+                world.gateway.operator.run(&["gc", "run", "--grace", "0s"]).await?;
+            }
+        }
+    }
+
+    world.switch_all().await?;
+    world.migrate(&["recover", ID, "ada/found"]).await?;
+    world.turn_off().await?;
+    let found = world.model("ada/found");
+    ensure!(status(found.resolve("main", WEIGHTS).await) == 404, "the purged file is back");
+    ensure_file(&found, "main", NOTE, b"first").await
 }

@@ -3,6 +3,9 @@
 use anyhow::{Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, Lie};
 use lab_driver::{Client, Protocol};
+use lab_scenarios::overtake;
+use tessera_metadata::{Key, Metadata, SqliteEngine};
+use tessera_store::Retired;
 
 use crate::world::{
     BOB, NOTE, Setup, WEIGHTS, World, ensure_file, ensure_head, ensure_refused, weights, write_note,
@@ -76,4 +79,46 @@ async fn a_hub_that_is_emptied_just_after_the_start_frees_no_name_and_fails_veri
     world.switch_all().await?;
     world.turn_off().await?;
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn a_new_repository_that_is_deleted_before_it_is_filled_is_no_recovery() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("lab/other").await?;
+    world.old_model(ID).await?;
+    let lies = (liar.tell(Lie::no_repository(ID)), liar.tell(Lie::unlisted(ID)));
+    world.switch_all().await?;
+    world.model(ID).create(false).await?;
+    drop(lies);
+
+    let (recover, recovered) = (["recover", ID, RECOVERED], world.model(RECOVERED));
+    let listing = world.worker.gates.close("worker-before-enrolling")?;
+    let deletion = async { Ok(recovered.delete().await?) };
+    ensure_refused(overtake(listing, world.migrate(&recover), deletion).await?.0, &["shadowed: "])?;
+    ensure_refused(world.migrate(&["verify"]).await, &["shadowed: "])?;
+
+    world.migrate(&recover).await?;
+    recovered.delete().await?;
+    world.migrate(&["verify"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_recovered_repository_that_a_backup_lacks_is_not_taken_for_deleted() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("lab/other").await?;
+    world.old_model(ID).await?;
+    let lies = (liar.tell(Lie::no_repository(ID)), liar.tell(Lie::unlisted(ID)));
+    world.switch_all().await?;
+    world.model(ID).create(false).await?;
+    drop(lies);
+    world.migrate(&["recover", ID, RECOVERED]).await?;
+
+    // This leaves what a backup has if it copied that partition before the repository was made.
+    world.model(RECOVERED).delete().await?;
+    let engine = SqliteEngine::open(world.gateway.data().join("metadata.sqlite"))?;
+    let metadata = Metadata::new(std::sync::Arc::new(engine), 16);
+    for partition in metadata.partitions() {
+        metadata.delete_all(Key::<Retired>::new(partition)).await?;
+    }
+    ensure_refused(world.migrate(&["verify"]).await, &[ID, "shadowed: "])
 }

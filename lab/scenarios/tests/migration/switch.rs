@@ -46,9 +46,18 @@ macro_rules! scenario {
 }
 
 /// Lets a process that has been released do whatever harm it can. Too short a time could only make
-/// a scenario gentler, and its planted bug would then show that.
+/// a scenario gentler.
 async fn let_it_act() {
     tokio::time::sleep(Duration::from_secs(2)).await;
+}
+
+/// The same, but a planted bug must be caught however slow the machine, so its `harm` is awaited.
+async fn let_it_act_or_await(world: &World, harm: impl Future<Output = Result<()>>) -> Result<()> {
+    if world.has_a_bug {
+        return harm.await;
+    }
+    let_it_act().await;
+    Ok(())
 }
 
 #[tokio::test]
@@ -153,7 +162,8 @@ async fn write_under_the_seal(world: &World, gate: &str) -> Result<String> {
         Ok(counted(&world.gateway, "forwarded_writes").await? == 1)
     })
     .await?;
-    let_it_act().await;
+    let answered = eventually("the write is answered", async || Ok(write.is_finished()));
+    let_it_act_or_await(world, answered).await?;
     sealed.open();
     world.wait().await?;
     Ok(write.await??)
@@ -250,6 +260,21 @@ async fn a_read_never_shows_a_commit_that_the_switch_then_drops(world: World) ->
     ensure_head(&model, &read?.commit, "first").await
 }
 
+#[tokio::test]
+async fn a_listing_never_shows_a_commit_that_the_switch_then_drops() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let sealed = world.worker.gates.close("worker-before-switch")?;
+    world.migrate(&["start"]).await?;
+    sealed.reached().await?;
+    write_note(&world.direct(ID), "never acknowledged").await?;
+    // It waits for the seal, and so breaks it.
+    let shown = texts(&model.client().get("/api/models?author=ada").await?, "sha").remove(0);
+    sealed.open();
+    world.wait().await?;
+    ensure_head(&model, &shown, "never acknowledged").await
+}
+
 scenario!(
     anyone_kept_waiting_breaks_the_seal_and_its_worker_cannot_use_the_next,
     &["--migration-lease=10m", "--migration-jobs=1"],
@@ -274,7 +299,8 @@ async fn anyone_kept_waiting_breaks_the_seal_and_its_worker_cannot_use_the_next(
     caught_up.open();
     sealed_again.reached().await?;
     stalled.open();
-    let_it_act().await;
+    let switched = eventually("it switches", async || Ok(world.stage(ID).await? == "switched"));
+    let_it_act_or_await(&world, switched).await?;
     sealed_again.open();
     world.wait().await?;
     ensure_head(&model, &commit, "third").await
@@ -293,7 +319,11 @@ async fn a_stalled_worker_cannot_put_older_refs_under_a_seal(world: World) -> Re
     hand_to_another_worker(&world).await?;
     sealed.reached().await?;
     stalled.open();
-    let_it_act().await;
+    // Only the stalled worker can switch this one, and only once it has ended its turn.
+    world.direct("ada/next").create(false).await?;
+    world.migrate(&["start", "--repository=ada/next"]).await?;
+    let has_gone_on = async || Ok(world.stage("ada/next").await.is_ok_and(|it| it == "switched"));
+    eventually("the stalled worker has gone on", has_gone_on).await?;
     sealed.open();
     world.wait().await?;
     ensure_head(&model, &commit, "second").await

@@ -2,10 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lab_driver::{Content, Edit, Protocol};
 use lab_scenarios::files::{ensure_same, noise};
-use lab_scenarios::overtake;
+use lab_scenarios::{eventually, overtake};
 use reqwest::Method;
 use serde_json::json;
 
@@ -64,6 +64,8 @@ async fn a_gateway_that_dies_between_the_two_stores_has_acknowledged_nothing() -
             model.batch_upload(&pointer).await?.is_some(),
             "one store is not enough for \"exists\""
         );
+        let listed = texts(&model.large_files().await?.into(), "fileOid");
+        ensure!(listed.contains(&pointer.sha256), "a file that is served is not listed");
 
         model.push(protocol, "main", WEIGHTS, &content).await?;
         ensure!(model.batch_upload(&pointer).await?.is_none());
@@ -93,6 +95,25 @@ async fn a_chunked_upload_starts_for_the_legacy_hub_before_its_root_and_ends_onl
     };
     overtake(root, model.upload(Protocol::Xet, "main", &pointer, &content), meanwhile).await?.0?;
     ensure_same(&std::fs::read(world.legacy.file(&pointer.sha256))?, &weights(1))
+}
+
+#[tokio::test]
+async fn the_copy_of_a_chunked_upload_goes_on_when_its_client_hangs_up() -> Result<()> {
+    let world = World::start().await?;
+    let (model, content) = (world.old_model(ID).await?, Content::from(weights(1)));
+    let pointer = content.pointer().await;
+    let last_piece = world.gateway.gates.close("upload-between-stores")?;
+    tokio::select! {
+        early = model.upload(Protocol::Xet, "main", &pointer, &content) => bail!("{early:?}"),
+        reached = last_piece.reached() => reached?,
+    }
+    // The gateway has seen the connection close by the time that it has served a whole pull.
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await?;
+    last_piece.open();
+    eventually("the legacy hub has the file", async || {
+        Ok(world.direct(ID).batch_download(&pointer).await.is_ok())
+    })
+    .await
 }
 
 #[tokio::test]

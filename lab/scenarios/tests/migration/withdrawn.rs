@@ -7,10 +7,13 @@ use lab_driver::{Content, Protocol};
 use lab_scenarios::{eventually, overtake};
 use reqwest::Method;
 use serde_json::{Value, json};
+use tessera_chunking::Sha256;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use crate::rights::{SHORT_MEMORY, ensure_closed, ensure_readable, is_refused, secret, through};
+use crate::rights::{
+    SHORT_MEMORY, ensure_closed, ensure_readable, import, is_refused, secret, through,
+};
 use crate::world::{
     ADA, BOB, Setup, WEIGHTS, World, ensure_refused, first_large_file, weights, write_note,
 };
@@ -277,5 +280,20 @@ async fn a_hub_that_is_retired_behind_a_403_ends_no_token_though_it_never_named_
     let retired = liar.tell(Lie::refuse(|_, _| true, 403, ""));
     retired.told(16).await?;
     ensure!(is_listed_as_valid(&world, "ada").await?, "Ada is locked out");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_imported_token_ends_when_the_hub_revokes_it_or_else_verify_names_it() -> Result<()> {
+    let (mut world, liar) = with_cat(LONG_MEMORY).await?;
+    let hash = Sha256::of(b"hf_dan").to_string();
+    import(&world, &format!("{BOB} bob\nsha256:{hash} dan"), &[]).await?;
+    let _revoked = liar.tell(Lie::demoted(BOB, "hf_unknown"));
+    let notes = world.turn_off().await?;
+    ensure!(!is_listed_as_valid(&world, "bob").await?, "it outlived the hub");
+    ensure!(
+        notes.len() == 1 && notes[0].ends_with(&format!(": {} of dan", &hash[..16])),
+        "{notes:?}"
+    );
     Ok(())
 }

@@ -31,6 +31,7 @@ pub(crate) struct World {
     pub(crate) legacy: LegacyHub,
     pub(crate) gateway: Node,
     pub(crate) worker: Node,
+    pub(crate) has_a_bug: bool,
     options: lab_cluster::NodeOptions,
 }
 
@@ -61,12 +62,17 @@ impl World {
         let gateway = options.clone().args(&["--roles=gateway"]).start().await?;
         // A token outlives the legacy hub only if a gateway has seen it.
         Client::new(&gateway.url).token(ADA).get("/api/whoami-v2").await?;
-        let options = options.beside(&gateway).args(&["--roles=worker"]);
-        Ok(Self { legacy, gateway, worker: options.clone().start().await?, options })
+        let options = options.beside(&gateway);
+        let worker = options.clone().args(&["--roles=worker"]).start().await?;
+        Ok(Self { legacy, gateway, worker, has_a_bug: setup.bug.is_some(), options })
     }
 
     pub(crate) async fn another_worker(&self) -> Result<Node> {
-        self.options.clone().start().await
+        self.options.clone().args(&["--roles=worker"]).start().await
+    }
+
+    pub(crate) async fn another_gateway(&self) -> Result<Node> {
+        self.options.clone().args(&["--roles=gateway"]).start().await
     }
 
     /// A repository as Ada reaches it through the gateway.

@@ -1,6 +1,8 @@
 //! Holds the operator's documents to the real binary.
 
 use std::collections::BTreeSet;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -35,20 +37,61 @@ fn every_command_is_listed_and_has_examples() -> Result<()> {
     Ok(())
 }
 
+/// Runs `tessera config` on a machine that has the files which `text` names in `/etc/tessera`.
+fn check_configuration(text: &str) -> Result<String> {
+    let folder = tempfile::tempdir()?;
+    let made = rcgen::generate_simple_self_signed(["hub.example.com".to_owned()])?;
+    for name in text.split("\"/etc/tessera/").skip(1).filter_map(|rest| rest.split('"').next()) {
+        let content = match name {
+            _ if name.contains("key") => made.signing_key.serialize_pem(),
+            _ if name.ends_with(".pem") => made.cert.pem(),
+            _ => ADMIN_TOKEN.to_owned(),
+        };
+        std::fs::write(folder.path().join(name), content)?;
+        std::fs::set_permissions(folder.path().join(name), Permissions::from_mode(0o600))?;
+    }
+    let file = folder.path().join("tessera.toml");
+    std::fs::write(&file, text.replace("/etc/tessera", &folder.path().to_string_lossy()))?;
+    tessera(&["config", "--config", &file.to_string_lossy()])
+}
+
 #[test]
 fn the_example_configuration_is_accepted() -> Result<()> {
     let page = read("docs/configuration.md")?;
     let example = page.split("```").find_map(|block| block.strip_prefix("toml")).context("none")?;
-    let file = tempfile::NamedTempFile::new()?;
-    std::fs::write(&file, example)?;
-    assert!(tessera(&["config", "--config", &file.path().to_string_lossy()])?.contains("48GiB"));
+    assert!(check_configuration(example)?.contains("48GiB"));
     Ok(())
 }
 
 #[test]
 fn the_production_guides_configuration_is_accepted() -> Result<()> {
-    tessera(&["config", "--config", &in_repository("deploy/tessera.toml").to_string_lossy()])
-        .map(drop)
+    check_configuration(&read("deploy/tessera.toml")?).map(drop)
+}
+
+#[test]
+fn a_configuration_with_which_no_node_would_start_is_refused() -> Result<()> {
+    const CELL: &str = "[[cells]]\nbucket = 'a'\n";
+    for (text, named) in [
+        ("tls_certificate = 'missing.pem'\ntls_key = 'missing.key'", "missing.pem"),
+        ("tls_certificate = 'missing.pem'", "set both"),
+        ("admin_token_file = '/etc/passwd'", "every user can read"),
+        ("metrics_token_file = 'missing'", "missing"),
+        ("legacy = 'http://127.0.0.1:9'", "operator token"),
+        ("write_cells = [1]", "names cell 1"),
+        ("front = true\ndirect_url = 'http://127.0.0.1:9'", "not both"),
+        ("log = 'tessera=loud'", "log filter"),
+        ("listen = '8080'", "HOST:PORT"),
+        ("listen = '0.0.0.0:8081'", "different ports"),
+        ("data = '/etc/passwd/store'", "no directory"),
+        (&format!("{CELL}access_key_id = 'k'"), "its secret"),
+        (&format!("{CELL}{CELL}"), "its own bucket"),
+        (&format!("{CELL}[etcd]\ngroups = [[]]"), "a member of each"),
+        (&format!("{CELL}[etcd]\ngroups = [['https://etcd:2379']]"), "with `tls`"),
+    ] {
+        let refusal = check_configuration(text).err().with_context(|| format!("{text} passed"))?;
+        ensure!(refusal.to_string().contains(named), "{refusal}");
+    }
+    Ok(())
 }
 
 fn specification() -> Result<Value> {

@@ -55,6 +55,19 @@ async fn with_no_settings_it_makes_a_token_that_commands_find() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_setting_that_no_node_could_work_with_is_refused() -> Result<()> {
+    let folder = TempDir::new()?;
+    for setting in
+        ["--upload-memory=99999PB", "--migration-lease=0s", "--seal-patience=500000000000years"]
+    {
+        let refusal = tessera_in(&folder)?.args(["config", setting]).output().await?;
+        assert_eq!(refusal.status.code(), Some(2), "{setting}");
+        assert!(String::from_utf8(refusal.stderr)?.contains("write at "), "{setting}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn sigterm_refuses_new_connections_and_finishes_a_download() -> Result<()> {
     let mut node = Node::start().await?;
     let model = Client::new(&node.url).token(ADMIN_TOKEN).model("ada/model");
@@ -72,6 +85,15 @@ async fn sigterm_refuses_new_connections_and_finishes_a_download() -> Result<()>
     assert_eq!(status_of(format!("{}/health/live", node.operator.admin_url)).await?, 200);
     files::ensure_same(&download.bytes().await?, &file)?;
     assert!(node.process.wait().await?.success());
+    Ok(())
+}
+
+#[tokio::test]
+async fn sighup_does_not_end_a_node_that_has_no_certificate() -> Result<()> {
+    let mut node = Node::start().await?;
+    signal(Signal::HUP, node.process.pid())?;
+    assert_eq!(status_of(format!("{}/health/ready", node.url)).await?, 200);
+    assert!(node.process.terminate().await?.success());
     Ok(())
 }
 

@@ -2,13 +2,16 @@
 
 use std::fs;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{Gates, LEGACY_TOKEN, LegacyHub, Node};
+use lab_driver::Client;
 use lab_s3::S3;
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
+use tessera_metadata::{Metadata, Partition};
 
 use crate::clones::checkpoint_file;
-use crate::{Site, push, refused};
+use crate::{Site, push, refused, succeed};
 
 const METADATA_FILES: [&str; 4] =
     ["metadata.sqlite", "metadata.sqlite-wal", "metadata.sqlite-shm", "metadata.sqlite-tally"];
@@ -62,4 +65,46 @@ async fn a_backup_does_not_destroy_that_of_another_store() -> Result<()> {
     let is_kept = |entry: fs::DirEntry| fs::read(entry.path()).is_ok_and(|bytes| bytes == earlier);
     ensure!(fs::read_dir(site.path("."))?.flatten().any(is_kept));
     Ok(())
+}
+
+#[tokio::test]
+async fn a_token_that_is_first_seen_during_a_backup_is_still_tried_before_a_switch() -> Result<()> {
+    // The first partition is copied first. It has the list of this user's tokens, but not the token.
+    let is_first = |key: &[u8]| Metadata::in_memory(16).partition_of(key) == Partition(0);
+    let mut names = (0..).map(|number| format!("user{number}"));
+    let user = names.find(|name| is_first(name.as_bytes())).context("no name")?;
+    ensure!(!is_first(&tessera_chunking::Sha256::of(b"hf_robot").0[..8]));
+    let terms =
+        [format!("--user={user}:hf_robot"), format!("--narrow-tokens=hf_robot:{user}/site")];
+    let legacy = LegacyHub::start_with(&[&terms[0], &terms[1]]).await?;
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let start = |site: &Site| {
+        let options = Node::options().data(site.data.clone()).args(&site.config.arguments());
+        options.legacy(&legacy.url).start()
+    };
+    let (node, backup) = (start(&old).await?, old.path("backup").display().to_string());
+
+    let gates = Gates::new(old.path("gates"))?;
+    let gate = gates.close("backup-after-pass")?;
+    let mut create = old.command(&["create", &backup])?;
+    let show = async {
+        gate.reached().await?;
+        Client::new(&node.url).token("hf_robot").get("/api/whoami-v2").await?;
+        gate.open();
+        anyhow::Ok(())
+    };
+    tokio::try_join!(show, succeed(create.env("TESSERA_GATES", gates.folder())))?;
+    drop(node);
+
+    new.run(&["restore", &backup]).await?;
+    let (node, id) = (start(&new).await?, format!("{user}/weights"));
+    Client::new(&legacy.url).token(LEGACY_TOKEN).model(&id).create(true).await?;
+    node.operator.run(&["migrate", "start"]).await?;
+    eventually("the token blocks the switch", async || {
+        let status = node.operator.json(&["migrate", "status"]).await?;
+        ensure!(status["phase"] == "running", "the token was not tried");
+        Ok(status["blocked"].to_string().contains("unknown-rights"))
+    })
+    .await
 }

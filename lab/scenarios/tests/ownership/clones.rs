@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lab_cluster::Node;
 use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::eventually;
@@ -159,6 +159,25 @@ async fn old_metadata_files_beside_a_newer_directory_of_objects_are_refused() ->
     let node = site.start().await?;
     refused(node.operator.run(COLLECT).await, "release the hold")?;
     ensure_file(&node, "old.bin", &bytes).await
+}
+
+#[tokio::test]
+async fn a_backup_that_a_damaged_checkpoint_stops_says_what_to_remove() -> Result<()> {
+    let cell = S3::start().await?;
+    let site = Site::new(&[&cell])?;
+    let mut node = site.start().await?;
+    push(&node, "file.bin", &noise(1, MIB)).await?;
+    let find =
+        || cell.edit(|all| all.keys().find(|it| it.starts_with("markers/progress/")).cloned());
+    eventually("a checkpoint", async || Ok(find().is_some())).await?;
+    node.process.kill();
+    let checkpoint = find().context("it has gone")?;
+    // A write that the node sent before it died must not mend it.
+    cell.misbehave(|it| {
+        (it.verb == Verb::Put && it.key.contains("progress")).then_some(Fault::Hold)
+    });
+    cell.edit(|all| all.insert(checkpoint, "damaged".into()));
+    refused(site.back_up().await, "remove the objects markers/progress/").map(drop)
 }
 
 #[tokio::test]

@@ -63,6 +63,30 @@ async fn an_entry_that_nothing_explains_stops_a_restore_before_it_takes_the_cell
 }
 
 #[tokio::test]
+async fn a_damaged_entry_stops_no_collection_and_a_restore_says_how_to_get_past_it() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new, kept) = (Site::new(&[&cell])?, Site::new(&[&cell])?, noise(1, MIB));
+    let node = old.start().await?;
+    push(&node, "kept.bin", &kept).await?;
+    let backup = old.back_up().await?;
+    let damaged = [("deletions/1-0", ""), ("deletions/2-0", "0:cut-sh")];
+    let (finished, expired) = ("deletions/3-0", "markers/files/1-0");
+    cell.edit(|all| all.extend(damaged.map(|(name, entry)| (name.into(), entry.into()))));
+    cell.edit(|all| all.extend([finished, expired].map(|name| (name.into(), "end\n".into()))));
+
+    node.operator.run(COLLECT).await?;
+    let is_there = |name: &str| cell.edit(|all| all.contains_key(name));
+    ensure!(!is_there(finished) && !is_there(expired), "the collection did not reach its end");
+    ensure!(damaged.iter().all(|(name, _)| is_there(name)), "an entry was removed unread");
+    drop(node);
+
+    refused(new.run(&["restore", &backup]).await, "docs/backup.md")?;
+    cell.edit(|all| all.extend(damaged.map(|(name, _)| (name.into(), "end\n".into()))));
+    new.run(&["restore", &backup]).await?;
+    ensure_file(&new.start().await?, "kept.bin", &kept).await
+}
+
+#[tokio::test]
 async fn an_entry_that_is_merged_while_a_restore_reads_the_log_is_not_missed() -> Result<()> {
     let cell = S3::start().await?;
     let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);

@@ -6,6 +6,7 @@ mod guide;
 mod logs;
 mod replaced;
 mod restores;
+mod root;
 mod starting;
 
 use std::path::PathBuf;

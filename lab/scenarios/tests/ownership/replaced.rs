@@ -153,3 +153,23 @@ async fn an_idle_node_notices_a_restore_by_itself_although_one_cell_hangs() -> R
     ensure!(answer.status() == 307 && answer.headers()["location"] == "http://[", "{answer:?}");
     Ok(())
 }
+
+/// Runbook: TesseraNodeUnready
+#[tokio::test]
+async fn a_replaced_node_shows_in_its_metrics_and_counts_what_it_refuses() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new, bytes) = (Site::new(&[&cell])?, Site::new(&[&cell])?, noise(1, MIB));
+    let mut node = old.start().await?;
+    push(&node, "file.bin", &bytes).await?;
+    new.run(&["restore", &old.back_up().await?]).await?;
+    eventually("the node stops serving", async || Ok(readiness(&node).await? == 503)).await?;
+    ensure!(model_at(&node).info("main").await.is_err(), "it still answers");
+
+    let metrics =
+        reqwest::get(format!("{}/metrics", node.operator.admin_url)).await?.text().await?;
+    ensure!(metrics.contains("status=\"503\"} 1\n"), "the refusal was not counted");
+    ensure!(metrics.contains("tessera_node_unready 1\n"), "it does not say that it is unready");
+
+    node.process.terminate().await?;
+    ensure_file(&new.start().await?, "file.bin", &bytes).await
+}

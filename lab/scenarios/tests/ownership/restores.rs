@@ -1,10 +1,11 @@
 //! What a restore must find, refuse and remember.
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::{ADMIN_TOKEN, Gates, Node};
-use lab_driver::{Client, Protocol};
+use lab_cluster::{ADMIN_TOKEN, Gates, LEGACY_TOKEN, LegacyHub, Node};
+use lab_driver::{Client, Edit, Protocol};
 use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{eventually, overtake};
 use tessera_metadata::engine::{Change, Engine};
 use tessera_metadata::{Metadata, Partition, SqliteEngine, Version};
 
@@ -298,6 +299,26 @@ async fn a_purge_that_an_upload_has_undone_does_not_excuse_a_lost_file() -> Resu
 }
 
 #[tokio::test]
+async fn a_purge_excuses_a_file_that_only_a_refused_commit_has_carried_since() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new, bytes) = (Site::new(&[&cell])?, Site::new(&[&cell])?, noise(1, MIB));
+    let node = old.start().await?;
+    let (sha256, model) = (push(&node, "file.bin", &bytes).await?, model_at(&node));
+    let backup = old.back_up().await?;
+    model.purge(&sha256).await?;
+    model.create_branch("side", "main").await?;
+    let last_step = node.gates.close("commit-before-ref")?;
+    let delete = async { Ok(model.delete_branch("side").await?) };
+    let edits = [Edit::Inline("again.bin", &bytes)];
+    ensure!(overtake(last_step, model.commit("side", &edits), delete).await?.0.is_err());
+    node.operator.run(COLLECT).await?;
+    drop(node);
+
+    new.run(&["restore", &backup]).await?;
+    new.start().await?.operator.run(&["check"]).await.map(drop)
+}
+
+#[tokio::test]
 async fn a_rotten_object_in_the_trash_does_not_pass_for_the_one_that_replaced_it() -> Result<()> {
     let cell = S3::start().await?;
     let (site, bytes) = (Site::new(&[&cell])?, noise(1, MIB));
@@ -329,4 +350,130 @@ async fn a_check_after_a_takeover_says_that_it_cannot_see_lost_writes() -> Resul
     let said = site.start().await?.operator.run(&["check"]).await?;
     ensure!(said.contains("NOT CHECKED"), "{said}");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_cell_that_takes_no_writes_stops_a_restore_before_it_takes_any_cell() -> Result<()> {
+    let (first, second, bytes) = (S3::start().await?, S3::start().await?, noise(1, MIB));
+    let (old, new) = (Site::new(&[&first, &second])?, Site::new(&[&first, &second])?);
+    push(&old.start().await?, "file.bin", &bytes).await?;
+    let backup = old.back_up().await?;
+    for fault in [Fault::Full, Fault::Denied] {
+        second.misbehave(move |it| (it.verb == Verb::Put).then_some(fault));
+        let outcomes = [new.run(&["restore", &backup]).await, old.run(&["take-over"]).await];
+        ensure_file(&old.start().await?, "file.bin", &bytes).await?;
+        for outcome in outcomes {
+            refused(outcome, "cell 1 must take a few small objects")?;
+        }
+    }
+    second.behave();
+    new.run(&["restore", &backup]).await?;
+    ensure_file(&new.start().await?, "file.bin", &bytes).await
+}
+
+#[tokio::test]
+async fn an_object_that_is_about_to_be_deleted_from_a_full_cell_is_copied_to_another() -> Result<()>
+{
+    let (full, other) = (S3::start().await?, S3::start().await?);
+    let (old, new) = (Site::new(&[&full, &other])?, Site::new(&[&full, &other])?);
+    old.configure("write_cells = [0]", &[&full, &other])?;
+    push(&old.start().await?, "file.bin", &noise(1, MIB)).await?;
+    let (backup, doomed) = (old.back_up().await?, full.packs().into_keys().collect::<Vec<_>>());
+    full.edit(|all| {
+        all.insert("deletions/1-0".into(), format!("0:{} none\nend\n", doomed[0]).into())
+    });
+    full.misbehave(|it| it.is_for_pack(Verb::Put).then_some(Fault::Full));
+
+    new.run(&["restore", &backup]).await?;
+    full.edit(|all| all.remove(&doomed[0]));
+    new.start().await?.operator.run(&["check", "--read-data"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_bucket_that_has_lost_its_claims_is_known_by_its_objects() -> Result<()> {
+    let (cell, foreign, bytes) = (S3::start().await?, S3::start().await?, noise(1, MIB));
+    let (site, stranger) = (Site::new(&[&cell])?, Site::new(&[&foreign])?);
+    for (site, cell) in [(&site, &cell), (&stranger, &foreign)] {
+        push(&site.start().await?, "file.bin", &bytes).await?;
+        cell.edit(|all| all.retain(|name, _| !name.starts_with("owner/")));
+    }
+    site.configure("", &[&foreign])?;
+    refused(site.run(&["take-over", "--lost-cell", "0"]).await, "names no owner")?;
+
+    site.configure("", &[&cell])?;
+    refused(site.run(&["take-over"]).await, "--lost-cell 0")?;
+    site.run(&["take-over", "--lost-cell", "0"]).await?;
+    ensure_file(&site.start().await?, "file.bin", &bytes).await
+}
+
+#[tokio::test]
+async fn one_empty_listing_does_not_pass_a_strangers_bucket_off_as_a_lost_cell() -> Result<()> {
+    let (cell, foreign) = (S3::start().await?, S3::start().await?);
+    let site = Site::new(&[&cell])?;
+    drop(site.start().await?);
+    foreign.edit(|all| all.insert("photos/cat.jpg".into(), "a cat".into()));
+    site.configure("", &[&foreign])?;
+    for false_one in 1..=4 {
+        let mut listings = 0;
+        foreign.misbehave(move |it| {
+            let is_of_all = it.verb == Verb::List && it.key.is_empty();
+            listings += usize::from(is_of_all);
+            (is_of_all && listings == false_one).then_some(Fault::Unlisted(""))
+        });
+        refused(site.run(&["take-over", "--lost-cell", "0"]).await, "names no owner")?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_lets_no_repository_switch_without_a_file_that_came_back() -> Result<()> {
+    restore_from_before_a_file_came_back(MIB, false).await
+}
+
+#[tokio::test]
+async fn a_file_that_came_back_blocks_the_switch_although_its_purge_was_repeated() -> Result<()> {
+    restore_from_before_a_file_came_back(MIB, true).await
+}
+
+#[tokio::test]
+async fn a_file_that_came_back_blocks_the_switch_although_its_root_holds_its_bytes() -> Result<()> {
+    restore_from_before_a_file_came_back(100, false).await
+}
+
+async fn restore_from_before_a_file_came_back(size: usize, is_purge_repeated: bool) -> Result<()> {
+    let (legacy, cell) = (LegacyHub::start_with(&["--user=ada:hf_ada"]).await?, S3::start().await?);
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let start = |site: &Site| {
+        let options = Node::options().data(site.data.clone()).args(&site.config.arguments());
+        options.legacy(&legacy.url).start()
+    };
+    let model = |url: &str| Client::new(url).token(LEGACY_TOKEN).model("ada/engine");
+    let push = async |url: &str, path: &str| {
+        model(url).push(Protocol::WholeFile, "main", path, noise(1, size)).await
+    };
+    model(&legacy.url).create(false).await?;
+    let sha256 = push(&legacy.url, "first.bin").await?.pointer.sha256;
+    let node = start(&old).await?;
+    node.operator.run(&["migrate", "start", "--no-switch"]).await?;
+    node.operator.run(&["migrate", "wait"]).await?;
+    model(&node.url).purge(&sha256).await?;
+    let backup = old.back_up().await?;
+    if is_purge_repeated {
+        model(&node.url).purge(&sha256).await?;
+    }
+    push(&node.url, "again.bin").await?;
+    drop(node);
+
+    new.run(&["restore", &backup]).await?;
+    let node = start(&new).await?;
+    node.operator.run(&["migrate", "start"]).await?;
+    eventually("the file blocks the switch", async || {
+        let status = node.operator.json(&["migrate", "status"]).await?;
+        ensure!(status["phase"] != "switched", "it has switched without the file");
+        Ok(status["blocked"].to_string().contains("pushed-after-purge"))
+    })
+    .await?;
+    push(&node.url, "once-more.bin").await?;
+    node.operator.migrate().await?;
+    lab_scenarios::ensure_file(&model(&node.url), "main", "again.bin", &noise(1, size)).await
 }

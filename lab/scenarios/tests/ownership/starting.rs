@@ -137,3 +137,18 @@ async fn an_old_disk_is_noticed_although_other_cells_take_the_writes_now() -> Re
     site.configure("write_cells = [1]", &[&first, &second])?;
     site.refuses_to_start("its disk is an old one").await
 }
+
+#[tokio::test]
+async fn one_empty_listing_does_not_have_a_strangers_bucket_claimed_at_a_first_start() -> Result<()>
+{
+    let foreign = S3::start().await?;
+    foreign.edit(|all| all.insert("photos/cat.jpg".into(), "a cat".into()));
+    let mut is_first = true;
+    foreign.misbehave(move |it| {
+        let is_of_all = it.verb == Verb::List && it.key.is_empty();
+        (is_of_all && std::mem::take(&mut is_first)).then_some(Fault::Unlisted(""))
+    });
+    Site::new(&[&foreign])?.refuses_to_start("names no owner").await?;
+    ensure!(foreign.faults() == 1 && foreign.edit(|all| all.len()) == 1);
+    Ok(())
+}

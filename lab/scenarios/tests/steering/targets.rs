@@ -1,10 +1,11 @@
 //! Nobody is steered to a gateway that would not serve them, although its heartbeat is recent.
 
 use anyhow::{Context, Result};
-use lab_cluster::{LegacyHub, Node};
+use futures::future::try_join_all;
+use lab_cluster::{Cluster, LegacyHub, Node, Options, Shape};
 use lab_s3::{Config, Fault, S3, Verb};
-use lab_scenarios::eventually;
 use lab_scenarios::files::ensure_same;
+use lab_scenarios::{Relay, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{Site, file, get, redirect_of, restart_with, status_of};
@@ -69,6 +70,41 @@ async fn nobody_is_steered_to_a_gateway_that_no_cell_answers() -> Result<()> {
     eventually("it is passed over", async || Ok(site.redirect().await?.is_none())).await?;
     cell.behave();
     site.steered_url().await.map(drop)
+}
+
+/// Has the target reach these servers through relays of its own, and then cuts it off from them.
+async fn cut_target_off(site: &mut Site, config: &Config, urls: &[String]) -> Result<()> {
+    let relays = try_join_all(urls.iter().map(|url| Relay::to(url))).await?;
+    let path = config.arguments()[1];
+    let reroute = |text: String, (url, relay): (&String, &Relay)| text.replace(url, &relay.url);
+    std::fs::write(path, urls.iter().zip(&relays).fold(std::fs::read_to_string(path)?, reroute))?;
+    site.target.process.restart().await?;
+    site.steered_url().await?;
+    drop(relays);
+    eventually("it is passed over", async || Ok(site.redirect().await?.is_none())).await
+}
+
+#[tokio::test]
+async fn nobody_is_steered_to_a_gateway_that_lacks_a_cell_which_others_reach() -> Result<()> {
+    let (first, second) = tokio::try_join!(S3::start(), S3::start())?;
+    let config = Config::new("write_cells = [0]", &[&first, &second])?;
+    let mut site = Site::start_with(Node::options().args(&config.arguments())).await?;
+    cut_target_off(&mut site, &config, std::slice::from_ref(&second.endpoint)).await?;
+
+    // Once no gateway reaches that cell, one is as good as another.
+    second.misbehave(|_| Some(Fault::Hold));
+    site.steered_url().await.map(drop)
+}
+
+#[tokio::test]
+async fn nobody_is_steered_to_a_gateway_that_lacks_an_etcd_group() -> Result<()> {
+    let shape = Shape { nodes: 0, workers: 0, etcd_groups: 2, cells: 0, monitors: 0, osds: 0 };
+    let (cluster, cell) =
+        (Cluster::temporary(shape, Options::default()).await?, S3::start().await?);
+    let groups = cluster.etcd_config().groups;
+    let config = Config::new(&format!("partitions = 8\n[etcd]\ngroups = {groups:?}"), &[&cell])?;
+    let mut site = Site::start_with(Node::options().args(&config.arguments())).await?;
+    cut_target_off(&mut site, &config, &groups[1]).await
 }
 
 #[tokio::test]

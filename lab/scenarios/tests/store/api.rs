@@ -106,7 +106,16 @@ async fn a_duplicate_has_the_whole_history_and_outlives_its_source() -> Result<(
 
 #[tokio::test]
 async fn a_commit_may_carry_more_inline_bytes_than_it_holds_in_memory() -> Result<()> {
-    let scene = Scene::start().await?;
+    commit_50_mib_inline(Scene::start().await?).await
+}
+
+#[tokio::test]
+async fn a_commit_may_carry_more_inline_bytes_than_may_wait_on_disk() -> Result<()> {
+    let options = lab_cluster::Node::options().env("TESSERA_UPLOAD_DISK", "50MiB");
+    commit_50_mib_inline(Scene::on(options.start().await?).await?).await
+}
+
+async fn commit_50_mib_inline(scene: Scene) -> Result<()> {
     let large = (0..5).map(|seed| (format!("large/{seed}"), noise(seed, 10 * MIB)));
     let files: Vec<_> =
         large.chain((5..2000).map(|seed| (format!("small/{seed}"), noise(seed, 50)))).collect();
@@ -130,5 +139,24 @@ async fn a_commit_overtaken_by_deletion_says_that_the_repository_is_gone() -> Re
         let (commit, ()) = overtake(gate, scene.model.commit("main", &edits), deletion).await?;
         assert_refused(commit, 404, "RepoNotFound");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_tag_is_not_said_to_have_what_it_was_not_given() -> Result<()> {
+    let scene = Scene::start().await?;
+    let tag =
+        |body: Value| scene.ada.request(Method::POST, &scene.model.api("tag/main")).json(&body);
+    assert_eq!(Scene::status(tag(json!({ "tag": "v1", "sign": true }))).await?, 400);
+    assert_eq!(Scene::status(tag(json!({ "tag": "v1" }))).await?, 200, "the refused tag was made");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_repository_is_said_to_have_no_tags_only_while_it_has_no_card() -> Result<()> {
+    let scene = Scene::start().await?;
+    assert_eq!(scene.model.info("main").await?["tags"], json!([]));
+    scene.model.commit("main", &[Edit::Inline("README.md", b"---\ntags: [keep]\n---\n")]).await?;
+    assert_eq!(scene.model.info("main").await?["tags"], Value::Null);
     Ok(())
 }

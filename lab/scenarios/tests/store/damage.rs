@@ -4,10 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use lab_cluster::ADMIN_TOKEN;
+use lab_cluster::{ADMIN_TOKEN, Node};
 use lab_driver::{Edit, Protocol};
-use lab_scenarios::ensure_file;
 use lab_scenarios::files::{MIB, ensure_same, mixture, noise};
+use lab_scenarios::{ensure_file, overtake};
 
 use crate::Scene;
 
@@ -162,4 +162,57 @@ async fn a_flipped_bit_in_the_metadata_is_not_believed() -> Result<()> {
         assert_eq!(error.status(), Some(500), "{error}");
     }
     Ok(())
+}
+
+/// Some releases of hf_xet sleep for hours after a second error that they would retry.
+#[tokio::test]
+async fn a_second_xet_fetch_of_damaged_bytes_waits_for_them_and_is_then_refused_for_good()
+-> Result<()> {
+    let fetch_twice = async |place: usize, is_mended: bool| {
+        let (mut scene, bytes) = (Scene::start().await?, noise(1, 8 * MIB));
+        scene.model.push(Protocol::WholeFile, "main", "weights", bytes.clone()).await?;
+        let (path, sound) = pack(&scene)?;
+        let mut damaged = sound.clone();
+        damaged[place] ^= 1;
+        fs::write(&path, damaged)?;
+        scene.node.process.restart().await?;
+        let pull = || scene.model.pull(Protocol::Xet, "main", "weights");
+        assert_ne!(pull().await.unwrap_err().status(), Some(422), "at byte {place}");
+        if !is_mended {
+            assert_eq!(pull().await.unwrap_err().status(), Some(422), "at byte {place}");
+            return Ok(());
+        }
+        let gate = scene.node.gates.close("between-tries-of-damage")?;
+        let mend = async { Ok(fs::write(&path, sound)?) };
+        ensure_same(&overtake(gate, pull(), mend).await?.0?, &bytes)
+    };
+    let (early, late) = (20_000, 7 * MIB);
+    tokio::try_join!(fetch_twice(early, false), fetch_twice(late, false), fetch_twice(late, true))
+        .map(drop)
+}
+
+#[tokio::test]
+async fn a_second_xet_fetch_of_damaged_bytes_is_refused_for_good_by_another_gateway() -> Result<()>
+{
+    let fetch_at_both = async |place: usize| {
+        let mut scene = Scene::start().await?;
+        scene.model.push(Protocol::WholeFile, "main", "weights", noise(1, 8 * MIB)).await?;
+        let (path, mut stored) = pack(&scene)?;
+        stored[place] ^= 1;
+        fs::write(&path, &stored)?;
+        scene.node.process.restart().await?;
+        let other = Node::options().beside(&scene.node).start().await?;
+        scene.model.pull(Protocol::Xet, "main", "weights").await.unwrap_err();
+        let again = scene.model.at(&other.url).pull(Protocol::Xet, "main", "weights").await;
+        assert_eq!(again.unwrap_err().status(), Some(422), "it would be retried");
+        // The memo outlasts the damage, and must keep nobody from the mended file.
+        stored[place] ^= 1;
+        fs::write(path, stored)?;
+        for url in [&scene.node.url, &other.url] {
+            let bytes = scene.model.at(url).pull(Protocol::Xet, "main", "weights").await?;
+            ensure_same(&bytes, &noise(1, 8 * MIB))?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(fetch_at_both(20_000), fetch_at_both(7 * MIB)).map(drop)
 }

@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use lab_cluster::Node;
-use lab_driver::{Client, Protocol, Repository, Resolved};
-use lab_scenarios::eventually;
+use lab_driver::{Client, Edit, Protocol, Repository, Resolved};
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{eventually, overtake};
 use reqwest::Method;
 
 use crate::{Scene, assert_refused};
@@ -62,4 +62,37 @@ async fn of_two_nodes_with_one_name_the_later_is_not_ready_and_serves_no_purged_
     assert_eq!(readiness(&scene.node).await?, 200);
     scene.node.process.kill();
     eventually("the twin has the name", async || Ok(readiness(&twin).await? == 200)).await
+}
+
+#[tokio::test]
+async fn a_listing_does_not_make_a_gateway_trust_a_root_from_before_a_purge() -> Result<()> {
+    let scene = Scene::start().await?;
+    let other = Node::options().beside(&scene.node).start().await?;
+    let (there, file) = served_elsewhere(&scene, &other).await?;
+    scene.model.purge(&file.etag).await?;
+    scene.model.commit("main", &[Edit::Inline("again", &noise(1, MIB))]).await?;
+    there.tree("main").await?;
+    let hash = async |model: &Repository| {
+        anyhow::Ok(model.resolve("main", "secret").await?.xet.map(|it| it.0))
+    };
+    assert_eq!(hash(&there).await?, hash(&scene.model).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_that_is_replaced_and_purged_during_a_read_of_its_branch_is_found() -> Result<()> {
+    let scene = Scene::start().await?;
+    let old =
+        scene.model.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?.pointer;
+    let other = Node::options().beside(&scene.node).start().await?;
+    let (there, located) =
+        (scene.model.at(&other.url), other.gates.close("download-before-recheck")?);
+    let replace = async {
+        let new = scene.model.push(Protocol::WholeFile, "main", "weights", noise(2, MIB)).await?;
+        scene.model.purge(&old.sha256).await?;
+        Ok(new.pointer)
+    };
+    let (found, new) = overtake(located, there.resolve("main", "weights"), replace).await?;
+    assert_eq!(found?.etag, new.sha256);
+    Ok(())
 }

@@ -1,11 +1,14 @@
 //! A duplicate appears whole or not at all, whatever happens while it is filled.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
 use lab_driver::{Protocol, Repository};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{ensure_file, overtake};
 use reqwest::Method;
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::{Scene, assert_refused};
 
@@ -83,4 +86,65 @@ async fn the_collector_frees_a_duplicate_that_was_never_finished() -> Result<()>
     assert_refused(copy.refs().await, 404, "RepoNotFound");
     assert_eq!(scene.node.objects()?, []);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_file_that_is_replaced_and_purged_meanwhile_is_copied_in_its_new_version() -> Result<()> {
+    for user in ["ada", "bob"] {
+        let (scene, _) = start().await?;
+        set_private(&scene, false).await?;
+        let (client, id) = (scene.client(&[user]).await?, format!("{user}/copy"));
+        let old = scene.model.resolve("main", "weights").await?.etag;
+        let gate = scene.node.gates.close("duplicate-after-roots")?;
+        let replace = async {
+            scene.model.push(Protocol::Xet, "main", "weights", noise(2, MIB)).await?;
+            Ok(scene.model.purge(&old).await?)
+        };
+        overtake(gate, client.model(scene.model.id()).duplicate(&id), replace).await?.0?;
+        ensure_file(&client.model(&id), "main", "weights", &noise(2, MIB)).await?;
+    }
+    Ok(())
+}
+
+async fn set_private(scene: &Scene, private: bool) -> Result<()> {
+    let request = scene.ada.request(Method::PUT, &scene.model.api("settings"));
+    assert_eq!(Scene::status(request.json(&json!({ "private": private }))).await?, 200);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_source_that_is_hidden_meanwhile_gives_away_nothing_that_is_committed_then() -> Result<()>
+{
+    for (user, status) in [("bob", 404), ("ada", 200)] {
+        let (scene, _) = start().await?;
+        set_private(&scene, false).await?;
+        let (client, id) = (scene.client(&[user]).await?, format!("{user}/copy"));
+        let old = scene.model.resolve("main", "weights").await?.etag;
+        let gate = scene.node.gates.close("duplicate-after-roots")?;
+        let hide = async {
+            set_private(&scene, true).await?;
+            scene.model.push(Protocol::Xet, "main", "secret", noise(2, MIB)).await?;
+            // This makes the duplicate read the source again.
+            Ok(scene.model.purge(&old).await?)
+        };
+        let request = client.request(Method::POST, &scene.model.api("duplicate"));
+        let made = Scene::status(request.json(&json!({ "repository": id })));
+        assert_eq!(overtake(gate, made, hide).await?.0?, status);
+        let copy = scene.client(&["bob"]).await?.model(&id);
+        assert_refused(copy.refs().await, 404, "RepoNotFound");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_in_the_source_makes_a_duplicate_copy_no_file_twice() -> Result<()> {
+    let (scene, copy) = start().await?;
+    let gate = scene.node.gates.close("duplicate-after-roots")?;
+    let purge = async {
+        scene.model.purge(&"7".repeat(64)).await?;
+        scene.node.gates.close("copy-after-source")
+    };
+    let made = timeout(Duration::from_secs(60), overtake(gate, duplicate(&scene), purge));
+    assert_eq!(made.await.context("it copies again")??.0?, 200);
+    ensure_file(&copy, "main", "weights", &noise(1, MIB)).await
 }

@@ -5,12 +5,13 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lab_cluster::Node;
-use lab_driver::{Edit, Protocol};
-use lab_scenarios::ensure_file;
+use lab_cluster::{LegacyHub, Node};
+use lab_driver::{Client, Edit, Protocol};
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{ensure_file, overtake};
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};
 
@@ -21,6 +22,11 @@ const DISK_BYTES: usize = 64 * MIB;
 /// A scene on a small disk, and the path by which this process can put a file on that disk.
 async fn on_small_disk() -> Result<(Scene, PathBuf)> {
     let mut node = Node::start().await?;
+    let ballast = move_to_small_disk(&mut node).await?;
+    Ok((Scene::on(node).await?, ballast))
+}
+
+async fn move_to_small_disk(node: &mut Node) -> Result<PathBuf> {
     let data = node.data().display().to_string();
     let script =
         format!("mount -t tmpfs -o size={DISK_BYTES} tmpfs '{data}' && exec \"$0\" \"$@\"");
@@ -29,8 +35,7 @@ async fn on_small_disk() -> Result<(Scene, PathBuf)> {
     let wrapper = ["--map-root-user", "--mount", "sh", "-c", &script].map(OsString::from);
     launch.arguments.splice(..0, wrapper.into_iter().chain([program.into()]));
     node.process.restart().await?;
-    let ballast = format!("/proc/{}/root{data}/ballast", node.process.pid());
-    Ok((Scene::on(node).await?, ballast.into()))
+    Ok(format!("/proc/{}/root{data}/ballast", node.process.pid()).into())
 }
 
 #[tokio::test]
@@ -75,6 +80,21 @@ async fn with_no_byte_left_reads_go_on_and_writes_resume_when_there_is_room() ->
     fs::remove_file(ballast)?;
     scene.model.push(Protocol::Xet, "main", "weights", new.clone()).await?;
     ensure_file(&scene.model, "main", "weights", &new).await
+}
+
+#[tokio::test]
+async fn a_head_is_answered_although_there_is_no_room_for_its_memo() -> Result<()> {
+    let (scene, ballast) = on_small_disk().await?;
+    scene.model.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?;
+    fs::write(&ballast, vec![1; DISK_BYTES]).unwrap_err();
+    fill_with_pushes(&scene).await;
+    let path = format!("{}/resolve/main/weights", scene.model.web());
+    for method in [reqwest::Method::HEAD, reqwest::Method::GET] {
+        let request = scene.model.client().request(method, &path);
+        let status = request.header("user-agent", "hf_hub/0.36.0").send().await?.status();
+        assert!(matches!(status.as_u16(), 200 | 302), "{status}");
+    }
+    Ok(())
 }
 
 /// A scene on a small disk that outlives its node, the process that keeps that disk mounted, and
@@ -157,4 +177,24 @@ async fn a_full_disk_has_room_to_compact_a_pack_that_is_partly_garbage() -> Resu
     assert_eq!(report["compacted_packs"], 1);
     scene.model.push(Protocol::WholeFile, "main", "new", noise(3, 4 * MIB)).await?;
     ensure_file(&scene.model, "main", "part", &bytes[..MIB]).await
+}
+
+#[tokio::test]
+async fn verify_ends_on_a_full_disk_and_names_what_it_could_not_check() -> Result<()> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
+    Client::new(&legacy.url).token("hf_ada").model("ada/old").create(false).await?;
+    let mut node = Node::options().legacy(&legacy.url).start().await?;
+    let ballast = move_to_small_disk(&mut node).await?;
+    for verb in ["start", "wait"] {
+        node.operator.run(&["migrate", verb]).await?;
+    }
+    let listing = node.gates.close("worker-before-enrolling")?;
+    let verify = node.operator.run(&["migrate", "verify"]);
+    let verify = tokio::time::timeout(Duration::from_secs(180), verify);
+    let fill = async { Ok(fs::write(&ballast, vec![1; DISK_BYTES]).is_err()) };
+    let said = overtake(listing, verify, fill).await?.0?.unwrap_err().to_string();
+    assert!(said.contains("could not be checked"), "{said}");
+
+    fs::remove_file(ballast)?;
+    node.operator.run(&["migrate", "verify"]).await.map(drop)
 }

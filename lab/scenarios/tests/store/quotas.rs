@@ -1,11 +1,13 @@
 //! Quotas of stored bytes.
 
-use anyhow::Result;
-use lab_cluster::{LegacyHub, Node};
+use anyhow::{Context, Result, bail};
+use lab_cluster::{Gate, LegacyHub, Node};
 use lab_driver::{Client, Edit, Protocol};
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{ensure_file, eventually, overtake};
 use reqwest::Method;
 use serde_json::json;
+use tessera_chunking::Sha256;
 
 use crate::{Scene, assert_refused, file};
 
@@ -66,6 +68,195 @@ async fn a_file_whose_hash_was_purged_first_takes_room_like_any_other() -> Resul
     purge_and_commit(1).await?;
     purge_and_commit(2).await?;
     assert_refused(purge_and_commit(3).await, 403, EXCEEDED);
+    Ok(())
+}
+
+async fn used_bytes(scene: &Scene) -> Result<u64> {
+    let usage = scene.node.operator.json(&["quota", "show", "ada"]).await?;
+    usage["used_bytes"].as_u64().context("no use is shown")
+}
+
+#[tokio::test]
+async fn a_commit_whose_inline_files_do_not_all_fit_stores_none() -> Result<()> {
+    let scene = Scene::start().await?;
+    scene.node.operator.run(&["quota", "set", "ada", "1MB"]).await?;
+    let files = Vec::from_iter((0..100).map(|seed| (format!("{seed}"), noise(seed, 15_000))));
+    let edits = Vec::from_iter(files.iter().map(|(path, bytes)| Edit::Inline(path, bytes)));
+    assert_refused(scene.model.commit("main", &edits).await, 403, EXCEEDED);
+    assert_eq!(used_bytes(&scene).await?, 0);
+    Ok(scene.model.commit("main", &edits[..66]).await.map(drop)?)
+}
+
+#[tokio::test]
+async fn a_refused_commit_stores_nothing_although_its_inline_files_outgrow_memory() -> Result<()> {
+    let scene = Scene::start().await?;
+    scene.node.operator.run(&["quota", "set", "ada", "20MiB"]).await?;
+    let files = Vec::from_iter((0..11).map(|seed| (format!("{seed}"), noise(seed, 2 * MIB))));
+    let edits = Vec::from_iter(files.iter().map(|(path, bytes)| Edit::Inline(path, bytes)));
+    assert_refused(scene.model.commit("main", &edits).await, 403, EXCEEDED);
+    assert_refused(scene.model.commit("absent", &edits[..10]).await, 404, "RevisionNotFound");
+    assert_eq!(used_bytes(&scene).await?, 0);
+    Ok(scene.model.commit("main", &edits[..10]).await.map(drop)?)
+}
+
+#[tokio::test]
+async fn a_refused_commit_takes_no_room_although_its_files_could_not_wait_on_disk() -> Result<()> {
+    let scene =
+        Scene::on(Node::options().env("TESSERA_UPLOAD_DISK", "1MiB").start().await?).await?;
+    let files = Vec::from_iter((0..11).map(|seed| (format!("{seed}"), noise(seed, 2 * MIB))));
+    let edits = Vec::from_iter(files.iter().map(|(path, bytes)| Edit::Inline(path, bytes)));
+    assert_refused(scene.model.commit("absent", &edits).await, 404, "RevisionNotFound");
+    assert_eq!(used_bytes(&scene).await?, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_that_loses_a_race_takes_no_room() -> Result<()> {
+    let scene = Scene::start().await?;
+    let start = scene.model.commit("main", &[Edit::Inline("empty", b"")]).await?;
+    // The second has more files than one transaction holds.
+    for count in [2, 100] {
+        let files = Vec::from_iter((0..count).map(|seed| (format!("{seed}"), noise(seed, 5000))));
+        let edits = Vec::from_iter(files.iter().map(|(path, bytes)| Edit::Inline(path, bytes)));
+        scene.model.create_branch("side", &start).await?;
+        let last_step = scene.node.gates.close("commit-before-ref")?;
+        let delete = async { Ok(scene.model.delete_branch("side").await?) };
+        let (made, ()) = overtake(last_step, scene.model.commit("side", &edits), delete).await?;
+        assert_refused(made, 404, "RevisionNotFound");
+        assert_eq!(used_bytes(&scene).await?, 0);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_that_stalls_after_taking_room_holds_nobody_up_and_is_not_called_refused()
+-> Result<()> {
+    let scene = Scene::start().await?;
+    let start = scene.model.commit("main", &[Edit::Inline("empty", b"")]).await?;
+    scene.model.create_branch("side", &start).await?;
+    let texts = many_texts();
+    let edits = inline(&texts);
+    let stalled = scene.node.gates.close("commit-between-roots")?;
+    let delete = async { Ok(scene.model.delete_branch("side").await?) };
+    let (made, ()) = overtake(stalled, scene.model.commit("side", &edits), delete).await?;
+    assert_eq!(made.unwrap_err().status(), Some(503));
+    Ok(())
+}
+
+/// A hundred texts, which are more than one transaction holds.
+fn many_texts() -> Vec<String> {
+    Vec::from_iter((0..100).map(|number| format!("text-{number}")))
+}
+
+fn inline(texts: &[String]) -> Vec<Edit<'_>> {
+    Vec::from_iter(texts.iter().map(|text| Edit::Inline(text, text.as_bytes())))
+}
+
+/// Sends a commit of `texts`, and hangs up once it has begun to give them their roots. It is held there.
+async fn hang_up_between_roots(scene: &Scene, texts: &[String]) -> Result<Gate> {
+    let (gate, edits) = (scene.node.gates.close("commit-between-roots")?, inline(texts));
+    tokio::select! {
+        ended = scene.model.commit("main", &edits) => bail!("it passed its gate: {ended:?}"),
+        reached = gate.reached() => reached?,
+    }
+    let open_requests = || scene.node.operator.counter("tessera_http_open_requests");
+    eventually("the node has noticed", async || Ok(open_requests().await? == 0)).await?;
+    Ok(gate)
+}
+
+#[tokio::test]
+async fn a_large_commit_that_has_taken_room_is_finished_although_its_client_hangs_up() -> Result<()>
+{
+    let scene = Scene::start().await?;
+    hang_up_between_roots(&scene, &many_texts()).await?.open();
+    // This waits its turn behind the first, and is refused unless that has landed.
+    Ok(scene.model.commit("main", &[Edit::Delete("text-99")]).await.map(drop)?)
+}
+
+#[tokio::test]
+async fn a_large_commit_whose_client_has_hung_up_does_not_land_over_a_later_one() -> Result<()> {
+    let scene = Scene::start().await?;
+    let other = Node::options().beside(&scene.node).start().await?;
+    let gate = hang_up_between_roots(&scene, &many_texts()).await?;
+    scene.model.at(&other.url).commit("main", &[Edit::Inline("text-0", b"later")]).await?;
+    gate.open();
+    // This waits its turn behind the first.
+    scene.model.commit("main", &[Edit::Inline("last", b"")]).await?;
+    ensure_file(&scene.model, "main", "text-0", b"later").await
+}
+
+#[tokio::test]
+async fn a_large_commit_whose_gateway_dies_brings_no_purged_file_back() -> Result<()> {
+    let (mut scene, texts) = (Scene::start().await?, many_texts());
+    let (edits, purged) = (inline(&texts), &texts[..10]);
+    scene.model.commit("main", &inline(purged)).await?;
+    for text in purged {
+        scene.model.purge(&Sha256::of(text.as_bytes()).to_string()).await?;
+    }
+    let held = scene.node.gates.close("commit-between-roots")?;
+    let die = async {
+        scene.node.process.kill();
+        Ok(())
+    };
+    assert!(overtake(held, scene.model.commit("main", &edits), die).await?.0.is_err());
+    scene.node.process.restart().await?;
+    for text in purged {
+        assert!(scene.model.resolve("main", text).await.is_err(), "{text} is back");
+    }
+    scene.model.create_branch("side", "main").await?;
+    scene.model.commit("side", &edits).await?;
+    ensure_file(&scene.model, "main", "text-0", b"text-0").await
+}
+
+/// A known issue, and expected to fail: `journal/bugs/broken_off_commit_leaves_files.md`.
+#[tokio::test]
+#[should_panic = "its files have stayed"]
+async fn a_large_commit_whose_gateway_dies_takes_no_room() {
+    let mut scene = Scene::start().await.unwrap();
+    let texts = many_texts();
+    let edits = inline(&texts);
+    let held = scene.node.gates.close("commit-between-roots").unwrap();
+    let die = async {
+        scene.node.process.kill();
+        Ok(())
+    };
+    assert!(overtake(held, scene.model.commit("main", &edits), die).await.unwrap().0.is_err());
+    scene.node.process.restart().await.unwrap();
+    assert_eq!(used_bytes(&scene).await.unwrap(), 0, "its files have stayed");
+}
+
+#[tokio::test]
+async fn a_duplicate_whose_client_hangs_up_gives_its_room_back() -> Result<()> {
+    let scene = Scene::start().await?;
+    scene.model.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?;
+    scene.node.operator.run(&["quota", "set", "ada", "2MiB"]).await?;
+    let gate = scene.node.gates.close("duplicate-after-roots")?;
+    tokio::select! {
+        ended = scene.model.duplicate("ada/copy") => bail!("it passed its gate: {ended:?}"),
+        reached = gate.reached() => reached?,
+    }
+    let is_free = async || Ok(used_bytes(&scene).await? == MIB as u64);
+    eventually("the copy's room is free", is_free).await?;
+    gate.open();
+    Ok(scene.model.duplicate("ada/copy").await?)
+}
+
+#[tokio::test]
+async fn an_account_whose_name_was_chosen_to_have_anothers_id_takes_none_of_its_quota() -> Result<()>
+{
+    // The SHA-256s of these begin with the same six bytes.
+    let (victim, forger) = ("2b9cc578d2b4", "b8314ee91ea9");
+    let scene = Scene::start().await?;
+    let operator = &scene.node.operator;
+    operator.run(&["quota", "set", victim, "1MiB"]).await?;
+    for name in [forger, victim] {
+        let model = scene.client(&[name]).await?.model(&format!("{name}/model"));
+        model.create(true).await?;
+        model.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?;
+    }
+    assert!(operator.run(&["quota", "remove", forger]).await.is_err());
+    let usage = operator.json(&["quota", "show", victim]).await?;
+    assert_eq!([&usage["used_bytes"], &usage["limit_bytes"]], [MIB; 2]);
     Ok(())
 }
 

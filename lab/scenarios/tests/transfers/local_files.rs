@@ -158,6 +158,18 @@ async fn a_push_commits_nothing_while_a_writer_has_paused() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_push_commits_no_checkpoint_that_has_just_been_opened_but_does_an_empty_log() -> Result<()>
+{
+    let desk = Desk::with_files(&[("weights", &noise(1, MIB))]).await?;
+    for path in ["weights", "new.safetensors"] {
+        let _writer = fs::File::create(desk.path(path))?;
+        desk.fails(&format!("push {path}"), CONFLICT, "open for writing").await?;
+    }
+    let _logger = fs::File::create(desk.path("errors.log"))?;
+    desk.run("push errors.log").await.map(drop)
+}
+
+#[tokio::test]
 async fn a_pull_writes_none_of_gits_own_files() -> Result<()> {
     // A gateway refuses `.git` itself, but this is the same folder on a disk of Windows.
     let desk = Desk::with_files(&[("GIT~1/config", b"hostile"), ("notes.txt", b"honest")]).await?;

@@ -1,6 +1,7 @@
 //! Interruptions, refusals, damage and silence.
 
 use std::process::{Output, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lab_cluster::{LEGACY_TOKEN, Node};
@@ -221,5 +222,36 @@ async fn a_commit_whose_answer_was_lost_does_not_bring_back_a_purged_file() -> R
     let output = push_unanswered(&desk, purge).await?;
     desk.fails("ls notes", 3, "notes").await?;
     assert!(String::from_utf8_lossy(&output.stderr).contains("may or may not"), "{output:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purged_file_that_is_pushed_again_gets_one_new_commit() -> Result<()> {
+    let (desk, bytes) = (Desk::new().await?, noise(1, MIB));
+    desk.write("model.bin", &bytes)?;
+    let push = async || anyhow::Ok(desk.run("push model.bin").await?.result["commit"].take());
+    let first = push().await?;
+    desk.user.model(&desk.repository).purge(&Content::from(bytes).pointer().await.sha256).await?;
+    let second = push().await?;
+    assert_ne!(first, second);
+    assert_eq!(second, push().await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_of_many_files_may_take_longer_than_the_stall_timeout() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.user.create_repository("model").await?;
+    (0..10_000).try_for_each(|number| desk.write(&format!("many/{number}"), b"{}"))?;
+    let gate =
+        desk.deployment.node().context("it is one node")?.gates.close("commit-before-ref")?;
+    let mut push = desk.command("push many --stall-timeout 10s")?;
+    let push = push.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    gate.reached().await?;
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    gate.open();
+    let output = push.wait_with_output().await?;
+    assert!(output.status.success(), "{output:?}");
+    assert!(!String::from_utf8_lossy(&output.stderr).contains("committing"), "{output:?}");
     Ok(())
 }

@@ -153,7 +153,7 @@ impl History {
         request: impl Future<Output = Result<T>>,
     ) -> Option<T> {
         node.note(format_args!("{what}: begins for {place}"));
-        let sent = self.send(place, step);
+        let (sent, failures) = (self.send(place, step), node.link.failures());
         let outcome = request.await;
         node.note(format_args!("{what}: ends for {place}: {:?}", outcome.as_ref().map(drop)));
         match &outcome {
@@ -161,6 +161,8 @@ impl History {
                 self.end(node.world(), place, sent, Ending::Applied);
                 node.world().trace.count(what, 1);
             }
+            // A node that was frozen may tell of its own call's failure after the faults have ended.
+            Err(error) if is_failure(error) && node.link.failures() > failures => {}
             Err(error) => self.end_in_error(node, place, sent, what, error),
         }
         outcome.ok()

@@ -94,6 +94,7 @@ impl LegacyHub for Link {
             organisations: Default::default(),
             reads_only: false,
             is_limited: false,
+            ids: Default::default(),
         }))
     }
 

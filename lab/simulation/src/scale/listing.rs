@@ -30,8 +30,7 @@ pub fn list_large_files(commits: u32) -> Reads {
                 message: String::new(),
                 author: "ada".into(),
                 changes: vec![Change::Put(path, file)],
-                returning: Default::default(),
-                brought_back: Default::default(),
+                inline: Default::default(),
             };
             catalog.commit(&repository, &proposal).await.expect("no faults");
         }

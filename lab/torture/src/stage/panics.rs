@@ -1,5 +1,5 @@
 //! Finds the panics in a run's logs. To a client a panic is a broken connection, which a fault
-//! would excuse.
+//! would excuse. It also finds the damage of which a collection only warns.
 
 use std::fs;
 use std::path::Path;
@@ -20,6 +20,16 @@ pub(crate) fn panics_in(folder: &Path) -> Result<Vec<String>> {
         }
     }
     Ok(panics)
+}
+
+/// How often the logs of this folder say that an entry of the deletion log is damaged.
+pub(crate) fn damaged_entries_in(folder: &Path) -> Result<usize> {
+    let mut warnings = 0;
+    for entry in fs::read_dir(folder)? {
+        let log = fs::read(entry?.path())?;
+        warnings += String::from_utf8_lossy(&log).matches("the deletion log is damaged").count();
+    }
+    Ok(warnings)
 }
 
 #[cfg(test)]

@@ -21,8 +21,24 @@ const LONGEST_POLL: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// How long the node may be away before a command that has been waiting gives up.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(120);
+/// How long after its time is up `wait` still listens for the node's last word.
+const LAST_ANSWER: Duration = Duration::from_secs(5);
 
 pub(super) async fn wait(
+    operator: &Operator,
+    selected: Selected,
+    timeout: Option<Duration>,
+    output: Output,
+) -> Result<()> {
+    let following = follow(operator, selected, timeout, output);
+    let limit = timeout.unwrap_or(Duration::MAX).saturating_add(LAST_ANSWER);
+    tokio::time::timeout(limit, following).await.unwrap_or_else(|_| {
+        let fix = "the node does not answer; see `tessera status`";
+        Err(failure(ErrorKind::Retry, format!("the time is up, and {fix}")))
+    })
+}
+
+async fn follow(
     operator: &Operator,
     selected: Selected,
     timeout: Option<Duration>,

@@ -89,6 +89,9 @@ enum Verb {
         #[arg(long, value_name = "N", value_parser = parse_request_limit)]
         request_rate: Option<RequestLimit>,
         /// Copy, but leave authority with the legacy hub until started again without this
+        // It keeps the way back open, since a switch cannot be undone; there is no gain to measure.
+        // It is off because the migration cannot finish with it. Give it for as long as you may
+        // want to back out (journal/migration.md).
         #[arg(long)]
         no_switch: bool,
     },
@@ -138,19 +141,31 @@ enum Verb {
     /// After `start --no-switch`, it says whether the copies are whole and ready to switch.
     ///
     /// A file that an earlier run read back is not read again, unless its objects have changed or
-    /// were found damaged. So a run that was interrupted goes on where it stopped.
+    /// were found damaged. But disks decay, so a run reads those files too before it says that the
+    /// hub can be turned off. To go on where an interrupted run stopped, give --trust-earlier-reads.
     #[command(after_help = VERIFY_EXAMPLES)]
     Verify {
         #[command(flatten)]
         which: Which,
         /// Your own list of the hub's repositories, one KIND/OWNER/NAME to a line. Each must be
         /// accounted for
+        // It catches a repository that the hub never lists; there is no gain to measure. It is off
+        // because only the operator can make the list. Give it before the hub is turned off, if its
+        // database can give one (journal/verifying.md).
         #[arg(long, value_name = "FILE")]
         inventory: Option<PathBuf>,
-        /// Also read the files that an earlier run has read. Only this notices a disk that has decayed
-        /// since, if no scrub or user has
+        /// Read every file, even in a run that cannot say that the hub can be turned off
+        // It finds decay that left an object's length and time as they were. It is off because it
+        // reads the whole store, where a second run otherwise read 0.000 of it, and the run that
+        // releases the hub does so anyway. Give it if you doubt the disks (journal/rereading.md).
         #[arg(long)]
         reread_all: bool,
+        /// Give your word that no disk has decayed since earlier runs, so that their reads are enough
+        // With it, a run that was killed at 80% and the next together read the store 1.02 times. It
+        // is off because a file that has decayed since its read would pass. Give it to go on with a
+        // run that has just been interrupted (journal/rereading.md).
+        #[arg(long, conflicts_with = "reread_all")]
+        trust_earlier_reads: bool,
     },
     /// Give your word that the store's legacy hub is at another address
     ///
@@ -169,6 +184,9 @@ enum Verb {
     #[command(after_help = "Examples:\n  tessera migrate detach")]
     Detach {
         /// Although `verify` has not passed. Every repository must have switched
+        // It frees the nodes from a hub that can no longer be compared with; there is no gain to
+        // measure. It is off because whatever only the hub had is then lost unnoticed. Give it only
+        // if the hub has gone for good (journal/attachment.md).
         #[arg(long)]
         unverified: bool,
     },
@@ -212,6 +230,9 @@ enum Verb {
         /// Its id on the legacy hub, as `set-aside` shows it
         legacy_id: String,
         /// Go on although some commits or files were never copied
+        // It saves the part of a lost repository that was copied; there is no gain to measure. It
+        // is off because acknowledged writes are then given up. Give it once the hub cannot bring
+        // the repository back (journal/bugs/salvage_drops_acknowledged_tag.md).
         #[arg(long)]
         accept_loss: bool,
     },
@@ -231,7 +252,7 @@ enum Verb {
     /// Keep old tokens working that no gateway has seen yet
     ///
     /// Each line is `TOKEN USER [ORG,ORG:read]`. In place of a token it may have `sha256:` and the
-    /// token's hash. Only hashes are sent and stored.
+    /// token's hash. A token itself is kept encrypted, so that it ends if the legacy hub revokes it.
     #[command(after_help = "Examples:\n  tessera migrate import-tokens tokens.txt")]
     ImportTokens {
         #[command(flatten)]
@@ -340,9 +361,14 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
         Verb::Wait { which, timeout } => {
             follow::wait(&operator, which.into(), timeout, output).await?
         }
-        Verb::Verify { which, inventory, reread_all } => {
+        Verb::Verify { which, inventory, reread_all, trust_earlier_reads } => {
             let inventory = inventory.as_deref().map(read_inventory).transpose()?;
-            let request = VerifyRequest { selected: which.into(), inventory, reread_all };
+            let request = VerifyRequest {
+                selected: which.into(),
+                inventory,
+                reread_all,
+                trust_earlier_reads,
+            };
             follow::verify(&operator, &request, output).await?
         }
         Verb::Attach { address } => {
@@ -386,7 +412,7 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             operator
                 .post::<()>("/api/migration/recover", &Recover { repository, new_name })
                 .await?;
-            let request = VerifyRequest { selected, inventory: None, reread_all: false };
+            let request = VerifyRequest { selected, ..VerifyRequest::default() };
             follow::verify(&operator, &request, output).await?
         }
         Verb::ImportTokens { file, terms } => {

@@ -25,6 +25,9 @@ pub(super) struct Terms {
     #[arg(long, value_name = "WHERE")]
     only: Vec<String>,
     /// Their users and organisations are the same as those of these names that were made in Tessera
+    // It lets one account have a name's rights on both sides; there is no gain to measure. It is
+    // off because a stranger may have registered that name on the hub. Give it if you know that
+    // they are the same (journal/legacy-rights.md).
     #[arg(long)]
     same_accounts: bool,
 }
@@ -66,12 +69,13 @@ fn parse(line: &str, terms: &Terms) -> Option<ImportedToken> {
         [token, user, organisations] => (token, user, organisations),
         _ => return None,
     };
-    let sha256 = match token.strip_prefix("sha256:") {
-        Some(digits) => digits.parse().ok()?,
-        None => Sha256::of(token.as_bytes()),
+    let (sha256, text) = match token.strip_prefix("sha256:") {
+        Some(digits) => (digits.parse().ok()?, None),
+        None => (Sha256::of(token.as_bytes()), Some(token.to_owned())),
     };
     let mut token = ImportedToken {
         sha256,
+        text,
         user: user.to_owned(),
         organisations: BTreeSet::new(),
         read_only: terms.read_only,

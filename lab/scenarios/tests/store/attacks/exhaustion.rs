@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use lab_cluster::Node;
-use lab_driver::{Costly, Pointer, Protocol, Repository};
+use lab_cluster::{LegacyHub, Node};
+use lab_driver::{Costly, Edit, Pointer, Protocol, Repository};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{ensure_file, eventually};
 use reqwest::Method;
+use tessera_chunking::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::{Scene, assert_refused};
+use crate::{Scene, assert_refused, file};
 
 /// Well short of the five minutes after which the node ends a silent request.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -74,6 +75,33 @@ async fn the_manifest_that_a_small_shard_makes_of_excerpts_is_charged() -> Resul
     let shard = Costly::scattered_excerpts(&den, 1, 128).await?;
     assert_refused(shard.send().await, 413, "--request-memory");
     Ok(())
+}
+
+#[tokio::test]
+async fn the_purged_files_that_a_commit_brings_back_are_charged_once() -> Result<()> {
+    let files = Vec::from_iter((0..60).map(|seed| (format!("{seed}"), noise(seed, MIB / 4))));
+    let edits = Vec::from_iter(files.iter().map(|(path, bytes)| Edit::Inline(path, bytes)));
+    let bring_back = async |memory| {
+        let (_scene, den) = start(&[("TESSERA_REQUEST_MEMORY", memory)]).await?;
+        for (_, bytes) in &files {
+            den.purge(&Sha256::of(bytes).to_string()).await?;
+        }
+        anyhow::Ok(den.commit("main", &edits).await)
+    };
+    // One request may take half of that memory: first room for no copy of these, and then for one.
+    assert_refused(bring_back("24MiB").await?, 413, "--request-memory");
+    Ok(bring_back("48MiB").await?.map(drop)?)
+}
+
+#[tokio::test]
+async fn the_request_that_a_commit_becomes_for_the_legacy_hub_is_charged() -> Result<()> {
+    let legacy = LegacyHub::start().await?;
+    let options = Node::options().legacy(&legacy.url).env("TESSERA_REQUEST_MEMORY", "64MiB");
+    let Scene { node: _node, model, .. } = Scene::on(options.start().await?).await?;
+    let (paths, bytes) = (Vec::from_iter((0..40).map(|it| format!("{it}"))), noise(1, MIB));
+    let edits = Vec::from_iter(paths.iter().map(|path| Edit::Inline(path, &bytes)));
+    assert_refused(model.commit("main", &edits).await, 413, "--request-memory");
+    Ok(model.commit("main", &edits[..4]).await.map(drop)?)
 }
 
 #[tokio::test]
@@ -177,6 +205,34 @@ async fn stalled_downloads_are_cut_off_when_they_could_hold_too_much_memory() ->
     let outcomes = futures::future::join_all(hoard.into_iter().map(is_whole)).await;
     let kept = outcomes.into_iter().filter(|is_whole| *is_whole).count();
     assert!((1..32).contains(&kept), "{kept} were kept");
+    Ok(())
+}
+
+#[tokio::test]
+async fn stalled_downloads_do_not_close_another_accounts_upload_from_their_address() -> Result<()> {
+    let (scene, den) = start(&[("TESSERA_CONNECTION_MEMORY", "32MiB")]).await?;
+    den.push(Protocol::WholeFile, "main", "large", noise(1, 24 * MIB)).await?;
+    let download = den.resolve("main", "large").await?.url.replace(&scene.node.url, "");
+    let (bytes, _, pointer) = file(2, MIB).await;
+    let offer = scene.model.batch_upload(&pointer).await?.unwrap();
+    let url = offer.upload_url().replace(&scene.node.url, "");
+    let head =
+        format!("PUT {url} HTTP/1.1\r\nContent-Length: {MIB}\r\nExpect: 100-continue\r\n\r\n");
+    let mut upload = TcpStream::connect(scene.node.address).await?;
+    upload.write_all(head.as_bytes()).await?;
+    // The node says this once it waits for the body.
+    let mut go_on = *b"HTTP/1.1 100 Continue\r\n\r\n";
+    timeout(PATIENCE, upload.read_exact(&mut go_on)).await??;
+    let mut hoard = Vec::new();
+    for _ in 0..60 {
+        let connection = hoard.push_mut(TcpStream::connect(scene.node.address).await?);
+        connection.write_all(format!("GET {download} HTTP/1.1\r\n\r\n").as_bytes()).await?;
+        timeout(PATIENCE, connection.read_u8()).await??;
+    }
+    upload.write_all(&bytes).await?;
+    let mut status = [0; 12];
+    timeout(PATIENCE, upload.read_exact(&mut status)).await??;
+    assert_eq!(&status, b"HTTP/1.1 200");
     Ok(())
 }
 

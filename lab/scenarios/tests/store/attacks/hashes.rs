@@ -119,6 +119,51 @@ async fn whoever_leaves_an_organisation_can_no_longer_name_its_chunks() -> Resul
 }
 
 #[tokio::test]
+async fn an_offer_ends_with_the_first_collection_after_its_commit() -> Result<()> {
+    replay_a_committed_upload(Heist::start().await?).await
+}
+
+#[tokio::test]
+async fn an_offer_ends_with_its_commit_before_the_switch_too() -> Result<()> {
+    let (heist, _legacy) = Heist::before_migration().await?;
+    replay_a_committed_upload(heist).await
+}
+
+async fn replay_a_committed_upload(Heist { scene, den, .. }: Heist) -> Result<()> {
+    let (public, (bytes, content, pointer)) = (scene.ada.model("ada/public"), file(2, MIB).await);
+    public.create(false).await?;
+    public.push(Protocol::WholeFile, "main", "weights", &bytes[..]).await?;
+    let mut upload = den.xet_upload("main").await?;
+    upload.add(&pointer, &content).await?;
+    assert_eq!(upload.sent_bytes, 0);
+    // The grace keeps every chunk, so only the end of the offer can refuse a shard.
+    let collect = || scene.node.operator.run(&["gc", "run"]);
+
+    public.purge(&pointer.sha256).await?;
+    collect().await?;
+    upload.session.send_shard(&upload.shard).await?;
+    den.commit("main", &[Edit::Large("copy", &pointer)]).await?;
+    den.purge(&pointer.sha256).await?;
+    let another = den.xet_upload("main").await?.session;
+    assert_refused(another.send_shard(&upload.shard).await, 400, "not here");
+    collect().await?;
+    let replayed = upload.session.send_shard(&upload.shard).await;
+    assert!(replayed.is_err(), "the offer has outlived its commit");
+    assert_refused(replayed, 400, "not here");
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_pass_that_holds_an_offer_lasts_six_hours_at_most() -> Result<()> {
+    let Heist { scene: _scene, mallory, den, .. } = Heist::start().await?;
+    let request = mallory.request(Method::GET, &den.api("xet-write-token/main"));
+    let pass: serde_json::Value = request.send().await?.json().await?;
+    let latest = std::time::UNIX_EPOCH.elapsed()?.as_secs() + 6 * 3600;
+    assert!(pass["exp"].as_u64().is_some_and(|end| end <= latest), "{}", pass["exp"]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_purge_takes_back_what_was_offered_but_not_what_was_sent() -> Result<()> {
     let Heist { scene, den, .. } = Heist::start().await?;
     let (public, (_, content, pointer)) = (scene.ada.model("ada/public"), file(2, MIB).await);

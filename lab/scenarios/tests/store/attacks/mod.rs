@@ -5,6 +5,7 @@ mod bystanders;
 mod exhaustion;
 mod hashes;
 mod hoarding;
+mod insides;
 mod routes;
 mod signed;
 

@@ -1,0 +1,157 @@
+//! Where a legacy token has yet to be tried, and what it may do there meanwhile.
+//!
+//! Invariant: the write by which the hub's word gives a token more under an owner also notes that it
+//! is untried under that owner. Only trials that began after that write take the note away.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+
+use crate::{Access, Accounts, Extent, Result, Token, TokenId};
+
+/// A token's record names no more repositories than this.
+pub const MOST_UNTRIED: usize = 256;
+
+/// For some places, the most that a token is known to be allowed in each.
+pub type Shown = BTreeMap<String, Option<Access>>;
+
+/// The places in which a token's record may allow more than the legacy hub does.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Untried {
+    /// How often the token has gained rights. A trial says nothing of a later gain.
+    pub gains: u32,
+    /// The owners on whose switched repositories it has not been tried since it gained rights there.
+    pub owners: Shown,
+    /// The repositories, written `models/OWNER/NAME`, in which no trial has shown all of its rights.
+    pub repositories: Shown,
+    /// The owners with a copy that there was no room to name, and the least that was shown in any such.
+    /// It bounds the token in all that is rescued under that owner. What switches is tried anew.
+    pub unnamed_copies: Shown,
+}
+
+impl Untried {
+    /// The most that the token may do under an owner, and in one repository if that is given.
+    pub fn limit(&self, owner: &str, repository: Option<&str>) -> Option<Access> {
+        let limits = [self.owners.get(owner), repository.and_then(|it| self.repositories.get(it))];
+        limits.into_iter().flatten().copied().min().unwrap_or(Some(Access::Write))
+    }
+}
+
+impl Token {
+    /// The most that an adopted token's record lets it do in this owner's repositories.
+    pub fn access_under(&self, owner: &str) -> Option<Access> {
+        let own = (self.user == owner).then_some(Access::Write);
+        own.or_else(|| self.adoption.as_ref()?.role_in(owner)).min(Some(self.scope.access))
+    }
+
+    /// The same, unless something keeps the token out of all that has switched there.
+    pub fn access_after_switch(&self, owner: &str) -> Option<Access> {
+        let counts = self.is_valid() && !self.has_unknown_limits() && !self.is_namesake_of(owner);
+        self.access_under(owner).filter(|_| counts)
+    }
+
+    /// Where it has yet to be tried, if anywhere. A scope that the operator has stated needs no trial.
+    pub fn untried(&self) -> Option<&Untried> {
+        let untried = &self.adoption.as_ref().filter(|it| it.extent != Extent::Stated)?.untried;
+        (!untried.owners.is_empty() || !untried.repositories.is_empty()).then_some(untried)
+    }
+
+    /// The most that it may do in a repository of this owner's that was salvaged or recovered.
+    pub fn limit_after_rescue(&self, owner: &str) -> Option<Access> {
+        let adoption = self.adoption.as_ref().filter(|it| it.extent != Extent::Stated);
+        let limit = adoption.and_then(|it| it.untried.unnamed_copies.get(owner));
+        limit.copied().unwrap_or(Some(Access::Write))
+    }
+
+    /// See [`Untried::gains`].
+    pub fn gains(&self) -> u32 {
+        self.adoption.as_ref().map_or(0, |adoption| adoption.untried.gains)
+    }
+
+    /// Notes each owner under whom this record gives more than the `old` one. What an import or an
+    /// earlier release gave is tried as well, but counts meanwhile.
+    pub(crate) fn note_gains(&mut self, old: Option<&Token>) {
+        let Some(adoption) = &self.adoption else { return };
+        let (mut untried, roles) = (adoption.untried.clone(), adoption.roles());
+        let was_tried = old.and_then(|it| it.adoption.as_ref()).is_some_and(|it| it.was_tried);
+        for owner in roles.iter().map(|(name, _)| name).chain([&*self.user]) {
+            let had = old.and_then(|old| old.access_after_switch(owner));
+            if self.access_after_switch(owner) > had.filter(|_| was_tried) {
+                untried.owners.insert(owner.to_owned(), had.min(untried.limit(owner, None)));
+                untried.gains = untried.gains.wrapping_add(1);
+            }
+        }
+        self.adoption.iter_mut().for_each(|adoption| adoption.untried = untried.clone());
+    }
+}
+
+impl Accounts {
+    /// Records what trials have `shown` of a token in some of an owner's repositories, when its record
+    /// was as `tried`. With `is_all`, every other one that has switched gave it all of its rights.
+    ///
+    /// Returns false, and changes nothing, if too many repositories would have to be named.
+    pub async fn note_trials(
+        &self,
+        tried: &Token,
+        owner: &str,
+        shown: &Shown,
+        is_all: bool,
+    ) -> Result<bool> {
+        let wanted = tried.access_after_switch(owner);
+        self.change_untried(tried.hash, |untried| {
+            if untried.gains != tried.gains() {
+                return;
+            }
+            for (name, shown) in shown {
+                let known = untried.limit(owner, Some(name)).max(*shown);
+                if known >= wanted {
+                    untried.repositories.remove(name);
+                } else if is_all || untried.repositories.contains_key(name) {
+                    untried.repositories.insert(name.clone(), known);
+                }
+            }
+            if is_all {
+                untried.owners.remove(owner);
+            }
+        })
+        .await
+    }
+
+    /// Leaves a token only what has been `shown` in a repository, until it has been tried there.
+    /// Returns false, and changes nothing, if too many are named already.
+    pub async fn leave_untried(
+        &self,
+        token: &Token,
+        repository: &str,
+        shown: Option<Access>,
+    ) -> Result<bool> {
+        self.change_untried(token.hash, |it| _ = it.repositories.insert(repository.into(), shown))
+            .await
+    }
+
+    /// Leaves a token only what has been `shown`, in whichever of an owner's copies are salvaged. It is
+    /// for a copy that there is no room to name.
+    pub async fn leave_copies_untried(
+        &self,
+        token: &Token,
+        owner: &str,
+        shown: Option<Access>,
+    ) -> Result<()> {
+        let lower = |untried: &mut Untried| {
+            let limit = untried.unnamed_copies.entry(owner.to_owned()).or_insert(shown);
+            *limit = shown.min(*limit);
+        };
+        self.change_untried(token.hash, lower).await.map(drop)
+    }
+
+    async fn change_untried(&self, hash: Sha256, change: impl Fn(&mut Untried)) -> Result<bool> {
+        let stored = self.change_token(TokenId::of(hash), |old| {
+            let mut token = old?;
+            let untried = &mut token.adoption.as_mut()?.untried;
+            change(untried);
+            (untried.repositories.len() <= MOST_UNTRIED).then_some(token)
+        });
+        Ok(stored.await?.is_some())
+    }
+}

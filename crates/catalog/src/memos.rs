@@ -1,0 +1,171 @@
+//! What gateways tell each other of recent requests, since a client's next one may reach any of them.
+//!
+//! Anyone who reads can cause a memo, so they have a fixed amount of room, and a new one pushes out
+//! the oldest on its board. One that the metadata refuses is known only to the node that made it.
+//! So is one that comes in a flood, since etcd keeps each version of a board for some minutes.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Partition, Record};
+use tessera_runtime::{ErrorKind, Timestamp, patiently};
+use tokio::time::{Instant, timeout};
+
+use crate::{Catalog, Error, MAX_ATTEMPTS, Result};
+
+/// A partition has 256 boards.
+const MEMOS_ON_A_BOARD: usize = 32;
+const LIFETIME: Duration = Duration::from_secs(600);
+/// A memo that is younger than this is not written again with the same number.
+const RENEWAL: Duration = Duration::from_secs(60);
+/// A full board has about 1.6 kB, so one node writes at most 10 MB in a minute.
+const WRITES_IN_A_MINUTE: u32 = 6000;
+const MINUTE: Duration = Duration::from_secs(60);
+const LONGEST_WAIT_IN_PASSING: Duration = Duration::from_secs(2);
+
+/// When this node's present minute began, and how many boards it has written since.
+#[derive(Default)]
+pub(crate) struct Writes(Mutex<Option<(Instant, u32)>>);
+
+impl Writes {
+    fn allow_another(&self) -> bool {
+        let mut writes = self.0.lock();
+        writes.take_if(|(began, _)| began.elapsed() >= MINUTE);
+        let (_, count) = writes.get_or_insert((Instant::now(), 0));
+        *count = count.saturating_add(1);
+        *count <= WRITES_IN_A_MINUTE
+    }
+}
+
+/// What a memo is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Subject {
+    /// That of the repository, so that a request depends on no other group of the metadata.
+    pub partition: Partition,
+    /// A hash of whatever tells it from the others.
+    pub name: Sha256,
+}
+
+impl Subject {
+    fn board(&self) -> Key<Board> {
+        Key::new(self.partition).with([self.name.0[0]])
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Memo {
+    subject: Sha256,
+    number: Option<u64>,
+    at: Timestamp,
+}
+
+/// The oldest memo comes first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Board(Vec<Memo>);
+
+impl Record for Board {
+    const TABLE: &'static str = "memos";
+    const REPEATABLE: bool = true;
+}
+
+impl Board {
+    fn find(&self, subject: Subject) -> Option<Memo> {
+        self.0.iter().find(|memo| memo.subject == subject.name).copied()
+    }
+
+    fn add(&mut self, new: Memo) {
+        self.0.retain(|old| old.subject != new.subject && old.at.age() < LIFETIME);
+        self.0.push(new);
+        self.0.drain(..self.0.len().saturating_sub(MEMOS_ON_A_BOARD));
+    }
+}
+
+impl Catalog {
+    /// What was last said of `subject`, if that was in the last ten minutes.
+    pub async fn memo(&self, subject: Subject) -> Result<Option<u64>> {
+        let board = unless_lasting(self.metadata.get(&subject.board()).await.map_err(Error::from))?;
+        let shared = board.flatten().and_then(|board| board.value.find(subject));
+        let both = shared.into_iter().chain(self.memory.unshared_memos.get(&subject));
+        let newest = both.max_by_key(|memo| memo.at).filter(|memo| memo.at.age() < LIFETIME);
+        Ok(newest.and_then(|memo| memo.number))
+    }
+
+    /// Says `number` of `subject`, or takes back what was said.
+    pub async fn leave_memo(&self, subject: Subject, number: Option<u64>) -> Result<()> {
+        let memo = Memo { subject: subject.name, number, at: Timestamp::now() };
+        self.memory.unshared_memos.insert(subject, memo);
+        if unless_lasting(self.change_memo(subject, |_| number).await)? == Some(true) {
+            self.memory.unshared_memos.remove(&subject);
+        }
+        Ok(())
+    }
+
+    /// The same, for a request that must not stand still because writes do. The write goes on behind it.
+    pub async fn leave_memo_in_passing(&self, subject: Subject, number: Option<u64>) {
+        let catalog = self.clone();
+        let may_pass = |error: &Error| error.kind() == ErrorKind::Retry;
+        let write = tokio::spawn(async move {
+            patiently(MINUTE, may_pass, || catalog.leave_memo(subject, number)).await
+        });
+        timeout(LONGEST_WAIT_IN_PASSING, write).await.ok();
+    }
+
+    /// Adds one to what is said of `subject`, unless that has reached `most`.
+    pub async fn count_in_memo(&self, subject: Subject, most: u64) -> Result<()> {
+        let count = |before: Option<u64>| Some(before.map_or(1, |it| it + u64::from(it < most)));
+        unless_lasting(self.change_memo(subject, count).await).map(drop)
+    }
+
+    /// Returns whether the board now says so.
+    async fn change_memo(
+        &self,
+        subject: Subject,
+        change: impl Fn(Option<u64>) -> Option<u64>,
+    ) -> Result<bool> {
+        let key = subject.board();
+        for _ in 0..MAX_ATTEMPTS {
+            let (board, version) =
+                self.metadata.get(&key).await?.map(|seen| (seen.value, seen.version)).unzip();
+            let mut board = board.unwrap_or_default();
+            let before = board.find(subject).filter(|memo| memo.at.age() < LIFETIME);
+            let number = change(before.and_then(|memo| memo.number));
+            if before.is_some_and(|memo| memo.number == number && memo.at.age() < RENEWAL) {
+                return Ok(true);
+            }
+            if !self.memory.memo_writes.allow_another() {
+                return Ok(false);
+            }
+            board.add(Memo { subject: subject.name, number, at: Timestamp::now() });
+            if self.metadata.put_if(&key, version, &board).await?.is_committed() {
+                return Ok(true);
+            }
+        }
+        Err(Error::Contended)
+    }
+}
+
+/// Reads go on without the boards if those fail for good, as when the metadata is full.
+fn unless_lasting<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() != ErrorKind::Retry => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_board_keeps_only_its_newest_memos() {
+        let name = |number: usize| Sha256::of(&number.to_le_bytes());
+        let mut board = Board::default();
+        for number in 0..1000 {
+            board.add(Memo { subject: name(number), number: None, at: Timestamp::now() });
+        }
+        let kept = board.0.iter().map(|memo| memo.subject);
+        assert!(kept.eq((1000 - MEMOS_ON_A_BOARD..1000).map(name)));
+    }
+}

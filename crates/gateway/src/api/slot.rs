@@ -1,0 +1,37 @@
+//! A cookie for each of any number of places, in a fixed amount of room.
+//!
+//! Places share a few names, so a new one may push out another, of which nothing is then known.
+
+use axum::http::HeaderMap;
+
+use super::jar::{cookies_in, expired, shorten};
+
+/// The cookie of one place. It is written `NAME=PLACE.TEXT`.
+pub(super) struct Slot {
+    name: String,
+    place: String,
+}
+
+impl Slot {
+    /// There are 16 slots for each `prefix`.
+    pub(super) fn new(prefix: &str, place: &str) -> Self {
+        let place = shorten(place);
+        Self { name: format!("{prefix}{}", &place[..1]), place }
+    }
+
+    /// What the request says of this place.
+    pub(super) fn read<'a>(&self, request: &'a HeaderMap) -> Option<&'a str> {
+        let start = format!("{}={}.", self.name, self.place);
+        cookies_in(request).find_map(|cookie| cookie.strip_prefix(&start))
+    }
+
+    /// The value of `Set-Cookie` that says `text` of this place.
+    pub(super) fn write(&self, text: &str) -> String {
+        format!("{}={}.{text}; Path=/", self.name, self.place)
+    }
+
+    /// The value of `Set-Cookie` that empties the slot.
+    pub(super) fn erase(&self) -> String {
+        expired(&self.name)
+    }
+}

@@ -1,0 +1,97 @@
+//! Keeps damage from putting hf_xet to sleep, as a second error that it would retry does.
+//!
+//! The first fetch that meets damage leaves a memo for all gateways, and then fails like any other
+//! read. Its retry is held while the bytes are tried again, since a cell that has failed a few reads
+//! may recover. Only then is it refused, with a 4xx: the releases that sleep retry every 5xx, even a 501.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use futures::{StreamExt, TryStreamExt, future};
+use tessera_catalog::Subject;
+use tessera_chunking::Sha256;
+use tessera_hub::{ContentTicket, Error as HubError, Hub, hold};
+use tessera_runtime::{ErrorKind, fault};
+use tokio::time::{Instant, sleep};
+
+use crate::bridge::Source;
+use crate::error::{Error, Result};
+
+/// It is well within the minute of silence that load balancers allow.
+const PATIENCE: Duration = Duration::from_secs(30);
+const PAUSE: Duration = Duration::from_secs(2);
+
+/// What the memo says once a fetch has met damage in a file.
+const SEEN: u64 = 1;
+/// What it says once that has outlasted one fetch's patience, so that no other need wait.
+const LASTING: u64 = 2;
+
+/// One fetch of a file's bytes.
+#[derive(Clone)]
+pub(super) struct Fetch {
+    hub: Hub,
+    file: Subject,
+}
+
+impl Fetch {
+    /// Lets a fetch go on, unless its file has shown damage lately, and these bytes stay damaged. They
+    /// are read through, because damage that shows once a body has begun can only break the connection.
+    pub(super) async fn admit(
+        hub: &Hub,
+        ticket: &ContentTicket,
+        range: Range<u64>,
+    ) -> Result<Self> {
+        let ContentTicket { repository, sha256, .. } = ticket;
+        let name = Sha256::of(format!("damage in {repository} {sha256}").as_bytes());
+        let file = Subject { partition: repository.partition(), name };
+        let (fetch, began) = (Self { hub: hub.clone(), file }, Instant::now());
+        let Some(known) = hold(|| hub.catalog().memo(file)).await? else { return Ok(fetch) };
+        let read_through =
+            async || hub.read(ticket, range.clone()).await?.try_for_each(|_| future::ok(())).await;
+        loop {
+            let is_last_try = known == LASTING || began.elapsed() >= PATIENCE;
+            match read_through().await {
+                Ok(()) => return Ok(fetch),
+                Err(error) if error.kind() != ErrorKind::Corrupt => return Err(error.into()),
+                Err(error) if is_last_try => {
+                    tracing::warn!(%error, "a fetch is refused for good");
+                    fetch.note(LASTING).await;
+                    return Err(Error::from(error).with_status(StatusCode::UNPROCESSABLE_ENTITY));
+                }
+                Err(_) => {
+                    fault::gate("between-tries-of-damage").await;
+                    sleep(PAUSE).await;
+                }
+            }
+        }
+    }
+
+    /// Notes the file, if the fetch could not even begin because of damage.
+    pub(super) async fn note_refusal(&self, error: &Error) {
+        if error.code == Some("Damaged") {
+            self.note(SEEN).await;
+        }
+    }
+
+    /// Notes the file, if these bytes end in damage. The client learns of that only afterwards.
+    pub(super) fn watch(self, bytes: Source) -> Source {
+        let note = move |error: HubError| {
+            let fetch = self.clone();
+            async move {
+                if error.kind() == ErrorKind::Corrupt {
+                    Box::pin(fetch.note(SEEN)).await;
+                }
+                Err(error)
+            }
+        };
+        bytes.or_else(note).boxed()
+    }
+
+    async fn note(&self, damage: u64) {
+        let leave = || self.hub.catalog().leave_memo(self.file, Some(damage));
+        if let Err(error) = hold(leave).await {
+            tracing::warn!(%error, "other gateways have not been told of a damaged file");
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Whose account the owner's name means, when a repository is born here.
+//!
+//! An operator can make one for an owner who has no account, and anyone can register that name on the
+//! legacy hub afterwards.
+//!
+//! Invariant: before a repository is born here, its owner's name is either ours or known to be the hub's.
+
+use tessera_accounts::{Account, Caller};
+
+use crate::{Hub, Result, hold};
+
+impl Hub {
+    /// To be called before a repository is born here.
+    pub(crate) async fn settle_owner(&self, caller: &Caller, owner: &str) -> Result<()> {
+        // A user's rights under a name show that it is settled.
+        if caller.token().is_none() && !self.is_the_hubs_name(owner).await? {
+            hold(|| self.accounts.keep_name(owner)).await?;
+        }
+        Ok(())
+    }
+
+    /// An organisation of the legacy hub may have chosen that its new repositories are private, and
+    /// the hub tells nobody which have.
+    pub(crate) async fn may_default_to_private(
+        &self,
+        caller: &Caller,
+        owner: &str,
+    ) -> Result<bool> {
+        let Some(token) = caller.token() else {
+            return Ok(self.is_the_hubs_name(owner).await? && !self.is_known_user(owner).await?);
+        };
+        Ok((token.adoption.is_some() || self.migration().is_some())
+            && caller.roles().contains_key(owner)
+            && !caller.acts_for_local(owner))
+    }
+
+    async fn is_known_user(&self, name: &str) -> Result<bool> {
+        match (hold(|| self.accounts.account(name)).await?, self.migration()) {
+            (Some(account), _) => Ok(matches!(account, Account::User { .. })),
+            (None, Some(migration)) => hold(|| migration.has_token_of(name)).await,
+            (None, None) => Ok(false),
+        }
+    }
+
+    async fn is_the_hubs_name(&self, owner: &str) -> Result<bool> {
+        if hold(|| self.accounts.is_shared_name(owner)).await? {
+            return Ok(true);
+        }
+        if hold(|| self.accounts.is_our_name(owner)).await? {
+            return Ok(false);
+        }
+        let from_the_hub = || self.catalog.select(owner, 1, |it| it.is_from_the_hub());
+        match self.migration() {
+            _ if !hold(from_the_hub).await?.is_empty() => Ok(true),
+            Some(migration) => hold(|| migration.has_repositories_of(owner)).await,
+            None => Ok(false),
+        }
+    }
+}

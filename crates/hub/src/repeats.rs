@@ -1,0 +1,329 @@
+//! Finds out whether a commit has been made already.
+//!
+//! A commit carries no id, and a client that has lost the reply sends it again. If someone has
+//! changed those files in between, the second try would put the older ones back.
+
+use std::collections::BTreeMap;
+use std::future::ready;
+use std::time::Duration;
+
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{Change, CommitId, File, Proposal, RepositoryName, Snapshot, Subject};
+use tessera_chunking::Sha256;
+use tessera_runtime::ErrorKind;
+
+use crate::forwarded::There;
+use crate::{Announced, Draft, FileInfo, Hub, Result, hold};
+
+const PATHS_AT_ONCE: usize = 256;
+/// A commit is compared with so many heads, if the legacy hub confirms none of them.
+const COMPARISONS: usize = 3;
+/// An earlier try is sought among so many of a branch's newest commits.
+const SEARCHED_COMMITS: usize = 200;
+/// Longer than a client's six tries take, even if each of them is held.
+const LONGEST_RETRY: Duration = Duration::from_secs(900);
+
+/// Where an earlier try of a commit may be.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EarlierTry {
+    /// Its client has not sent it before.
+    Nowhere,
+    /// After the commit whose id starts with these digits, which the client has seen on the branch.
+    After(String),
+    /// Among the commits of the last minutes, since the client has forgotten what it saw. If its
+    /// token's last upload [was noted](Hub::note_upload), then not before that.
+    Lately,
+}
+
+/// What a commit would do to its branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// Something new, as far as can be told.
+    New,
+    /// Nothing: the branch stands at this commit, which has all of its files.
+    Unchanged(CommitId),
+    /// It would bring back what this commit made, and a later one has changed.
+    Repeat(CommitId),
+}
+
+/// A path, and the file that a commit leaves there.
+type Outcome<'a> = (&'a str, Option<File>);
+
+impl Hub {
+    /// The commit at which a branch stands, unless it has none.
+    pub async fn branch_head(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        branch: &str,
+    ) -> Result<Option<CommitId>> {
+        let branch = branch.strip_prefix("refs/heads/").unwrap_or(branch);
+        let full_name = &format!("refs/heads/{branch}");
+        let there = |there| There::branch_head(there, branch);
+        let here = |_, snapshot: Snapshot| ready(Ok(Some(snapshot.head.commit)));
+        match self.read_at(caller, (name, full_name), Access::Read, there, here).await {
+            // If it matters, the commit itself reports it.
+            Err(error) if error.kind() != ErrorKind::Retry => Ok(None),
+            head => head,
+        }
+    }
+
+    /// Notes that an upload begins at `head`, for a client that may keep no cookies.
+    pub async fn note_upload(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        branch: &str,
+        head: CommitId,
+    ) {
+        let subject = self.last_upload(caller, name, branch);
+        self.catalog.leave_memo_in_passing(subject, Some(number_of(head))).await;
+    }
+
+    fn last_upload(&self, caller: &Caller, name: &RepositoryName, branch: &str) -> Subject {
+        let (token, branch) = (caller.token_id(), branch.trim_start_matches("refs/heads/"));
+        Subject {
+            partition: self.catalog.name_key(name).partition(),
+            name: Sha256::of(format!("upload by {token:?} to {name} {branch}").as_bytes()),
+        }
+    }
+
+    /// Compares a commit with its branch, and with those that may be an earlier try of it.
+    pub async fn effect_of(&self, draft: &Draft, earlier: &EarlierTry) -> Result<Effect> {
+        let Some(outcomes) = outcomes(draft) else { return Ok(Effect::New) };
+        let mut unconfirmed = None;
+        for _ in 0..COMPARISONS {
+            let head = self.head_for(draft).await?.filter(|head| Some(*head) != unconfirmed);
+            let Some(head) = head else { break };
+            match self.effect_at(draft, head, &outcomes, earlier).await? {
+                // The commit that has moved the branch may be the very one that this would undo.
+                Effect::Unchanged(_) if !self.is_true_head(draft, head).await? => {
+                    unconfirmed = Some(head)
+                }
+                effect => return Ok(effect),
+            }
+        }
+        Ok(Effect::New)
+    }
+
+    async fn head_for(&self, draft: &Draft) -> Result<Option<CommitId>> {
+        let Draft { caller, repository, proposal, .. } = draft;
+        let read = || self.branch_head(caller, &repository.name, &proposal.branch);
+        match self.forwarding_for(Some(repository))? {
+            Some(forwarding) => forwarding.hold_before_writing(read).await,
+            None => hold(read).await,
+        }
+    }
+
+    /// The effect of a commit, if its branch truly stands at `head`.
+    async fn effect_at(
+        &self,
+        draft: &Draft,
+        head: CommitId,
+        outcomes: &[Outcome<'_>],
+        earlier: &EarlierTry,
+    ) -> Result<Effect> {
+        let is_head = |digits: &str| head.to_string().starts_with(&digits.to_ascii_lowercase());
+        if !draft.proposal.parent.as_deref().is_none_or(is_head) {
+            return Ok(Effect::New);
+        }
+        for some in outcomes.chunks(PATHS_AT_ONCE) {
+            let missing = self.missing_at(draft, head, some).await?;
+            if missing.is_empty() {
+                continue;
+            }
+            let deletions = Vec::from_iter(missing.iter().copied().filter(|it| it.1.is_none()));
+            for (candidate, before) in self.possible_tries(draft, head, earlier).await? {
+                // Every commit from before a file was added lacks it, without having deleted it.
+                if self.missing_at(draft, candidate, &missing).await?.is_empty()
+                    && (deletions.is_empty() || self.has_none(draft, before, &deletions).await?)
+                {
+                    return Ok(Effect::Repeat(candidate));
+                }
+            }
+            return Ok(Effect::New);
+        }
+        // To delete what is not there is an error, which the commit itself reports.
+        let only_adds = outcomes.iter().all(|(_, file)| file.is_some());
+        let is_unchanged =
+            only_adds && !self.may_have_returned(draft, head, outcomes, earlier).await?;
+        Ok(if is_unchanged { Effect::Unchanged(head) } else { Effect::New })
+    }
+
+    /// Whether a purged file may have been uploaded again since `head` was made. Readers keep a commit's
+    /// listing for good, so they would not see it without a new one.
+    async fn may_have_returned(
+        &self,
+        Draft { caller, repository, proposal, .. }: &Draft,
+        head: CommitId,
+        outcomes: &[Outcome<'_>],
+        earlier: &EarlierTry,
+    ) -> Result<bool> {
+        if hold(|| self.store.purges_version(repository.id)).await?.is_none() {
+            return Ok(false);
+        }
+        let revision = head.to_string();
+        let log = self.history(caller, &repository.name, &revision, None, 1).await;
+        let Some(newest) = log.ok().and_then(|log| log.items.into_iter().next()) else {
+            return Ok(true);
+        };
+        // A first try came after its uploads. But the legacy hub's dates are whole seconds, and an
+        // import makes its roots later.
+        let is_unseen = matches!(earlier, EarlierTry::After(seen) if !revision.starts_with(seen));
+        let may_be_first_try = is_unseen && is_titled(&newest.title, &proposal.title);
+        if may_be_first_try && !repository.authority.is_switched() {
+            return Ok(false);
+        }
+        for some in outcomes.chunks(PATHS_AT_ONCE) {
+            let files = Vec::from_iter(some.iter().filter_map(|(_, file)| Some((*file)?.sha256)));
+            let roots = hold(|| self.store.roots(repository.id, &files)).await?;
+            if roots.into_iter().flatten().any(|root| root.created > newest.date) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Invariant (saved): no commit is left out on the word of a legacy hub's replica, which may be
+    /// stale. If the hub does not confirm the head, and shows no other, the commit is sent.
+    async fn is_true_head(&self, draft: &Draft, head: CommitId) -> Result<bool> {
+        let Draft { repository, proposal, .. } = draft;
+        let Some(forwarding) = self.forwarding_for(Some(repository))? else { return Ok(true) };
+        let answer = forwarding.migration.truly_stands_at(&repository.name, &proposal.branch, head);
+        Ok(answer.await.unwrap_or(false))
+    }
+
+    /// The commits before `head` that have the draft's title, and that its client has not seen. Each
+    /// comes with the one before it.
+    async fn possible_tries(
+        &self,
+        Draft { caller, repository, proposal, .. }: &Draft,
+        head: CommitId,
+        earlier: &EarlierTry,
+    ) -> Result<Vec<(CommitId, Option<CommitId>)>> {
+        let (revision, mut last_upload) = (head.to_string(), None);
+        let is_settled = match earlier {
+            EarlierTry::Nowhere => true,
+            EarlierTry::After(digits) => revision.starts_with(digits),
+            EarlierTry::Lately => {
+                let subject = self.last_upload(caller, &repository.name, &proposal.branch);
+                last_upload = hold(|| self.catalog.memo(subject)).await?;
+                // A process that only deletes has never been told of the branch.
+                last_upload == Some(number_of(head))
+                    || !proposal.changes.iter().any(|it| matches!(it, Change::Put(..)))
+            }
+        };
+        if is_settled || proposal.parent.is_some() || is_of_one_file(proposal) {
+            return Ok(Vec::new());
+        }
+        let read = || self.history(caller, &repository.name, &revision, None, SEARCHED_COMMITS);
+        let (log, mut tries) = (hold(read).await?.items, Vec::new());
+        for (index, commit) in log.iter().enumerate() {
+            let is_unseen = match earlier {
+                EarlierTry::After(digits) => !commit.id.to_string().starts_with(digits),
+                _ => commit.date.age() < LONGEST_RETRY,
+            };
+            if !is_unseen {
+                break;
+            }
+            if index > 0 && is_titled(&commit.title, &proposal.title) {
+                tries.push((commit.id, log.get(index + 1).map(|before| before.id)));
+            }
+            // This one still counts, since that upload may be the correction, by the same token.
+            if last_upload == Some(number_of(commit.id)) {
+                break;
+            }
+        }
+        Ok(tries)
+    }
+
+    /// Whether there is such a `commit`, and it has none of `outcomes`.
+    async fn has_none(
+        &self,
+        draft: &Draft,
+        commit: Option<CommitId>,
+        outcomes: &[Outcome<'_>],
+    ) -> Result<bool> {
+        let Some(commit) = commit else { return Ok(false) };
+        Ok(self.missing_at(draft, commit, outcomes).await?.len() == outcomes.len())
+    }
+
+    /// Those of `outcomes` that `commit` does not have. A damaged or purged file does not count.
+    async fn missing_at<'a>(
+        &self,
+        Draft { caller, repository, .. }: &Draft,
+        commit: CommitId,
+        outcomes: &[Outcome<'a>],
+    ) -> Result<Vec<Outcome<'a>>> {
+        let announce = |(path, file): &Outcome| Announced {
+            path: (*path).to_owned(),
+            size: file.map_or(0, |file| file.size),
+            sample: Vec::new(),
+        };
+        let announced = &Vec::from_iter(outcomes.iter().map(announce));
+        let paths = &Vec::from_iter(outcomes.iter().map(|(path, _)| *path));
+        let revision = &*commit.to_string();
+        let read = || {
+            let there = |there| There::files_at(there, revision, paths);
+            let here = |repository, snapshot| async move {
+                self.current_files(&repository, &snapshot, announced).await
+            };
+            self.read_at(caller, (&repository.name, revision), Access::Read, there, here)
+        };
+        let content = |file: FileInfo| (file.etag(), file.size);
+        let both = outcomes.iter().zip(hold(read).await?);
+        let missing = both.filter(|((_, wanted), found)| {
+            wanted.map(|file| content(FileInfo::new(file, None))) != found.map(content)
+        });
+        Ok(missing.map(|(outcome, _)| *outcome).collect())
+    }
+}
+
+/// `None` for a commit that is empty, copies a large file or deletes a folder. No client repeats those.
+fn outcomes(draft: &Draft) -> Option<Vec<Outcome<'_>>> {
+    let mut outcomes = BTreeMap::new();
+    for change in &draft.proposal.changes {
+        match change {
+            Change::Put(path, file) => outcomes.insert(&**path, Some(*file)),
+            Change::DeleteFile(path) => outcomes.insert(&**path, None),
+            Change::DeleteFolder(_) => return None,
+        };
+    }
+    (draft.copies.is_empty() && !outcomes.is_empty()).then(|| outcomes.into_iter().collect())
+}
+
+/// Whether it has the title that `upload_file` or `delete_file` gives. Neither sends a commit again.
+fn is_of_one_file(Proposal { title, changes, .. }: &Proposal) -> bool {
+    matches!(&changes[..], [one] if title.ends_with(&format!("{} with huggingface_hub", one.path())))
+}
+
+fn number_of(commit: CommitId) -> u64 {
+    u64::from_le_bytes(*commit.0.first_chunk().expect("it is longer"))
+}
+
+/// When a commit has failed, `huggingface_hub` sends it again in parts, and numbers their titles.
+fn without_part(title: &str) -> &str {
+    title.rsplit_once(" (part ").map_or(title, |(start, _)| start).trim()
+}
+
+/// Whether a `logged` title may be one that was `sent`. A hub that is built on git keeps only the first
+/// line as the title, or makes one line of the first paragraph.
+fn is_titled(logged: &str, sent: &str) -> bool {
+    let (logged, sent) = (without_part(logged), without_part(sent));
+    let paragraph = Vec::from_iter(sent.lines().map(str::trim).take_while(|it| !it.is_empty()));
+    logged == sent || paragraph.first() == Some(&logged) || paragraph.join(" ") == logged
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_titled;
+
+    #[test]
+    fn a_title_is_known_by_what_git_keeps_of_it() {
+        let sent = "Step 100\nof 200\n\nThe loss is 0.3. (part 2)";
+        for logged in [sent, "Step 100", "Step 100 of 200"] {
+            assert!(is_titled(logged, sent), "{logged}");
+        }
+        assert!(!is_titled("Step 10", sent));
+    }
+}

@@ -1,0 +1,180 @@
+//! Keeps the purge of an object from taking an inline file with the same bytes: its twin.
+//!
+//! A purge goes by content. So one of an object that a branch seems not to use is refused, if that
+//! branch has the same bytes inline.
+//!
+//! Invariant (saved): a commit rewrites [`InlineAdded`] before it is acknowledged, and a purge is made
+//! only if that has not changed since it searched the branches. A forwarded commit lands before it
+//! can do that, so it then looks for tombstones. One of the two always sees the other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessera_accounts::Caller;
+use tessera_catalog::{Error as CatalogError, InlineAdded, Repository, Twin};
+use tessera_chunking::Sha256;
+use tessera_metadata::Version;
+use tessera_store::{Purged, Queue};
+use tokio::time::Instant;
+
+use crate::forwarded::{Forwarding, There};
+use crate::{Draft, Error, Hub, MAX_INLINE_BYTES, Result, hold};
+
+const ROOTS_AT_ONCE: usize = 1000;
+/// A purge searches again for this long while commits keep overtaking it.
+const LONGEST_RACING: Duration = Duration::from_secs(120);
+
+/// Objects and their sizes.
+pub(crate) type Sizes = BTreeMap<Sha256, u64>;
+
+/// Objects that are small enough to have twins, and had none at these versions of [`InlineAdded`].
+pub(crate) struct WithoutTwins {
+    pub(crate) objects: Sizes,
+    versions: BTreeMap<Option<u64>, Option<Version>>,
+}
+
+/// What becomes of a purge that meets a twin.
+#[derive(Clone, Copy, PartialEq)]
+enum OnTwin {
+    Refuse,
+    /// It has taken objects already, so it came before the twin's commit, which brought those bytes back.
+    LeaveOut,
+}
+
+impl Hub {
+    /// Refuses the purge of `files` if any is an object with a twin.
+    pub(crate) async fn spare_twins(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        files: &[Sha256],
+    ) -> Result<WithoutTwins> {
+        let (mut objects, mut others) = (Sizes::new(), Vec::new());
+        for batch in files.chunks(ROOTS_AT_ONCE) {
+            let roots = hold(|| self.store.roots(repository.id, batch)).await?;
+            for (sha256, root) in batch.iter().zip(roots) {
+                match root.filter(|root| !root.inline) {
+                    Some(root) => drop(objects.insert(*sha256, root.size)),
+                    None => others.push(*sha256),
+                }
+            }
+        }
+        if !others.is_empty() && !repository.authority.is_switched() {
+            let others = &others;
+            let there = |there| There::sizes(there, others);
+            let here = |id| async move {
+                let roots = others.iter().zip(self.store.roots(id, others).await?);
+                let roots =
+                    roots.filter_map(|(it, root)| Some((*it, root.filter(|it| !it.inline)?)));
+                Ok(roots.map(|(sha256, root)| (sha256, root.size)).collect())
+            };
+            objects.extend(
+                hold(|| self.read_repository(caller, &repository.name, there, here)).await?,
+            );
+        }
+        objects.retain(|_, size| *size <= MAX_INLINE_BYTES as u64);
+        self.search_for_twins(caller, repository, objects, OnTwin::Refuse).await
+    }
+
+    /// Purges objects in which [`Self::spare_twins`] found nothing to spare.
+    pub(crate) async fn purge_without_twins(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        mut left: WithoutTwins,
+    ) -> Result<()> {
+        let (began, mut on_twin, mut queue) = (Instant::now(), OnTwin::Refuse, Queue::default());
+        while !left.objects.is_empty() {
+            let (batch, sizes): (Vec<Sha256>, BTreeSet<u64>) =
+                left.objects.iter().take(Purged::AT_ONCE).unzip();
+            let fences = sizes.into_iter().map(Some).chain([None]);
+            let fences = fences.map(|it| (InlineAdded::key(repository.id, it), left.versions[&it]));
+            if self
+                .store
+                .purge_behind(repository.id, &batch, &Vec::from_iter(fences), &queue)
+                .await?
+            {
+                batch.iter().for_each(|sha256| _ = left.objects.remove(sha256));
+                (on_twin, queue) = (OnTwin::LeaveOut, Queue::default());
+            } else if began.elapsed() < LONGEST_RACING {
+                left = self.search_for_twins(caller, repository, left.objects, on_twin).await?;
+            } else {
+                return Err(CatalogError::Contended.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings back those inline `files` of a commit that has just landed on the legacy hub, which a
+    /// purge has taken as twins. It would have been refused if it had seen the commit, so it came first.
+    pub(crate) async fn bring_back_twins(
+        &self,
+        forwarding: &Forwarding,
+        draft: &mut Draft,
+        files: BTreeMap<Sha256, Bytes>,
+    ) -> Result<()> {
+        let hashes: Vec<_> = files.keys().copied().collect();
+        let purged = hold(|| self.store.purged(draft.repository.id, &hashes)).await?;
+        for ((sha256, content), _) in files.into_iter().zip(purged).filter(|(_, purged)| *purged) {
+            let (legacy, file) = (forwarding.migration.legacy(), [sha256]);
+            let object = Sizes::from([(sha256, content.len() as u64)]);
+            if hold(|| legacy.sizes(&draft.repository.name, &file)).await?[0].is_some()
+                && self.find_twin(&draft.caller, &draft.repository, &object).await?.is_some()
+            {
+                draft.purged.insert(sha256, content);
+            }
+        }
+        self.bring_back_purged(draft).await
+    }
+
+    async fn search_for_twins(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        mut objects: Sizes,
+        on_twin: OnTwin,
+    ) -> Result<WithoutTwins> {
+        if objects.is_empty() {
+            return Ok(WithoutTwins { objects, versions: BTreeMap::new() });
+        }
+        let sizes = BTreeSet::from_iter(objects.values().copied().map(Some).chain([None]));
+        let fences = Vec::from_iter(sizes.iter().map(|it| InlineAdded::key(repository.id, *it)));
+        let read =
+            || async { self.store.metadata().get_many(&fences).await.map_err(CatalogError::from) };
+        let versions = hold(read).await?.into_iter().map(|found| Some(found?.version));
+        let versions = sizes.into_iter().zip(versions).collect();
+        // The twin of an object that has been purged already is gone too.
+        let hashes = Vec::from_iter(objects.keys().copied());
+        let purged = hold(|| self.store.purged(repository.id, &hashes)).await?;
+        let live = objects.clone().into_iter().zip(purged).filter(|(_, purged)| !purged);
+        let mut live: Sizes = live.map(|(object, _)| object).collect();
+        while !live.is_empty()
+            && let Some(Twin { sha256, branch, path }) =
+                self.find_twin(caller, repository, &live).await?
+        {
+            if on_twin == OnTwin::Refuse {
+                return Err(Error::InUseInline { branch: branch.short().to_owned(), path });
+            }
+            live.remove(&sha256);
+            objects.remove(&sha256);
+        }
+        Ok(WithoutTwins { objects, versions })
+    }
+
+    /// One of these objects that the head of a branch has inline, and nowhere as a large file.
+    async fn find_twin(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        objects: &Sizes,
+    ) -> Result<Option<Twin>> {
+        let hashes = &BTreeSet::from_iter(objects.keys().copied());
+        let there = |there| There::find_only_inline(there, objects);
+        let here = |id| async move { Ok(self.catalog.find_only_inline(id, hashes).await?) };
+        if repository.authority.is_switched() {
+            return hold(|| here(repository.id)).await;
+        }
+        hold(|| self.read_repository(caller, &repository.name, there, here)).await
+    }
+}

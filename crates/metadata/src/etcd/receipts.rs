@@ -1,0 +1,164 @@
+//! Has a second member confirm the verdict on each commit (`models/receipts.pml`).
+//!
+//! Each member tests a commit's conditions against its own database, and only one answers. So a batch
+//! makes every member write down what it has decided. The batch stores its number, and each commit
+//! whose conditions fail stores that number again, under its place in the batch. Those keys are the
+//! member's *receipt*.
+//!
+//! Invariant (saved): a commit is called committed, or a conflict, only if two members' receipts say so.
+//!
+//! A receipt is found by the batch's number and not by a revision, which a damaged member may
+//! count wrongly.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::answer::Answer;
+use super::confirm::POLL_INTERVAL;
+use super::group::{CONFIRMATION_PATIENCE, Group, PAUSE};
+use super::lane::MAX_BATCHES_IN_FLIGHT;
+use super::wire::{RequestOp, TxnRequest};
+use crate::engine::Verdict;
+
+/// How long one member gets to show its receipt before the next is asked too.
+const HEAD_START: Duration = Duration::from_millis(50);
+
+/// The keys of one process's receipts in one group. Each batch in flight has a slot to itself, and
+/// overwrites what the last one left there.
+pub(super) struct Receipts([Mutex<Slot>; MAX_BATCHES_IN_FLIGHT]);
+
+struct Slot {
+    key: String,
+    /// The number of the latest batch.
+    batch: u64,
+    /// The place of the member that last confirmed one, and is asked first.
+    seconder: usize,
+}
+
+/// The receipt for one batch.
+pub(super) struct Receipt<'a> {
+    slot: MutexGuard<'a, Slot>,
+    commits: usize,
+}
+
+impl Receipts {
+    pub(super) fn of_run(run: u64) -> Self {
+        let key = |slot| format!("judged/{run:016x}/{slot}/");
+        Self(std::array::from_fn(|slot| Mutex::new(Slot { key: key(slot), batch: 0, seconder: 0 })))
+    }
+
+    /// Hold it until the batch has its verdicts.
+    pub(super) fn next(&self, commits: usize) -> Receipt<'_> {
+        let free = self.0.iter().find_map(|slot| slot.try_lock().ok());
+        let mut slot = free.expect("a lane has no more batches in flight");
+        slot.batch += 1;
+        Receipt { slot, commits }
+    }
+}
+
+impl Receipt<'_> {
+    /// Operations that run `commits` and write the receipt.
+    pub(super) fn around(&self, commits: Vec<TxnRequest>) -> Vec<RequestOp> {
+        let put = |key: String| RequestOp::put(key.into(), self.number());
+        let noting_conflict = |(place, commit)| {
+            RequestOp::txn(TxnRequest { failure: vec![put(self.conflict_key(place))], ..commit })
+        };
+        let commits = commits.into_iter().enumerate().map(noting_conflict);
+        commits.chain([put(self.slot.key.clone())]).collect()
+    }
+
+    pub(super) fn read(&self) -> RequestOp {
+        RequestOp::range(self.slot.key.clone().into(), self.conflict_key(self.commits).into(), 0)
+    }
+
+    /// Whether the member that gave this answer to [`Self::read`] has run the batch.
+    pub(super) fn is_in(&self, answer: &Answer) -> bool {
+        self.verdicts(answer).is_some()
+    }
+
+    /// The verdicts in `first`, as far as another member has the same. The rest are unknown.
+    /// The last result of `first` must be that of [`Self::read`].
+    pub(super) async fn confirm(&mut self, group: &Group, first: &Answer) -> Vec<Verdict> {
+        let mut confirmed = vec![Verdict::Unknown; self.commits];
+        let Some(verdicts) = self.verdicts(first) else { return confirmed };
+        let count = group.members.len();
+        if count == 1 {
+            return verdicts;
+        }
+        let (this, mut seconder) = (&*self, self.slot.seconder);
+        let others = (seconder..seconder + count).map(|it| it % count);
+        let ask = async |(place, turn)| {
+            if turn > 0 {
+                sleep(turn * HEAD_START).await;
+            }
+            this.ask(group, place).await
+        };
+        let mut calls: FuturesUnordered<_> =
+            others.filter(|place| *place != first.place).zip(0..).map(ask).collect();
+        let mut deadline = Instant::now() + super::DEADLINE;
+        while confirmed.contains(&Verdict::Unknown)
+            && let Ok(Some(shown)) = timeout_at(deadline, calls.next()).await
+        {
+            let Some((second, theirs)) = shown else { continue };
+            let are_damaged = group.disputes.names(first) && group.disputes.names(&second);
+            if second.member_id == first.member_id || are_damaged {
+                continue;
+            }
+            for place in (0..self.commits).filter(|place| verdicts[*place] == theirs[*place]) {
+                confirmed[place] = verdicts[place];
+            }
+            seconder = second.place;
+            deadline = deadline.min(Instant::now() + CONFIRMATION_PATIENCE);
+        }
+        drop(calls);
+        self.slot.seconder = seconder;
+        if confirmed != verdicts {
+            tracing::warn!("no second etcd member confirmed what became of a write");
+            group.pass_over(first.place);
+        }
+        confirmed
+    }
+
+    /// A member's verdicts, once it has applied the batch. `None` if it is not of our group.
+    async fn ask(&self, group: &Group, place: usize) -> Option<(Answer, Vec<Verdict>)> {
+        let request = group.joined.of_own_copy([self.read()]);
+        loop {
+            let Ok(response) = group.members[place].txn(request.clone()).await else {
+                sleep(PAUSE).await;
+                continue;
+            };
+            let answer = Some(Answer::new(place, response)).filter(|it| group.joined.owns(it))?;
+            if let Some(verdicts) = self.verdicts(&answer) {
+                return Some((answer, verdicts));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// `None` if that member has not run the batch.
+    fn verdicts(&self, answer: &Answer) -> Option<Vec<Verdict>> {
+        let (found, number) = (answer.results.last()?.found(), self.number());
+        let is_noted = |key: &str| {
+            let place = found.binary_search_by(|it| it.key[..].cmp(key.as_bytes()));
+            place.is_ok_and(|place| found[place].value == number)
+        };
+        let verdict = |place| match is_noted(&self.conflict_key(place)) {
+            true => Verdict::Conflict,
+            false => Verdict::Committed,
+        };
+        is_noted(&self.slot.key).then(|| (0..self.commits).map(verdict).collect())
+    }
+
+    fn number(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.slot.batch.to_be_bytes())
+    }
+
+    fn conflict_key(&self, place: usize) -> String {
+        format!("{}{place:04}", self.slot.key)
+    }
+}

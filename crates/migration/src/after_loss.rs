@@ -1,0 +1,50 @@
+//! Puts right what one etcd group says of another, after that one has lost writes.
+//!
+//! A backup copies the partitions in an order that keeps them in step. A group that comes back from
+//! old disks is in step with nothing.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_catalog::{Catalog, Kind, Repository};
+use tessera_metadata::Key;
+use tessera_store::Store;
+
+use crate::control::{Control, HOME};
+use crate::{OldCopies, Result};
+
+const PAGE_RECORDS: usize = 1024;
+const NAMES_AT_ONCE: usize = 64;
+
+/// Call it while no node runs. Returns whether a verdict of `verify` was withdrawn.
+pub async fn mend_after_loss(store: &Store, catalog: &Catalog) -> Result<bool> {
+    for kind in Kind::ALL {
+        let mut after = None;
+        loop {
+            let page = catalog.list(kind, None, after.as_ref(), PAGE_RECORDS).await?;
+            let Some(last) = page.last() else { break };
+            after = Some(last.name.clone());
+            let entries = stream::iter(page).map(|record| index(store, catalog, record));
+            entries.buffer_unordered(NAMES_AT_ONCE).try_collect::<()>().await?;
+        }
+    }
+    withdraw_verdict(store).await
+}
+
+/// A tombstone is indexed too, since a name that has one is not indexed when it is used again.
+async fn index(store: &Store, catalog: &Catalog, record: Repository) -> Result<()> {
+    catalog.list_name(&record.name).await?;
+    match record.authority.legacy_id().filter(|id| !id.is_empty()) {
+        Some(id) => OldCopies::new(store, catalog).add_name(id, &record.name).await,
+        None => Ok(()),
+    }
+}
+
+/// The lost writes may have been our only copy of a repository that the legacy hub still has.
+async fn withdraw_verdict(store: &Store) -> Result<bool> {
+    let (metadata, key) = (store.metadata(), Key::<Control>::new(HOME));
+    let mut was_verified = false;
+    while let Some(seen) = metadata.get(&key).await?.filter(|it| it.value.verified.is_some()) {
+        let control = Control { verified: None, is_released: false, ..seen.value };
+        was_verified |= metadata.put_if(&key, Some(seen.version), &control).await?.is_committed();
+    }
+    Ok(was_verified)
+}

@@ -1,0 +1,92 @@
+//! Finds out where a legacy branch stands, although every read may come from a stale replica.
+//!
+//! No replica answers a write. So the hub is sent a commit that it cannot make, since it deletes a
+//! file that is not there and names an object that was never uploaded. The refusal tells whether the
+//! branch exists, and whether it stands at the commit's `parentCommit`.
+//!
+//! A hub that made such a commit all the same would not be the hub that we know, and is sent no other.
+
+use std::sync::atomic::Ordering;
+
+use tessera_catalog::{CommitId, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_legacy::{self as legacy, Absent, Change, Credential, NewCommit, Write};
+use tessera_runtime::random;
+
+use crate::{Migration, Result};
+
+/// What the hub holds against such a commit.
+#[derive(PartialEq, Eq)]
+enum Objection {
+    Branch,
+    Parent,
+    Files,
+    Other,
+}
+
+impl Migration {
+    /// Whether the hub would refuse any commit to this branch, because it has no such branch.
+    pub(crate) async fn truly_lacks(&self, name: &RepositoryName, branch: &str) -> Result<bool> {
+        Ok(self.objection(name, branch, CommitId::random()).await? == Objection::Branch)
+    }
+
+    /// Whether the hub's next commit to this branch would follow `head`. False if it does not say.
+    pub async fn truly_stands_at(
+        &self,
+        name: &RepositoryName,
+        branch: &str,
+        head: CommitId,
+    ) -> Result<bool> {
+        // The first answer shows that this hub looks at the parent before it looks at the files.
+        Ok(self.objection(name, branch, CommitId::random()).await? == Objection::Parent
+            && self.objection(name, branch, head).await? == Objection::Files)
+    }
+
+    /// Whether the hub would refuse a commit to this branch that followed `head`. False if it does not say.
+    pub async fn has_truly_left(
+        &self,
+        name: &RepositoryName,
+        branch: &str,
+        head: CommitId,
+    ) -> Result<bool> {
+        Ok(self.objection(name, branch, head).await? == Objection::Parent)
+    }
+
+    async fn objection(
+        &self,
+        name: &RepositoryName,
+        branch: &str,
+        parent: CommitId,
+    ) -> Result<Objection> {
+        if self.makes_any_write.load(Ordering::Relaxed) {
+            return Ok(Objection::Other);
+        }
+        let sha256 = Sha256(random());
+        let impossible = Write::Commit(NewCommit {
+            branch: branch.to_owned(),
+            title: "Check where this branch stands".to_owned(),
+            message: String::new(),
+            mark: None,
+            parent: Some(parent.to_string()),
+            changes: vec![
+                Change::DeleteFile { path: format!("{sha256}.absent") },
+                Change::Large { path: format!("{sha256}.bin"), sha256, size: Some(1) },
+            ],
+        });
+        match self.legacy.write(&Credential::Operator, name, &impossible).await {
+            Err(legacy::Error::Refused(refusal)) => match (refusal.status, refusal.absent) {
+                (_, Some(Absent::Repository)) => Err(legacy::Error::Refused(refusal).into()),
+                (_, Some(Absent::Revision)) => Ok(Objection::Branch),
+                (412, _) => Ok(Objection::Parent),
+                (400 | 404 | 422, _) => Ok(Objection::Files),
+                _ => Ok(Objection::Other),
+            },
+            Err(error) => Err(error.into()),
+            Ok(commit) => {
+                self.makes_any_write.store(true, Ordering::Relaxed);
+                tracing::error!(%name, branch, ?commit, "the legacy hub made a commit that it should have refused; revert it");
+                Ok(Objection::Other)
+            }
+        }
+    }
+}

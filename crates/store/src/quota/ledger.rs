@@ -1,0 +1,166 @@
+//! One account's quota as one node sees it, and how the node adds to its record.
+//!
+//! Invariant: bytes that were stored through this node leave its ledger only once the record has them.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use tessera_metadata::{Key, Metadata, Transaction};
+use tokio::time::{Instant, timeout};
+
+use super::reservation::Reserved;
+use super::{PATIENCE, Quota};
+use crate::{Result, Store};
+
+/// A node notices within this time that another has set a quota or added to the use.
+const REMEMBERED_FOR: Duration = Duration::from_secs(5);
+const REMEMBERED_ACCOUNTS: usize = 16 << 10;
+/// The record is written at most this many times while an account fills its quota.
+const REPORTS_PER_QUOTA: u64 = 10_000;
+
+/// What this node knows of the accounts that have lately stored something.
+pub(crate) struct Ledgers(Cache<Vec<u8>, Arc<Ledger>>);
+
+impl Default for Ledgers {
+    fn default() -> Self {
+        Self(Cache::new(REMEMBERED_ACCOUNTS))
+    }
+}
+
+pub(super) struct Ledger {
+    metadata: Metadata,
+    /// See [`RepositoryId::account`](crate::RepositoryId::account).
+    account: Vec<u8>,
+    pub(super) balance: Mutex<Balance>,
+    /// One report is made at a time, for all who wait, so that a node's own do not conflict.
+    reporting: tokio::sync::Mutex<()>,
+    /// Held while this node counts. It says when the last count began and ended.
+    pub(super) counting: tokio::sync::Mutex<Option<(Instant, Instant)>>,
+}
+
+#[derive(Default)]
+pub(super) struct Balance {
+    pub(super) quota: Option<Quota>,
+    read_at: Option<Instant>,
+    /// How often this node has written the record. A read that one of those overtook is out of date.
+    writes: u64,
+    /// Stored through this node, and not in the record yet.
+    pub(super) unreported_bytes: u64,
+    pub(super) reserved: Reserved,
+}
+
+impl Balance {
+    /// Whether enough has been stored to be worth a write of the record.
+    pub(super) fn is_report_due(&self) -> bool {
+        let quota = self.quota.as_ref();
+        quota.is_some_and(|quota| self.unreported_bytes > quota.limit_bytes / REPORTS_PER_QUOTA)
+    }
+
+    fn remember(&mut self, quota: Option<Quota>) {
+        if quota.is_none() {
+            self.unreported_bytes = 0;
+        }
+        (self.quota, self.read_at) = (quota, Some(Instant::now()));
+    }
+}
+
+impl Store {
+    pub(super) fn ledger(&self, account: &[u8]) -> Arc<Ledger> {
+        let new = || {
+            let (metadata, account) = (self.metadata().clone(), account.to_vec());
+            let (balance, reporting, counting) = Default::default();
+            Ok::<_, Infallible>(Arc::new(Ledger {
+                metadata,
+                account,
+                balance,
+                reporting,
+                counting,
+            }))
+        };
+        let Ok(ledger) = self.0.ledgers.0.get_or_insert_with(account, new);
+        ledger
+    }
+}
+
+impl Ledger {
+    pub(super) fn key(&self) -> Key<Quota> {
+        Key::new(self.metadata.partition_of(&self.account)).with(&self.account)
+    }
+
+    /// The record as it was last seen.
+    pub(super) fn quota(&self) -> Option<Quota> {
+        self.balance.lock().quota.clone()
+    }
+
+    pub(super) async fn read(&self) -> Result<Option<Quota>> {
+        let writes = self.balance.lock().writes;
+        let quota = self.metadata.get(&self.key()).await?.map(|found| found.value);
+        let balance = &mut *self.balance.lock();
+        if balance.writes == writes {
+            balance.remember(quota.clone());
+        }
+        Ok(quota)
+    }
+
+    /// Reads the record if it was last read long ago, and returns it if it did.
+    pub(super) async fn refresh(&self) -> Option<Quota> {
+        if self.balance.lock().read_at.is_some_and(|at| at.elapsed() < REMEMBERED_FOR) {
+            return None;
+        }
+        let read = async {
+            // Most accounts have no quota, and for them a glance will do. A new one may be noticed late.
+            if self.quota().is_none() && self.metadata.glance().get(&self.key()).await?.is_none() {
+                return Ok(None);
+            }
+            self.read().await
+        };
+        let read = timeout(PATIENCE, read).await;
+        self.balance.lock().read_at = Some(Instant::now());
+        read.ok()?.ok()?
+    }
+
+    /// Adds to the record all that this node has stored, if that is `wanted` still when its turn comes.
+    pub(super) async fn report(&self, wanted: fn(&Balance) -> bool) -> Result<()> {
+        let _turn = self.reporting.lock().await;
+        let bytes = {
+            let balance = self.balance.lock();
+            if wanted(&balance) { balance.unreported_bytes } else { 0 }
+        };
+        if bytes > 0 {
+            let add = |quota: Quota| Some(Quota { used_bytes: quota.used_bytes + bytes, ..quota });
+            self.update(add, bytes).await?;
+        }
+        Ok(())
+    }
+
+    /// Changes the record, unless there is none or `change` declines. Returns whether it did.
+    pub(super) async fn update(
+        &self,
+        change: impl Fn(Quota) -> Option<Quota>,
+        reported_bytes: u64,
+    ) -> Result<bool> {
+        let key = self.key();
+        while let Some(found) = self.metadata.get(&key).await? {
+            let Some(quota) = change(found.value) else { break };
+            let mut transaction = Transaction::new(key.partition());
+            transaction.require(&key, Some(found.version));
+            transaction.put(&key, &quota);
+            if self.metadata.commit(transaction).await?.is_committed() {
+                self.note_written(Some(quota), reported_bytes);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Notes a write of the record, which added `reported_bytes` of this ledger's to it.
+    pub(super) fn note_written(&self, quota: Option<Quota>, reported_bytes: u64) {
+        let balance = &mut *self.balance.lock();
+        balance.unreported_bytes = balance.unreported_bytes.saturating_sub(reported_bytes);
+        balance.writes += 1;
+        balance.remember(quota);
+    }
+}

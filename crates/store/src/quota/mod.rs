@@ -1,0 +1,171 @@
+//! Quotas: how many bytes an account may store.
+//!
+//! An account's use is the length of each distinct file in each of its repositories. What it costs
+//! after deduplication would depend on other tenants' files, and so would reveal them.
+//!
+//! An exact total would be one record that every upload of an account writes. So the total is an
+//! estimate, which errs only upwards. Each node keeps a ledger of what it has stored and has yet to
+//! report (`ledger.rs`), and of the files that are on their way (`reservation.rs`). Nothing is ever
+//! subtracted. Instead the roots are counted again before anyone is refused, and once a day (`count.rs`).
+
+mod count;
+mod ledger;
+mod reservation;
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Record, Transaction};
+use tessera_runtime::Timestamp;
+use tokio::time::timeout;
+
+pub use self::count::{ReadTenures, Tenure};
+use self::ledger::Ledger;
+pub(crate) use self::ledger::Ledgers;
+pub use self::reservation::Reservation;
+use crate::{Error, RepositoryId, Result, Store};
+
+/// An upload goes ahead with what was last known if a record takes longer than this to read or write.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How long an upload that seems not to fit waits for a count. git-lfs waits 30 s for a batch.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+const PARTITIONS_AT_ONCE: usize = 32;
+
+/// A file's size, and its SHA-256 if that is known yet.
+type Wanted = (u64, Option<Sha256>);
+
+/// An account's quota, and what it is believed to use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Quota {
+    /// The account's name.
+    pub account: String,
+    /// How much it may store.
+    pub limit_bytes: u64,
+    /// What the last count found, and what nodes have reported since.
+    pub used_bytes: u64,
+    /// When that count began.
+    pub counted_at: Timestamp,
+    /// Earlier releases begin no count before this time. It is always written as zero.
+    next_count: Timestamp,
+}
+
+impl Record for Quota {
+    const TABLE: &'static str = "quota";
+    const REPEATABLE: bool = true;
+}
+
+impl Store {
+    /// Takes room for all of these files, or for none. Every root that a user makes must have a
+    /// reservation. Files that the repository has need no room, and nor does one that comes twice.
+    /// If a file's SHA-256 is unknown, any file of the same size may be it.
+    pub async fn reserve(
+        &self,
+        repository: RepositoryId,
+        files: &[(u64, Option<Sha256>)],
+    ) -> Result<Reservation> {
+        let ledger = self.ledger(repository.account());
+        if files.iter().all(|(size, _)| *size == 0) || !self.has_quota(&ledger, repository).await {
+            return Ok(Reservation::default());
+        }
+        let files: BTreeSet<_> = files.iter().copied().collect();
+        let take = |files| Reservation::take(&ledger, repository, files);
+        if let Ok(reservation) = take(files.clone()) {
+            return Ok(reservation);
+        }
+        if let Ok(reservation) = take(self.lacking(repository, &files).await?) {
+            return Ok(reservation);
+        }
+        timeout(LONGEST_WAIT, self.begin_recount(&ledger)).await.ok();
+        take(self.lacking(repository, &files).await?)
+    }
+
+    /// Refuses files that will not fit, before they are sent.
+    pub async fn require_room(
+        &self,
+        repository: RepositoryId,
+        files: &[(u64, Option<Sha256>)],
+    ) -> Result<()> {
+        self.reserve(repository, files).await.map(drop)
+    }
+
+    /// Whether the ledger has a quota, and that is the one of this repository's owner.
+    async fn has_quota(&self, ledger: &Arc<Ledger>, repository: RepositoryId) -> bool {
+        if ledger.refresh().await.is_some_and(|quota| quota.needs_daily_count()) {
+            self.begin_recount(ledger);
+        }
+        let Some(quota) = ledger.quota() else { return false };
+        match timeout(PATIENCE, self.tenures(&[repository])).await {
+            Ok(Ok(tenures)) => tenures[0].is_owned_by(&quota.account),
+            _ => true,
+        }
+    }
+
+    /// Those of `files` that the repository does not have at this moment.
+    async fn lacking(
+        &self,
+        repository: RepositoryId,
+        files: &BTreeSet<Wanted>,
+    ) -> Result<BTreeSet<Wanted>> {
+        let hashes: Vec<_> = files.iter().filter_map(|(_, sha256)| *sha256).collect();
+        let roots = hashes.iter().zip(self.roots(repository, &hashes).await?);
+        let held: HashSet<_> = roots.filter_map(|(sha256, root)| root.map(|_| sha256)).collect();
+        let mut sizes = HashSet::new();
+        if hashes.len() < files.len() {
+            sizes = self.all_roots(repository).map_ok(|(_, root)| root.size).try_collect().await?;
+        }
+        let is_lacking = |(size, sha256): &Wanted| match sha256 {
+            Some(sha256) => !held.contains(sha256),
+            None => !sizes.contains(size),
+        };
+        Ok(files.iter().copied().filter(is_lacking).collect())
+    }
+
+    /// Sets an account's quota or, given none, removes it. What is stored already stays.
+    pub async fn set_quota(&self, account: &str, limit_bytes: Option<u64>) -> Result<()> {
+        let ledger = self.ledger(&RepositoryId::account_of(account));
+        let (key, counted_at) = (ledger.key(), Timestamp::now());
+        let (mut transaction, mut quota) = (Transaction::new(key.partition()), None);
+        if let Some(limit_bytes) = limit_bytes {
+            let (account, used_bytes) = (account.to_owned(), self.count(account).await?);
+            let new =
+                Quota { account, limit_bytes, used_bytes, counted_at, next_count: Timestamp(0) };
+            transaction.put(&key, quota.insert(new));
+        } else {
+            transaction.delete(&key);
+        }
+        loop {
+            let earlier = self.metadata().get(&key).await?;
+            if let Some(other) = earlier.as_ref().filter(|it| it.value.account != account) {
+                return Err(Error::QuotaOfAnother { other: other.value.account.as_str().into() });
+            }
+            let mut attempt = transaction.clone();
+            self.metadata().take_turn(&mut attempt).await?;
+            attempt.require(&key, earlier.map(|earlier| earlier.version));
+            if self.commit(attempt).await?.is_some() {
+                ledger.note_written(quota, 0);
+                return Ok(());
+            }
+        }
+    }
+
+    /// An account's quota if it has one, and its use, which is counted now.
+    pub async fn usage(&self, account: &str) -> Result<(Option<u64>, u64)> {
+        let quota = self.ledger(&RepositoryId::account_of(account)).read().await?;
+        let quota = quota.filter(|quota| quota.account == account);
+        Ok((quota.map(|quota| quota.limit_bytes), self.count(account).await?))
+    }
+
+    /// Every quota, by account. The uses are estimates.
+    pub async fn quotas(&self) -> Result<Vec<Quota>> {
+        let scan = |partition| self.metadata().scan_all(Key::<Quota>::new(partition));
+        let scans: Vec<_> = self.metadata().partitions().map(scan).collect();
+        let found = stream::iter(scans).flatten_unordered(PARTITIONS_AT_ONCE);
+        let mut quotas: Vec<_> = found.map_ok(|(_, quota)| quota.value).try_collect().await?;
+        quotas.sort_by(|left, right| left.account.cmp(&right.account));
+        Ok(quotas)
+    }
+}

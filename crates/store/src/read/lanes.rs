@@ -1,0 +1,50 @@
+//! A limit on fetches that all cells share, and that one stalled cell cannot use up.
+//!
+//! A fetch takes a turn in its cell's own lane, and then one in the lane of all cells. If it takes
+//! long it gives the second back. So a stalled cell comes to hold only its own lane, where its other
+//! fetches wait.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tessera_objects::Cell;
+use tessera_runtime::Gate;
+use tokio::time::timeout;
+
+use super::due::Due;
+
+/// A cell that works answers well within this.
+const LONGEST_SHARED_TURN: Duration = Duration::from_secs(3);
+
+pub(super) struct Lanes {
+    capacity: u64,
+    shared: Gate,
+    own: Mutex<BTreeMap<Cell, Gate>>,
+}
+
+impl Lanes {
+    pub(super) fn new(capacity: u64) -> Self {
+        let capacity = capacity.max(1);
+        Self { capacity, shared: Gate::new(capacity), own: Mutex::default() }
+    }
+
+    /// Runs `fetch`, which takes so many `bytes` of the limit, when its turn comes.
+    pub(super) async fn run<F: Future>(
+        &self,
+        cell: Cell,
+        bytes: u64,
+        due: &Due,
+        fetch: F,
+    ) -> F::Output {
+        let own = self.own.lock().entry(cell).or_insert_with(|| Gate::new(self.capacity)).clone();
+        let _own_turn = due.queue(|at| own.enter(bytes, at)).await;
+        let shared_turn = due.queue(|at| self.shared.enter(bytes, at)).await;
+        let mut fetch = Box::pin(fetch);
+        if let Ok(fetched) = timeout(LONGEST_SHARED_TURN, &mut fetch).await {
+            return fetched;
+        }
+        drop(shared_turn);
+        fetch.await
+    }
+}

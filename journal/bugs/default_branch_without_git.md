@@ -1,0 +1,19 @@
+# Without git, a default branch beside `main` loses its place (open)
+
+**How it showed.** A hub had no git transport, and a repository's default branch `trunk` stood at the same commit as `main`. After the switch, `main` was the default.
+
+**Found by.** Not recorded. It came to light during the work on other fixes.
+
+**Cause.** [The API gives only the default branch's commit](default_branch_guessed_wrongly.md), and never its name.
+
+**Fix.** None is possible without harm. Take two repositories with `main` and `trunk` at one commit, one with each default. Every read gives the same answer for both,
+since each names a commit. So do the writes that cannot succeed, by which [branches](stale_replica_undoes_early_write.md) and [tags](stale_replica_drops_early_tag.md) are
+tested: a new branch with no starting point begins at the same commit in both. Only two writes tell them apart. A commit to one branch changes its history for good. A deletion is refused
+for the default branch, but deletes the other, and Tessera never deletes anything on the hub. After the switch the hub's refs no longer move, so nothing can be learnt later.
+
+What is left is to block both. The second is any repository that has been given a branch and no commit since, so on such a hub ordinary repositories would wait for the operator,
+who could only waive them all and so accept the same guess. No ref or file is lost by that guess.
+
+**Test.** `known-issues/wrong/default_branch_without_git.py`, which is expected to fail.
+
+**Cost.** None.

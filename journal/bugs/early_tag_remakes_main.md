@@ -1,0 +1,22 @@
+# The test of an early tag could make a deleted `main` again
+
+**How it showed.** On a hub without git, `main` stood at the commit of the default branch, `trunk`. Its owner deleted it on the hub while a worker tested an early tag.
+Afterwards both the hub and Tessera had `main` again.
+
+**Found by.** An attack on the fix of [`stale_replica_drops_early_tag`](stale_replica_drops_early_tag.md).
+
+**Cause.** That test asks the hub to make its default branch, which nobody can delete. Without git, [`main` was taken for that](default_branch_without_git.md)
+if it stood at the same commit.
+
+**Fix.** The default branch is no longer guessed (`migration/src/early_tags.rs`). If it is in doubt, the hub is asked to make the tag, starting at that same tag. Either the name is taken,
+or the starting point is missing. The tag's full name is used if the hub knows full names. Its short name is used only if it could not be a commit's id, and the hub's refusal shows that no branch has it.
+Otherwise there is no verdict, as on any hub whose refusals do not tell.
+
+**What remains.** The default branch is still preferred, since this write has two narrow races of its own: a hub that finds the starting point and makes the tag in two steps, with the tag's deletion
+between them, and a hub without full names on which a branch of the tag's name is made just then. The worker logs an error if the hub makes the tag.
+The script `early_tag_remakes_main` shows the second.
+
+**Test.** `an_early_tag_is_tested_on_no_branch_if_the_default_is_in_doubt` in `lab/scenarios/tests/migration/backwards.rs`.
+
+**Cost.** None in requests. On a hub with neither git nor full names, a tag that is named like a commit or a branch gets no verdict while the default is in doubt.
+If a gateway made it before the start and it is not listed, it needs a waiver. If a gateway deleted it then, two stale routes can bring it back.

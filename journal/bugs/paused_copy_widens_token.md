@@ -1,0 +1,16 @@
+# No token was tried on a copy that was paused just after its import (partly open)
+
+**How it showed.** A token worked in one repository only. Its owner made another, private one with only small files, and the migration was paused as soon as that was imported.
+The hub lost it, and it was salvaged. The token read it.
+
+**Found by.** An attack on the fix of [`salvage_widens_token`](salvage_widens_token.md).
+
+**Cause.** Tokens were tried on a copy that had large files to fetch, was parked, or began its switch. A pause, an obstacle or a crash ended the job before the last two.
+
+**Fix.** They are tried before the copy gets its first refs, so it does not matter how its job ends. A token that arrives during that import is tried once the progress is recorded, and a later
+one finds the copy by itself. If the worker dies between the refs and the progress, a token that arrives then is tried when a worker resumes the job.
+
+**Test.** `a_limit_outlasts_the_salvage_of_a_copy_whose_worker_got_no_further`.
+`a_limit_outlasts_the_salvage_of_a_copy_whose_worker_died_just_after_its_refs` shows what remains, and is expected to fail.
+
+**Cost.** A repository that switches in the job that imports it costs the hub one more request for each of its owner's tokens, and two more reads of their records. It was not measured.

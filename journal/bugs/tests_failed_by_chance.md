@@ -1,0 +1,28 @@
+# Tests could fail by chance, although the product was right
+
+**How it showed.** Two scenarios failed with "Address already in use", and fourteen on a shared machine with "every port in
+4000..20000 is taken". The other causes below were found by reading, and had not failed a run.
+
+**Found by.** Not recorded. It came to light during the work on other fixes.
+
+**Cause.** A port was tried by listening on it. A child that another thread was starting held a copy of that listener for a moment, and
+the port's owner was then refused. A small program that did only this met it 74 times in 45,796. There are twenty blocks of ports for
+clusters, and a test that found none gave up. Four scenarios gave a planted bug two seconds in which to do its harm. The test of the
+simulation's replays ran on one thread, for up to half the time after which a test is ended as hung. One broken download of a tool
+failed the whole run. So did a script of a known issue that printed bytes which are not text, or whose process group had gone when it
+was to be killed.
+
+**Fix.** A port is tried by binding it without listening, and a test waits for a block. The scenarios wait for the planted bug's harm, or
+for the stalled worker's next job. The replays use the four threads that were set aside for them. A tool is fetched up to three times.
+The runner of known issues tolerates both of those accidents.
+
+**Test.** `a_probe_finds_a_listener_and_keeps_none_out`. The others have no test of their own.
+
+**Cost.** None to the product. Where a scenario still gives a sound process two seconds, no planted bug now shows that this is enough.
+
+**What is left.** A torture run fails if three rounds see no switch while clients are at work, and the later rounds use the same
+repositories, most of which have switched by then. With four times as many busy threads as cores, about one run in five needed a second round.
+
+**A later one.** `a_holder_who_is_first_seen_after_the_loss_gets_it_only_on_the_operators_word` failed in 6 of 20 runs on a quick machine. Its
+newcomer made a repository in the same second as the lost one, and the hub's dates are whole seconds, so it could pass for the older. Nobody can
+register a freed name so soon. The test now lets that second pass, and its assertions are unchanged.

@@ -1,0 +1,276 @@
+//! `huggingface_hub` sends files that a branch has already, or has had.
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use lab_scenarios::{Deployment, Kind, RealClient};
+use lab_tools::python::{HUB_0_25, Release, XET_1_2, XET_1_5, XET_1_8};
+use serde_json::json;
+
+const SKIPPING: [Release; 4] = [HUB_0_25, XET_1_2, XET_1_5, XET_1_8];
+const RETRYING: [Release; 2] = [XET_1_5, XET_1_8];
+
+const PRELUDE: &str = "\
+import pathlib, subprocess, sys, tempfile
+from huggingface_hub import CommitOperationAdd as Add, CommitOperationDelete as Delete
+id = arguments['id']
+commit = lambda *steps: api.create_commit(id, list(steps), commit_message='Save').oid
+read = lambda path: open(hub.hf_hub_download(id, path), 'rb').read()
+";
+
+/// `upload(files, meanwhile)` loses the reply to its commit, and calls `meanwhile()` before its retry.
+const LOSSY_UPLOAD: &str = "\
+def upload(files, meanwhile, suffix='txt'):
+    folder = pathlib.Path(tempfile.mkdtemp(dir=pathlib.Path.home()))
+    for number in range(files):
+        (folder / f'{number:02}.{suffix}').write_text(f'draft of {files}')
+    client = type(hub.utils.get_session())
+    send, errors = client.send, sys.modules[client.__module__.split('.')[0]]
+    def lose_reply(self, request, **options):
+        if '/commit/' not in request.url.path:
+            return send(self, request, **options)
+        client.send, cookies = send, type(self.cookies)(self.cookies)
+        send(self, request, **options).raise_for_status()
+        self.cookies = cookies
+        meanwhile()
+        raise errors.ReadError('the reply was lost')
+    client.send = lose_reply
+    return api.upload_folder(repo_id=id, folder_path=folder)
+";
+
+async fn run_in(releases: &[Release], on: &Deployment, program: &str) -> Result<()> {
+    let runs = releases.iter().map(async |release| {
+        let (kind, user) = (Kind::Python(*release), on.user().await?);
+        let arguments = json!({ "id": user.create_repository("model").await? });
+        let client = RealClient::new(kind, &user)?;
+        client.python(&format!("{PRELUDE}{program}"), arguments).await.context(kind)
+    });
+    try_join_all(runs).await.map(drop)
+}
+
+pub(crate) async fn a_replaced_folder_keeps_its_unchanged_files(on: &Deployment) -> Result<()> {
+    const PROGRAM: &str = "\
+files = lambda step: [Add('run/config.json', b'same'), Add('run/step.txt', step)]
+commit(*files(b'1'))
+commit(Delete('run/'), *files(b'2'))
+assert (read('run/config.json'), read('run/step.txt')) == (b'same', b'2')
+";
+    run_in(&SKIPPING, on, PROGRAM).await
+}
+
+/// A known issue, and expected to fail: `journal/bugs/replaced_folder_loses_unchanged_file.md`.
+#[tokio::test]
+#[should_panic = "AssertionError: it was deleted"]
+async fn a_replaced_folder_keeps_a_file_that_is_copied_onto_itself() {
+    const PROGRAM: &str = "\
+first = commit(Add('run/weights.bin', bytes(1000)), Add('run/step.txt', b'1'))
+commit(Delete('run/'), hub.CommitOperationCopy('run/weights.bin', 'run/weights.bin', first))
+assert api.file_exists(id, 'run/weights.bin'), 'it was deleted'
+";
+    run_in(&[XET_1_5], &Deployment::embedded().await.unwrap(), PROGRAM).await.unwrap();
+}
+
+pub(crate) async fn an_upload_that_changes_nothing_makes_no_commit(on: &Deployment) -> Result<()> {
+    const PROGRAM: &str = "\
+save = lambda: commit(Add('config.json', b'same'), Add('weights.bin', bytes(1000)))
+assert save() == save() == api.repo_info(id).sha
+";
+    run_in(&SKIPPING, on, PROGRAM).await
+}
+
+/// These releases leave out all files or none, and so can safely be told what the branch has.
+#[tokio::test]
+async fn an_older_release_need_not_send_an_unchanged_folder() -> Result<()> {
+    const PROGRAM: &str = "\
+commit(Add('config.json', b'same'))
+hub.hf_api._prepare_commit_payload = None
+commit(Add('config.json', b'same'))
+";
+    run_in(&[HUB_0_25, XET_1_2], &Deployment::embedded().await?, PROGRAM).await
+}
+
+/// The library sends 60 files again in parts, and forgets its cookies if it cannot connect.
+pub(crate) async fn a_retried_upload_never_undoes_a_later_commit(on: &Deployment) -> Result<()> {
+    const PROGRAM: &str = "\
+for files, forgets in (1, False), (2, True), (60, False):
+    path = f'{files - 1:02}.txt'
+    def correct():
+        call = f'upload_file(path_or_fileobj=b\"corrected\", path_in_repo={path!r}, repo_id={id!r})'
+        subprocess.check_call([sys.executable, '-c', f'import huggingface_hub as hub; hub.{call}'])
+        if forgets:
+            hub.utils.get_session().cookies.clear()
+    try:
+        upload(files, correct)
+    except Exception as error:
+        assert 'made already' in str(error), error
+    assert read(path) == b'corrected', f'it was undone by {files} files'
+";
+    run_in(&RETRYING, on, &format!("{LOSSY_UPLOAD}{PROGRAM}")).await
+}
+
+/// A known issue, and expected to fail: `journal/bugs/retried_folder_upload_undoes_commit.md`.
+#[tokio::test]
+#[should_panic = "AssertionError: it was undone"]
+async fn nor_does_it_if_its_process_has_begun_another_upload() {
+    const PROGRAM: &str = "\
+upload(1, lambda: commit(Add('00.txt', b'corrected')))
+assert read('00.txt') == b'corrected', 'it was undone'
+";
+    let on = Deployment::embedded().await.unwrap();
+    run_in(&[XET_1_8], &on, &format!("{LOSSY_UPLOAD}{PROGRAM}")).await.unwrap();
+}
+
+pub(crate) async fn a_retried_upload_that_nobody_overtook_is_made_once(
+    on: &Deployment,
+) -> Result<()> {
+    const PROGRAM: &str = "\
+heads = []
+assert [upload(2, lambda: heads.append(api.repo_info(id).sha)).oid] == heads
+";
+    run_in(&RETRYING, on, &format!("{LOSSY_UPLOAD}{PROGRAM}")).await
+}
+
+/// The legacy hub's dates are whole seconds, so most commits seem older than their own uploads.
+#[tokio::test]
+async fn it_is_made_once_before_the_switch_although_another_file_was_purged() -> Result<()> {
+    const PROGRAM: &str = "\
+commit(Add('other.bin', bytes(1000)))
+api.permanently_delete_lfs_files(id, api.list_lfs_files(id))
+for files in range(1, 7):
+    heads = []
+    made = upload(files, lambda: heads.append(api.repo_info(id).sha), suffix='bin')
+    assert [made.oid] == heads, 'it was made twice'
+";
+    let on = Deployment::before_migration().await?;
+    run_in(&RETRYING, &on, &format!("{LOSSY_UPLOAD}{PROGRAM}")).await
+}
+
+#[tokio::test]
+async fn it_is_made_once_although_the_migration_has_imported_its_first_try() -> Result<()> {
+    const PROGRAM: &str = "\
+import time
+commit(Add('other.bin', bytes(1000)))
+api.permanently_delete_lfs_files(id, api.list_lfs_files(id))
+heads = []
+def let_it_be_imported():
+    heads.append(api.repo_info(id).sha)
+    time.sleep(1.5)
+    for words in ['start', '--no-switch'], ['wait']:
+        subprocess.run([tessera, 'migrate', *words], env=operator, check=True)
+assert [upload(2, let_it_be_imported).oid] == heads, 'it was made twice'
+";
+    let on = Deployment::before_migration().await?;
+    let (tessera, operator) = (json!(lab_cluster::binary("tessera")?), &on.operator);
+    let operator =
+        json!({ "TESSERA_ADMIN_URL": operator.admin_url, "TESSERA_ADMIN_TOKEN": operator.token });
+    let program = format!("tessera, operator = {tessera}, {operator}\n{LOSSY_UPLOAD}{PROGRAM}");
+    run_in(&[XET_1_8], &on, &program).await
+}
+
+pub(crate) async fn the_same_commit_can_be_made_again_on_purpose(on: &Deployment) -> Result<()> {
+    const PROGRAM: &str = "\
+first = commit(Add('state.txt', b'on'))
+for _ in range(2):
+    for step in Delete('state.txt'), Add('state.txt', b'on'), Add('state.txt', b'off'):
+        hub.utils.close_session()
+        commit(step)
+    hub.utils.close_session()
+    commit(hub.CommitOperationCopy('state.txt', 'state.txt', first))
+for state in b'off', b'on', b'off', b'on':
+    commit(Add('state.txt', state))
+    assert read('state.txt') == state
+";
+    run_in(&RETRYING, on, PROGRAM).await
+}
+
+/// A proxy drops every cookie.
+pub(crate) async fn so_it_can_without_cookies(on: &Deployment) -> Result<()> {
+    const PROGRAM: &str = "\
+hub.utils.get_session().event_hooks['request'].append(lambda it: it.headers.pop('cookie', None))
+for state in b'off', b'on', b'off', b'on':
+    commit(Add('state.txt', state))
+    assert read('state.txt') == state
+";
+    run_in(&RETRYING, on, PROGRAM).await
+}
+
+/// `elsewhere(path, content)` commits as another process, which has its own cookies.
+const ELSEWHERE: &str = "\
+def elsewhere(path, content):
+    session = hub.utils.get_session()
+    cookies, session.cookies = type(session.cookies)(session.cookies), None
+    commit(Add(path, content))
+    session.cookies = cookies
+";
+
+pub(crate) async fn a_first_deletion_is_not_taken_for_a_repeat(on: &Deployment) -> Result<()> {
+    const PROGRAM: &str = "\
+commit(Add('first.txt', b'mine'))
+elsewhere('second.txt', b'theirs')
+elsewhere('third.txt', b'theirs')
+commit(Delete('third.txt'))
+";
+    run_in(&RETRYING, on, &format!("{ELSEWHERE}{PROGRAM}")).await
+}
+
+/// Another thread's late reply puts an older cookie back, just before each commit is sent.
+pub(crate) async fn nor_is_a_single_file_whose_cookie_is_old(on: &Deployment) -> Result<()> {
+    const PROGRAM: &str = "\
+commit(Add('first.txt', b'mine'))
+session = hub.utils.get_session()
+old = '; '.join(f'{it.name}={it.value}' for it in session.cookies.jar)
+session.event_hooks['request'].append(lambda it: it.headers.update({'cookie': old}))
+for state in b'on', b'off', b'on':
+    api.upload_file(path_or_fileobj=state, path_in_repo='state.txt', repo_id=id)
+";
+    run_in(&RETRYING, on, PROGRAM).await
+}
+
+/// A known issue, and expected to fail: `journal/bugs/honest_request_is_refused_once.md`.
+#[tokio::test]
+#[should_panic = "made already"]
+async fn nor_is_the_upload_after_one_of_256_files() {
+    const PROGRAM: &str = "\
+commit(*[Add(f'{number}.txt', b'mine') for number in range(256)])
+elsewhere('state.txt', b'on')
+elsewhere('state.txt', b'off')
+commit(Add('state.txt', b'on'))
+";
+    let on = Deployment::embedded().await.unwrap();
+    run_in(&[XET_1_8], &on, &format!("{ELSEWHERE}{PROGRAM}")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_purged_file_that_is_uploaded_again_gets_one_new_commit() -> Result<()> {
+    const PROGRAM: &str = "\
+save = lambda: commit(Add('config.json', b'same'), Add('weights.bin', bytes(1000)))
+first = save()
+api.permanently_delete_lfs_files(id, api.list_lfs_files(id))
+assert first != save() == save()
+";
+    run_in(&RETRYING, &Deployment::embedded().await?, PROGRAM).await
+}
+
+#[tokio::test]
+async fn it_gets_one_although_a_commit_with_its_title_lands_before_its_bytes() -> Result<()> {
+    const PROGRAM: &str = "\
+folder = pathlib.Path(tempfile.mkdtemp(dir=pathlib.Path.home()))
+(folder / 'weights.bin').write_bytes(bytes(1000))
+save = lambda: api.upload_folder(repo_id=id, folder_path=folder, commit_message='Save').oid
+save()
+api.permanently_delete_lfs_files(id, api.list_lfs_files(id))
+client, heads = type(hub.utils.get_session()), []
+send = client.send
+def commit_meanwhile(self, request, **options):
+    answer = send(self, request, **options)
+    if '/preupload/' in request.url.path:
+        client.send = send
+        other = f'import huggingface_hub as hub; hub.upload_file(path_or_fileobj=b\"1\", \
+path_in_repo=\"log.txt\", repo_id={id!r}, commit_message=\"Save\")'
+        subprocess.run([sys.executable, '-c', other], check=True)
+        heads.append(api.repo_info(id).sha)
+    return answer
+client.send = commit_meanwhile
+assert [save()] != heads and heads, 'readers of that commit will never see the file'
+";
+    run_in(&RETRYING, &Deployment::embedded().await?, PROGRAM).await
+}

@@ -1,0 +1,125 @@
+//! Of several branches at one commit, the legacy hub's default stays the default.
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{LEGACY_TOKEN, Liar, Lie};
+use lab_driver::Edit;
+use lab_legacy_hub::{GitBackedHub, Quirks};
+use lab_scenarios::eventually;
+
+use crate::real_hub::{ID, Site};
+
+/// A hub on which a repository's default branch and one other stand at the same commit.
+async fn twins(quirks: Quirks, default: &str, other: &str) -> Result<Site> {
+    let (site, git) = Site::start(quirks).await?;
+    git.set_default_branch(default)?;
+    git.set_ref(&format!("refs/heads/{other}"), &git.commit(default).make()?)?;
+    Ok(site)
+}
+
+async fn ensure_stays_default(mut site: Site, branch: &str) -> Result<()> {
+    site.finish_migrating().await?;
+    let commit = site.model.commit(branch, &[Edit::Inline("a", b"later")]).await?;
+    let shown = site.ada.get(&format!("/api/models/{ID}")).await?;
+    ensure!(shown["sha"] == commit, "{branch} is no longer the default");
+    Ok(())
+}
+
+#[tokio::test]
+async fn git_is_asked_which_of_two_branches_is_the_default() -> Result<()> {
+    for (default, other) in [("trunk", "backup"), ("master", "main"), ("trunk", "main")] {
+        ensure_stays_default(twins(Quirks::default(), default, other).await?, default).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn without_git_a_doubt_blocks_the_switch_until_a_commit_settles_it() -> Result<()> {
+    let quirks = Quirks { no_git_transport: true, ..Quirks::default() };
+    let site = twins(quirks, "trunk", "backup").await?;
+    site.migrate(&["start"]).await?;
+    eventually("the switch is blocked", async || {
+        let status = site.migrate(&["status"]).await?;
+        ensure!(status["phase"] == "running", "it switched on a guess");
+        Ok(status["blocked"].to_string().contains("default-branch: "))
+    })
+    .await?;
+    site.model.commit("trunk", &[Edit::Inline("a", b"first")]).await?;
+    site.migrate(&["start", "--repository", ID]).await?;
+    ensure_stays_default(site, "trunk").await
+}
+
+#[tokio::test]
+async fn one_false_refusal_by_git_does_not_make_main_the_default() -> Result<()> {
+    let hub = GitBackedHub::start(LEGACY_TOKEN, Quirks::default())?;
+    let (git, liar) = (hub.create(ID)?, Liar::in_front_of(&hub.url).await?);
+    git.set_default_branch("trunk")?;
+    git.set_ref("refs/heads/main", &git.commit("trunk").make()?)?;
+    let site = Site::through(&liar.url, hub).await?;
+    // The import asks too, but it is the switch whose choice is for good.
+    site.migrate(&["start", "--no-switch"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    let refusal = Lie::refuse(|_, path| path.ends_with("/info/refs"), 404, "RepoNotFound");
+    let lying = liar.tell(refusal.once());
+    ensure_stays_default(site, "trunk").await?;
+    lying.told(1).await
+}
+
+#[tokio::test]
+async fn a_copy_that_is_salvaged_or_recovered_keeps_its_default_branch() -> Result<()> {
+    let hub = GitBackedHub::start(LEGACY_TOKEN, Quirks::default())?;
+    hub.create("lab/other")?;
+    let (git, liar) = (hub.create(ID)?, Liar::in_front_of(&hub.url).await?);
+    git.set_ref("refs/heads/trunk", &git.commit("main").make()?)?;
+    git.set_default_branch("trunk")?;
+    let head = git.commit("trunk").text("a", "on trunk alone").make()?;
+    let site = Site::through(&liar.url, hub).await?;
+    let legacy_id = site.model.info("main").await?["_id"].as_str().context("no id")?.to_owned();
+    site.migrate(&["start", "--no-switch"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+
+    let lies = [Lie::no_repository(ID), Lie::unlisted(ID)].map(|it| liar.tell(it));
+    site.migrate(&["salvage", ID, &legacy_id]).await?;
+    drop(lies);
+    site.migrate(&["start"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    site.migrate(&["recover", ID, "ada/found"]).await?;
+    for id in ["ada/found", ID] {
+        ensure!(site.ada.get(&format!("/api/models/{id}")).await?["sha"] == head, "{id}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_copy_that_the_hub_loses_just_before_its_switch_keeps_its_default_branch() -> Result<()> {
+    let (site, git) = Site::start(Quirks::default()).await?;
+    git.set_ref("refs/heads/trunk", &git.commit("main").make()?)?;
+    git.set_default_branch("trunk")?;
+    let head = git.commit("trunk").text("a", "on trunk alone").make()?;
+    let legacy_id = site.model.info("main").await?["_id"].as_str().context("no id")?.to_owned();
+    let sealing = site.node.gates.close("worker-before-seal")?;
+    site.migrate(&["start"]).await?;
+    sealing.reached().await?;
+    site.model.at(&site.hub.url).delete().await?;
+    site.migrate(&["salvage", ID, &legacy_id]).await?;
+    ensure!(site.ada.get(&format!("/api/models/{ID}")).await?["sha"] == head);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_early_tag_is_tested_on_the_branch_that_nobody_can_delete() -> Result<()> {
+    let hub = GitBackedHub::start(LEGACY_TOKEN, Quirks::default())?;
+    let (git, liar) = (hub.create(ID)?, Liar::in_front_of(&hub.url).await?);
+    git.set_ref("refs/heads/trunk", &git.commit("main").make()?)?;
+    git.set_default_branch("trunk")?;
+    let site = Site::through(&liar.url, hub).await?;
+    site.model.create_tag("v1", "trunk").await?;
+    site.model.delete_tag("v1").await?;
+    site.model.create_tag("v1", "trunk").await?;
+
+    // Had `main` been deleted a moment ago, such a write would make it again.
+    let writes = liar.tell(Lie::answer("/api/models/ada/model/branch/main", serde_json::json!({})));
+    site.migrate(&["start"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    ensure!(writes.times() == 0, "the hub was asked to make `main`");
+    Ok(())
+}

@@ -1,0 +1,73 @@
+//! `tessera push` to the kinds of repository that only a legacy hub makes.
+
+use anyhow::{Result, ensure};
+use lab_cluster::{Lie, Node};
+use lab_driver::Protocol;
+use lab_legacy_hub::Quirks;
+use serde_json::json;
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use crate::real_hub::{ID, Site};
+use crate::world::{ADA, Setup, WEIGHTS, World, ensure_file, weights};
+
+async fn push(gateway: &Node, id: &str, bytes: &[u8]) -> Result<()> {
+    let folder = TempDir::new()?;
+    std::fs::write(folder.path().join(WEIGHTS), bytes)?;
+    let mut command = Command::new(lab_cluster::binary("tessera")?);
+    command.args(["push", id, WEIGHTS, "--attempts=2"]).current_dir(folder.path());
+    command.env("TESSERA_URL", &gateway.url).env("TESSERA_TOKEN", ADA);
+    let output = command.env("XDG_CACHE_HOME", folder.path()).output().await?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_to_an_old_name_reaches_the_renamed_repository() -> Result<()> {
+    for has_a_commit in [true, false] {
+        let (mut site, git) = Site::start(Quirks::default()).await?;
+        if has_a_commit {
+            git.commit("main").make()?;
+        }
+        site.hub.rename(ID, "ada/new")?;
+        for seed in [0, 1] {
+            push(&site.node, ID, &weights(seed)).await?;
+            ensure_file(&site.ada.model("ada/new"), "main", WEIGHTS, &weights(seed)).await?;
+            if seed == 0 {
+                site.finish_migrating().await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_makes_the_first_commit_before_or_after_the_switch() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--born-empty"], ..Setup::default() }).await?;
+    world.direct("ada/late").create(false).await?;
+    for id in ["ada/early", "ada/late"] {
+        push(&world.gateway, id, &weights(0)).await?;
+        ensure_file(&world.model(id), "main", WEIGHTS, &weights(0)).await?;
+        world.switch_all().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_is_not_up_to_date_on_the_word_of_a_stale_replica() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let direct = world.direct(ID);
+    direct.create(false).await?;
+    let old = direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?.commit;
+    push(&world.gateway, ID, &weights(0)).await?;
+    ensure!(direct.commits("main").await?[0]["id"] == old, "it made an empty commit");
+
+    let log = json!([{ "id": old, "title": "Save", "message": "", "authors": [], "date": "2027-01-01T00:00:00.000Z" }]);
+    let log = Lie::answer("", log).only(|_, path| path.contains("/commits/"));
+    let _stale = [Lie::refs(ID, direct.refs().await?), log].map(|lie| liar.tell(lie));
+    direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+    match push(&world.gateway, ID, &weights(0)).await {
+        Ok(()) => ensure_file(&direct, "main", WEIGHTS, &weights(0)).await,
+        Err(_) => ensure_file(&direct, "main", WEIGHTS, &weights(1)).await,
+    }
+}

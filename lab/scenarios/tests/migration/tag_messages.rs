@@ -1,0 +1,132 @@
+//! The messages of tags, on either side of a switch.
+
+use anyhow::{Result, bail};
+use lab_cluster::Lie;
+use lab_driver::Repository;
+use lab_scenarios::overtake;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::world::{Setup, World};
+
+#[tokio::test]
+async fn a_tag_keeps_its_message_until_it_is_deleted() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model("ada/model").await?;
+    let send = async |method, route: &str, body: Value| {
+        let request = model.client().request(method, &model.api(route)).json(&body);
+        anyhow::Ok(request.send().await?.error_for_status()?)
+    };
+    let message_of = async |tag: &str| {
+        let refs = send(Method::GET, "refs?include_messages=1", Value::Null).await?;
+        let refs: Value = refs.json().await?;
+        let listed = refs["tags"].as_array().into_iter().flatten().find(|it| it["name"] == tag);
+        anyhow::Ok(listed.expect("the tag is listed")["message"].clone())
+    };
+    for side in ["before", "after"] {
+        let remade = format!("{side}-remade");
+        for tag in [side, &remade] {
+            send(Method::POST, "tag/main", json!({ "tag": tag, "message": "Words" })).await?;
+            assert_eq!(message_of(tag).await?, "Words");
+        }
+        send(Method::DELETE, &format!("tag/{remade}"), Value::Null).await?;
+        send(Method::POST, "tag/main", json!({ "tag": remade })).await?;
+        if side == "before" {
+            world.switch_all().await?;
+        }
+        assert_eq!(message_of(side).await?, "Words");
+        assert_eq!(message_of(&remade).await?, Value::Null);
+    }
+    Ok(())
+}
+
+/// Makes the tag `v1` with these words, or deletes it.
+async fn change(model: &Repository, words: Option<&str>) -> Result<()> {
+    let Some(words) = words else { return Ok(model.delete_tag("v1").await?) };
+    let tag = json!({ "tag": "v1", "message": words });
+    Ok(model.client().post(&model.api("tag/main"), &tag).await.map(drop)?)
+}
+
+#[tokio::test]
+async fn a_tag_has_the_message_of_its_last_creation_whichever_write_is_late() -> Result<()> {
+    let world = World::start().await?;
+    let other = world.another_gateway().await?;
+    let (old, new, no_words, deletion) = (Some("Old"), Some("New"), Some(""), None);
+    let (late_answer, late_request) = ("write-after-forward", "write-before-forward");
+    let cases: [(&[_], _, _, &[_], _); 5] = [
+        (&[old], late_answer, deletion, &[new], new),
+        (&[], late_answer, old, &[deletion, new], new),
+        (&[], late_answer, old, &[deletion, no_words], None),
+        (&[], late_request, new, &[old, deletion], new),
+        (&[old], late_request, new, &[deletion, old, deletion], new),
+    ];
+    for (number, (before, gate, late, meanwhile, expected)) in cases.into_iter().enumerate() {
+        let model = world.old_model(&format!("ada/model-{number}")).await?;
+        let make_all = async |writes: &[Option<&str>]| {
+            for words in writes {
+                change(&model.at(&other.url), *words).await?;
+            }
+            Ok(())
+        };
+        make_all(before).await?;
+        let gate = world.gateway.gates.close(gate)?;
+        overtake(gate, change(&model, late), make_all(meanwhile)).await?.0?;
+        let refs = model.client().get(&model.api("refs?include_messages=1")).await?;
+        assert_eq!(refs["tags"][0]["message"].as_str(), expected, "in case {number}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_tag_keeps_its_message_through_a_rename() -> Result<()> {
+    for is_switched in [false, true] {
+        let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+        change(&world.old_model("ada/old").await?, Some("Words")).await?;
+        let names = json!({ "fromRepo": "ada/old", "toRepo": "ada/new" });
+        world.direct("ada/old").client().post("/api/repos/move", &names).await?;
+        if is_switched {
+            world.switch_all().await?;
+        }
+        let model = world.model("ada/new");
+        let refs = model.client().get(&model.api("refs?include_messages=1")).await?;
+        assert_eq!(refs["tags"][0]["message"], "Words");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_rename_gives_a_new_tag_no_message_of_a_deleted_one() -> Result<()> {
+    for is_deleted_directly in [true, false] {
+        let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+        change(&world.old_model("ada/old").await?, Some("Words")).await?;
+        let names = json!({ "fromRepo": "ada/old", "toRepo": "ada/new" });
+        world.direct("ada/old").client().post("/api/repos/move", &names).await?;
+        let (model, direct) = (world.model("ada/new"), world.direct("ada/new"));
+        let (deleter, maker) =
+            if is_deleted_directly { (&direct, &model) } else { (&model, &direct) };
+        deleter.delete_tag("v1").await?;
+        maker.create_tag("v1", "main").await?;
+        let refs = model.client().get(&model.api("refs?include_messages=1")).await?;
+        assert_eq!(
+            (&refs["tags"][0]["name"], &refs["tags"][0]["message"]),
+            (&json!("v1"), &Value::Null)
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_tag_does_not_wait_for_the_repository_that_has_taken_an_old_name() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    world.old_model("ada/old").await?.info("main").await?;
+    let names = json!({ "fromRepo": "ada/old", "toRepo": "ada/new" });
+    world.direct("ada/old").client().post("/api/repos/move", &names).await?;
+    let model = world.model("ada/new");
+    model.info("main").await?;
+    world.model("ada/old").create(false).await?;
+    let failing = liar.tell(Lie::refuse(|_, path| path.contains("ada/old"), 500, "Down"));
+    tokio::select! {
+        made = model.create_tag("v1", "main") => Ok(made?),
+        _ = failing.told(5) => bail!("the tag is held"),
+    }
+}

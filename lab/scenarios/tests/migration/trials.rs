@@ -1,0 +1,444 @@
+//! A limit that the legacy hub shows in only one repository is not lost at the switch.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use lab_cluster::{Liar, Lie, Lying};
+use lab_driver::Client;
+use lab_scenarios::eventually;
+use tokio::time::timeout;
+
+use crate::attachment::restart_with;
+use crate::rights::{ensure_closed, ensure_readable, import, is_refused, secret, through};
+use crate::salvage::legacy_id;
+use crate::withdrawn::CAT;
+use crate::world::{Setup, WEIGHTS, World, status, write_note};
+
+/// A world with three private repositories of `lab`, in which no gateway has seen Cat's token.
+async fn with_three() -> Result<(World, Liar)> {
+    let legacy =
+        &["--user=cat:hf_cat:lab", "--user=dan:hf_reader:lab", "--reading-members=dan:lab"];
+    let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    for id in ["lab/a", "lab/b", "lab/c"] {
+        secret(&world, id).await?;
+    }
+    Ok((world, liar))
+}
+
+/// Lets Cat's token only read in the last of them.
+fn limit_cat(liar: &Liar) -> Lying {
+    liar.tell(Lie::demoted(CAT, "hf_reader").only(|_, path| path.contains("/lab/c")))
+}
+
+async fn ensure_cat_does_not_write(world: &World) -> Result<()> {
+    ensure!(is_refused(write_note(&through(world, CAT, "lab/c"), "mine").await), "Cat may write");
+    Ok(write_note(&world.model("lab/c"), "Ada may").await.map(drop)?)
+}
+
+#[tokio::test]
+async fn a_token_is_tried_on_a_repository_that_was_made_after_it_was_seen() -> Result<()> {
+    let legacy = &["--user=ada:hf_narrow", "--narrow-tokens=hf_narrow:ada/one"];
+    let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    secret(&world, "ada/one").await?;
+    ensure_readable(&through(&world, "hf_narrow", "ada/one")).await?;
+    secret(&world, "ada/two").await?;
+    world.migrate(&["start"]).await?;
+    world.blocked_by("unknown-rights").await?;
+    world.migrate(&["waive", "*", "unknown-rights"]).await?;
+    world.switch_all().await?;
+    ensure_closed(&through(&world, "hf_narrow", "ada/two")).await
+}
+
+#[tokio::test]
+async fn a_token_that_is_first_seen_after_the_switch_is_tried_on_every_repository() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    let _limit = limit_cat(&liar);
+    world.switch_all().await?;
+    ensure_cat_does_not_write(&world).await
+}
+
+#[tokio::test]
+async fn verify_finds_a_limit_that_was_set_after_the_switch() -> Result<()> {
+    let (mut world, liar) = with_three().await?;
+    ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    world.switch_all().await?;
+    let _limit = limit_cat(&liar);
+    world.turn_off().await?;
+    world.gateway.process.restart().await?;
+    ensure_cat_does_not_write(&world).await
+}
+
+#[tokio::test]
+async fn a_repository_that_refuses_the_operator_too_shows_no_limit() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    world.switch_all().await?;
+    let _closed = liar.tell(Lie::refuse(|_, path| path.starts_with("/lab/c.git/"), 403, ""));
+    Ok(write_note(&through(&world, CAT, "lab/a"), "mine").await.map(drop)?)
+}
+
+#[tokio::test]
+async fn a_token_that_is_first_seen_just_before_the_seal_is_tried_too() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    let _limit = limit_cat(&liar);
+    let sealing = world.worker.gates.close("worker-sealing")?;
+    world.migrate(&["start", "--repository", "lab/c"]).await?;
+    sealing.reached().await?;
+    ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    sealing.open();
+    world.blocked_by("unknown-rights").await?;
+    ensure_cat_does_not_write(&world).await
+}
+
+#[tokio::test]
+async fn a_repository_in_which_the_hub_fails_for_everybody_keeps_no_new_token_out() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    world.switch_all().await?;
+    let _broken = liar.tell(Lie::refuse(|_, path| path.starts_with("/lab/c.git/"), 500, ""));
+    // Its trials outlast the time after which a silent hub is taken to be off.
+    Ok(write_note(&through(&world, CAT, "lab/a"), "mine").await.map(drop)?)
+}
+
+/// Refuses everybody who asks for a large file of the last repository.
+fn close_the_last(liar: &Liar) -> Lying {
+    liar.tell(Lie::refuse(|_, path| path.starts_with("/lab/c.git/"), 403, ""))
+}
+
+#[tokio::test]
+async fn a_trial_that_shows_nothing_gives_no_right_until_it_has_been_repeated() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    world.switch_all().await?;
+    let closed = close_the_last(&liar);
+    write_note(&through(&world, CAT, "lab/a"), "mine").await?;
+    ensure!(status(write_note(&through(&world, CAT, "lab/c"), "mine").await) == 503);
+    closed.end();
+    write_note(&through(&world, CAT, "lab/c"), "mine").await?;
+    let _outage = liar.tell(Lie::refuse(|_, _| true, 503, ""));
+    Ok(write_note(&through(&world, CAT, "lab/c"), "still mine").await.map(drop)?)
+}
+
+#[tokio::test]
+async fn nor_does_one_before_the_switch() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    let closed = close_the_last(&liar);
+    world.switch_all().await?;
+    closed.end();
+    let _limit = limit_cat(&liar);
+    ensure_cat_does_not_write(&world).await
+}
+
+#[tokio::test]
+async fn a_late_token_is_tried_on_more_than_a_thousand_repositories() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    let names = stream::iter(0..1000).map(|number| world.direct(&format!("lab/b{number}")));
+    let creations = names.map(async |model| model.create(true).await).buffered(8);
+    creations.try_collect::<Vec<_>>().await?;
+    world.migrate(&["start"]).await?;
+    world.migrate(&["wait"]).await?;
+    let _limit = limit_cat(&liar);
+    ensure!(write_note(&through(&world, CAT, "lab/c"), "mine").await.is_err(), "Cat may write");
+    Ok(write_note(&world.model("lab/c"), "Ada may").await.map(drop)?)
+}
+
+#[tokio::test]
+async fn a_token_that_gains_rights_just_before_the_seal_is_tried_again() -> Result<()> {
+    let (mut world, liar) = with_three().await?;
+    let reader = liar.tell(Lie::demoted(CAT, "hf_reader").only(|_, path| path.contains("/lab/")));
+    let cats = Client::new(&world.legacy.url).token(CAT).model("cat/own");
+    cats.create(true).await?;
+    ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    let sealing = world.worker.gates.close("worker-sealing")?;
+    world.migrate(&["start", "--repository", "lab/c"]).await?;
+    sealing.reached().await?;
+    reader.end();
+    let _limit = limit_cat(&liar);
+    world.gateway.process.launch.arguments.push("--legacy-token-lifetime=100ms".into());
+    world.gateway.process.restart().await?;
+    let model = through(&world, CAT, "lab/a");
+    eventually("Cat has been promoted", async || Ok(write_note(&model, "mine").await.is_ok()))
+        .await?;
+    sealing.open();
+    world.blocked_by("unknown-rights").await
+}
+
+#[tokio::test]
+async fn a_broken_repository_among_the_first_that_are_tried_keeps_no_new_token_out() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    let _broken = liar.tell(Lie::refuse(|_, path| path.contains("/lab/a"), 500, ""));
+    ensure_readable(&through(&world, CAT, "lab/b")).await
+}
+
+#[tokio::test]
+async fn a_token_that_cannot_be_read_at_the_switch_has_no_rights_there_until_it_is_tried()
+-> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--narrow-tokens=hf_cat:lab/a"];
+    let (mut world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    secret(&world, "lab/a").await?;
+    ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    let _renewed = liar.tell(Lie::demoted("hf_renewed", lab_cluster::LEGACY_TOKEN));
+    for node in [&mut world.gateway, &mut world.worker] {
+        node.process.launch.environment.push(("TESSERA_LEGACY_TOKEN".into(), "hf_renewed".into()));
+        node.process.restart().await?;
+    }
+    secret(&world, "lab/b").await?;
+    // Ada's was seen when there was nothing to try it on.
+    world.migrate(&["waive", "*", "unknown-rights"]).await?;
+    world.switch_all().await?;
+    ensure_readable(&world.model("lab/b")).await?;
+    let notes = world.turn_off().await?;
+    restart_with(&mut world.gateway, None).await?;
+    eventually("it serves", async || Ok(ensure_readable(&world.model("lab/b")).await.is_ok()))
+        .await?;
+    ensure_closed(&through(&world, CAT, "lab/b")).await?;
+    ensure!(notes.iter().any(|it| it.contains("of cat in models/lab/")), "{notes:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_switched_repository_that_the_hub_has_lost_needs_no_trial_once_that_is_waived()
+-> Result<()> {
+    let (world, _liar) = with_three().await?;
+    world.switch_all().await?;
+    world.direct("lab/c").delete().await?;
+    let model = through(&world, CAT, "lab/c");
+    ensure!(status(write_note(&model, "mine").await) == 503);
+    world.migrate(&["waive", "lab/c", "denied"]).await?;
+    Ok(write_note(&model, "mine").await.map(drop)?)
+}
+
+#[tokio::test]
+async fn a_download_waits_for_a_trial_that_fails_but_not_for_one_that_is_answered() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    world.switch_all().await?;
+    world.direct("lab/c").delete().await?;
+    let broken = liar.tell(Lie::refuse(|_, path| path.starts_with("/lab/b.git/"), 500, ""));
+    ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    let (lost, held) = (through(&world, CAT, "lab/c"), through(&world, CAT, "lab/b"));
+    // A request that is held gets its answer after two minutes.
+    let refusal = timeout(Duration::from_secs(60), lost.resolve("main", WEIGHTS)).await;
+    ensure!(refusal.is_ok_and(|it| status(it) == 503), "it was held");
+    let mut download = pin!(held.resolve("main", WEIGHTS));
+    ensure!(timeout(Duration::from_secs(5), &mut download).await.is_err(), "it was not held");
+    broken.end();
+    Ok(download.await.map(drop)?)
+}
+
+async fn copy_all(world: &World) -> Result<()> {
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await.map(drop)
+}
+
+async fn lose_and_salvage(world: &World, name: &str) -> Result<()> {
+    let id = legacy_id(&world.direct(name)).await?;
+    world.direct(name).delete().await?;
+    world.migrate(&["salvage", name, &id]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_limit_outlasts_a_salvage_whether_the_token_or_the_copy_came_first() -> Result<()> {
+    for is_copy_first in [false, true] {
+        let (world, liar) = with_three().await?;
+        let _limit = limit_cat(&liar);
+        ensure_readable(&world.model("lab/a")).await?;
+        if is_copy_first {
+            copy_all(&world).await?;
+        }
+        ensure_readable(&through(&world, CAT, "lab/a")).await?;
+        copy_all(&world).await?;
+        let tokens = || world.gateway.operator.run(&["token", "list"]);
+        eventually("Cat's limit is known", async || Ok(tokens().await?.contains("unknown")))
+            .await?;
+        lose_and_salvage(&world, "lab/c").await?;
+        ensure_cat_does_not_write(&world).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_limit_outlasts_the_salvage_of_a_copy_whose_worker_got_no_further() -> Result<()> {
+    for is_token_first in [true, false] {
+        let (mut world, liar) = with_three().await?;
+        let _limit =
+            liar.tell(Lie::demoted(CAT, "hf_reader").only(|_, path| path.contains("/lab/d")));
+        if is_token_first {
+            ensure_readable(&through(&world, CAT, "lab/a")).await?;
+        }
+        let writing = world.worker.gates.close("worker-before-refs")?;
+        let imported = world.worker.gates.close("worker-before-seal")?;
+        world.direct("lab/d").create(true).await?;
+        // It is hidden from the sample on which a new token is tried.
+        let _unlisted = liar.tell(Lie::unlisted("lab/d"));
+        world.migrate(&["start", "--repository", "lab/d"]).await?;
+        writing.reached().await?;
+        write_note(&through(&world, CAT, "lab/a"), "mine").await.ok();
+        writing.open();
+        imported.reached().await?;
+        world.worker.process.kill();
+        lose_and_salvage(&world, "lab/d").await?;
+        // A node that has just started goes by no earlier record of the token.
+        world.gateway.process.restart().await?;
+        let outcome = write_note(&through(&world, CAT, "lab/d"), "mine").await;
+        ensure!(is_refused(outcome), "Cat may write");
+        write_note(&world.model("lab/d"), "Ada may").await?;
+    }
+    Ok(())
+}
+
+/// A known issue, and expected to fail: `journal/bugs/paused_copy_widens_token.md`.
+#[tokio::test]
+#[should_panic = "Cat may write"]
+async fn a_limit_outlasts_the_salvage_of_a_copy_whose_worker_died_just_after_its_refs() {
+    let may_write = async {
+        let (mut world, liar) = with_three().await?;
+        let _limit =
+            liar.tell(Lie::demoted(CAT, "hf_reader").only(|_, path| path.contains("/lab/d")));
+        let writing = world.worker.gates.close("worker-before-refs")?;
+        let written = world.worker.gates.close("worker-after-refs")?;
+        world.direct("lab/d").create(true).await?;
+        let _unlisted = liar.tell(Lie::unlisted("lab/d"));
+        world.migrate(&["start", "--repository", "lab/d"]).await?;
+        writing.reached().await?;
+        write_note(&through(&world, CAT, "lab/a"), "mine").await.ok();
+        writing.open();
+        written.reached().await?;
+        world.worker.process.kill();
+        lose_and_salvage(&world, "lab/d").await?;
+        world.gateway.process.restart().await?;
+        anyhow::Ok(write_note(&through(&world, CAT, "lab/d"), "mine").await.is_ok())
+    };
+    assert!(!may_write.await.unwrap(), "Cat may write");
+}
+
+#[tokio::test]
+async fn a_token_is_tried_on_a_copy_that_returns_during_a_pause() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    copy_all(&world).await?;
+    world.migrate(&["pause"]).await?;
+    let lies = [Lie::no_repository("lab/c"), Lie::unlisted("lab/c")].map(|it| liar.tell(it));
+    // The earlier lie is the one that is told.
+    let _limit = limit_cat(&liar);
+    // This drops nothing, but it has the hub asked about that name.
+    world.migrate(&["drop", "lab/c", "no-such-id"]).await.ok();
+    write_note(&through(&world, CAT, "lab/a"), "mine").await?;
+    ensure!(world.migrate(&["set-aside"]).await?.to_string().contains("lab/c"));
+    drop(lies);
+    ensure_readable(&world.model("lab/c")).await?;
+    let tokens = || world.gateway.operator.run(&["token", "list"]);
+    eventually("Cat's limit is known", async || Ok(tokens().await?.contains("unknown"))).await?;
+    lose_and_salvage(&world, "lab/c").await?;
+    ensure_cat_does_not_write(&world).await
+}
+
+/// A known issue, and expected to fail: `journal/bugs/false_denial_excuses_a_trial.md`.
+#[tokio::test]
+#[should_panic = "Cat may write"]
+async fn a_token_is_tried_on_a_copy_that_returns_just_before_a_pause() {
+    let may_write = async {
+        let (mut world, liar) = with_three().await?;
+        copy_all(&world).await?;
+        // So no worker reaches the copy between its return and the pause.
+        world.worker.process.kill();
+        let lies = [Lie::no_repository("lab/c"), Lie::unlisted("lab/c")].map(|it| liar.tell(it));
+        let _limit = limit_cat(&liar);
+        world.migrate(&["drop", "lab/c", "no-such-id"]).await.ok();
+        write_note(&through(&world, CAT, "lab/a"), "mine").await?;
+        ensure!(world.migrate(&["set-aside"]).await?.to_string().contains("lab/c"));
+        drop(lies);
+        ensure_readable(&world.model("lab/c")).await?;
+        world.migrate(&["pause"]).await?;
+        lose_and_salvage(&world, "lab/c").await?;
+        anyhow::Ok(write_note(&through(&world, CAT, "lab/c"), "mine").await.is_ok())
+    };
+    assert!(!may_write.await.unwrap(), "Cat may write");
+}
+
+#[tokio::test]
+async fn a_trial_of_a_copy_that_shows_nothing_gives_no_right_after_its_salvage() -> Result<()> {
+    let (mut world, liar) = with_three().await?;
+    ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    world.direct("lab/d").create(true).await?;
+    let _closed = liar.tell(Lie::refuse(|_, path| path.starts_with("/lab/d.git/"), 403, ""));
+    copy_all(&world).await?;
+    lose_and_salvage(&world, "lab/d").await?;
+    // A node that has just started repeats the token's trials at once.
+    world.gateway.process.restart().await?;
+    let model = through(&world, CAT, "lab/d");
+    ensure!(status(write_note(&model, "mine").await) == 503);
+    import(&world, "hf_cat cat lab", &["--only=models/lab/d"]).await?;
+    eventually("Cat may write", async || Ok(write_note(&model, "mine").await.is_ok())).await
+}
+
+/// Copies more repositories than a token's record can name, in none of which anybody may write.
+async fn copy_closed(world: &World, liar: &Liar) -> Result<Lying> {
+    let names = stream::iter(0..260).map(|number| world.direct(&format!("lab/closed{number}")));
+    let creations = names.map(async |model| model.create(true).await).buffered(8);
+    creations.try_collect::<Vec<_>>().await?;
+    let is_closed = |path: &str| path.starts_with("/lab/closed") && path.contains(".git/");
+    let closed = liar.tell(Lie::refuse(move |_, path| is_closed(path), 403, ""));
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.migrate(&["wait"]).await.map(|_| closed)
+}
+
+#[tokio::test]
+async fn a_trial_of_a_copy_counts_although_the_tokens_record_is_full() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    ensure_readable(&world.model("lab/a")).await?;
+    let _closed = copy_closed(&world, &liar).await?;
+    world.direct("lab/closed-last").create(true).await?;
+    copy_all(&world).await?;
+    lose_and_salvage(&world, "lab/closed-last").await?;
+    let model = world.model("lab/closed-last");
+    ensure!(status(write_note(&model, "mine").await) == 503, "Ada may write");
+    model.refs().await?;
+    import(&world, "hf_ada ada lab", &["--only=models/lab/closed-last"]).await?;
+    eventually("Ada may write", async || Ok(write_note(&model, "mine").await.is_ok())).await
+}
+
+#[tokio::test]
+async fn a_late_tokens_trials_end_although_it_cannot_name_every_closed_copy() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    world.migrate(&["start", "--repository", "lab/a"]).await?;
+    world.wait().await?;
+    let _closed = copy_closed(&world, &liar).await?;
+    let model = through(&world, CAT, "lab/new");
+    eventually("Cat may create", async || Ok(model.create(true).await.is_ok())).await?;
+    lose_and_salvage(&world, "lab/closed0").await?;
+    let outcome = write_note(&through(&world, CAT, "lab/closed0"), "mine").await;
+    ensure!(status(outcome) == 503, "Cat may write");
+    Ok(write_note(&through(&world, CAT, "lab/a"), "mine").await.map(drop)?)
+}
+
+#[tokio::test]
+async fn a_limit_outlasts_a_recovery() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    let _limit = liar.tell(Lie::demoted(CAT, "hf_reader").only(|_, path| path.contains("/lab/d")));
+    ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    world.switch_all().await?;
+    world.model("lab/d").create(true).await?;
+    secret(&world, "lab/d").await?;
+    world.migrate(&["recover", "lab/d", "lab/old"]).await?;
+    ensure!(
+        is_refused(write_note(&through(&world, CAT, "lab/old"), "mine").await),
+        "Cat may write"
+    );
+    Ok(write_note(&world.model("lab/old"), "Ada may").await.map(drop)?)
+}
+
+/// A known issue, and expected to fail: `journal/bugs/token_after_loss_is_untried.md`.
+#[tokio::test]
+#[should_panic = "Cat may write"]
+async fn a_limit_outlasts_a_loss_that_comes_before_its_token_is_seen() {
+    let may_write = async {
+        let (world, liar) = with_three().await?;
+        let _limit = limit_cat(&liar);
+        copy_all(&world).await?;
+        lose_and_salvage(&world, "lab/c").await?;
+        import(&world, "hf_cat cat lab", &["--same-accounts"]).await?;
+        anyhow::Ok(write_note(&through(&world, CAT, "lab/c"), "mine").await.is_ok())
+    };
+    assert!(!may_write.await.unwrap(), "Cat may write");
+}
