@@ -9,7 +9,7 @@ addresses and paths too. So could `/health/ready` on the clients' address, and t
 legacy hub.
 
 **Fix.** Every error of the hub reaches a user through `Error::for_users`, which replaces the message of a failed engine, disk or
-connection to the legacy hub by fixed words. The same goes for a damaged pack, whose message has its key. The log keeps the whole message. The other two give their reasons only on the admin
+connection to the legacy hub by fixed words. The same goes for a damaged pack, whose message has its key, though [an upload that relies on one](upload_meets_damage_twice.md) is told its hash. The log keeps the whole message. The other two give their reasons only on the admin
 address.
 
 **Test.** `a_failing_cell_is_not_named_to_users` and `a_node_that_does_not_serve_tells_clients_no_address`.

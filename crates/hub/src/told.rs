@@ -18,6 +18,11 @@ impl Error {
     /// The message, with nothing in it that is for operators alone.
     pub fn for_users(&self) -> String {
         let fixed = match self {
+            // As for any other pack that an upload can no longer rely on, so that its client can tell a
+            // second fault from the first.
+            &Self::StaleChunks(StoreError::Damaged { pack, .. }) => {
+                Some(Self::StaleChunks(StoreError::Gone { pack }).to_string())
+            }
             Self::Store(error)
             | Self::StaleChunks(error)
             | Self::Catalog(CatalogError::Store(error))

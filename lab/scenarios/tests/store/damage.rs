@@ -139,6 +139,28 @@ async fn no_upload_is_acknowledged_on_the_strength_of_damage_that_a_cache_hides(
 }
 
 #[tokio::test]
+async fn uploads_that_meet_damage_in_different_packs_are_refused_in_different_words() -> Result<()>
+{
+    let mut refusals = Vec::new();
+    for seed in [1, 2] {
+        let scene = Scene::start().await?;
+        let first = noise(seed, 3 * MIB);
+        scene.model.push(Protocol::WholeFile, "main", "weights", first.clone()).await?;
+        let (path, mut stored) = pack(&scene)?;
+        stored[MIB] ^= 1;
+        fs::write(path, stored)?;
+
+        let second = [first, noise(3, MIB)].concat();
+        let pushed = scene.model.push(Protocol::Xet, "main", "second", second).await;
+        let refusal = pushed.expect_err("it names a damaged chunk").to_string();
+        assert!(refusal.contains("run it again, and they will be sent"), "{refusal}");
+        refusals.push(refusal.split_once("run it again").map(|(_, cause)| cause.to_owned()));
+    }
+    assert_ne!(refusals[0], refusals[1]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_flipped_bit_in_the_metadata_is_not_believed() -> Result<()> {
     const TEXT: &[u8] = b"a small file lives in its root";
     // A bit of a file's content, and then a bit of its path in the tree.
