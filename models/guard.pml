@@ -1,6 +1,7 @@
 /* Starting and replacing the members of a group (crates/metadata/src/guard/mod.rs).
  * One disk goes bad, once: it is rolled back, becomes unreadable, or gets a flipped bit, which a
- * leader passes on to a member that is behind. Besides, any member may crash at any time. A log is
+ * leader sends to a member that is behind. That one refuses it (arrival.rs), but once the kernel
+ * may stop etcd too late. Besides, any member may crash at any time. A log is
  * a count of writes, and `acknowledged` is the longest that two members have shared. */
 #define WRITES 2
 #define NEXT(m) ((m + 1) % 3)
@@ -12,7 +13,8 @@ bool running[3] = true;
 bool flipped[3];          /* a record in it fails its checksum */
 bool unreadable[3];       /* etcd fails on its files at every start */
 bool crashed[3];          /* etcd has panicked, perhaps many times, for a reason of its own */
-bool has_gone_bad;
+bool starting[3];        /* it has not caught up since its start */
+bool has_gone_bad, was_stopped_late;
 
 #ifdef BUG_A_CRASH_HIDES_THE_LOG
 #define HAS_LOG(m) (!unreadable[m] && !crashed[m])
@@ -30,21 +32,39 @@ bool has_gone_bad;
 #define ARE_SOUND(one, other) (!flipped[one] && !flipped[other])
 #endif
 
-/* The one with the longer log leads, and may send the other its whole database. */
+#ifdef BUG_A_START_IS_UNCHECKED
+#define IS_CHECKED(m) (!starting[m])
+#else
+#define IS_CHECKED(m) true
+#endif
+
+/* The leader sends its log or its whole database. A refusal is a crash, and changes nothing else. */
+inline catch_up(m, leader) {
+  length[m] = length[leader];
+  if
+  :: skip
+  :: !flipped[leader] || !IS_CHECKED(m) -> flipped[m] = flipped[leader]
+  :: flipped[leader] && !was_stopped_late -> was_stopped_late = true; flipped[m] = true
+  fi;
+  assert(!flipped[0] || !flipped[1] || !flipped[2])
+}
+
+/* The one with the longer log leads. */
 inline elect(one, other) {
   assert(length[one] >= acknowledged || length[other] >= acknowledged);
   if
-  :: length[one] > length[other] -> length[other] = length[one]; if :: flipped[other] = flipped[one] :: skip fi
-  :: length[other] > length[one] -> length[one] = length[other]; if :: flipped[one] = flipped[other] :: skip fi
+  :: length[one] > length[other] -> catch_up(other, one)
+  :: length[other] > length[one] -> catch_up(one, other)
   :: else
-  fi
+  fi;
+  starting[one] = false; starting[other] = false
 }
 
 active [3] proctype guard() {
   end: do
   :: atomic { running[_pid] -> running[_pid] = false; if :: crashed[_pid] = true :: skip fi }
   :: atomic { !running[_pid] && !unreadable[_pid] && (IS_AHEAD(_pid, NEXT(_pid)) || IS_AHEAD(_pid, LAST(_pid))) ->
-       running[_pid] = true; crashed[_pid] = false }
+       running[_pid] = true; starting[_pid] = true; crashed[_pid] = false }
   /* The barrier. After it, the member starts on its own disk or is replaced. */
   :: atomic { !running[_pid] && running[NEXT(_pid)] && running[LAST(_pid)] ->
        elect(NEXT(_pid), LAST(_pid));
@@ -54,7 +74,7 @@ active [3] proctype guard() {
           length[_pid] = length[NEXT(_pid)]; flipped[_pid] = flipped[NEXT(_pid)]; unreadable[_pid] = false
        :: else
        fi;
-       running[_pid] = !unreadable[_pid]; crashed[_pid] = false }
+       running[_pid] = !unreadable[_pid]; starting[_pid] = true; crashed[_pid] = false }
   :: atomic { running[_pid] && running[NEXT(_pid)] ->
        elect(_pid, NEXT(_pid));
        if

@@ -15,10 +15,10 @@ A first version had the signal sent to the process. On a busy machine its main t
 A member that was sent damage is ended where it stands, and [starts as one that is far behind](slow_restart_spreads_damage.md): its guard first makes the sounder of the other two the leader.
 A pause and a crash are steps that `models/guard.pml` allows at any time.
 
-A member that is starting still takes what it is sent, since it could never return if both others had the same damage. And a thread that began after the guard last looked stops only when an older one has run.
-The earlier fixes stay for those cases, and for a kernel without `F_NOTIFY`, of which the guard warns. They are still races, so the first case is the known issue `starting_member_takes_damage`.
+At first this [left out a member that was starting](starting_member_takes_damage.md). A thread that began after the guard last looked stops only when an older one has run.
+The earlier fixes stay for that case, and for a kernel without `F_NOTIFY`, of which the guard warns.
 
 **Test.** `a_member_takes_no_damaged_database_although_every_guard_stands_still`. `a_member_takes_a_sound_database_without_a_restart` keeps honest work going, and passed before the fix too.
 
-**Cost.** A member answers nothing while its guard reads a database that has arrived, and for a moment after a defragmentation. If the file is damaged, or takes over 25 seconds to read, the member is
+**Cost.** A member answers nothing while its guard reads a database that has arrived, and for a moment after a defragmentation. If the file is damaged, the member is
 sent another, and needs both others to start. If one of them is gone for good, the operator must vouch. The guard lists two folders twenty times a second, and holds a file open for each of etcd's threads. None of that was timed on a full group.

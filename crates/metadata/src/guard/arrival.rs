@@ -1,11 +1,12 @@
-//! Keeps a member that is in service from taking a damaged database in place of its own.
+//! Keeps a member from taking a damaged database in place of its own.
 //!
 //! etcd checks nothing that its leader sends, and does not wait for any guard. But it renames the
 //! file once it has all of it, and before it uses it. So a [`Tripwire`] stops etcd at every
 //! rename in that folder. It goes on only when its guard has read the file, however late that is.
 //!
 //! A member that was sent a damaged database is ended where it stands. It then starts like any
-//! other that is far behind, after its guard has made the sounder of the other two the leader.
+//! other that is far behind, after its guard has made the sounder of the other two the leader. If
+//! neither is sound, it stays out, since it may hold the last good copy.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tessera_runtime::{compute, fault};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tracing::warn;
 
 use super::bolt;
@@ -24,19 +25,19 @@ use super::tripwire::Tripwire;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// A leader keeps its log for 30 seconds after it has sent a database. A member that is held for
-/// longer may need another, and so never catch up.
-const READING_PATIENCE: Duration = Duration::from_secs(25);
-
 /// How the name of a database ends between its arrival and its use.
 const ARRIVED: &str = ".snap.db";
 
-/// The databases in a folder, each with its inode.
-type Databases = BTreeSet<(PathBuf, u64)>;
+/// How the names end that etcd gives in that folder. As it starts, it may set a broken file aside.
+const RENAMED: [&str; 2] = ["db", ".broken"];
 
-/// Returns, with `etcd` stopped, once it has been sent a database that is not shown to be sound.
-pub(super) async fn until_unsound(folder: &Path, etcd: Pid) {
-    let mut known = databases(folder).unwrap_or_default();
+/// Paths, each with its inode.
+type Files = BTreeSet<(PathBuf, u64)>;
+
+/// Returns, with `etcd` stopped, once it has been sent a database that is not shown to be sound,
+/// and that it may not take all the same.
+pub(super) async fn until_unsound(folder: &Path, etcd: Pid, may_take: impl AsyncFn() -> bool) {
+    let mut known = renamed(folder).unwrap_or_default();
     let mut tripwire = Tripwire::new(folder, etcd);
     if let Err(error) = tripwire.renew() {
         warn!(%error, "the kernel cannot stop etcd, which may take a database before it is read");
@@ -45,15 +46,16 @@ pub(super) async fn until_unsound(folder: &Path, etcd: Pid) {
         sleep(LOOK_INTERVAL).await;
         // If it fails, the next look tries again.
         let _ = tripwire.renew();
-        if !databases(folder).is_ok_and(|present| !present.is_subset(&known)) {
+        if !renamed(folder).is_ok_and(|present| !present.is_subset(&known)) {
             continue;
         }
         fault::gate("guard.read_sent").await;
         stop(etcd).await;
         // If the folder cannot be listed, the next look tries again.
-        let Ok(present) = databases(folder) else { continue };
+        let Ok(present) = renamed(folder) else { continue };
         for (path, _) in present.difference(&known) {
-            if path.to_string_lossy().ends_with(ARRIVED) && !is_sound(path.clone()).await {
+            let has_arrived = path.to_string_lossy().ends_with(ARRIVED);
+            if has_arrived && !is_sound(path.clone()).await && !may_take().await {
                 return;
             }
         }
@@ -64,11 +66,11 @@ pub(super) async fn until_unsound(folder: &Path, etcd: Pid) {
 }
 
 /// Whatever etcd renames in that folder becomes one of these.
-fn databases(folder: &Path) -> io::Result<Databases> {
-    let mut found = Databases::new();
+fn renamed(folder: &Path) -> io::Result<Files> {
+    let mut found = Files::new();
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
-        if entry.file_name().to_string_lossy().ends_with("db") {
+        if RENAMED.iter().any(|end| entry.file_name().to_string_lossy().ends_with(end)) {
             found.insert((entry.path(), entry.ino()));
         }
     }
@@ -85,7 +87,7 @@ async fn stop(etcd: Pid) {
     }
 }
 
+/// It may take its time, since the leader keeps its log until the member has answered for the file.
 async fn is_sound(path: PathBuf) -> bool {
-    let reading = compute(|| bolt::count_failures(&File::open(path).ok()?));
-    timeout(READING_PATIENCE, reading).await == Ok(Some(0))
+    compute(|| bolt::count_failures(&File::open(path).ok()?)).await == Some(0)
 }

@@ -157,14 +157,15 @@ impl Disk {
         self.keep_database()
     }
 
-    /// etcd syncs its files, but not the folders that it makes for them.
+    /// etcd syncs its files, but not the folders that it makes for them. And the database's folder
+    /// must be watched from etcd's first moment.
     pub(super) fn prepare(&self) -> Result<()> {
-        let member = self.etcd_data().join("member");
+        let folder = self.database_folder();
         let sync = |folder| File::open(folder)?.sync_all();
         let mut builder = fs::DirBuilder::new();
         std::os::unix::fs::DirBuilderExt::mode(builder.recursive(true), 0o700);
         let made =
-            builder.create(&member).and_then(|()| member.ancestors().take(3).try_for_each(sync));
+            builder.create(&folder).and_then(|()| folder.ancestors().take(4).try_for_each(sync));
         made.map_err(self.cannot("prepare"))
     }
 

@@ -150,6 +150,12 @@ impl Membership {
         Some(comparison::agree(others).await? && count_failures(&others[0]).await? == 0)
     }
 
+    /// Whether each of the other two is known to have a record that fails its checksum.
+    pub(super) async fn are_both_others_damaged(&self) -> bool {
+        let [one, other] = &self.other_clients;
+        count_failures(one).await > Some(0) && count_failures(other).await > Some(0)
+    }
+
     /// Whether a member with this log might be sent the leader's database in place of its own.
     pub(super) async fn is_far_behind(&self, ours: Option<LogEnd>) -> bool {
         let theirs = self.other_clients.iter().map(|other| Box::pin(status(other)));

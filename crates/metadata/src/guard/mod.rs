@@ -41,6 +41,7 @@ mod wal;
 mod word;
 
 use std::cell::Cell;
+use std::mem;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
@@ -75,6 +76,10 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A comparison fails by chance when etcd compacts in the middle of it.
 const TRIES_TO_COMPARE: usize = 2;
+
+/// After each refusal in a row, a member waits this much longer, since every try is a burden to the others.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(5);
+const MAX_REFUSAL_PAUSE: Duration = Duration::from_secs(300);
 
 const SEE_THE_RUNBOOK: &str = "see \"Members hold different records\" in the runbooks";
 
@@ -130,15 +135,19 @@ impl Guard {
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
         let membership = Membership::new(self)?;
         let (mut stop, mut suspicion, mut failed_starts) = (pin!(stop), Suspicion::default(), 0);
+        let mut refusals = 0;
         loop {
-            let mut daemon = tokio::select! {
-                daemon = self.start(&membership, &mut suspicion) => daemon?,
+            let (mut daemon, ground) = tokio::select! {
+                started = self.start(&membership, &mut suspicion, refusals) => started?,
                 () = &mut stop => return Ok(()),
             };
             let (pid, is_sound) = (daemon.pid(), Cell::new(false));
+            // An operator who has not been told of the damage has not agreed to it.
+            let is_excused = ground == Ground::Vouched && refusals > 0;
+            let earlier_refusals = mem::take(&mut refusals);
             let Ending { status, cause } = tokio::select! {
                 ending = daemon.ending() => ending?,
-                trouble = self.attend(&membership, pid, &is_sound) => {
+                trouble = self.attend(&membership, pid, &is_sound, is_excused) => {
                     match trouble? {
                         Trouble::Broken => {
                             warn!("this member has other records than its group; it is stopped");
@@ -151,7 +160,8 @@ impl Guard {
                             error!("what may be the only sound member is behind; this one waits for it");
                         }
                         Trouble::SentDamage => {
-                            warn!("this member was sent a database that did not pass; it starts again");
+                            refusals = if is_sound.get() { 1 } else { earlier_refusals + 1 };
+                            warn!(refusals, "this member was sent a database that did not pass; it starts again");
                             daemon.kill().await?;
                             continue;
                         }
@@ -172,7 +182,12 @@ impl Guard {
         }
     }
 
-    async fn start(&self, membership: &Membership, suspicion: &mut Suspicion) -> Result<Daemon> {
+    async fn start(
+        &self,
+        membership: &Membership,
+        suspicion: &mut Suspicion,
+        refusals: u32,
+    ) -> Result<(Daemon, Ground)> {
         // Holding the member's own port also proves that it is stopped.
         let reporter = Reporter::bind(&membership.me.peer).await?;
         let log_end = self.disk.log_end()?.filter(|_| !suspicion.is_disk_unreadable());
@@ -182,7 +197,7 @@ impl Guard {
         let mut report =
             Report { group: self.group.clone(), log_end, name: self.name.clone(), stage };
         let ground = tokio::select! {
-            ground = self.wait_for_ground(membership, &report, is_useless) => ground?,
+            ground = self.wait_for_ground(membership, &report, is_useless, refusals) => ground?,
             never = reporter.serve(&report) => match never {},
         };
         if ground == Ground::Founding {
@@ -203,8 +218,9 @@ impl Guard {
             }
         }
         drop(reporter);
+        fault::gate("guard.start").await;
         info!(?ground, ?log_end, "starting etcd");
-        Daemon::start(self, &membership.me, ground == Ground::Founding)
+        Ok((Daemon::start(self, &membership.me, ground == Ground::Founding)?, ground))
     }
 
     async fn wait_for_ground(
@@ -212,9 +228,14 @@ impl Guard {
         membership: &Membership,
         ours: &Report,
         is_useless: bool,
+        refusals: u32,
     ) -> Result<Ground> {
         info!(log_end = ?ours.log_end, "waiting for the other members, or for an operator's word");
         let barrier = async {
+            if refusals > 1 {
+                error!("this member is sent no sound database; {SEE_THE_RUNBOOK}");
+                sleep(MAX_REFUSAL_PAUSE.min(REFUSAL_PAUSE * (refusals - 1))).await;
+            }
             loop {
                 membership.barrier().await;
                 if !is_useless {
@@ -279,8 +300,31 @@ impl Guard {
         Some(Ground::Replacement)
     }
 
-    /// Sees a started member into service, and says when it has been found sound.
+    /// Watches a member from its start. If it `is_excused`, it may take one damaged database.
     async fn attend(
+        &self,
+        members: &Membership,
+        pid: Pid,
+        is_sound: &Cell<bool>,
+        is_excused: bool,
+    ) -> Result<Trouble> {
+        let is_excused = is_excused || fault::planted("BUG_A_START_IS_UNCHECKED");
+        let (folder, excuse) = (self.disk.database_folder(), Cell::new(is_excused));
+        let may_take = async || {
+            // A learner has nothing to lose, and takes the best that there is.
+            (excuse.take() && !is_sound.get())
+                || (self.disk.is_joining() && members.are_both_others_damaged().await)
+        };
+        let is_checked = !fault::planted("BUG_SKIP_COMPARISON");
+        tokio::select! {
+            biased;
+            () = arrival::until_unsound(&folder, pid, may_take), if is_checked => Ok(Trouble::SentDamage),
+            trouble = self.see_into_service(members, pid, is_sound) => trouble,
+        }
+    }
+
+    /// Sees a started member into service, and says when it has been found sound.
+    async fn see_into_service(
         &self,
         members: &Membership,
         pid: Pid,
@@ -302,14 +346,7 @@ impl Guard {
             () = members.wait_until_long_caught_up() => return Ok(Trouble::Broken),
         }
         self.disk.keep_database()?;
-        let folder = self.disk.database_folder();
-        tokio::select! {
-            biased;
-            () = arrival::until_unsound(&folder, pid), if !fault::planted("BUG_SKIP_COMPARISON") => {
-                Ok(Trouble::SentDamage)
-            }
-            trouble = self.compare_and_watch(members, pid, is_sound) => trouble,
-        }
+        self.compare_and_watch(members, pid, is_sound).await
     }
 
     async fn compare_and_watch(

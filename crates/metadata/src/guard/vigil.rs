@@ -7,7 +7,7 @@
 //!
 //! That guard may be late, so the third member's guard reads the leader's database too.
 //!
-//! Both may be late, and a member that is starting does not [refuse](super::arrival) what it is sent.
+//! Both may be late, and the kernel may fail to stop etcd in time for a [refusal](super::arrival).
 //! So a database that we have taken counts as damaged until it has passed its checksums, however long
 //! that takes, and the one that we had before is kept until then.
 //!

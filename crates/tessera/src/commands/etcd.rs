@@ -49,7 +49,8 @@ enum Verb {
     ///
     /// This is for a group in which one member is gone for good while another is stopped. If the
     /// disk was in fact rolled back, acknowledged writes may be lost. Run it on the guard's machine,
-    /// or in its container. Your word holds for one start, and ends with a reboot.
+    /// or in its container. Your word holds for one start, and ends with a reboot. A member that has
+    /// just refused a damaged database then takes it.
     #[command(after_help = "Examples:\n  tessera etcd vouch --data /var/lib/tessera-etcd")]
     Vouch(Data),
     /// Go on with a group that came back from old disks, and give up the writes that it has lost

@@ -12,6 +12,7 @@ use lab_s3::S3;
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
 use tempfile::TempDir;
+use tessera_metadata::guard::Disk;
 use tessera_metadata::{Error, EtcdEngine, Key, Metadata, Partition, Transaction};
 
 use crate::{MEMBERS, Note, Notebook, ONE_ETCD_GROUP, etcdctl, node_on};
@@ -335,6 +336,102 @@ async fn a_member_takes_no_damaged_database_although_every_guard_stands_still() 
     fs::remove_file(gates.path().join("guard.read_sent"))?;
     eventually("it catches up", catches_up).await?;
     ensure!(holds_the_note(&cluster, paused));
+    Ok(())
+}
+
+/// Restarts a follower, which falls far behind only after its guard has looked at the other two.
+async fn leave_behind_as_it_starts(
+    cluster: &Cluster,
+    gates: &TempDir,
+    [leader, follower, _]: [usize; 3],
+) -> Result<()> {
+    let gate = gates.path().join("guard.start");
+    fs::write(&gate, "")?;
+    let fall_behind = async {
+        let is_held = async || Ok(gates.path().join("guard.start.reached").exists());
+        eventually("its guard is about to start it", is_held).await?;
+        lengthen_log(&cluster.etcd_config().groups[0][leader], ENTRIES_BEYOND_THE_LOG).await?;
+        Ok(fs::remove_file(&gate)?)
+    };
+    future::try_join(restart(cluster, follower), fall_behind).await.map(drop)
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "gates exist only in debug builds")]
+async fn a_member_that_is_starting_takes_no_damaged_database() -> Result<()> {
+    let (options, gates) = guards_held_at(&["guard.read_own", "guard.read_leader"])?;
+    let (cluster, places @ [_, starting, sound]) = damage_the_leader(IN_THE_KEY, options).await?;
+    leave_behind_as_it_starts(&cluster, &gates, places).await?;
+    let catches_up =
+        async || Ok(takes_a_write(&cluster, sound) && takes_a_write(&cluster, starting));
+    eventually("it catches up", catches_up).await?;
+    ensure!(holds_the_note(&cluster, starting));
+    Ok(())
+}
+
+/// The member that is returned is the only sound one. It is stopped, and far behind.
+async fn group_that_has_left_its_good_copy_behind() -> Result<(Cluster, TempDir, usize)> {
+    let (options, gates) = guards_held_at(&["guard.read_own", "guard.read_leader"])?;
+    let (cluster, [leader, follower, good]) = damage_the_leader(IN_THE_KEY, options).await?;
+    flush(&cluster, follower)?;
+    flip(&cluster, follower, IN_THE_KEY)?;
+    flush(&cluster, good)?;
+    cluster.kill(MEMBERS[good]).await?;
+    lengthen_log(&cluster.etcd_config().groups[0][leader], ENTRIES_BEYOND_THE_LOG).await?;
+    Ok((cluster, gates, good))
+}
+
+/// It ends by following "Members hold different records" in `docs/runbooks.md`.
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "gates exist only in debug builds")]
+async fn the_last_good_copy_is_given_up_only_on_an_operators_word() -> Result<()> {
+    let (cluster, _gates, good) = group_that_has_left_its_good_copy_behind().await?;
+    let (disk, log) = (Disk(cluster.data(MEMBERS[good])), cluster.log_file(MEMBERS[good]));
+    let database = || disk.0.join("etcd/member/snap/db").metadata().map(|it| it.ino());
+    let own = database()?;
+    // This word is given before anyone knows of the damage.
+    disk.vouch()?;
+    let complaints =
+        || fs::read_to_string(&log).map(|it| it.matches("is sent no sound database").count());
+    let refuses = async || {
+        ensure!(database()? == own, "it has taken a damaged database");
+        Ok(complaints()? > 0)
+    };
+    tokio::select! {
+        Err(error) = cluster.start(MEMBERS[good]) => return Err(error),
+        refused = eventually("it stays out", refuses) => refused?,
+    }
+
+    // A word is lost if it is given just as the member starts on another ground.
+    let mut answered = 0;
+    let gives_way = async || {
+        if complaints()? > answered {
+            answered = complaints()?;
+            disk.vouch()?;
+        }
+        Ok(database()? != own)
+    };
+    eventually("it takes what it is sent", gives_way).await
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "gates exist only in debug builds")]
+async fn an_empty_member_is_filled_although_both_others_are_damaged() -> Result<()> {
+    let (cluster, _gates, emptied) = group_that_has_left_its_good_copy_behind().await?;
+    cluster.empty_disk(MEMBERS[emptied])?;
+    cluster.start(MEMBERS[emptied]).await?;
+    eventually("it serves", async || Ok(takes_a_write(&cluster, emptied))).await
+}
+
+#[tokio::test]
+async fn a_member_starts_although_etcd_sets_a_broken_file_aside() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    cluster.kill(MEMBERS[0]).await?;
+    let file = cluster.data(MEMBERS[0]).join("etcd/member/snap/0000000000000009-0000000000000099");
+    fs::write(file.with_extension("snap"), "")?;
+    cluster.start(MEMBERS[0]).await?;
+    eventually("it serves", async || Ok(takes_a_write(&cluster, 0))).await?;
+    ensure!(file.with_extension("snap.broken").exists());
     Ok(())
 }
 
