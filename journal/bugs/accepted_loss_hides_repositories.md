@@ -10,4 +10,4 @@
 
 **Test.** `a_repository_that_outlasts_the_loss_of_another_groups_writes_is_listed`.
 
-**Cost.** Such a takeover makes up to two writes for each repository. A loss that nobody accepts mends nothing: `unnoticed_loss_hides_repositories` is a known issue.
+**Cost.** Such a takeover makes up to two writes for each repository. A loss that nobody accepts mends nothing, so [the groups now show each other's losses](unnoticed_loss_hides_repositories.md).

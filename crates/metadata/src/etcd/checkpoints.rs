@@ -22,7 +22,7 @@ use bytes::Bytes;
 use tessera_runtime::{Timestamp, random};
 use tokio::time::{sleep, timeout};
 
-use super::answer::{PROGRESS_KEY, STOPPED_KEY, State, WITNESSED_KEY};
+use super::answer::{PROGRESS_KEY, State, WITNESSED_KEY};
 use super::group::{Freshness, Group};
 use super::runs::{RunFile, count_in};
 use super::wire::{Compare, Relation, RequestOp, TxnRequest};
@@ -91,7 +91,7 @@ impl Checkpoints {
 
     /// Fails unless the group has the last writes that were made from this node's disk.
     pub(super) async fn compare_with_own_disk(&self) -> Result<()> {
-        if self.run_file().is_in_group().await? { Ok(()) } else { self.stop_group().await }
+        if self.run_file().is_in_group().await? { Ok(()) } else { self.group.stop().await }
     }
 
     pub(super) fn run_file(&self) -> RunFile {
@@ -183,15 +183,7 @@ impl Checkpoints {
         if witnessed.token == 0 || ours == witnessed || ours.progress > witnessed.progress {
             return Ok(());
         }
-        self.stop_group().await
-    }
-
-    /// Makes a group that has lost writes refuse every node. It always returns an error.
-    async fn stop_group(&self) -> Result<()> {
-        let stop = vec![RequestOp::put(STOPPED_KEY, Bytes::new())];
-        let stop = TxnRequest { success: stop, ..TxnRequest::default() };
-        self.group.write(vec![RequestOp::txn(stop)]).await?;
-        Err(Error::WentBack { group: self.group.number() })
+        self.group.stop().await
     }
 
     async fn witnessed(&self) -> Result<Checkpoint> {

@@ -15,6 +15,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ use tessera_runtime::fault;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::answer::Answer;
+use super::answer::{Answer, STOPPED_KEY};
 use super::checkpoints::Written;
 use super::confirm::{Confirmation, Opinion};
 use super::disputes::Disputes;
@@ -30,6 +31,7 @@ use super::inspection::disagreement;
 use super::joined::Joined;
 use super::member::{Failure, Member};
 use super::metrics::Metrics;
+use super::neighbours::Neighbours;
 use super::overdraft::Overdraft;
 use super::roster::GROUP_SIZE;
 use super::unanimous::{self, UnanimousReads};
@@ -69,6 +71,7 @@ pub(super) struct Group {
     pub(super) members: Vec<Member>,
     pub(super) joined: Joined,
     pub(super) disputes: Disputes,
+    pub(super) neighbours: Neighbours,
     pub(super) overdraft: Overdraft,
     pub(super) written: watch::Sender<Written>,
     /// Wakes the [inspection](super::inspection) when an answer has shown something amiss.
@@ -107,6 +110,7 @@ impl Group {
             members,
             joined,
             disputes,
+            neighbours: Neighbours::default(),
             overdraft: Overdraft::default(),
             written,
             attention,
@@ -228,6 +232,14 @@ impl Group {
             tracing::warn!(cause, "a write to etcd has an unknown outcome");
             return Ok(None);
         }
+    }
+
+    /// Makes the group, which has lost writes, refuse every node. It always returns an error.
+    pub(super) async fn stop(&self) -> Result<()> {
+        let stop = vec![RequestOp::put(STOPPED_KEY, Bytes::new())];
+        let stop = TxnRequest { success: stop, ..TxnRequest::default() };
+        self.write(vec![RequestOp::txn(stop)]).await?;
+        Err(Error::WentBack { group: self.number() })
     }
 
     /// Notes a batch of commits that is about to be acknowledged, so that it will be witnessed.

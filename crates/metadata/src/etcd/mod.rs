@@ -10,7 +10,7 @@
 //! Where they differ, [`checksums`] decide the [`disputes`] that counting cannot.
 //! [`checkpoints`] keep each group's progress outside it, [`runs`] count each process's writes, a
 //! [`fence`] stops those that it has given up on, and [`inspection`] tells the operator.
-//! A full group gives an [`overdraft`] to the work that makes room.
+//! [`neighbours`] remember each other's progress. A full group gives an [`overdraft`] to the work that makes room.
 
 mod answer;
 pub(crate) mod batches;
@@ -25,6 +25,7 @@ mod joined;
 mod lane;
 pub(crate) mod member;
 mod metrics;
+mod neighbours;
 mod overdraft;
 mod pages;
 mod receipts;
@@ -57,6 +58,7 @@ use self::lane::Lane;
 pub use self::member::EtcdTls;
 use self::member::Member;
 use self::metrics::Metrics;
+use self::neighbours::Neighbours;
 use self::runs::Run;
 use crate::engine::{Change, Engine, Entry, Page, Verdict};
 use crate::{BucketedEngine, Error, Partition, Position, ProgressWitness, Result};
@@ -175,6 +177,7 @@ impl EtcdEngine {
             metrics,
             witness: Arc::default(),
         };
+        Neighbours::introduce(&engine.all_groups());
         Ok(Arc::new(BucketedEngine::new(Arc::new(engine), &settings.bucketed_tables)))
     }
 
@@ -195,6 +198,10 @@ impl EtcdEngine {
         let of =
             |lanes: &Lanes| Checkpoints { group: lanes.group.clone(), witness: witness.clone() };
         self.groups.iter().map(of).collect()
+    }
+
+    fn all_groups(&self) -> Vec<Arc<Group>> {
+        self.groups.iter().map(|lanes| lanes.group.clone()).collect()
     }
 
     fn lanes(&self, partition: Partition) -> &Lanes {
@@ -252,6 +259,7 @@ impl Engine for EtcdEngine {
         let checkpoints = self.checkpoints(&witness);
         future::try_join_all(checkpoints.iter().map(Checkpoints::compare)).await?;
         future::try_join_all(checkpoints.iter().map(Checkpoints::compare_with_own_disk)).await?;
+        neighbours::compare(&self.all_groups()).await?;
         assert!(self.witness.set(witness).is_ok(), "an engine has one witness");
         self.background.lock().extend(checkpoints.iter().map(|it| it.run_file().keep_writing()));
         self.background.lock().extend(checkpoints.into_iter().map(Checkpoints::keep_publishing));

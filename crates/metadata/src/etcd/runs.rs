@@ -8,12 +8,14 @@
 //! Invariant (reachable): etcd's count of that key's versions is less than a count that the process
 //! has seen only if the group has lost writes.
 //!
-//! The count is checked in three places. It is a condition of the process's own requests through the
+//! The count is checked in four places. It is a condition of the process's own requests through the
 //! log. It is kept in a file on the node's disk, which the next process there compares with the group
-//! before it serves. And it is in the name of each object, which is not deleted without comparing.
+//! before it serves, as it does what the [other groups](super::neighbours) remember. And it is in the
+//! name of each object, which is not deleted without comparing.
 
 use std::convert::Infallible;
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -30,6 +32,10 @@ use super::receipts::Receipts;
 use super::wire::{Compare, Relation, RequestOp, ResponseOp};
 use crate::witness::Checkpoint;
 use crate::{Position, Result};
+
+/// Where the keys of all runs lie.
+pub(super) const KEYS: Range<Bytes> =
+    Bytes::from_static(b"batches/")..Bytes::from_static(b"batches0");
 
 /// This process's run in one group, and how many of its batches the group is known to have applied.
 pub(super) struct Run {
@@ -58,9 +64,9 @@ impl Run {
         Position { run: self.id, commits: *self.batches.borrow() }
     }
 
-    pub(super) fn count_batch(&self) -> RequestOp {
+    pub(super) fn count_batch(&self, sightings: Bytes) -> RequestOp {
         self.sent.fetch_add(1, Relaxed);
-        RequestOp::put(key(self.id), Bytes::new())
+        RequestOp::put(key(self.id), sightings)
     }
 
     /// Its result goes to [`Self::note_count`].
@@ -132,7 +138,7 @@ impl RunFile {
     }
 }
 
-fn key(run: u64) -> Bytes {
+pub(super) fn key(run: u64) -> Bytes {
     format!("batches/{run:016x}").into()
 }
 

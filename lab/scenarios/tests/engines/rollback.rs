@@ -158,6 +158,10 @@ async fn accept_loss(
 ) -> Result<()> {
     node.process.kill();
     exchange_disks(cluster, Some(old)).await?;
+    go_on_without_the_lost_writes(node, config).await
+}
+
+async fn go_on_without_the_lost_writes(node: &mut Node, config: &lab_s3::Config) -> Result<()> {
     for words in [&["etcd", "accept-loss", "--group", "2"][..], &["backup", "take-over"]] {
         node.operator.run(&[words, &config.arguments()].concat()).await?;
     }
@@ -166,9 +170,21 @@ async fn accept_loss(
 
 #[tokio::test]
 async fn a_repository_that_outlasts_the_loss_of_another_groups_writes_is_listed() -> Result<()> {
+    lose_entries_of_the_index(false).await
+}
+
+#[tokio::test]
+async fn a_loss_that_only_another_group_remembers_is_noticed() -> Result<()> {
+    lose_entries_of_the_index(true).await
+}
+
+async fn lose_entries_of_the_index(is_other_evidence_lost: bool) -> Result<()> {
     let shape = Shape { etcd_groups: 2, ..ONE_ETCD_GROUP };
     let (cluster, cell) =
         (Cluster::temporary(shape, Options::default()).await?, S3::start().await?);
+    if is_other_evidence_lost {
+        stop_witnessing(&cell);
+    }
     let (mut node, config) = node_on(&cluster, &cell).await?;
     let old = exchange_disks(&cluster, None).await?;
     let client = Client::new(&node.url).token(&node.operator.token);
@@ -176,7 +192,15 @@ async fn a_repository_that_outlasts_the_loss_of_another_groups_writes_is_listed(
     for owner in &owners {
         client.model(&format!("{owner}/model")).create(false).await?;
     }
-    accept_loss(&cluster, &old, &mut node, &config).await?;
+    if is_other_evidence_lost {
+        node.process.kill();
+        run_files(&node)?.keys().try_for_each(fs::remove_file)?;
+        exchange_disks(&cluster, Some(&old)).await?;
+        ensure_refuses_to_start(&mut node, 2).await?;
+        go_on_without_the_lost_writes(&mut node, &config).await?;
+    } else {
+        accept_loss(&cluster, &old, &mut node, &config).await?;
+    }
     for owner in &owners {
         let exists = client.model(&format!("{owner}/model")).info("main").await.is_ok();
         let listed = client.list(&format!("/api/models?author={owner}")).await?;
@@ -303,7 +327,12 @@ async fn a_rollback_is_noticed_although_no_node_or_cell_remembers_the_lost_write
 /// With two groups, some of the packs keep their records and lose only their pins and roots.
 #[tokio::test]
 async fn the_objects_of_lost_uploads_stay_until_the_operator_gives_them_up() -> Result<()> {
-    let (_cluster, cell, mut node, config) = lose_unwitnessed_uploads(2).await?;
+    let (cluster, cell, mut node, config) = lose_unwitnessed_uploads(2).await?;
+    // An earlier release left the first group no memory of the second.
+    let first = &cluster.etcd_config().groups[0];
+    for run in etcdctl(first, &["get", "--prefix", "batches/", "--keys-only"])?.split_whitespace() {
+        etcdctl(first, &["put", run, ""])?;
+    }
     run_files(&node)?.keys().try_for_each(fs::remove_file)?;
     let (packs, operator) = (cell.packs(), node.operator.clone());
     node.process.restart().await?;
