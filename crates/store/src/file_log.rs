@@ -4,8 +4,9 @@
 //! have been healed and now lie in other packs, or it may be lost. The metadata that knew is gone, so
 //! the log is kept in the cells.
 //!
-//! Nothing rests on the log being complete. A restore asks the operator about every unreadable file
-//! that it finds no entry for, so an entry that is missing or damaged costs only that question.
+//! A restore asks the operator about every unreadable file that it finds no entry for, so an entry
+//! that is missing or damaged mostly costs only that question. But nothing else shows that a purged
+//! file has come back. So none comes back without its entry, and that entry never expires.
 
 use std::time::Duration;
 
@@ -18,6 +19,9 @@ use tessera_runtime::{Timestamp, random};
 
 use crate::read::whole::ATTEMPTS;
 use crate::{FileHashAlias, FileId, Purged, RepositoryId, Result, Root, Store};
+
+/// How the name of an entry ends that never expires.
+const LASTING: &str = "-lasting";
 
 /// Something that lets the collector sweep chunks which a file used to need, or that undoes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,8 +63,12 @@ impl Moment {
 impl Store {
     /// Writes one entry, to the first cell that takes it.
     pub async fn log_file_events(&self, events: &[FileEvent]) -> Result<(), ObjectsError> {
+        self.log_entry(events, "").await
+    }
+
+    async fn log_entry(&self, events: &[FileEvent], ending: &str) -> Result<(), ObjectsError> {
         let epoch = self.objects().owner().epoch;
-        let name = format!("{:020}-{:016x}-{epoch}", Timestamp::now().0, random::<u64>());
+        let name = format!("{:020}-{:016x}-{epoch}{ending}", Timestamp::now().0, random::<u64>());
         let (entry, first) = (encode(events), self.objects().choose_cell());
         let mut written = self.file_log(first).put(&name, entry.clone()).await;
         for cell in self.objects().cells().filter(|&cell| cell != first) {
@@ -83,11 +91,12 @@ impl Store {
         Ok(events)
     }
 
-    /// Removes the entries of a cell's log that are older than `age`.
+    /// Removes the entries of a cell's log that are older than `age`, except those of files that came back.
     pub async fn tidy_file_log(&self, cell: Cell, age: Duration) -> Result<(), ObjectsError> {
         let log = self.file_log(cell);
         for name in log.list().await? {
-            if Moment::of_entry(&name).is_some_and(|logged| logged.at.age() >= age) {
+            let is_old = Moment::of_entry(&name).is_some_and(|logged| logged.at.age() >= age);
+            if is_old && !name.ends_with(LASTING) {
                 log.remove(&name).await?;
             }
         }
@@ -109,6 +118,9 @@ impl Store {
         } else {
             events.push(FileEvent::Replaced(file, root.clone()));
             events.extend(tombstone.map(|purged| FileEvent::Revived(file, purged.at)));
+        }
+        if tombstone.is_some() {
+            return Ok(self.log_entry(&events, LASTING).await?);
         }
         match self.log_file_events(&events).await {
             Err(ObjectsError::Full) => Ok(()),

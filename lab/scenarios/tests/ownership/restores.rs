@@ -427,20 +427,50 @@ async fn one_empty_listing_does_not_pass_a_strangers_bucket_off_as_a_lost_cell()
 
 #[tokio::test]
 async fn a_restore_lets_no_repository_switch_without_a_file_that_came_back() -> Result<()> {
-    restore_from_before_a_file_came_back(MIB, false).await
+    restore_from_before_a_file_came_back(MIB, Twist::None).await
 }
 
 #[tokio::test]
 async fn a_file_that_came_back_blocks_the_switch_although_its_purge_was_repeated() -> Result<()> {
-    restore_from_before_a_file_came_back(MIB, true).await
+    restore_from_before_a_file_came_back(MIB, Twist::PurgeIsRepeated).await
 }
 
 #[tokio::test]
 async fn a_file_that_came_back_blocks_the_switch_although_its_root_holds_its_bytes() -> Result<()> {
-    restore_from_before_a_file_came_back(100, false).await
+    restore_from_before_a_file_came_back(100, Twist::None).await
 }
 
-async fn restore_from_before_a_file_came_back(size: usize, is_purge_repeated: bool) -> Result<()> {
+#[tokio::test]
+async fn a_file_that_came_back_blocks_the_switch_however_long_ago_that_was() -> Result<()> {
+    restore_from_before_a_file_came_back(MIB, Twist::YearsPass).await
+}
+
+#[tokio::test]
+async fn a_purged_file_does_not_come_back_while_no_cell_can_log_that() -> Result<()> {
+    restore_from_before_a_file_came_back(100, Twist::CellIsFullAtFirst).await
+}
+
+#[derive(PartialEq)]
+enum Twist {
+    None,
+    PurgeIsRepeated,
+    YearsPass,
+    CellIsFullAtFirst,
+}
+
+/// Dates every entry of the file log to the year 1970.
+fn age_the_file_log(cell: &S3) {
+    cell.edit(|all| {
+        let names =
+            Vec::from_iter(all.keys().filter(|it| it.starts_with("markers/files/")).cloned());
+        for name in names {
+            let (entry, (_, rest)) = (all.remove(&name).unwrap(), name.split_once('-').unwrap());
+            all.insert(format!("markers/files/{:020}-{rest}", 1), entry);
+        }
+    });
+}
+
+async fn restore_from_before_a_file_came_back(size: usize, twist: Twist) -> Result<()> {
     let (legacy, cell) = (LegacyHub::start_with(&["--user=ada:hf_ada"]).await?, S3::start().await?);
     let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
     let start = |site: &Site| {
@@ -458,10 +488,20 @@ async fn restore_from_before_a_file_came_back(size: usize, is_purge_repeated: bo
     node.operator.run(&["migrate", "wait"]).await?;
     model(&node.url).purge(&sha256).await?;
     let backup = old.back_up().await?;
-    if is_purge_repeated {
+    if twist == Twist::PurgeIsRepeated {
         model(&node.url).purge(&sha256).await?;
     }
+    if twist == Twist::CellIsFullAtFirst {
+        cell.misbehave(|it| (it.verb == Verb::Put).then_some(Fault::Full));
+        let refused = push(&node.url, "again.bin").await;
+        ensure!(refused.is_err_and(|error| error.status() == Some(507)), "it came back unlogged");
+        cell.misbehave(|_| None);
+    }
     push(&node.url, "again.bin").await?;
+    if twist == Twist::YearsPass {
+        age_the_file_log(&cell);
+        node.operator.run(&["gc", "run"]).await?;
+    }
     drop(node);
 
     new.run(&["restore", &backup]).await?;
