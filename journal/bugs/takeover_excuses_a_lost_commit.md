@@ -9,7 +9,7 @@ The repository switched with the branch at its old commit, and `verify` said not
 
 **Fix.** A deletion of a ref leaves its commits on the hub, and an older disk does not. So the record now gives way only if the hub still serves each such commit by its id.
 Otherwise the repository waits with `went-backwards`. Where it does give way, the ref and the commit are recorded first, and `verify` names them in a note (`migration/src/restored.rs`).
-A takeover still counts as a restore, since its metadata may be an old copy.
+A takeover still counts as a restore, since its metadata may be an old copy. `models/switch.pml` has both rules.
 
 **Test.** `a_new_epoch_does_not_excuse_a_commit_that_the_hub_has_lost` and `the_writes_that_a_restore_forgets_do_not_block_the_switch` in `lab/scenarios/tests/migration/restores.rs`.
 

@@ -8,7 +8,7 @@ Both refs were back, the repository switched, and `verify` named neither.
 **Cause.** A deletion of an earlier epoch gave way as soon as the hub confirmed that it had the ref, since [a forgotten creation](restore_forgets_remade_branch.md) might explain that.
 
 **Fix.** If the ref is back at the very commit at which it was deleted, and no branch that was never deleted has that commit, the repository waits with `went-backwards`.
-Otherwise the ref is recorded before it is let in, and `verify` names it in a note (`migration/src/restored.rs`).
+Otherwise the ref is recorded before it is let in, and `verify` names it in a note (`migration/src/restored.rs`). `models/switch.pml` has both rules.
 
 **What remains.** In that other case the deletion is still undone. An owner who makes a ref again leaves the hub in the very same state, and a restore forgets the request.
 The script `takeover_undoes_a_deletion` shows it.

@@ -61,7 +61,9 @@ impl Migration {
         }
         // A ref's deletion leaves its commits on the hub. A disk that has gone back does not.
         for commit in &missing {
-            if self.commit_there(&seen.name, &commit.to_string()).await?.is_none() {
+            if self.commit_there(&seen.name, &commit.to_string()).await?.is_none()
+                && !fault::planted("BUG_LOST_COMMIT_EXCUSED")
+            {
                 return Ok(true);
             }
         }
@@ -75,7 +77,7 @@ impl Migration {
             }
             _ => false,
         };
-        if !outlasts {
+        if !outlasts && !fault::planted("BUG_EXCUSED_IN_SILENCE") {
             self.note_dropped(seen.id, name, &missing).await?;
         }
         Ok(outlasts)
@@ -95,8 +97,12 @@ impl Migration {
         let listed = heads.get(name).map(|head| head.commit);
         if let Some(commit) = commit.filter(|_| *commit == listed)
             && self.was_withdrawn(id, heads, commit, changes).await?
+            && !fault::planted("BUG_WITHDRAWN_REF_LET_IN")
         {
             return Ok(true);
+        }
+        if fault::planted("BUG_REVIVED_IN_SILENCE") {
+            return Ok(false);
         }
         let key = id.key().with(Sha256::of(name.to_string().as_bytes()).as_bytes());
         let mut transaction = Transaction::new(id.partition());

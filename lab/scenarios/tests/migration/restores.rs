@@ -62,7 +62,9 @@ async fn start(world: &mut World) -> Result<()> {
 
 catching!(
     the_writes_that_a_restore_forgets_do_not_block_the_switch,
-    catches_ignoring_the_restore: "BUG_RESTORE_IGNORED" => "the truth was refused"
+    catches_ignoring_the_restore: "BUG_RESTORE_IGNORED" => "the truth was refused",
+    catches_dropping_a_commit_in_silence: "BUG_EXCUSED_IN_SILENCE" => "verify does not name the commit",
+    catches_reviving_a_ref_in_silence: "BUG_REVIVED_IN_SILENCE" => "verify does not say so"
 );
 async fn the_writes_that_a_restore_forgets_do_not_block_the_switch(setup: Setup<'_>) -> Result<()> {
     let mut world = World::with(setup).await?;
@@ -107,10 +109,15 @@ async fn the_writes_that_a_restore_forgets_do_not_block_the_switch(setup: Setup<
     Ok(())
 }
 
-#[tokio::test]
-async fn a_new_epoch_does_not_excuse_a_commit_that_the_hub_has_lost() -> Result<()> {
+catching!(
+    a_new_epoch_does_not_excuse_a_commit_that_the_hub_has_lost,
+    catches_excusing_a_lost_commit: "BUG_LOST_COMMIT_EXCUSED" => "nothing was blocked"
+);
+async fn a_new_epoch_does_not_excuse_a_commit_that_the_hub_has_lost(
+    setup: Setup<'_>,
+) -> Result<()> {
     for is_restore in [false, true] {
-        let mut world = World::start().await?;
+        let mut world = World::with(setup).await?;
         let model = world.old_model(ID).await?;
         model.create_branch("side", "main").await?;
         let (disk, old_disk) =
@@ -139,10 +146,15 @@ async fn a_new_epoch_does_not_excuse_a_commit_that_the_hub_has_lost() -> Result<
     Ok(())
 }
 
-#[tokio::test]
-async fn a_takeover_does_not_excuse_a_deleted_ref_that_is_back_with_its_own_commit() -> Result<()> {
+catching!(
+    a_takeover_does_not_excuse_a_deleted_ref_that_is_back_with_its_own_commit,
+    catches_letting_it_in: "BUG_WITHDRAWN_REF_LET_IN" => "nothing was blocked"
+);
+async fn a_takeover_does_not_excuse_a_deleted_ref_that_is_back_with_its_own_commit(
+    setup: Setup<'_>,
+) -> Result<()> {
     for is_tag in [false, true] {
-        let mut world = World::start().await?;
+        let mut world = World::with(setup).await?;
         let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
         model.create_branch("side", "main").await?;
         let draft = model.commit("side", &[Edit::Inline(NOTE, b"withdrawn")]).await?;
