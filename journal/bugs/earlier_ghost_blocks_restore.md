@@ -15,6 +15,9 @@ Nothing less than that copy is safe, since the entry may name any object, and a 
 A listing gives a ghost the size and the tag that it had in life. A PUT on condition that the name is free asks the very bucket whose denial is in doubt,
 and if that answers falsely again, it destroys the entry. So this stays a refusal, which loses nothing.
 
+One more way was weighed, and not built: a backup could list the log's names, to show without a clock that an entry is older than itself. Its records may then not name the entry's objects.
+But a restore also adopts objects that it finds by listing, so it could still take one that is about to be deleted. And no backup of an earlier release has such a list.
+
 **Test.** `lab/scenarios/known-issues/stuck/earlier_ghost_blocks_restore.py`, which is expected to fail.
 `an_entry_that_nothing_explains_stops_a_restore_before_it_takes_the_cells` gives the same answers for an entry that exists, and demands the refusal.
 
