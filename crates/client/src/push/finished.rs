@@ -4,7 +4,7 @@
 //! was read. So the commit holds them as they all stood at one moment. A writer may also have
 //! paused, so a file must not be open or mapped for writing, and no file may have appeared beside it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, DirEntry};
 use std::os::unix::ffi::OsStrExt;
@@ -21,14 +21,14 @@ use crate::{Error, Push, Result};
 const LARGE_ENDINGS: &str = "arrow bin ckpt distcp gguf h5 joblib keras model msgpack npy npz onnx \
     parquet pb pickle pkl pt pth safetensors tar tflite zip";
 
-/// Call it before the files are read. A write through a mapping need not change a file's stamp, so
-/// one that is gone by the commit would leave no trace.
-pub(super) async fn check_unmapped(push: &Push, large: &[LocalFile]) -> Result<()> {
+/// Call it before the files are read. Neither a write through a mapping nor the rest of one that has
+/// begun need change a file's stamp, so a writer that is gone by the commit would leave no trace.
+pub(super) async fn check_closed(push: &Push, large: &[LocalFile]) -> Result<()> {
     if push.allow_open {
         return Ok(());
     }
     let large = large.to_vec();
-    compute(move || check_not_held(&large, mapped)).await
+    compute(move || check_no_writer(&large)).await
 }
 
 pub(super) async fn check(push: &Push, large: &[LocalFile], inline: &[LocalFile]) -> Result<()> {
@@ -39,9 +39,7 @@ pub(super) async fn check(push: &Push, large: &[LocalFile], inline: &[LocalFile]
         // A log is small and stays open for days, so only large files are held to this. It comes
         // first, because a writer that has just closed its file has also changed it.
         if !push.allow_open {
-            // In this order, a writer that maps its file and then closes it is seen either way.
-            check_not_held(&large, opened)?;
-            check_not_held(&large, mapped)?;
+            check_no_writer(&large)?;
         }
         if push.source.is_dir() {
             check_no_new_neighbours(&files)?;
@@ -76,36 +74,33 @@ fn check_no_new_neighbours(files: &[LocalFile]) -> Result<()> {
 }
 
 /// This sees only what `/proc` shows: on Linux, the processes of this user on this machine.
-fn check_not_held(files: &[LocalFile], held_by: fn(&Path) -> Vec<PathBuf>) -> Result<()> {
-    let sources: HashSet<PathBuf> =
-        files.iter().filter_map(|file| file.source.canonicalize().ok()).collect();
-    // A writer may know a file by another of its hard links.
-    let linked: HashSet<_> = sources.iter().filter_map(|source| id_if_linked(source)).collect();
-    let is_source = |path: &PathBuf| {
-        sources.contains(path)
-            || (!linked.is_empty() && id_if_linked(path).is_some_and(|id| linked.contains(&id)))
-    };
+fn check_no_writer(files: &[LocalFile]) -> Result<()> {
+    // A writer may know a file by another hard link, or by its path in a container.
+    let sources: HashMap<_, _> =
+        files.iter().filter_map(|file| Some((id_of(&file.source)?, &file.source))).collect();
     for process in entries(Path::new("/proc")).take_while(|_| !sources.is_empty()) {
         let Ok(id) = process.file_name().to_string_lossy().parse() else { continue };
-        if let Some(path) = held_by(&process.path()).into_iter().find(is_source) {
-            return Err(Error::StillOpen { path, process: id });
+        // In this order, a writer that maps its file and then closes it is seen either way.
+        for held_by in [opened, mapped] {
+            let held = held_by(&process.path());
+            if let Some(&path) = held.iter().find_map(|path| sources.get(&id_of(path)?)) {
+                return Err(Error::StillOpen { path: path.clone(), process: id });
+            }
         }
     }
     Ok(())
 }
 
-/// The device and the number of a file that has several names.
-fn id_if_linked(path: &Path) -> Option<(u64, u64)> {
-    let file = path.metadata().ok().filter(|file| file.nlink() > 1)?;
-    Some((file.dev(), file.ino()))
+/// The device and the number of a file.
+fn id_of(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|file| (file.dev(), file.ino()))
 }
 
-/// The files that a process has opened for writing, which the permissions of a descriptor's link show.
+/// Links to the files that a process has opened for writing, which a link's own permissions show.
 fn opened(process: &Path) -> Vec<PathBuf> {
     let is_for_writing =
         |it: &DirEntry| it.metadata().is_ok_and(|link| link.permissions().mode() & 0o200 != 0);
-    let descriptors = entries(&process.join("fd")).filter(is_for_writing);
-    descriptors.filter_map(|descriptor| fs::read_link(descriptor.path()).ok()).collect()
+    entries(&process.join("fd")).filter(is_for_writing).map(|link| link.path()).collect()
 }
 
 /// The files that a process can write through its memory, for which it needs no descriptor.
@@ -114,9 +109,11 @@ fn mapped(process: &Path) -> Vec<PathBuf> {
     let shared_file = |line: &[u8]| {
         let fields: Vec<_> = line.splitn(6, |&byte| byte == b' ').collect();
         let [_, [_, b'w', _, b's'], _, _, _, path] = fields[..] else { return None };
-        Some(OsStr::from_bytes(path.trim_ascii_start()).into())
+        let path = Path::new(OsStr::from_bytes(path.trim_ascii_start()));
+        // It is a path among the process's own mounts, or among ours if it has only changed its root.
+        Some([process.join("root").join(path.strip_prefix("/").ok()?), path.to_owned()])
     };
-    maps.split(|&byte| byte == b'\n').filter_map(shared_file).collect()
+    maps.split(|&byte| byte == b'\n').filter_map(shared_file).flatten().collect()
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = DirEntry> + use<> {

@@ -98,7 +98,7 @@ impl Client {
         let total_bytes = files.iter().map(|file| file.size).sum();
         let count = files.len();
         let (large, inline) = selection::sort(self, repository, &push.branch, files).await?;
-        finished::check_unmapped(push, &large).await?;
+        finished::check_closed(push, &large).await?;
         self.progress().expect(total_bytes);
 
         let mut changes = Vec::new();

@@ -204,3 +204,33 @@ async fn a_push_commits_nothing_while_a_file_is_written_under_another_name() -> 
     drop(writer);
     desk.run("push model.bin").await.map(drop)
 }
+
+#[tokio::test]
+async fn a_push_sees_a_writer_whose_own_path_for_the_file_leads_nowhere() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write("running.bin", &noise(1, MIB))?;
+    let _writer = fs::File::options().append(true).open(desk.path("running.bin"))?;
+    fs::hard_link(desk.path("running.bin"), desk.path("model.bin"))?;
+    // To others, the path of a writer in a container is as useless as this one.
+    fs::remove_file(desk.path("running.bin"))?;
+    desk.fails("push model.bin", CONFLICT, "open for writing").await
+}
+
+/// It may be in the middle of one long write, which stamps the file only as it begins.
+#[tokio::test]
+async fn a_push_sees_a_writer_that_would_be_gone_by_the_commit() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write("model.bin", &noise(1, 4 * MIB))?;
+    let writer = fs::File::options().append(true).open(desk.path("model.bin"))?;
+    desk.relay.plan(Fault::StallAll, Direction::Sent, MIB);
+    let close_in_mid_transfer = async {
+        eventually("it has stalled", async || Ok(desk.relay.has_struck())).await?;
+        drop(writer);
+        desk.relay.heal();
+        std::future::pending().await
+    };
+    tokio::select! {
+        outcome = desk.fails("push model.bin --stall-timeout 2s", CONFLICT, "open for writing") => outcome,
+        outcome = close_in_mid_transfer => outcome,
+    }
+}
