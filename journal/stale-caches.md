@@ -39,7 +39,7 @@ The path carries a count, so that the wait ends after two minutes like any other
 **To make it fail: a redirect that cannot be followed.** `RevisionNotFound` gives a better message. But
 `file_exists` turns it into `False`, and a job that believes its checkpoint absent may start again from nothing.
 So the user sees `ValueError: Invalid IPv6 URL`, or `JSONDecodeError` from a snapshot, and the node's log has
-the reason. It is ugly, it rests on behaviour that nobody promised, and so the tests try all eight releases.
+the reason. It is ugly, it rests on behaviour that nobody promised, and so the tests try ten releases.
 
 ## What no server can fix
 

@@ -38,6 +38,12 @@ pub(crate) fn declines_xet(request: &HeaderMap) -> bool {
     library_release(request) == Some((2, 9)) && request.get(ACCEPT).is_some_and(|it| it == "*/*")
 }
 
+/// Whether this is a release of `huggingface_hub` whose HEAD follows a redirect to the signed URL, and
+/// believes only the last reply.
+pub(crate) fn follows_every_redirect(request: &HeaderMap) -> bool {
+    library_release(request).is_some_and(|release| ((1, 30)..(2, 6)).contains(&release))
+}
+
 /// Whether this is a release of `huggingface_hub` that reports success, and sends no commit, if it is
 /// told that the branch has its files.
 pub(crate) fn skips_unchanged_commits(request: &HeaderMap) -> bool {

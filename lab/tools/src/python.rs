@@ -20,6 +20,8 @@ pub struct Release {
 
 /// The oldest whole-file client that we promise to serve.
 pub const HUB_0_16: Release = Release { hub: "0.16.4", xet: None };
+/// The last that cannot describe a repository without its counts and tags.
+pub const HUB_0_23: Release = Release { hub: "0.23.5", xet: None };
 /// The usual whole-file client.
 pub const HUB_0_25: Release = Release { hub: "0.25.2", xet: None };
 /// Cuts chunks at other places than later releases, and sends footers.
@@ -32,12 +34,16 @@ pub const XET_1_2: Release = Release { hub: "0.36.0", xet: Some("1.2.0") };
 pub const XET_1_4: Release = Release { hub: "1.8.0", xet: Some("1.4.3") };
 /// The first to ask for `/v2` reconstructions.
 pub const XET_1_5: Release = Release { hub: "1.23.0", xet: Some("1.5.2") };
+/// The last whose HEAD follows every redirect to the same host.
+pub const XET_1_7: Release = Release { hub: "2.5.0", xet: Some("1.7.1") };
 /// The newest release.
 pub const XET_1_8: Release = Release { hub: "2.9.0", xet: Some("1.8.2") };
 
 /// Every pinned release, oldest first.
-pub const RELEASES: [Release; 8] =
-    [HUB_0_16, HUB_0_25, XET_1_1_3, XET_1_1_10, XET_1_2, XET_1_4, XET_1_5, XET_1_8];
+pub const RELEASES: [Release; 10] = [
+    HUB_0_16, HUB_0_23, HUB_0_25, XET_1_1_3, XET_1_1_10, XET_1_2, XET_1_4, XET_1_5, XET_1_7,
+    XET_1_8,
+];
 
 /// What a whole-file client retries, and how it times out, is decided by these.
 const WHOLE_FILE_LIBRARIES: [&str; 3] =

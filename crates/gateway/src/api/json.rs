@@ -38,8 +38,10 @@ pub(super) struct RepositoryJson {
     #[serde(skip_serializing_if = "Option::is_none")]
     gated: Option<bool>,
     xet_enabled: bool,
+    /// Nothing counts these. `huggingface_hub` 0.19 to 0.23 fails without their keys, or that of `tags`.
+    downloads: (),
+    likes: (),
     /// Tags come from a card, which is not read. So they are known only where there is none.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) tags: Option<[&'static str; 0]>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) siblings: Option<Vec<Sibling>>,
@@ -59,6 +61,8 @@ impl From<Summary> for RepositoryJson {
             last_modified: known_date(summary.modified_at),
             gated: summary.gated,
             xet_enabled: true,
+            downloads: (),
+            likes: (),
             tags: None,
             siblings: None,
         }

@@ -2,8 +2,9 @@
 //!
 //! Invariant (fresh): HEAD and GET alike are redirected, inline files too. A client that resumes or
 //! fetches ranges does so at the signed URL, and so can never mix two versions. `resume.rs` deals
-//! with the clients that come back here instead. wget's HEAD alone is answered in place, since wget
+//! with the clients that come back here instead. wget's HEAD is answered in place, since wget
 //! would take a partial file of any version to the signed URL, where nothing is known of its path.
+//! Some releases of `huggingface_hub` get that URL in a reply which they do not follow.
 
 use axum::extract::State;
 use axum::http::{HeaderMap, Method, StatusCode};
@@ -14,7 +15,7 @@ use super::jar::set_cookies;
 use super::resume::{Asked, Verdict, follows_older_head};
 use crate::Shared;
 use crate::bridge::{self, Steerable};
-use crate::client::{Client, declines_xet};
+use crate::client::{Client, declines_xet, follows_every_redirect};
 use crate::error::Result;
 use crate::request::{BaseUrl, Path, Reader, Target};
 
@@ -65,6 +66,11 @@ pub(super) async fn resolve(
     let fixed = [("cache-control", "no-store"), ("accept-ranges", "bytes")];
     let response = if method == Method::HEAD && Client::of(&headers) == Some(Client::Wget) {
         Box::pin(bridge::content(State(gateway), Path(ticket), steerable, method, headers)).await?
+    } else if method == Method::HEAD && follows_every_redirect(&headers) {
+        // A second HEAD would lose Xet's headers, and if it failed the library would use its cache.
+        // It reads a `Location` whatever the status.
+        let location = base.content(&ticket);
+        [("location", location), ("content-length", file.size.to_string())].into_response()
     } else {
         (StatusCode::FOUND, [("location", base.content(&ticket))]).into_response()
     };

@@ -41,6 +41,11 @@ async fn ensure_all_fail(clients: &[RealClient], program: &str, error: &str) -> 
     try_join_all(runs).await.map(drop)
 }
 
+async fn metrics(node: &Node) -> Result<String> {
+    let operator = lab_driver::Client::new(&node.operator.admin_url).token(ADMIN_TOKEN);
+    Ok(operator.request(Method::GET, "/metrics").send().await?.text().await?)
+}
+
 #[tokio::test]
 async fn every_release_waits_out_a_gateway_that_is_stuck_for_longer_than_a_head_allows()
 -> Result<()> {
@@ -106,12 +111,25 @@ async fn the_default_branch_is_not_resolved_from_a_cache_when_a_gateway_fails() 
 }
 
 #[tokio::test]
+async fn no_release_sends_a_second_head_whose_failure_it_would_hide() -> Result<()> {
+    const HEAD: &str = "hub.get_hf_file_metadata(hub.hf_hub_url('ada/model', 'note'))";
+    let (legacy, node, mut clients) = overtaken().await?;
+    let unused = Node::options().beside(&node).legacy(&legacy.url).start().await?;
+    for client in &mut clients {
+        client.user.endpoint.clone_from(&unused.url);
+    }
+    try_join_all(clients.iter().map(|client| client.python(HEAD, json!({})))).await?;
+    let metrics = metrics(&unused).await?;
+    ensure!(metrics.contains("/resolve/") && !metrics.contains("/content/"), "{metrics}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_failure_that_is_disguised_is_counted_as_a_failure() -> Result<()> {
     let (_legacy, node, _) = overtaken().await?;
     let without_legacy = Node::options().beside(&node).unready().start().await?;
     assert_eq!(head(&without_legacy.url, "ada/model").await?, "http://[");
-    let operator = lab_driver::Client::new(&without_legacy.operator.admin_url).token(ADMIN_TOKEN);
-    let metrics = operator.request(Method::GET, "/metrics").send().await?.text().await?;
+    let metrics = metrics(&without_legacy).await?;
     let is_counted = |line: &str| line.contains("/resolve/") && line.contains("status=\"503\"");
     ensure!(metrics.lines().any(is_counted), "{metrics}");
     Ok(())
