@@ -7,8 +7,8 @@ The copy was public, and had the secret.
 
 **Cause.** That fix read the source's visibility only at the start and the end, while a purge has the refs read again in between.
 
-**Fix.** That fix was undone.
+**Fix.** That fix was undone. Its successor makes a copy private after any change of the source's record.
 
-**Test.** None, since the code is gone. The tester's script holds without it.
+**Test.** `no_change_of_visibility_starves_a_duplicate_of_one_who_may_read_it_hidden` demands a private copy of a source that is public at both ends.
 
-**Cost.** The first bug is open again.
+**Cost.** None.

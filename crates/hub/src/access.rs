@@ -497,7 +497,7 @@ pub(crate) fn awaits_trial(caller: &Caller, repository: &Repository, access: Acc
         && is_untried(caller, &repository.name, repository, access)
 }
 
-fn is_untried(
+pub(crate) fn is_untried(
     caller: &Caller,
     name: &RepositoryName,
     record: &RepositoryRecord,

@@ -10,6 +10,8 @@
 //!
 //! Invariant: the caller is admitted again after the last read of the source, whose record must be
 //! unchanged. So the copy has nothing that was committed after they lost the right to see it.
+//! Only the last try of somebody who may read the source while it is hidden stands despite a change.
+//! That copy may have what was never public, so it is private unless they have asked otherwise.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -27,7 +29,7 @@ use tessera_store::{Purged, RepositoryId};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::access::{admit_writer, awaits_trial, origin_of};
+use crate::access::{admit_writer, is_untried, origin_of};
 use crate::forwarded::credential_of;
 use crate::{Error, Hub, Result, hold};
 
@@ -44,14 +46,14 @@ impl Hub {
         to: &RepositoryName,
         private: Option<bool>,
     ) -> Result<()> {
-        for _ in 0..ATTEMPTS {
-            let (source, is_for_a_writer) = self.admit_duplicate(caller, from, to, private).await?;
+        for attempt in 1..=ATTEMPTS {
+            let (source, right) = self.admit_duplicate(caller, from, to, private).await?;
             let id = self.catalog.new_id(to);
-            let copy = Duplicate { hub: self, caller, source, is_for_a_writer, name: to, id };
+            let copy = Duplicate { hub: self, caller, source, right, name: to, id };
             copy.require_free_name().await?;
             self.settle_owner(caller, to.owner()).await?;
             let ended = copy.abandon_if_dropped();
-            let made = copy.make(private).await;
+            let made = copy.make(private, attempt == ATTEMPTS).await;
             if !matches!(made, Ok(true)) {
                 // If this fails too, the collector abandons it later.
                 abandon(&self.catalog, self.store.metadata(), copy.id).await.ok();
@@ -64,14 +66,15 @@ impl Hub {
         Err(CatalogError::Contended.into())
     }
 
-    /// Refuses a duplicate that the caller may not make now. Returns its source, and whether they may write there.
+    /// Refuses a duplicate that the caller may not make now. Returns its source, and the
+    /// access that they have to it whether it is public or not.
     async fn admit_duplicate(
         &self,
         caller: &Caller,
         from: &RepositoryName,
         to: &RepositoryName,
         private: Option<bool>,
-    ) -> Result<(Repository, bool)> {
+    ) -> Result<(Repository, Option<Access>)> {
         let source = self.open_switched(caller, from, Access::Read).await?;
         if source.private && private == Some(false) {
             // This publishes the source as surely as a change of its settings would.
@@ -81,9 +84,10 @@ impl Hub {
         let caller = self.as_of_now(caller).await?;
         admit_writer(&caller, to)?;
         let (full_name, origin) = (from.to_string(), origin_of(&source));
-        let is_a_writer = caller.may(Access::Write, &full_name, origin)
-            && !awaits_trial(&caller, &source, Access::Write);
-        Ok((source, is_a_writer))
+        let right = [Access::Write, Access::Read].into_iter().find(|&access| {
+            caller.may(access, &full_name, origin) && !is_untried(&caller, from, &source, access)
+        });
+        Ok((source, right))
     }
 }
 
@@ -91,8 +95,8 @@ struct Duplicate<'a> {
     hub: &'a Hub,
     caller: &'a Caller,
     source: Repository,
-    /// Anyone else is given only what the source's refs reach, since the rest is not theirs to list.
-    is_for_a_writer: bool,
+    /// Anyone but a writer is given only what the source's refs reach, since the rest is not theirs to list.
+    right: Option<Access>,
     name: &'a RepositoryName,
     id: RepositoryId,
 }
@@ -110,7 +114,7 @@ struct Contents {
 
 impl Duplicate<'_> {
     /// Returns `false`, and names nothing, if the copy must be begun anew.
-    async fn make(&self, private: Option<bool>) -> Result<bool> {
+    async fn make(&self, private: Option<bool>, is_last_try: bool) -> Result<bool> {
         let catalog = &self.hub.catalog;
         let filled = async {
             let first = self.read_contents().await?;
@@ -139,12 +143,19 @@ impl Duplicate<'_> {
             }
             filled => filled?,
         }
+        let may_outlast_a_change = is_last_try && self.right.is_some();
+        if may_outlast_a_change && private == Some(false) {
+            // It may publish what the source has hidden meanwhile.
+            self.hub.confirm_token(self.caller, &self.source).await?;
+        }
         let again = self.hub.admit_duplicate(self.caller, &self.source.name, self.name, private);
-        let (source, is_a_writer) = again.await?;
-        if source.version != self.source.version || (self.is_for_a_writer && !is_a_writer) {
+        let (source, right) = again.await?;
+        let has_changed = source.version != self.source.version;
+        if source.id != self.source.id || right < self.right || has_changed && !may_outlast_a_change
+        {
             return Ok(false);
         }
-        let private = private.unwrap_or(source.private);
+        let private = private.unwrap_or(source.private || has_changed);
         fault::gate("duplicate-before-naming").await;
         self.require_free_name().await?;
         hold(|| catalog.name_pending(self.name, self.id, private)).await?;
@@ -158,7 +169,7 @@ impl Duplicate<'_> {
         let purges = hold(|| store.purges_version(source)).await?;
         let mut refs = hold(|| catalog.refs(source)).await?;
         refs.retain(|(name, _)| !matches!(name, RefName::Other(_)));
-        let (commits, only) = if self.is_for_a_writer {
+        let (commits, only) = if self.right == Some(Access::Write) {
             (hold(|| catalog.list_commits(source)).await?, None)
         } else {
             let (commits, files) = hold(|| catalog.reached(source, &refs)).await?;

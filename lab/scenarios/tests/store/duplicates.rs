@@ -1,13 +1,14 @@
 //! A duplicate appears whole or not at all, whatever happens while it is filled.
 
+use std::future::pending;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lab_driver::{Protocol, Repository};
+use lab_driver::{Client, Protocol, Repository};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{ensure_file, overtake};
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::{Scene, assert_refused};
@@ -133,6 +134,59 @@ async fn a_source_that_is_hidden_meanwhile_gives_away_nothing_that_is_committed_
         let copy = scene.client(&["bob"]).await?.model(&id);
         assert_refused(copy.refs().await, 404, "RepoNotFound");
     }
+    Ok(())
+}
+
+/// Duplicates a public source, which is hidden and shown again during each of the first `tries`.
+async fn duplicate_while_flickering(
+    scene: &Scene,
+    client: &Client,
+    options: Value,
+    tries: usize,
+) -> Result<u16> {
+    let gates = &scene.node.gates;
+    let mut begun = gates.close("copy-after-source")?;
+    let flicker = async {
+        for _ in 0..tries {
+            begun.reached().await?;
+            set_private(scene, true).await?;
+            set_private(scene, false).await?;
+            let filled = gates.close("duplicate-after-roots")?;
+            begun.open();
+            filled.reached().await?;
+            begun = gates.close("copy-after-source")?;
+        }
+        begun.open();
+        pending().await
+    };
+    let request = client.request(Method::POST, &scene.model.api("duplicate"));
+    tokio::select! {
+        status = Scene::status(request.json(&options)) => status,
+        failure = flicker => failure,
+    }
+}
+
+#[tokio::test]
+async fn no_change_of_visibility_starves_a_duplicate_of_one_who_may_read_it_hidden() -> Result<()> {
+    let (scene, _) = start().await?;
+    set_private(&scene, false).await?;
+    let stranger = scene.client(&["bob"]).await?;
+    // A copy that may hold what was never public is private, unless its maker says otherwise.
+    for (id, private, tries, is_public) in [
+        ("ada/unsaid", None, usize::MAX, false),
+        ("ada/hidden", Some(true), usize::MAX, false),
+        ("ada/shown", Some(false), usize::MAX, true),
+        ("ada/calmer", None, 2, true),
+    ] {
+        let options = json!({ "repository": id, "private": private });
+        assert_eq!(duplicate_while_flickering(&scene, &scene.ada, options, tries).await?, 200);
+        ensure_file(&scene.ada.model(id), "main", "weights", &noise(1, MIB)).await?;
+        assert_eq!(stranger.model(id).refs().await.is_ok(), is_public, "{id}");
+    }
+
+    let options = json!({ "repository": "bob/copy", "private": true });
+    assert_eq!(duplicate_while_flickering(&scene, &stranger, options, usize::MAX).await?, 503);
+    assert_refused(stranger.model("bob/copy").refs().await, 404, "RepoNotFound");
     Ok(())
 }
 
