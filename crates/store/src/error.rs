@@ -49,6 +49,8 @@ pub enum Error {
         "storage quota exceeded: {account} stores {used} of {limit} bytes, and this needs {needed} more. Delete files or repositories for good, or ask an operator to raise the quota"
     )]
     OverQuota { account: Arc<str>, limit: u64, used: u64, needed: u64 },
+    #[error("the storage quota may be used up, but its files could not be counted yet: try again")]
+    Uncounted,
     #[error(
         "this name hashes to the same id as {other}, which has a quota. That is no accident: revoke the tokens of whichever account was made to match the other"
     )]
@@ -87,6 +89,7 @@ impl Error {
             Self::Spool(error) if error.kind() == io::ErrorKind::StorageFull => ErrorKind::Full,
             Self::Spool(_)
             | Self::SpoolFull
+            | Self::Uncounted
             | Self::UploadEnded
             | Self::Gone { .. }
             | Self::Silent { .. } => ErrorKind::Retry,

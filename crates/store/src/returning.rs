@@ -116,7 +116,7 @@ impl Store {
             return Ok(one);
         }
         match self.reserve(repository, &[(size, Some(*sha256))]).await {
-            Err(Error::OverQuota { .. }) if origin == Origin::Import => {}
+            Err(Error::OverQuota { .. } | Error::Uncounted) if origin == Origin::Import => {}
             room => one.rooms.push(room?),
         }
         let secured = match secured.filter(|secured| secured.is_pinned_by(&pins)) {

@@ -15,11 +15,31 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{LONGEST_WAIT, Ledger, PARTITIONS_AT_ONCE, Quota};
-use crate::{RepositoryId, Result, Retired, Root, Store};
+use crate::{Error, RepositoryId, Result, Retired, Root, Store};
 
 /// After a count, a node begins none for this many times as long as it took.
 const REST_FACTOR: u32 = 10;
+/// But no rest is longer than a second and this much for each root. A count that takes longer than
+/// its roots explain was held up by a fault, and its result must not stand for long because of that.
+const REST_PER_ROOT: Duration = Duration::from_millis(1);
 const COUNT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
+/// What a count found, and how much it had to read.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Count {
+    pub(super) bytes: u64,
+    roots: u32,
+}
+
+impl Count {
+    fn plus(self, other: Self) -> Self {
+        Self { bytes: self.bytes + other.bytes, roots: self.roots.saturating_add(other.roots) }
+    }
+
+    fn rest_after(self, took: Duration) -> Duration {
+        (took * REST_FACTOR).min(Duration::from_secs(1) + REST_PER_ROOT * self.roots)
+    }
+}
 
 /// Whose a repository is, which only the catalog knows.
 #[derive(Clone, Debug, Default)]
@@ -61,18 +81,21 @@ impl Store {
     }
 
     /// It has a task of its own, so that a long count ends even if everyone stops waiting for it.
-    pub(super) fn begin_recount(&self, ledger: &Arc<Ledger>) -> JoinHandle<Result<()>> {
-        let (store, ledger, asked) = (self.clone(), ledger.clone(), Instant::now());
+    pub(super) fn begin_recount(
+        &self,
+        ledger: &Arc<Ledger>,
+        asked: Instant,
+    ) -> JoinHandle<Result<()>> {
+        let (store, ledger) = (self.clone(), ledger.clone());
         tokio::spawn(async move { store.recount(&ledger, asked).await })
     }
 
     /// Counts, unless this node has begun a count since `asked`, or must rest for long.
     async fn recount(&self, ledger: &Ledger, asked: Instant) -> Result<()> {
-        let Ok(mut last) = timeout(LONGEST_WAIT, ledger.counting.lock()).await else {
-            return Ok(());
-        };
-        if let Some((began, ended)) = *last {
-            let rest = ((ended - began) * REST_FACTOR).saturating_sub(ended.elapsed());
+        let turn = timeout(LONGEST_WAIT, ledger.counting.lock()).await;
+        let mut last = turn.map_err(|_| Error::Uncounted)?;
+        if let Some((began, next)) = *last {
+            let rest = next.saturating_duration_since(Instant::now());
             if began > asked || rest > LONGEST_WAIT / 2 {
                 return ledger.read().await.map(drop);
             }
@@ -81,23 +104,24 @@ impl Store {
         // Otherwise they would be counted, and then reported as well.
         ledger.report(|_| true).await?;
         let began = Instant::now();
+        let (count, is_recorded) = self.count_into(ledger).await?;
         // Another node's count that overtakes ours may have begun too early, but the next cannot have.
-        if !self.count_into(ledger).await? && !self.count_into(ledger).await? {
+        if !is_recorded && !self.count_into(ledger).await?.1 {
             ledger.read().await?;
         }
-        *last = Some((began, Instant::now()));
+        *last = Some((began, Instant::now() + count.rest_after(began.elapsed())));
         Ok(())
     }
 
-    /// Replaces the estimate by a count, and what was reported meanwhile. Returns whether it did.
-    async fn count_into(&self, ledger: &Ledger) -> Result<bool> {
-        let Some(before) = ledger.read().await? else { return Ok(false) };
+    /// Replaces the estimate by a count, and what was reported meanwhile. Says also whether it did.
+    async fn count_into(&self, ledger: &Ledger) -> Result<(Count, bool)> {
+        let Some(before) = ledger.read().await? else { return Ok((Count::default(), false)) };
         // The time is also what tells one count from the next.
         let now = Timestamp::now();
         let counted_at = Timestamp(now.0 + u64::from(now == before.counted_at));
-        let counted = self.count(&before.account).await?;
+        let count = self.count(&before.account).await?;
         let replace = |quota: Quota| {
-            let used_bytes = counted + quota.used_bytes.saturating_sub(before.used_bytes);
+            let used_bytes = count.bytes + quota.used_bytes.saturating_sub(before.used_bytes);
             (quota.counted_at == before.counted_at).then_some(Quota {
                 used_bytes,
                 counted_at,
@@ -105,23 +129,24 @@ impl Store {
                 ..quota
             })
         };
-        ledger.update(replace, 0).await
+        Ok((count, ledger.update(replace, 0).await?))
     }
 
-    pub(super) async fn count(&self, account: &str) -> Result<u64> {
+    pub(super) async fn count(&self, account: &str) -> Result<Count> {
         let partitions = self.metadata().partitions();
         let counts: Vec<_> = partitions.map(|each| self.count_in(each, account)).collect();
         let counts = stream::iter(counts).buffer_unordered(PARTITIONS_AT_ONCE);
-        counts.try_fold(0, |sum, bytes| ready(Ok(sum + bytes))).await
+        counts.try_fold(Count::default(), |sum, count| ready(Ok(sum.plus(count)))).await
     }
 
     /// In each partition, an account's roots lie together, because of how its ids begin.
-    async fn count_in(&self, partition: Partition, account: &str) -> Result<u64> {
+    async fn count_in(&self, partition: Partition, account: &str) -> Result<Count> {
         let prefix = Key::<Root>::new(partition).with(partition.0.to_be_bytes());
         let mut roots = self.metadata().scan_all(prefix.with(RepositoryId::account_of(account)));
-        let mut sizes = BTreeMap::<_, u64>::new();
+        let (mut sizes, mut scanned) = (BTreeMap::<_, u64>::new(), 0_u32);
         while let Some((key, root)) = roots.try_next().await? {
             *sizes.entry(Root::identify(&key).0).or_default() += root.value.size;
+            scanned = scanned.saturating_add(1);
         }
         let repositories: Vec<_> = sizes.keys().copied().collect();
         let tenures = self.tenures(&repositories).await?;
@@ -131,6 +156,7 @@ impl Store {
         let counts = tenures.iter().zip(retired).map(|(tenure, retired)| {
             retired.is_none() && tenure.is_owned_by(account) && !tenure.is_broken_off
         });
-        Ok(sizes.values().zip(counts).filter(|(_, counts)| *counts).map(|(size, _)| size).sum())
+        let counted = sizes.values().zip(counts).filter(|(_, counts)| *counts);
+        Ok(Count { bytes: counted.map(|(size, _)| size).sum(), roots: scanned })
     }
 }

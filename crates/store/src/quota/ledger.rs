@@ -37,7 +37,7 @@ pub(super) struct Ledger {
     pub(super) balance: Mutex<Balance>,
     /// One report is made at a time, for all who wait, so that a node's own do not conflict.
     reporting: tokio::sync::Mutex<()>,
-    /// Held while this node counts. It says when the last count began and ended.
+    /// Held while this node counts. It says when the last count began, and when the next may.
     pub(super) counting: tokio::sync::Mutex<Option<(Instant, Instant)>>,
 }
 

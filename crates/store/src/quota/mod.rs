@@ -20,8 +20,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction};
-use tessera_runtime::Timestamp;
-use tokio::time::timeout;
+use tessera_runtime::{Timestamp, patiently};
+use tokio::time::{Instant, timeout};
 
 pub use self::count::{ReadTenures, Tenure};
 use self::ledger::Ledger;
@@ -31,7 +31,7 @@ use crate::{Error, RepositoryId, Result, Store};
 
 /// An upload goes ahead with what was last known if a record takes longer than this to read or write.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// How long an upload that seems not to fit waits for a count. git-lfs waits 30 s for a batch.
+/// How long an upload that seems not to fit waits for a count, before it looks again.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 const PARTITIONS_AT_ONCE: usize = 32;
 
@@ -79,8 +79,17 @@ impl Store {
         if let Ok(reservation) = take(self.lacking(repository, &files).await?) {
             return Ok(reservation);
         }
-        timeout(LONGEST_WAIT, self.begin_recount(&ledger)).await.ok();
-        take(self.lacking(repository, &files).await?)
+        let asked = Instant::now();
+        let take_after_a_count = || async {
+            let count = timeout(LONGEST_WAIT, self.begin_recount(&ledger, asked)).await;
+            // The estimate errs upwards, so without that count it is no ground for a lasting refusal.
+            take(self.lacking(repository, &files).await?).map_err(|refusal| match count {
+                Ok(Ok(Ok(()))) => refusal,
+                _ => Error::Uncounted,
+            })
+        };
+        let may_pass = |error: &Error| matches!(error, Error::Uncounted);
+        Box::pin(patiently(self.0.settings.patience, may_pass, take_after_a_count)).await
     }
 
     /// Refuses files that will not fit, before they are sent.
@@ -95,7 +104,7 @@ impl Store {
     /// Whether the ledger has a quota, and that is the one of this repository's owner.
     async fn has_quota(&self, ledger: &Arc<Ledger>, repository: RepositoryId) -> bool {
         if ledger.refresh().await.is_some_and(|quota| quota.needs_daily_count()) {
-            self.begin_recount(ledger);
+            self.begin_recount(ledger, Instant::now());
         }
         let Some(quota) = ledger.quota() else { return false };
         match timeout(PATIENCE, self.tenures(&[repository])).await {
@@ -130,7 +139,7 @@ impl Store {
         let (key, counted_at) = (ledger.key(), Timestamp::now());
         let (mut transaction, mut quota) = (Transaction::new(key.partition()), None);
         if let Some(limit_bytes) = limit_bytes {
-            let (account, used_bytes) = (account.to_owned(), self.count(account).await?);
+            let (account, used_bytes) = (account.to_owned(), self.count(account).await?.bytes);
             let new =
                 Quota { account, limit_bytes, used_bytes, counted_at, next_count: Timestamp(0) };
             transaction.put(&key, quota.insert(new));
@@ -156,7 +165,7 @@ impl Store {
     pub async fn usage(&self, account: &str) -> Result<(Option<u64>, u64)> {
         let quota = self.ledger(&RepositoryId::account_of(account)).read().await?;
         let quota = quota.filter(|quota| quota.account == account);
-        Ok((quota.map(|quota| quota.limit_bytes), self.count(account).await?))
+        Ok((quota.map(|quota| quota.limit_bytes), self.count(account).await?.bytes))
     }
 
     /// Every quota, by account. The uses are estimates.

@@ -28,6 +28,8 @@ pub(crate) struct LosesAReply {
     pub(crate) quotas_conflict: AtomicBool,
     /// If this is set, the next scan takes five seconds.
     pub(crate) scan_stalls: AtomicBool,
+    /// While this is set, every scan fails.
+    pub(crate) scans_fail: AtomicBool,
     /// How many pins there were after each commit that wrote or removed one.
     pub(crate) pin_counts: Mutex<Vec<usize>>,
 }
@@ -46,6 +48,9 @@ impl Engine for LosesAReply {
     ) -> Result<Vec<(Bytes, Entry)>> {
         if self.scan_stalls.swap(false, Ordering::Relaxed) {
             tokio::time::sleep(Duration::from_secs(5)).await;
+        }
+        if self.scans_fail.load(Ordering::Relaxed) {
+            return Err(tessera_metadata::Error::Overloaded);
         }
         self.engine.scan(partition, range, limit).await
     }

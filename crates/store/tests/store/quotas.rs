@@ -17,13 +17,18 @@ use tokio::time::{sleep, timeout};
 use crate::fixture::{claim, cold, noise, records, repository, store, write, write_as};
 use crate::lost_replies::LosesAReply;
 
-/// Whether Ada may store one more file of 1,000 bytes.
-async fn fits(store: &Store, seed: u64) -> bool {
+/// Stores one more file of 1,000 bytes for Ada.
+async fn add_file(store: &Store, seed: u64) -> Result<(), Error> {
     let file = Bytes::from(noise(seed, 1000));
     let body = stream::iter([Ok::<_, Infallible>(file.clone())]);
-    match store.write(repository("ada"), claim(&file), WriteOptions::default(), body).await {
+    store.write(repository("ada"), claim(&file), WriteOptions::default(), body).await.map(drop)
+}
+
+/// Whether she may.
+async fn fits(store: &Store, seed: u64) -> bool {
+    match add_file(store, seed).await {
         Err(Error::OverQuota { .. }) => false,
-        stored => stored.map(|_| true).unwrap(),
+        stored => stored.map(|()| true).unwrap(),
     }
 }
 
@@ -59,7 +64,8 @@ async fn bytes_whose_report_keeps_losing_to_others_are_not_forgotten() {
     engine.quotas_conflict.store(true, Ordering::Relaxed);
     assert!(fits(&store, 1).await && fits(&store, 2).await);
     sleep(Duration::from_secs(10)).await;
-    assert!(!fits(&store, 3).await);
+    // It would have been stored if they were forgotten. No count can be recorded either.
+    assert!(matches!(add_file(&store, 3).await, Err(Error::Uncounted)));
     engine.quotas_conflict.store(false, Ordering::Relaxed);
     sleep(Duration::from_secs(10)).await;
     assert!(!fits(&cold(&store), 3).await);
@@ -108,9 +114,24 @@ async fn a_count_under_a_wrong_clock_does_not_put_off_the_next() {
     assert!(fits(&cold(&store), 1).await);
 }
 
-/// A known issue, and expected to fail: `journal/bugs/slow_count_refuses_freed_room.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = "refused after a stall of true"]
+async fn an_upload_whose_count_fails_waits_for_another_and_is_not_refused_freed_room() {
+    let (engine, store) = LosesAReply::store();
+    store.set_quota("ada", Some(1500)).await.unwrap();
+    let (old, file) = (repository("ada"), noise(1, 1000));
+    write(&store, old, &file).await;
+    store.purge(old, &[Sha256::of(&file)]).await.unwrap();
+    engine.scans_fail.store(true, Ordering::Relaxed);
+    let recover = async {
+        sleep(Duration::from_secs(30)).await;
+        engine.scans_fail.store(false, Ordering::Relaxed);
+    };
+    let (room, ()) =
+        tokio::join!(store.require_room(old, &[(1000, Some(Sha256([7; 32])))]), recover);
+    room.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_purge_frees_room_at_once_although_the_last_count_was_held_up() {
     for stalls in [false, true] {
         let (engine, store) = LosesAReply::store();
