@@ -59,7 +59,7 @@ pub use imported::{
     RefChange, RefsWritten, RevivedRef, SentCommit,
 };
 pub use locate::{Located, Snapshot, XetFile};
-pub use memos::Subject;
+pub use memos::{Subject, Topic};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};
 pub use paths::{IndexedFromStart, Twin};
 pub use pending::Pending;

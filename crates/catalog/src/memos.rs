@@ -3,6 +3,7 @@
 //! Anyone who reads can cause a memo, so they have a fixed amount of room, and a new one pushes out
 //! the oldest on its board. One that the metadata refuses is known only to the node that made it.
 //! So is one that comes in a flood, since etcd keeps each version of a board for some minutes.
+//! Memos of damage have boards and a rate of their own, since no reader can cause those at will.
 
 use std::time::Duration;
 
@@ -15,23 +16,23 @@ use tokio::time::{Instant, timeout};
 
 use crate::{Catalog, Error, MAX_ATTEMPTS, Result};
 
-/// A partition has 256 boards.
+/// A partition has 256 boards for each topic.
 const MEMOS_ON_A_BOARD: usize = 32;
 const LIFETIME: Duration = Duration::from_secs(600);
 /// A memo that is younger than this is not written again with the same number.
 const RENEWAL: Duration = Duration::from_secs(60);
-/// A full board has about 1.6 kB, so one node writes at most 10 MB in a minute.
+/// A full board has about 1.6 kB, so one node writes at most 10 MB in a minute on a topic.
 const WRITES_IN_A_MINUTE: u32 = 6000;
 const MINUTE: Duration = Duration::from_secs(60);
 const LONGEST_WAIT_IN_PASSING: Duration = Duration::from_secs(2);
 
-/// When this node's present minute began, and how many boards it has written since.
+/// For each topic, when this node's present minute began, and how many boards it has written since.
 #[derive(Default)]
-pub(crate) struct Writes(Mutex<Option<(Instant, u32)>>);
+pub(crate) struct Writes([Mutex<Option<(Instant, u32)>>; 2]);
 
 impl Writes {
-    fn allow_another(&self) -> bool {
-        let mut writes = self.0.lock();
+    fn allow_another(&self, topic: Topic) -> bool {
+        let mut writes = self.0[topic as usize].lock();
         writes.take_if(|(began, _)| began.elapsed() >= MINUTE);
         let (_, count) = writes.get_or_insert((Instant::now(), 0));
         *count = count.saturating_add(1);
@@ -39,9 +40,20 @@ impl Writes {
     }
 }
 
+/// Memos on one topic never crowd out those on another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Topic {
+    /// What clients have asked for.
+    Requests,
+    /// Files that could not be read.
+    Damage,
+}
+
 /// What a memo is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Subject {
+    /// Which boards it is on.
+    pub topic: Topic,
     /// That of the repository, so that a request depends on no other group of the metadata.
     pub partition: Partition,
     /// A hash of whatever tells it from the others.
@@ -50,7 +62,11 @@ pub struct Subject {
 
 impl Subject {
     fn board(&self) -> Key<Board> {
-        Key::new(self.partition).with([self.name.0[0]])
+        let board = Key::new(self.partition).with([self.name.0[0]]);
+        match self.topic {
+            Topic::Requests => board,
+            Topic::Damage => board.with("damage"),
+        }
     }
 }
 
@@ -134,7 +150,7 @@ impl Catalog {
             if before.is_some_and(|memo| memo.number == number && memo.at.age() < RENEWAL) {
                 return Ok(true);
             }
-            if !self.memory.memo_writes.allow_another() {
+            if !self.memory.memo_writes.allow_another(subject.topic) {
                 return Ok(false);
             }
             board.add(Memo { subject: subject.name, number, at: Timestamp::now() });

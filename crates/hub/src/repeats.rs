@@ -8,7 +8,7 @@ use std::future::ready;
 use std::time::Duration;
 
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Change, CommitId, File, Proposal, RepositoryName, Snapshot, Subject};
+use tessera_catalog::{Change, CommitId, File, Proposal, RepositoryName, Snapshot, Subject, Topic};
 use tessera_chunking::Sha256;
 use tessera_runtime::ErrorKind;
 
@@ -83,6 +83,7 @@ impl Hub {
     fn last_upload(&self, caller: &Caller, name: &RepositoryName, branch: &str) -> Subject {
         let (token, branch) = (caller.token_id(), branch.trim_start_matches("refs/heads/"));
         Subject {
+            topic: Topic::Requests,
             partition: self.catalog.name_key(name).partition(),
             name: Sha256::of(format!("upload by {token:?} to {name} {branch}").as_bytes()),
         }

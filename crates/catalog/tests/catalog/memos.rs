@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use tessera_catalog::Subject;
+use tessera_catalog::{Subject, Topic};
 use tessera_chunking::Sha256;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -14,7 +14,11 @@ use crate::watched::Mishap;
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn subject(world: &World, number: usize) -> Subject {
-    Subject { partition: world.repository.id.partition(), name: Sha256::of(&number.to_le_bytes()) }
+    Subject {
+        topic: Topic::Requests,
+        partition: world.repository.id.partition(),
+        name: Sha256::of(&number.to_le_bytes()),
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -43,4 +47,24 @@ async fn a_flood_of_memos_is_kept_by_its_node_alone() {
     sleep(MINUTE).await;
     world.catalog.leave_memo(last, Some(7)).await.unwrap();
     assert_eq!(world.other_node().memo(last).await.unwrap(), Some(7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_requests_neither_silences_a_memo_of_damage_nor_pushes_it_out() {
+    let world = World::new().await;
+    let on_the_first_board = |topic, number| {
+        let mut subject = Subject { topic, ..subject(&world, number) };
+        subject.name.0[0] = 0;
+        subject
+    };
+    let [before, after] = [7000, 7001].map(|number| on_the_first_board(Topic::Damage, number));
+    world.catalog.leave_memo(before, Some(1)).await.unwrap();
+    for number in 0..7000 {
+        let request = on_the_first_board(Topic::Requests, number);
+        world.catalog.leave_memo(request, Some(7)).await.unwrap();
+    }
+    world.catalog.leave_memo(after, Some(1)).await.unwrap();
+    for damage in [before, after] {
+        assert_eq!(world.other_node().memo(damage).await.unwrap(), Some(1));
+    }
 }

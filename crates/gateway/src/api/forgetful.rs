@@ -6,7 +6,7 @@
 
 use axum::http::header::{AUTHORIZATION, COOKIE, RANGE, USER_AGENT};
 use axum::http::{HeaderMap, HeaderValue};
-use tessera_catalog::{Catalog, Subject};
+use tessera_catalog::{Catalog, Subject, Topic};
 use tessera_chunking::Sha256;
 use tessera_hub::hold;
 
@@ -55,6 +55,7 @@ impl LastHead<'_> {
         let [token, agent] =
             [AUTHORIZATION, USER_AGENT].map(|it| self.request.get(it).map(HeaderValue::as_bytes));
         Subject {
+            topic: Topic::Requests,
             partition: self.catalog.name_key(name).partition(),
             name: Sha256::of(format!("{token:?}{agent:?}{name}\0{revision}\0{path}").as_bytes()),
         }

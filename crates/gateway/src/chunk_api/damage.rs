@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt, future};
-use tessera_catalog::Subject;
+use tessera_catalog::{Subject, Topic};
 use tessera_chunking::Sha256;
 use tessera_hub::{ContentTicket, Error as HubError, Hub, hold};
 use tessera_runtime::{ErrorKind, fault};
@@ -44,7 +44,7 @@ impl Fetch {
     ) -> Result<Self> {
         let ContentTicket { repository, sha256, .. } = ticket;
         let name = Sha256::of(format!("damage in {repository} {sha256}").as_bytes());
-        let file = Subject { partition: repository.partition(), name };
+        let file = Subject { topic: Topic::Damage, partition: repository.partition(), name };
         let (fetch, began) = (Self { hub: hub.clone(), file }, Instant::now());
         let Some(known) = hold(|| hub.catalog().memo(file)).await? else { return Ok(fetch) };
         let read_through =

@@ -3,7 +3,7 @@
 //! A load balancer spreads a download's parts, so that no one gateway may see enough of them to
 //! [hold the last](super::last_part).
 
-use tessera_catalog::Subject;
+use tessera_catalog::{Subject, Topic};
 use tessera_chunking::Sha256;
 use tessera_store::FileId;
 
@@ -52,6 +52,6 @@ impl Tally<'_> {
     fn subject(&self, parts: Parts) -> Subject {
         let Origin { file: FileId { repository, sha256 }, size, .. } = self.0;
         let name = Sha256::of(format!("{parts:?} of {repository} {sha256} {size}").as_bytes());
-        Subject { partition: repository.partition(), name }
+        Subject { topic: Topic::Requests, partition: repository.partition(), name }
     }
 }

@@ -197,6 +197,25 @@ async fn a_full_group_takes_purges_deletions_and_collections_but_no_upload() -> 
     Ok(())
 }
 
+/// A known issue, and expected to fail: `journal/bugs/xet_sleeps_on_damage.md`.
+#[tokio::test]
+#[should_panic = "hf_xet would retry it"]
+async fn a_second_xet_fetch_of_damage_is_refused_for_good_by_another_gateway_of_a_full_group() {
+    let fetch_at_both = async {
+        let full = Full::still_empty(Node::options()).await?;
+        let model = Client::new(&full.node.url).token(&full.node.operator.token).model("ada/model");
+        model.create(false).await?;
+        model.push(Protocol::WholeFile, "main", "a.bin", noise(1, MIB)).await?;
+        let (other, _config) = node_with(Node::options(), &full.cluster, &full.cell).await?;
+        full.cell.packs().keys().for_each(|pack| full.cell.rot(pack, 20_000));
+        full.fill()?;
+        ensure!(model.pull(Protocol::Xet, "main", "a.bin").await.is_err(), "nothing is damaged");
+        let again = model.at(&other.url).pull(Protocol::Xet, "main", "a.bin").await;
+        Ok(again.err().and_then(|error| error.status()))
+    };
+    assert_eq!(fetch_at_both.await.unwrap(), Some(422), "hf_xet would retry it");
+}
+
 #[tokio::test]
 async fn a_write_that_was_under_way_when_the_group_filled_is_not_both_refused_and_kept()
 -> Result<()> {
