@@ -91,7 +91,7 @@ impl Catalog {
         message: &str,
     ) -> Result<()> {
         name.check()?;
-        self.toggle_ref(repository, name, Some(head), TagMessage::of(head.commit, message)).await
+        self.toggle_ref(repository, name, Some(head), message).await
     }
 
     /// Deletes a branch or tag. Its commits stay, and can still be read by their ids.
@@ -102,7 +102,7 @@ impl Catalog {
         if !name.fits_a_key() {
             return Err(Error::RevisionNotFound(name.short().to_owned()));
         }
-        self.toggle_ref(repository, name, None, None).await
+        self.toggle_ref(repository, name, None, "").await
     }
 
     /// Creates a ref that is absent, or deletes one that is present.
@@ -111,7 +111,7 @@ impl Catalog {
         repository: &Repository,
         name: &RefName,
         head: Option<Head>,
-        message: Option<TagMessage>,
+        message: &str,
     ) -> Result<()> {
         let (key, retired) = (name.key(repository.id), repository.id.key::<Retired>());
         let is_branch = matches!(name, RefName::Branch(_));
@@ -122,13 +122,13 @@ impl Catalog {
             let (seen, None, claim) = self.metadata.get_together(keys).await? else {
                 return Err(repository.not_found());
             };
-            match (seen.as_ref().and_then(|seen| seen.value.0), head) {
+            let commit = match (seen.as_ref().and_then(|seen| seen.value.0), head) {
                 (Some(_), Some(_)) => return Err(Error::RefExists(name.clone())),
                 (None, None) => {
                     return Err(Error::RevisionNotFound(name.short().to_owned()));
                 }
-                _ => {}
-            }
+                (Some(at), None) | (None, Some(at)) => at.commit,
+            };
             if let Some((key, claim)) = claim_key.as_ref().zip(claim.flatten()) {
                 self.store.give_way(key, &claim).await?;
                 continue;
@@ -138,7 +138,9 @@ impl Catalog {
             self.store.require_alive(&mut transaction, repository.id);
             transaction.require(&key, seen.map(|seen| seen.version));
             name.put(&mut transaction, repository.id, head);
-            TagMessage::set(&mut transaction, repository.id, name, message.as_ref());
+            if let RefName::Tag(tag) = name {
+                TagMessage::set(&mut transaction, repository, tag, commit, message);
+            }
             if self.metadata.commit(transaction).await?.is_committed() {
                 return Ok(());
             }

@@ -7,9 +7,9 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::charge;
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Retired};
 
-use crate::{Catalog, CommitId, RefName, Result};
+use crate::{Catalog, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, Result};
 
 /// What was said of a tag when it was made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +20,19 @@ pub struct TagMessage {
     pub text: String,
     /// If the legacy hub made the tag, how many forwarded deletions of it had ended before it was asked to.
     pub(crate) deletions_ended: u64,
+    pub(crate) event: Event,
+    /// How many records this one has replaced, under any of its repository's names.
+    pub(crate) generation: u64,
+}
+
+/// What a record was written for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Event {
+    /// The legacy hub made the tag. An earlier release's records read as this.
+    MadeThere,
+    DeletedThere,
+    /// The tag was made or deleted here, and so after all that the legacy hub did to it.
+    ChangedHere,
 }
 
 impl Record for TagMessage {
@@ -27,22 +40,22 @@ impl Record for TagMessage {
 }
 
 impl TagMessage {
-    /// The message of a tag at `commit`, unless it has no words.
-    pub fn of(commit: CommitId, text: &str) -> Option<Self> {
-        (!text.is_empty()).then(|| Self { commit, text: text.to_owned(), deletions_ended: 0 })
-    }
-
-    /// Makes `transaction` give a ref this message or none, if it is a tag.
+    /// Makes `transaction` record the words of a tag that is made here, or none if it is deleted.
     pub(crate) fn set(
         transaction: &mut Transaction,
-        repository: RepositoryId,
-        name: &RefName,
-        message: Option<&Self>,
+        repository: &Repository,
+        tag: &str,
+        commit: CommitId,
+        text: &str,
     ) {
-        match (name, message) {
-            (RefName::Tag(tag), Some(message)) => transaction.put(&key(repository, tag), message),
-            (RefName::Tag(tag), None) => transaction.delete(&key(repository, tag)),
-            _ => {}
+        let (key, text) = (key(repository.id, tag), text.to_owned());
+        // An answer of the legacy hub may still be on its way, and must find that it is too late.
+        let was_legacy = repository.authority.legacy_id().is_some() || repository.is_rescued;
+        if was_legacy || !text.is_empty() {
+            let event = Event::ChangedHere;
+            transaction.put(&key, &Self { commit, text, deletions_ended: 0, event, generation: 0 });
+        } else {
+            transaction.delete(&key);
         }
     }
 }
@@ -70,15 +83,35 @@ impl Catalog {
         let mut records = self.metadata.scan_all(old.key::<TagMessage>());
         while let Some((old_key, found)) = records.try_next().await? {
             let key = new.key().with(&old_key.suffix()[size_of::<RepositoryId>()..]);
-            if self.metadata.get(&key).await?.is_none() {
-                let mut transaction = Transaction::new(new.partition());
-                self.store.require_alive(&mut transaction, new);
-                transaction.require(&key, None);
-                // Deletions are counted afresh under the new name.
-                transaction.put(&key, &TagMessage { deletions_ended: 0, ..found.value });
-                let _superseded_if_it_conflicts = self.metadata.commit(transaction).await?;
-            }
+            // Deletions are counted afresh under the new name.
+            self.inherit(new, &key, &TagMessage { deletions_ended: 0, ..found.value }).await?;
         }
         Ok(())
+    }
+
+    /// A gateway inherits before it forwards a write, so the later record has the higher generation.
+    async fn inherit(
+        &self,
+        heir: RepositoryId,
+        key: &Key<TagMessage>,
+        message: &TagMessage,
+    ) -> Result<()> {
+        let stays = |own: &TagMessage| {
+            own.event == Event::ChangedHere || own.generation >= message.generation
+        };
+        for _ in 0..MAX_ATTEMPTS {
+            let (own, retired) = self.metadata.get_together((key, heir.key::<Retired>())).await?;
+            if retired.is_some() || own.as_ref().is_some_and(|own| stays(&own.value)) {
+                return Ok(());
+            }
+            let mut transaction = Transaction::new(heir.partition());
+            self.store.require_alive(&mut transaction, heir);
+            transaction.require(key, own.map(|own| own.version));
+            transaction.put(key, message);
+            if self.metadata.commit(transaction).await?.is_committed() {
+                return Ok(());
+            }
+        }
+        Err(Error::Contended)
     }
 }

@@ -77,6 +77,104 @@ async fn a_tag_has_the_message_of_its_last_creation_whichever_write_is_late() ->
     Ok(())
 }
 
+/// The message of a repository's only tag.
+async fn message(model: &Repository) -> Result<Option<String>> {
+    let refs = model.client().get(&model.api("refs?include_messages=1")).await?;
+    assert_eq!(refs["tags"][0]["name"], "v1");
+    Ok(refs["tags"][0]["message"].as_str().map(str::to_owned))
+}
+
+#[tokio::test]
+async fn a_failed_deletion_lets_no_late_answer_replace_a_message() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model("ada/model").await?;
+    let other = world.another_gateway().await?;
+    let elsewhere = model.at(&other.url);
+    change(&model, Some("")).await?;
+    let failing = liar.tell(Lie::refuse(|method, _| method == Method::DELETE, 500, "Down"));
+    assert!(change(&model, None).await.is_err());
+    drop(failing);
+    change(&model, None).await?;
+
+    let late_answer = world.gateway.gates.close("write-after-forward")?;
+    let remake = async {
+        change(&elsewhere, None).await?;
+        change(&elsewhere, Some("New")).await
+    };
+    let (first, ()) = overtake(late_answer, change(&model, Some("Old")), remake).await?;
+    assert_eq!(message(&model).await?.as_deref(), Some("New"));
+    // The gateway cannot tell that its tag was the earlier one, so it must not promise the words.
+    assert!(first.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn two_late_answers_replace_no_message() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model("ada/model").await?;
+    let (deleter, maker) = (world.another_gateway().await?, world.another_gateway().await?);
+    let remake = async {
+        let late_answer = deleter.gates.close("write-after-forward")?;
+        let (deleting, making) = (model.at(&deleter.url), model.at(&maker.url));
+        overtake(late_answer, change(&deleting, None), change(&making, Some("New"))).await?.0
+    };
+    let late_answer = world.gateway.gates.close("write-after-forward")?;
+    let (first, ()) = overtake(late_answer, change(&model, Some("Old")), remake).await?;
+    assert_eq!(message(&model).await?.as_deref(), Some("New"));
+    assert!(first.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_answer_that_is_late_past_the_switch_gives_a_new_tag_no_message() -> Result<()> {
+    for words in ["New", ""] {
+        let world = World::start().await?;
+        let model = world.old_model("ada/model").await?;
+        let other = world.another_gateway().await?;
+        change(&model, Some("")).await?;
+        change(&model, None).await?;
+
+        let late_answer = world.gateway.gates.close("write-after-forward")?;
+        let remake = async {
+            world.switch_all().await?;
+            change(&model.at(&other.url), None).await?;
+            change(&model.at(&other.url), Some(words)).await
+        };
+        overtake(late_answer, change(&model, Some("Old")), remake).await?.0?;
+        assert_eq!(message(&model).await?.unwrap_or_default(), words);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_tag_has_its_last_message_after_a_second_rename() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let rename = async |from: &str, to: &str| {
+        let names = json!({ "fromRepo": from, "toRepo": to });
+        world.direct(from).client().post("/api/repos/move", &names).await
+    };
+    let cases = [("a", "a1", "New"), ("b", "b3", "New"), ("c", "c1", ""), ("d", "d3", "")];
+    for (stem, last, words) in cases {
+        let (first, second) = (format!("ada/{stem}1"), format!("ada/{stem}2"));
+        change(&world.old_model(&first).await?, Some("Old")).await?;
+        rename(&first, &second).await?;
+        change(&world.model(&second), None).await?;
+        change(&world.model(&second), Some(words)).await?;
+        rename(&second, &format!("ada/{last}")).await?;
+    }
+    for is_switched in [false, true] {
+        if is_switched {
+            world.switch_all().await?;
+        }
+        // Those without words are left to the worker, since a reader makes them inherit too.
+        for (_, last, words) in cases.into_iter().filter(|it| is_switched || !it.2.is_empty()) {
+            let found = message(&world.model(&format!("ada/{last}"))).await?;
+            assert_eq!(found.unwrap_or_default(), words, "in {last}");
+        }
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_tag_keeps_its_message_through_a_rename() -> Result<()> {
     for is_switched in [false, true] {
