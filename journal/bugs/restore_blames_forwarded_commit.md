@@ -1,7 +1,7 @@
 # A forgotten commit is taken for a direct push after a purge (open)
 
 **How it showed.** A file was purged before the start, and its owner then committed something else through a gateway. After a restore from before that commit,
-the repository was blocked as `pushed-after-purge`, although nobody had pushed directly. So it was after an upgrade, if version 0.1 had forwarded the commit.
+the repository was blocked as `pushed-after-purge`, although nobody had pushed directly. So it was after an upgrade, if [version 0.1 had forwarded the commit](upgrade_blames_forwarded_commit.md).
 
 **Found by.** A tester of the operator's tools.
 

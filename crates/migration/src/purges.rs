@@ -195,6 +195,10 @@ impl Migration {
             if let Before::Heads(heads) = &mut before {
                 self.peel(repository, heads).await?;
             }
+            let blame = match before {
+                Before::Heads(_) => "was pushed to the legacy hub directly",
+                Before::Date(_) => "was forwarded by version 0.1 or else pushed directly",
+            };
             let mut later = later_commits(&commits, &before);
             later.retain(|id| on_refs.contains(id));
             for id in self.not_forwarded(ours, &commits, later).await? {
@@ -204,16 +208,15 @@ impl Migration {
                 let tree = self.catalog.tree(repository, commits[&id].tree);
                 for (path, file) in tree.files("", "", usize::MAX).await? {
                     if files.remove(&file.sha256) {
-                        found.insert(file.sha256, (path, id));
+                        found.insert(file.sha256, (path, id, blame));
                     }
                 }
             }
         }
-        let obstacle = |(sha256, (path, commit))| {
+        let obstacle = |(sha256, (path, commit, blame))| {
             let detail = format!(
-                "commit {commit} was pushed to the legacy hub directly after {sha256} had been \
-                 purged here, and has that file at {path}. Upload it through a gateway to keep it, \
-                 or purge it again"
+                "commit {commit} {blame} after {sha256} had been purged here, and has that file at \
+                 {path}. Upload it through a gateway to keep it, or purge it again"
             );
             Obstacle::new(Reason::PushedAfterPurge, detail)
         };
@@ -222,8 +225,12 @@ impl Migration {
 
     /// The files that were purged while direct pushes were still possible, and still are purged.
     pub(crate) async fn early_purges(&self, repository: RepositoryId) -> Result<Vec<Sha256>> {
+        let started = self.current_control().await?.started.unwrap_or_else(Timestamp::now);
         let purges = self.purges_in(repository).await?.into_iter();
-        Ok(purges.filter_map(|(sha256, _, early)| early?.0.map(|_| sha256)).collect())
+        let early = purges.filter_map(|(sha256, at, record)| {
+            Before::a_purge(record, at, started).map(|_| sha256)
+        });
+        Ok(early.collect())
     }
 
     /// The commits that someone has put on a ref. A ref that was created through a gateway is not

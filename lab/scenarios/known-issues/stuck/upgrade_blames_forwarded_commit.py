@@ -1,16 +1,22 @@
-"""stuck: under version 0.1 a file is purged before the start, and its owner then commits something else through the gateway. After the upgrade
-the repository is blocked as `pushed-after-purge`, although nobody has pushed directly. With CONTROL=1 this release has done both."""
-OLD = os.environ.get("TESSERA_0_1", BIN + "-0.1")
-class Old(Node):
-    """A node of version 0.1, until upgrade() replaces its binary."""
-    is_old = not os.environ.get("CONTROL")
-    def using(s, act):
-        global BIN; new, BIN = BIN, OLD if s.is_old else BIN
-        try: return act()
-        finally: BIN = new
-    def start(s, legacy=None, token="op"): s.legacy = legacy; s.using(lambda: Node.start(s, legacy, token))
-    def cli(s, *words, **more): return s.using(lambda: Node.cli(s, *words, **more))
-    def upgrade(s): s.p.terminate(); s.p.wait(); s.is_old = False; s.start(s.legacy)
-hub = Legacy(); secret = rnd(100_000, 1); hub.create("ada/m"); hub.commit("ada/m", {"leak.bin": secret}); time.sleep(1.1)
-node = Old(hub.url); node.purge("ada/m", secret); node.commit("ada/m", inline={"a.txt": b"later"}); node.upgrade()
-code = node.migrate(); verdict(code == 0, f"`migrate wait` exits with {code}")
+"""Version 0.1 purges a file before `migrate start`, and then forwards a commit of another file. After an upgrade that repository is blocked as `pushed-after-purge`,
+although nobody has pushed directly. In its twin the same commit is made on the legacy hub and names the purged file again, so that one must be blocked."""
+NEW, OLD = BIN, os.environ.get("TESSERA_0_1", BIN + "-0.1")                           # a folder with the `tessera` of version 0.1
+hub = Legacy(); weights = rnd(9000, 1)
+for repo in ("ada/m", "ada/twin"): hub.create(repo); hub.commit(repo, {"w.bin": weights})
+time.sleep(1)                                                                         # the hub's dates are whole seconds
+BIN = OLD; node = Node(hub.url); node.purge("ada/m", weights); node.purge("ada/twin", weights)
+node.commit("ada/m", inline={"a.txt": b"a"}, title="Add"); hub.commit("ada/twin", {"w.bin": weights}, {"a.txt": b"a"}, title="Add")
+def shown(repo):
+    newest = json.loads(call("GET", hub.api(repo) + "/commits/main", None, "op")[1])[0]
+    return {k: v for k, v in newest.items() if k not in ("id", "date")}, call("GET", hub.api(repo) + "/tree/main", None, "op")[1]
+assert shown("ada/m") == shown("ada/twin"), "the hub tells them apart"
+node.p.terminate(); node.p.wait(); BIN = NEW; node.start(hub.url); node.cli("migrate", "start", show=False)
+def is_blocked(repo):
+    for _ in range(600):
+        status = node.cli("migrate", "status", repo, "--json", show=False)[1]
+        if "pushed-after-purge" in status or '"switched"' in status: return "pushed-after-purge" in status
+        time.sleep(.1)
+    raise RuntimeError(status)
+assert is_blocked("ada/twin"), "control"
+blocked = is_blocked("ada/m")
+verdict(not blocked, "a repository that nobody pushed to directly is " + ("blocked" if blocked else "not blocked"))

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use lab_driver::Edit;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Partition, Record};
 
@@ -30,5 +31,45 @@ async fn a_purge_outwaits_what_a_gateway_of_version_0_1_remembers() -> Result<()
     let (sha256, began) = (first_large_file(&model).await?, Instant::now());
     model.purge(&sha256).await?;
     ensure!(began.elapsed() >= Duration::from_secs(1), "the other may still serve the file");
+    Ok(())
+}
+
+/// Where the refs stood at a purge, which that version did not record.
+#[derive(Serialize, Deserialize)]
+struct EarlyPurge;
+
+impl Record for EarlyPurge {
+    const TABLE: &'static str = "early-purge";
+}
+
+/// The mark of a commit that passed through a gateway, which it did not record either.
+#[derive(Serialize, Deserialize)]
+struct ForwardedCommit;
+
+impl Record for ForwardedCommit {
+    const TABLE: &'static str = "forwarded-commit";
+}
+
+#[tokio::test]
+async fn the_operator_is_told_the_truth_about_a_purge_of_version_0_1() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model("ada/model").await?;
+    let sha256 = first_large_file(&model).await?;
+    model.purge(&sha256).await?;
+    model.commit("main", &[Edit::Inline("later", b"later")]).await?;
+    let metadata = metadata_of(&world).await?;
+    for partition in metadata.partitions() {
+        metadata.delete_all(Key::<EarlyPurge>::new(partition)).await?;
+        metadata.delete_all(Key::<ForwardedCommit>::new(partition)).await?;
+    }
+
+    world.migrate(&["start"]).await?;
+    world.blocked_by("pushed-after-purge").await?;
+    let status = world.migrate(&["status"]).await?.to_string();
+    world.migrate(&["waive", "ada/model", "pushed-after-purge"]).await?;
+    world.wait().await?;
+    let notes = world.turn_off().await?.concat();
+    let is_named = notes.contains(&format!("{sha256} was purged before the start"));
+    ensure!(is_named && status.contains("forwarded by version 0.1"), "{status} {notes}");
     Ok(())
 }
