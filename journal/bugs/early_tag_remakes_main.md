@@ -16,6 +16,11 @@ Otherwise there is no verdict, as on any hub whose refusals do not tell.
 between them, and a hub without full names on which a branch of the tag's name is made just then. The worker logs an error if the hub makes the tag.
 The script `early_tag_remakes_main` shows the second.
 
+We tried to do without the short name. The script then holds, but its repository does not switch, and the test below fails: a tag that its owner had deleted on the hub before the start
+blocks as `went-backwards`. On such a hub two stale routes could also bring any deleted early tag back, which is likelier than this race. So that was undone.
+Deleting the tag again was not tried: a hub may answer 200 for a tag that it has already, and a deletion that lands late would take a user's tag. No lock among gateways can help,
+since the request may land after any timer, and the script's branch is made on the hub directly.
+
 **Test.** `an_early_tag_is_tested_on_no_branch_if_the_default_is_in_doubt` in `lab/scenarios/tests/migration/backwards.rs`.
 
 **Cost.** None in requests. On a hub with neither git nor full names, a tag that is named like a commit or a branch gets no verdict while the default is in doubt.
