@@ -30,6 +30,7 @@ impl ImportedRef {
 }
 
 /// Written by every transaction that changes an [`ImportedRef`], so that its version shows whether any has.
+/// It is first written ahead of them, and so also marks a copy that may have refs at any moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RefsWritten;
 

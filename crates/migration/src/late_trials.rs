@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, MOST_UNTRIED, Shown, Token, TokenId, Untried};
-use tessera_catalog::{Authority, Repository, RepositoryName};
+use tessera_catalog::{Authority, RefsWritten, Repository, RepositoryName};
 use tessera_runtime::ErrorKind;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -202,15 +202,24 @@ impl Migration {
         let records = self.catalog.select(owner, usize::MAX, may_be_due).await?;
         let (certain, others): (Vec<_>, Vec<_>) =
             records.into_iter().partition(|it| is_named(it, untried) || is_missed(it));
-        let keys = Vec::from_iter(others.iter().map(|it| self.progress_key(&it.name)));
-        let copies = others.into_iter().zip(self.metadata.get_many(&keys).await?);
-        let mut due = Vec::from_iter(copies.filter_map(|(it, progress)| progress.map(|_| it)));
+        let mut due = self.copies_among(others).await?;
         for repository in certain {
             if is_triable(&repository) || !self.is_lost_on_the_hub(&repository.name).await? {
                 due.push(repository);
             }
         }
         Ok(due)
+    }
+
+    /// Those whose history a worker has imported, or is about to. It tries the tokens on the rest itself.
+    async fn copies_among(&self, records: Vec<Repository>) -> Result<Vec<Repository>> {
+        let marks = Vec::from_iter(records.iter().map(|it| it.id.key::<RefsWritten>()));
+        // A copy that an earlier release made may lack that mark.
+        let progress = Vec::from_iter(records.iter().map(|it| self.progress_key(&it.name)));
+        let (marks, progress) =
+            (self.metadata.get_many(&marks).await?, self.metadata.get_many(&progress).await?);
+        let is_copy = marks.iter().zip(progress).map(|(mark, it)| mark.is_some() || it.is_some());
+        Ok(records.into_iter().zip(is_copy).filter_map(|(it, is)| is.then_some(it)).collect())
     }
 
     /// Whether our copy of this name is set aside, or has been given its name again since.

@@ -144,7 +144,7 @@ impl Migration {
                     was_private: seen.private,
                 };
                 self.note_progress(seen, &progress).await?;
-                // A token that came before this write has not found the copy by itself.
+                // It may have been set aside, and a token that came meanwhile was not tried on it.
                 if is_new {
                     self.try_tokens_on_copy(&seen.name, tried).await?;
                 }
@@ -181,6 +181,7 @@ impl Migration {
                 Ok(()) | Err(Error::Blocked(_)) => {}
                 Err(error) => return Err(error),
             }
+            self.announce_first_refs(seen).await?;
             self.try_tokens_on_copy(&seen.name, tried).await?;
         }
         fault::gate("worker-before-refs").await;

@@ -9,8 +9,8 @@
 //! A token's gain is recorded before the catalog is read for it (`late_trials.rs`), and a worker reads the
 //! records again under its seal. So whenever it comes, one of the two tries the token on that repository.
 //!
-//! The same goes for a copy, since the hub cannot be asked at a salvage. The worker tries the tokens
-//! before the copy gets its first refs, and reads them again once it has recorded its progress.
+//! The same goes for a copy, since the hub cannot be asked at a salvage. Before the copy gets its first
+//! refs, the worker marks it for later tokens to find, and then tries the earlier ones.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

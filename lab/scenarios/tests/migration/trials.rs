@@ -232,6 +232,11 @@ async fn copy_all(world: &World) -> Result<()> {
     world.wait().await.map(drop)
 }
 
+async fn until_cats_limit_is_known(world: &World) -> Result<()> {
+    let tokens = || world.gateway.operator.run(&["token", "list"]);
+    eventually("Cat's limit is known", async || Ok(tokens().await?.contains("unknown"))).await
+}
+
 async fn lose_and_salvage(world: &World, name: &str) -> Result<()> {
     let id = legacy_id(&world.direct(name)).await?;
     world.direct(name).delete().await?;
@@ -249,9 +254,7 @@ async fn a_limit_outlasts_a_salvage_whether_the_token_or_the_copy_came_first() -
         }
         ensure_readable(&through(&world, CAT, "lab/a")).await?;
         copy_all(&world).await?;
-        let tokens = || world.gateway.operator.run(&["token", "list"]);
-        eventually("Cat's limit is known", async || Ok(tokens().await?.contains("unknown")))
-            .await?;
+        until_cats_limit_is_known(&world).await?;
         lose_and_salvage(&world, "lab/c").await?;
         ensure_cat_does_not_write(&world).await?;
     }
@@ -288,29 +291,26 @@ async fn a_limit_outlasts_the_salvage_of_a_copy_whose_worker_got_no_further() ->
     Ok(())
 }
 
-/// A known issue, and expected to fail: `journal/bugs/paused_copy_widens_token.md`.
 #[tokio::test]
-#[should_panic = "Cat may write"]
-async fn a_limit_outlasts_the_salvage_of_a_copy_whose_worker_died_just_after_its_refs() {
-    let may_write = async {
-        let (mut world, liar) = with_three().await?;
-        let _limit =
-            liar.tell(Lie::demoted(CAT, "hf_reader").only(|_, path| path.contains("/lab/d")));
-        let writing = world.worker.gates.close("worker-before-refs")?;
-        let written = world.worker.gates.close("worker-after-refs")?;
-        world.direct("lab/d").create(true).await?;
-        let _unlisted = liar.tell(Lie::unlisted("lab/d"));
-        world.migrate(&["start", "--repository", "lab/d"]).await?;
-        writing.reached().await?;
-        write_note(&through(&world, CAT, "lab/a"), "mine").await.ok();
-        writing.open();
-        written.reached().await?;
-        world.worker.process.kill();
-        lose_and_salvage(&world, "lab/d").await?;
-        world.gateway.process.restart().await?;
-        anyhow::Ok(write_note(&through(&world, CAT, "lab/d"), "mine").await.is_ok())
-    };
-    assert!(!may_write.await.unwrap(), "Cat may write");
+async fn a_limit_outlasts_the_salvage_of_a_copy_whose_worker_died_just_after_its_refs() -> Result<()>
+{
+    let (mut world, liar) = with_three().await?;
+    let _limit = liar.tell(Lie::demoted(CAT, "hf_reader").only(|_, path| path.contains("/lab/d")));
+    let writing = world.worker.gates.close("worker-before-refs")?;
+    let written = world.worker.gates.close("worker-after-refs")?;
+    world.direct("lab/d").create(true).await?;
+    let _unlisted = liar.tell(Lie::unlisted("lab/d"));
+    world.migrate(&["start", "--repository", "lab/d"]).await?;
+    writing.reached().await?;
+    write_note(&through(&world, CAT, "lab/a"), "mine").await.ok();
+    until_cats_limit_is_known(&world).await?;
+    writing.open();
+    written.reached().await?;
+    world.worker.process.kill();
+    lose_and_salvage(&world, "lab/d").await?;
+    world.gateway.process.restart().await?;
+    ensure!(is_refused(write_note(&through(&world, CAT, "lab/d"), "mine").await), "Cat may write");
+    Ok(write_note(&world.model("lab/d"), "Ada may").await.map(drop)?)
 }
 
 #[tokio::test]
@@ -327,8 +327,7 @@ async fn a_token_is_tried_on_a_copy_that_returns_during_a_pause() -> Result<()> 
     ensure!(world.migrate(&["set-aside"]).await?.to_string().contains("lab/c"));
     drop(lies);
     ensure_readable(&world.model("lab/c")).await?;
-    let tokens = || world.gateway.operator.run(&["token", "list"]);
-    eventually("Cat's limit is known", async || Ok(tokens().await?.contains("unknown"))).await?;
+    until_cats_limit_is_known(&world).await?;
     lose_and_salvage(&world, "lab/c").await?;
     ensure_cat_does_not_write(&world).await
 }
