@@ -342,8 +342,8 @@ impl Migration {
             self.inherit_purges(aside, &record, &mut transaction).await?;
         }
         let adopted = self.commit_record(name, transaction, record).await?;
-        if adopted.is_some() && same.is_some() && started {
-            self.try_tokens_if_paused(name);
+        if let Some(returned) = adopted.as_ref().filter(|_| same.is_some() && started) {
+            self.try_tokens_if_paused(returned);
         }
         Ok(adopted)
     }

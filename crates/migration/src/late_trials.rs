@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, MOST_UNTRIED, Shown, Token, TokenId, Untried};
@@ -113,10 +113,12 @@ impl Migration {
     ) -> Result<()> {
         let (mut is_all, wanted) =
             (untried.owners.contains_key(owner), token.access_after_switch(owner));
-        let due = self.due_under(owner, untried).await?;
+        let due = self.due_under(owner, token.id(), untried).await?;
         let trials = stream::iter(due).map(|repository| async move {
             let trial = match wanted.filter(|_| is_triable(&repository)) {
-                Some(access) => self.try_in_round(secret, &repository, access, untried).await,
+                Some(access) => {
+                    self.try_in_round(secret, token.id(), &repository, access, untried).await
+                }
                 None => Some(Trial::Shown(wanted)),
             };
             (repository, trial)
@@ -173,6 +175,7 @@ impl Migration {
     async fn try_in_round(
         &self,
         secret: &str,
+        token: TokenId,
         repository: &Repository,
         most: Access,
         untried: &Untried,
@@ -181,25 +184,42 @@ impl Migration {
         if trial != Trial::Shown(None) || is_missed(repository) || is_named(repository, untried) {
             return Some(trial);
         }
-        let asking = timeout(CONFIRMATION_TIMEOUT, Box::pin(self.set_aside_if_lost(repository)));
+        let asking =
+            timeout(CONFIRMATION_TIMEOUT, Box::pin(self.excuse_if_lost(token, repository)));
         Some(Trial::Shown(asking.await.ok()?.ok()?.then_some(most)))
     }
 
     /// Whether the hub has lost this copy's repository, while its owner's name has not changed hands.
-    /// The copy is then set aside. So if the denial was false, every token is tried on its return.
-    async fn set_aside_if_lost(&self, copy: &Repository) -> Result<bool> {
+    /// The copy is then set aside, and the token is excused until it returns.
+    async fn excuse_if_lost(&self, token: TokenId, copy: &Repository) -> Result<bool> {
         if !self.has_its_old_owner(copy).await? {
             return Ok(false);
         }
-        let now = self.reconcile(&copy.name).await?;
-        Ok(!now.is_some_and(|now| now.id == copy.id && is_triable(&now)))
+        match self.reconcile(&copy.name).await? {
+            Some(now) if now.id == copy.id && is_triable(&now) => Ok(false),
+            Some(now) => self.excuse(token, &now).await.map(|()| true),
+            None => Ok(true),
+        }
     }
 
     /// The owner's repositories in which a token is to be tried now, or needs no trial any more.
-    async fn due_under(&self, owner: &str, untried: &Untried) -> Result<Vec<Repository>> {
+    /// It is excused from those that are set aside.
+    async fn due_under(
+        &self,
+        owner: &str,
+        token: TokenId,
+        untried: &Untried,
+    ) -> Result<Vec<Repository>> {
         let is_all = untried.owners.contains_key(owner);
         let may_be_due = |it: &Repository| is_named(it, untried) || is_all && is_triable(it);
-        let records = self.catalog.select(owner, usize::MAX, may_be_due).await?;
+        let may_be_aside = |it: &Repository| is_all && it.deleted && !it.authority.is_switched();
+        let matters = |it: &Repository| may_be_due(it) || may_be_aside(it);
+        let mut records = self.catalog.select(owner, usize::MAX, matters).await?;
+        let tombstones = Vec::from_iter(records.iter().filter(|it| may_be_aside(it)).cloned());
+        let excuses =
+            stream::iter(tombstones).map(|it| async move { self.excuse(token, &it).await });
+        excuses.buffer_unordered(TRIALS_AT_ONCE).boxed().try_collect::<()>().await?;
+        records.retain(may_be_due);
         let (certain, others): (Vec<_>, Vec<_>) =
             records.into_iter().partition(|it| is_named(it, untried) || is_missed(it));
         let mut due = self.copies_among(others).await?;

@@ -100,6 +100,7 @@ impl Migration {
 
         self.note_salvage(&former).await?;
         self.doubt_late_holders(&former).await?;
+        self.withhold_where_owed(&former).await?;
         let authority = Authority::Switched { legacy_id: None };
         // As in a switch, a gated repository becomes private.
         let private = former.record.private || former.record.gated;

@@ -19,6 +19,7 @@ use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::{RepositoryId, Store};
 
 use crate::authority::is_legacy;
+use crate::excuses::Excuse;
 use crate::import::Strand;
 use crate::purge_index::PurgeIndex;
 use crate::rename::was_renamed;
@@ -337,6 +338,7 @@ impl Migration {
     pub(crate) async fn clear_work_of(&self, name: &RepositoryName, id: RepositoryId) {
         self.forget_failed_hashes(id).await;
         self.metadata.delete_all(id.key::<Strand>()).await.ok();
+        self.metadata.delete_all(id.key::<Excuse>()).await.ok();
         // Its blocked jobs would otherwise take minutes to notice.
         self.retry_strands(name).await.ok();
     }

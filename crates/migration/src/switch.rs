@@ -99,7 +99,7 @@ impl Migration {
         }
         if control.goals.of(name) != Some(Goal::Switch) {
             if !was_parked {
-                self.try_tokens_on_copy(name, &mut tried).await?;
+                self.try_tokens_on_copy(&seen, &mut tried).await?;
                 self.keep_spellings_for_salvage(&seen).await;
             }
             self.prepare_for_salvage(&seen).await;
@@ -146,7 +146,7 @@ impl Migration {
                 self.note_progress(seen, &progress).await?;
                 // It may have been set aside, and a token that came meanwhile was not tried on it.
                 if is_new {
-                    self.try_tokens_on_copy(&seen.name, tried).await?;
+                    self.try_tokens_on_copy(seen, tried).await?;
                 }
                 progress
             }
@@ -182,7 +182,7 @@ impl Migration {
                 Err(error) => return Err(error),
             }
             self.announce_first_refs(seen).await?;
-            self.try_tokens_on_copy(&seen.name, tried).await?;
+            self.try_tokens_on_copy(seen, tried).await?;
         }
         fault::gate("worker-before-refs").await;
         self.write_refs(seen, &listing, imported.heads).await?;

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Extent, REVOCATION_DELAY, Shown, Token, TokenId};
-use tessera_catalog::RepositoryName;
+use tessera_catalog::{Repository, RepositoryName};
 use tessera_legacy::{Credential, Error as LegacyError, Identity, Role};
 use tessera_runtime::{ErrorKind, patiently};
 use tokio::time::{sleep, timeout};
@@ -86,33 +86,42 @@ impl Migration {
     /// A trial that fails holds nothing up, and leaves its token untried there.
     pub(crate) async fn try_tokens_on_copy(
         &self,
-        name: &RepositoryName,
+        copy: &Repository,
         tried: &mut Tried,
     ) -> Result<()> {
+        let (name, excuses) = (&copy.name, self.excuses(copy.id).await?);
         let entries = self.other_tokens(name.owner(), tried).await?;
         let trials = stream::iter(entries).map(|it| async move {
             let mut token = self.accounts.token(it.token.id).await?;
-            if self.try_token(&it, &mut token, name, Occasion::Copy).await.is_err()
-                && let Some(token) = self.accounts.token(it.token.id).await?
-            {
-                self.leave_untried(&token, name, None, Occasion::Copy).await?;
+            if self.try_token(&it, &mut token, name, Occasion::Copy).await.is_err() {
+                self.leave_untried_on_copy(it.token.id, name).await?;
             }
             Result::<_>::Ok((it.token.id, token.map_or(0, |it| it.gains())))
         });
         let ended: Tried = trials.buffer_unordered(TOKENS_AT_ONCE).boxed().try_collect().await?;
         tried.extend(ended);
-        Ok(())
+        self.end_excuses(copy.id, &excuses).await
+    }
+
+    /// Leaves a token no rights in a copy, should that be salvaged before a trial succeeds.
+    pub(crate) async fn leave_untried_on_copy(
+        &self,
+        id: TokenId,
+        name: &RepositoryName,
+    ) -> Result<()> {
+        let Some(token) = self.accounts.token(id).await? else { return Ok(()) };
+        self.leave_untried(&token, name, None, Occasion::Copy).await
     }
 
     /// To be called when a copy returns from being set aside, where no token was tried on it. That is a
     /// worker's job, but none runs during a pause. Nobody waits for this.
-    pub(crate) fn try_tokens_if_paused(&self, name: &RepositoryName) {
-        let (migration, name) = (self.clone(), name.clone());
+    pub(crate) fn try_tokens_if_paused(&self, copy: &Repository) {
+        let (migration, copy) = (self.clone(), copy.clone());
         tokio::spawn(async move {
             if migration.current_control().await.is_ok_and(|control| control.paused)
-                && let Err(error) = migration.try_tokens_on_copy(&name, &mut Tried::new()).await
+                && let Err(error) = migration.try_tokens_on_copy(&copy, &mut Tried::new()).await
             {
-                tracing::warn!(%error, repository = %name, "its tokens will be tried after the pause");
+                tracing::warn!(%error, repository = %copy.name, "its tokens will be tried after the pause");
             }
         });
     }

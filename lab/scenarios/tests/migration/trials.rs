@@ -332,27 +332,46 @@ async fn a_token_is_tried_on_a_copy_that_returns_during_a_pause() -> Result<()> 
     ensure_cat_does_not_write(&world).await
 }
 
-/// A known issue, and expected to fail: `journal/bugs/false_denial_excuses_a_trial.md`.
+/// Shows Cat's token while the hub falsely denies `lab/c`, and then has that copy return.
+async fn show_cat_during_a_denial(world: &World, liar: &Liar) -> Result<()> {
+    let lies = [Lie::no_repository("lab/c"), Lie::unlisted("lab/c")].map(|it| liar.tell(it));
+    world.migrate(&["drop", "lab/c", "no-such-id"]).await.ok();
+    // A token may make a repository only once its trials have ended.
+    let model = through(world, CAT, "lab/new");
+    write_note(&through(world, CAT, "lab/a"), "mine").await?;
+    eventually("Cat may create", async || Ok(model.create(true).await.is_ok())).await?;
+    ensure!(world.migrate(&["set-aside"]).await?.to_string().contains("lab/c"));
+    drop(lies);
+    ensure_readable(&world.model("lab/c")).await
+}
+
 #[tokio::test]
-#[should_panic = "Cat may write"]
-async fn a_token_is_tried_on_a_copy_that_returns_just_before_a_pause() {
-    let may_write = async {
-        let (mut world, liar) = with_three().await?;
-        copy_all(&world).await?;
-        // So no worker reaches the copy between its return and the pause.
-        world.worker.process.kill();
-        let lies = [Lie::no_repository("lab/c"), Lie::unlisted("lab/c")].map(|it| liar.tell(it));
-        let _limit = limit_cat(&liar);
-        world.migrate(&["drop", "lab/c", "no-such-id"]).await.ok();
-        write_note(&through(&world, CAT, "lab/a"), "mine").await?;
-        ensure!(world.migrate(&["set-aside"]).await?.to_string().contains("lab/c"));
-        drop(lies);
-        ensure_readable(&world.model("lab/c")).await?;
-        world.migrate(&["pause"]).await?;
-        lose_and_salvage(&world, "lab/c").await?;
-        anyhow::Ok(write_note(&through(&world, CAT, "lab/c"), "mine").await.is_ok())
-    };
-    assert!(!may_write.await.unwrap(), "Cat may write");
+async fn a_token_that_misses_its_trial_on_a_copy_that_returns_gains_nothing_by_a_salvage()
+-> Result<()> {
+    let (mut world, liar) = with_three().await?;
+    ensure_readable(&world.model("lab/a")).await?;
+    copy_all(&world).await?;
+    // So no worker reaches the copy between its return and the pause.
+    world.worker.process.kill();
+    show_cat_during_a_denial(&world, &liar).await?;
+    let _limit = limit_cat(&liar);
+    world.migrate(&["pause"]).await?;
+    lose_and_salvage(&world, "lab/c").await?;
+    let model = through(&world, CAT, "lab/c");
+    ensure!(status(write_note(&model, "mine").await) == 503, "Cat may write");
+    write_note(&world.model("lab/c"), "Ada may").await?;
+    import(&world, "hf_cat cat lab", &["--only=models/lab/c"]).await?;
+    eventually("Cat may write", async || Ok(write_note(&model, "mine").await.is_ok())).await
+}
+
+#[tokio::test]
+async fn and_loses_nothing_if_a_worker_makes_up_for_it() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    copy_all(&world).await?;
+    show_cat_during_a_denial(&world, &liar).await?;
+    copy_all(&world).await?;
+    lose_and_salvage(&world, "lab/c").await?;
+    Ok(write_note(&through(&world, CAT, "lab/c"), "mine").await.map(drop)?)
 }
 
 #[tokio::test]
