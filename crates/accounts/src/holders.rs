@@ -77,6 +77,17 @@ impl Accounts {
         Ok(())
     }
 
+    /// Records that a token has had the second looks that it was owed when its record was as `seen`.
+    pub async fn note_second_looks(&self, seen: &Token) -> Result<()> {
+        let owed = seen.adoption.as_ref().map(|it| &it.second_looks);
+        self.change_adoption(seen.id(), |now| {
+            if now.untried.gains == seen.gains() && Some(&now.second_looks) == owed {
+                now.second_looks.clear();
+            }
+        })
+        .await
+    }
+
     fn holder_key(&self, name: &str) -> Key<Holder> {
         Key::new(self.account_key(name).partition()).with(name)
     }

@@ -72,12 +72,14 @@ impl Migration {
         let (name, mut tokens) = (lost.name.owner(), self.accounts.tokens().await?);
         tokens.retain(|it| it.adoption.is_some() && has_had(it, name));
         let is_late = |it: &Token| it.first_seen_under(name) >= lost.since;
-        let has_true_id =
-            self.accounts.holder_of(name).await?.is_some() && !tokens.iter().all(is_late);
+        let has_id = self.accounts.holder_of(name).await?.is_some();
+        let has_true_id = has_id && !tokens.iter().all(is_late);
+        // An id is recorded before its token, whose examination may have got no further.
+        let has_stray_id = has_id && tokens.is_empty();
         // An import is the operator's word.
         tokens.retain(|it| is_late(it) && it.adoption.as_ref().is_some_and(|it| it.was_tried));
         if has_true_id
-            || tokens.is_empty()
+            || tokens.is_empty() && !has_stray_id
             || self.lists_older(name, lost.record.created_at).await?
         {
             return Ok(());

@@ -146,7 +146,7 @@ impl Migration {
         vouched.was_tried = true;
         let mut new_names = Vec::from_iter(probes.iter().map(|(owner, ..)| *owner));
         new_names.retain(|name| !record.is_some_and(|it| has_had(it, name)));
-        let ended = self.ended_salvages(&new_names).await?;
+        vouched.second_looks = self.ended_salvages(&new_names).await?;
         vouched.namesakes = self.find_namesakes(&identity, record).await?;
         if vouched.is_limited {
             let tried = || probes.iter().flat_map(|(_, probe, _)| &probe.tried);
@@ -178,7 +178,7 @@ impl Migration {
         fault::gate("token-before-adoption").await;
         self.accounts.adopt_as_of(before, hash, &vouched).await?;
         fault::gate("token-after-adoption").await;
-        Box::pin(self.heed_salvages(&new_names, &ended)).await?;
+        Box::pin(self.after_second_looks(id)).await?;
         let mut untried = BTreeSet::new();
         for (owner, probe, is_fresh) in probes {
             match probe.role {

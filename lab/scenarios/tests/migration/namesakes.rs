@@ -215,32 +215,37 @@ async fn nor_does_one_who_is_judged_before_the_salvage_and_recorded_after_it() -
     ensure_closed(&through(&world, "hf_first", "bob/diary")).await
 }
 
-/// A known issue, and expected to fail: `journal/bugs/newcomer_slips_into_a_salvage.md`.
 #[tokio::test]
-#[should_panic = "the newcomer reads it"]
-async fn nor_does_one_whose_gateway_dies_just_after_recording_him() {
-    let reads = async {
-        let (mut world, _liar) = with_bobs_tokens().await?;
+async fn nor_does_one_whose_gateway_dies_just_before_or_after_recording_him() -> Result<()> {
+    for (has_ids, is_recorded) in [(true, false), (true, true), (false, true)] {
+        let (mut world, liar) = with_bobs_tokens().await?;
+        let _ids = has_ids.then(|| with_id(&liar, "second"));
         let id = copy_diary(&world).await?;
         lose_diary(&world).await?;
         let recording = world.gateway.gates.close("token-before-adoption")?;
         let meanwhile = async {
             recording.reached().await?;
             world.migrate(&["salvage", "bob/diary", &id]).await?;
+            if !is_recorded {
+                return Ok(recording);
+            }
             let recorded = world.gateway.gates.close("token-after-adoption")?;
             recording.open();
             recorded.reached().await.map(|()| recorded)
         };
-        let recorded = tokio::select! {
+        let last = tokio::select! {
             shown = show(&world, "hf_first") => anyhow::bail!("it passed its gate: {shown:?}"),
-            recorded = meanwhile => recorded?,
+            last = meanwhile => last?,
         };
         world.gateway.process.kill();
-        recorded.open();
+        last.open();
         world.gateway.process.restart().await?;
-        anyhow::Ok(ensure_readable(&through(&world, "hf_first", "bob/diary")).await.is_ok())
-    };
-    assert!(!reads.await.unwrap(), "the newcomer reads it");
+        let model = through(&world, "hf_first", "bob/diary");
+        ensure_closed(&model).await?;
+        import(&world, "hf_first bob", &["--same-accounts"]).await?;
+        eventually("Bob reads it", async || Ok(ensure_readable(&model).await.is_ok())).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
