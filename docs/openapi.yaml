@@ -945,6 +945,7 @@ components:
         repository: { type: string }
         legacy_id: { type: string }
         accept_loss: { type: boolean }
+        hub_is_gone: { type: boolean }
     Salvaged:
       type: object
       required: [has_history, lost_commits, stale_refs, lost_files]
@@ -960,6 +961,7 @@ components:
       properties:
         repository: { type: string }
         legacy_id: { type: string }
+        hub_is_gone: { type: boolean }
     ImportedTokens:
       description: Tokens of the legacy hub that should go on working.
       type: object

@@ -12,5 +12,5 @@ answered 404, their names could be taken, and `migrate status` said that the hub
 **Test.** `the_legacy_hub_is_asked_again_once_a_group_has_lost_what_was_verified`.
 
 **Cost.** If the hub is off by then, but nodes still name it, requests for unknown names fail until the operator runs `migrate detach --unverified`.
-If the loss has undone a switch, that repository must first be salvaged, as the runbook says. That is the known issue `accepted_loss_needs_a_hub_that_is_gone`.
+If the loss has undone a switch, that repository must [first be salvaged](accepted_loss_needs_a_hub_that_is_gone.md).
 A loss that nobody accepts withdraws nothing, so [the groups now show each other's losses](unnoticed_loss_hides_repositories.md).

@@ -1,4 +1,4 @@
-# After an accepted loss, a store cannot be detached from a hub that is gone (open)
+# After an accepted loss, a store could not be detached from a hub that was gone
 
 **How it showed.** One etcd group went back to before a switch, after the legacy hub had been turned off. `detach --unverified` was refused, and nodes without `--legacy` served nothing.
 
@@ -6,8 +6,10 @@
 
 **Cause.** That fix withdraws the verdict, and the repository counts as not having switched.
 
-**Fix.** None has been tried. [The runbook](../../docs/runbooks.md#the-group-has-lost-acknowledged-writes) has a way out, which the tester followed. The old bug lost data, and this one does not.
+**Fix.** The refusal names each such repository with its id, and `salvage` and `drop` [can do without the hub](empty_stand_in_ends_tokens.md). With `--hub-is-gone` they set the copy aside
+first, as a denial would have. [The runbook](../../docs/runbooks.md#the-group-has-lost-acknowledged-writes) says so.
 
-**Test.** `lab/scenarios/known-issues/stuck/accepted_loss_needs_a_hub_that_is_gone.py`, which is expected to fail.
+**Test.** `a_store_whose_switches_were_lost_can_leave_a_hub_that_is_gone` in `lab/scenarios/tests/engines/rollback.rs`.
 
-**Cost.** None.
+**Cost.** It takes one command for each repository, which waits ten seconds for the hub. They can run at once, and the refusal names a hundred at a time. If the first group has gone back to between `migrate start` and the end of its first listing,
+an empty hub must still stand in for that listing.

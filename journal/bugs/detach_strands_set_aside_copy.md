@@ -11,4 +11,4 @@ The copy had the only bytes of an acknowledged file. It read 404, no command cou
 
 **Test.** `a_hub_is_not_detached_while_a_copy_is_set_aside` in `lab/scenarios/tests/migration/attachment.rs`.
 
-**Cost.** `salvage` and `drop` need a hub that answers, so if it is gone, an empty one must stand in, [while clients are kept away](empty_stand_in_ends_tokens.md). Until then the nodes keep their `--legacy`.
+**Cost.** If the hub is gone, `salvage` and `drop` [need `--hub-is-gone`](empty_stand_in_ends_tokens.md). Until then the nodes keep their `--legacy`.

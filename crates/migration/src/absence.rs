@@ -12,6 +12,7 @@ use tessera_legacy::Error as LegacyError;
 use tessera_legacy::pacing::unpaced;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::revocations::CONFIRMATION_TIMEOUT;
 use crate::{Error, Migration, Remaining, Result, Selection};
 
 /// How long a legacy hub that may be off gets to claim a name that Tessera has no record of.
@@ -63,6 +64,12 @@ impl Migration {
             },
             () = falls_silent => Ok(None),
         }
+    }
+
+    /// Silence alone never shows that the hub has gone for good, and the operator's word does not
+    /// count against a hub that answers.
+    pub(crate) async fn believes_hub_gone(&self, operator_says_so: bool) -> bool {
+        operator_says_so && self.is_silent(CONFIRMATION_TIMEOUT).await
     }
 
     /// Whether the legacy hub fails even the cheapest question.

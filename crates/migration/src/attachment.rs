@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, RepositoryName, RepositoryRecord};
 use tessera_legacy::LegacyHub;
-use tessera_metadata::{Key, Metadata, Record, Version};
+use tessera_metadata::{Key, Metadata, Record, Version, Versioned};
 use tessera_store::Store;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -27,6 +27,8 @@ use crate::{Error, Leftovers, MAX_ATTEMPTS, Result};
 const POLL: Duration = Duration::from_secs(1);
 /// How long a hub at a new address has to show that it is the store's.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(3);
+/// How many repositories a refusal to detach names.
+const MOST_NAMED: usize = 100;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Attached {
@@ -226,17 +228,24 @@ impl Attachment {
         if seen.is_needed() && !unverified {
             return refuse("run `tessera migrate verify` until it passes");
         }
-        if seen.is_needed() && (!seen.control.estate_is_known() || self.has_unswitched().await?) {
-            return refuse("some repositories have not switched");
-        }
-        if seen.is_needed()
-            && let Some(name) = self.find_sole_copy().await?
-        {
-            return refuse(&format!(
-                "our copy of {name} is set aside, and nothing could reach it afterwards: salvage or \
-                 drop it. If the hub is gone, first keep every client away from the gateways, and \
-                 read \"Turn the legacy hub off\" in docs/migration.md"
-            ));
+        if seen.is_needed() {
+            if !seen.control.estate_is_known() {
+                return refuse("some repositories have not switched");
+            }
+            let unswitched = self.some_unswitched().await?;
+            if !unswitched.is_empty() {
+                return refuse(&format!(
+                    "some repositories have not switched. If the hub has gone for good, give each to \
+                     `tessera migrate salvage --hub-is-gone` or `drop --hub-is-gone`, beginning with: {}",
+                    unswitched.join(", ")
+                ));
+            }
+            if let Some(name) = self.find_sole_copy().await? {
+                return refuse(&format!(
+                    "our copy of {name} is set aside, and nothing could reach it afterwards: salvage \
+                     or drop it, with --hub-is-gone if the hub has gone for good"
+                ));
+            }
         }
         let detached = Attached { is_detached: true, ..seen.attached.unwrap_or_default() };
         self.replace(seen.version, detached).await
@@ -266,16 +275,24 @@ impl Attachment {
         Ok(None)
     }
 
-    async fn has_unswitched(&self) -> Result<bool> {
+    /// Some repositories that have not switched, each as its name and its id on the hub.
+    async fn some_unswitched(&self) -> Result<Vec<String>> {
+        let mut found = Vec::new();
         for partition in self.metadata.partitions() {
             let mut records = self.metadata.scan_all(Key::<RepositoryRecord>::new(partition));
-            while let Some((_, record)) = records.try_next().await? {
-                if !record.value.deleted && !record.value.authority.is_switched() {
-                    return Ok(true);
+            while found.len() < MOST_NAMED
+                && let Some((key, Versioned { value: record, .. })) = records.try_next().await?
+            {
+                if !record.deleted && !record.authority.is_switched() {
+                    let name = String::from_utf8_lossy(key.suffix());
+                    found.push(format!(
+                        "{name} {}",
+                        record.authority.legacy_id().unwrap_or_default()
+                    ));
                 }
             }
         }
-        Ok(false)
+        Ok(found)
     }
 }
 

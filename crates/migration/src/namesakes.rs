@@ -68,7 +68,7 @@ impl Migration {
 
     /// To be called before a copy is salvaged. A token that came by its owner's name after the loss may
     /// be a namesake's, and so may the id that came with it.
-    pub(crate) async fn doubt_late_holders(&self, lost: &Former) -> Result<()> {
+    pub(crate) async fn doubt_late_holders(&self, lost: &Former, hub_is_gone: bool) -> Result<()> {
         let (name, mut tokens) = (lost.name.owner(), self.accounts.tokens().await?);
         tokens.retain(|it| it.adoption.is_some() && has_had(it, name));
         let is_late = |it: &Token| it.first_seen_under(name) >= lost.since;
@@ -80,7 +80,7 @@ impl Migration {
         tokens.retain(|it| is_late(it) && it.adoption.as_ref().is_some_and(|it| it.was_tried));
         if has_true_id
             || tokens.is_empty() && !has_stray_id
-            || self.lists_older(name, lost.record.created_at).await?
+            || !hub_is_gone && self.lists_older(name, lost.record.created_at).await?
         {
             return Ok(());
         }

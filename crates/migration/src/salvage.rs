@@ -80,12 +80,15 @@ impl Migration {
         name: &RepositoryName,
         legacy_id: &str,
         accept_loss: bool,
+        hub_is_gone: bool,
     ) -> Result<Salvaged> {
         if let Some(id) = self.half_salvaged(name).await? {
             let salvaged = self.count_losses(id).await?;
             return self.finish_salvage(name, id).await.map(|()| salvaged);
         }
-        let Versioned { value: former, version } = self.still_set_aside(name, legacy_id).await?;
+        let hub_is_gone = self.believes_hub_gone(hub_is_gone).await;
+        let Versioned { value: former, version } =
+            self.still_set_aside(name, legacy_id, hub_is_gone).await?;
         let holder = self.catalog.lookup(name).await?;
         if holder.as_ref().is_some_and(|holder| !holder.deleted) {
             return Err(CatalogError::RepositoryExists(name.clone()).into());
@@ -99,7 +102,7 @@ impl Migration {
         }
 
         self.note_salvage(&former).await?;
-        self.doubt_late_holders(&former).await?;
+        self.doubt_late_holders(&former, hub_is_gone).await?;
         self.withhold_where_owed(&former).await?;
         let authority = Authority::Switched { legacy_id: None };
         // As in a switch, a gated repository becomes private.

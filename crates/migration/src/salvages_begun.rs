@@ -65,7 +65,7 @@ impl Migration {
             for (name, ended) in owed {
                 for lost in self.salvages_under(name).await? {
                     if !ended.contains(&label(&lost)) {
-                        self.doubt_late_holders(&lost).await?;
+                        self.doubt_late_holders(&lost, false).await?;
                     }
                 }
             }

@@ -187,22 +187,36 @@ impl Migration {
     /// Gives up our copy of a repository that is set aside, so that the collector frees it.
     ///
     /// The legacy hub is asked once more first, and a repository that it shows again is not dropped.
-    pub async fn drop_set_aside(&self, name: &RepositoryName, legacy_id: &str) -> Result<()> {
-        let former = self.still_set_aside(name, legacy_id).await?;
+    pub async fn drop_set_aside(
+        &self,
+        name: &RepositoryName,
+        legacy_id: &str,
+        hub_is_gone: bool,
+    ) -> Result<()> {
+        let hub_is_gone = self.believes_hub_gone(hub_is_gone).await;
+        let former = self.still_set_aside(name, legacy_id, hub_is_gone).await?;
         drop_former(&self.store, &self.catalog, &former).await?;
         self.forget_former(&former.value).await;
         self.look_again(name).await
     }
 
     /// The record of a copy that is set aside, after the legacy hub has denied it once more.
+    /// A hub that is gone denies everything, so a copy that still has its name is then set aside.
     pub(crate) async fn still_set_aside(
         &self,
         name: &RepositoryName,
         legacy_id: &str,
+        hub_is_gone: bool,
     ) -> Result<Versioned<Former>> {
-        match self.reconcile(name).await {
-            Ok(_) | Err(Error::OtherIncarnation(_)) => {}
-            Err(error) => return Err(error),
+        let is_meant =
+            |it: &Repository| is_legacy(it) && it.authority.legacy_id() == Some(legacy_id);
+        if !hub_is_gone {
+            match self.reconcile(name).await {
+                Ok(_) | Err(Error::OtherIncarnation(_)) => {}
+                Err(error) => return Err(error),
+            }
+        } else if let Some(ours) = self.catalog.lookup(name).await?.filter(is_meant) {
+            self.put_aside(&ours).await?.ok_or(Error::Contended)?;
         }
         let found = self.metadata.get(&self.former_key(name, legacy_id)).await?;
         let missing = || Error::NotSetAside { name: name.clone(), legacy_id: legacy_id.to_owned() };

@@ -129,6 +129,9 @@ pub struct Salvage {
     /// Whether to go on although the copy is incomplete.
     #[serde(default)]
     pub accept_loss: bool,
+    /// The operator's word that the legacy hub has gone for good. It counts if the hub does not answer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hub_is_gone: bool,
 }
 
 /// A legacy repository that is shadowed, and the name under which it is to be copied.
@@ -149,6 +152,9 @@ pub struct Dropped {
     pub repository: String,
     /// Its `_id` on the legacy hub, since several of one name may be set aside.
     pub legacy_id: String,
+    /// The operator's word that the legacy hub has gone for good. It counts if the hub does not answer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hub_is_gone: bool,
 }
 
 /// Which part of the status is wanted.
@@ -330,14 +336,15 @@ async fn drop_set_aside(State(admin): State<Admin>, Json(it): Json<Dropped>) -> 
     let name = it.repository.parse()?;
     match admin.attachment.leftovers().await? {
         Some(leftovers) => leftovers.drop_copy(&name, &it.legacy_id).await?,
-        None => admin.migrating()?.drop_set_aside(&name, &it.legacy_id).await?,
+        None => admin.migrating()?.drop_set_aside(&name, &it.legacy_id, it.hub_is_gone).await?,
     }
     Ok(Json(()))
 }
 
 async fn salvage(State(admin): State<Admin>, Json(it): Json<Salvage>) -> Result<Json<Salvaged>> {
     let name = it.repository.parse()?;
-    Ok(Json(admin.migrating()?.salvage(&name, &it.legacy_id, it.accept_loss).await?))
+    let salvage = admin.migrating()?.salvage(&name, &it.legacy_id, it.accept_loss, it.hub_is_gone);
+    Ok(Json(salvage.await?))
 }
 
 async fn recover(

@@ -237,6 +237,49 @@ async fn the_legacy_hub_is_asked_again_once_a_group_has_lost_what_was_verified()
 }
 
 #[tokio::test]
+async fn a_store_whose_switches_were_lost_can_leave_a_hub_that_is_gone() -> Result<()> {
+    let mut legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
+    let models_at = |url: &str| {
+        let client = Client::new(url).token("hf_ada");
+        // So many that some are all but sure to lie in the second group.
+        Vec::from_iter((0..32).map(|it| client.model(&format!("ada/r{it}"))))
+    };
+    for model in models_at(&legacy.url) {
+        model.create(false).await?;
+    }
+    push(&models_at(&legacy.url), 0).await?;
+    let shape = Shape { etcd_groups: 2, ..ONE_ETCD_GROUP };
+    let (cluster, cell) =
+        (Cluster::temporary(shape, Options::default()).await?, S3::start().await?);
+    let (mut node, config) =
+        node_with(Node::options().legacy(&legacy.url), &cluster, &cell).await?;
+    node.operator.run(&["migrate", "start", "--no-switch"]).await?;
+    node.operator.run(&["migrate", "wait"]).await?;
+    let old = exchange_disks(&cluster, None).await?;
+    node.operator.migrate().await?;
+    legacy.process.kill();
+    accept_loss(&cluster, &old, &mut node, &config).await?;
+
+    let detach = || node.operator.run(&["migrate", "detach", "--unverified"]);
+    let refusal = format!("{:#}", detach().await.err().context("no switch was undone")?);
+    let words = Vec::from_iter(refusal.split([' ', ',', '\n', '"']));
+    let salvage = async |named: &[&str]| {
+        node.operator.run(&["migrate", "salvage", named[0], named[1], "--hub-is-gone"]).await
+    };
+    let named = words.windows(2).filter(|it| it[0].starts_with("models/"));
+    future::try_join_all(named.map(salvage)).await?;
+    detach().await?;
+    let arguments = &mut node.process.launch.arguments;
+    let at = arguments.iter().position(|it| it == "--legacy").context("it has no hub")?;
+    arguments.drain(at..at + 2);
+    node.process.restart().await?;
+    for (number, model) in (0..).zip(models_at(&node.url)) {
+        ensure_file(&model, "main", PATH, &content(number, 0)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_copy_of_a_group_is_refused_even_if_it_has_made_more_writes_of_its_own() -> Result<()> {
     let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
     let cell = S3::start().await?;

@@ -6,6 +6,7 @@ use lab_driver::{Client, Protocol};
 use lab_scenarios::eventually;
 
 use crate::denials::collect;
+use crate::rights::{ensure_readable, secret};
 use crate::salvage::legacy_id;
 use crate::world::{
     ADA, Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, status, texts,
@@ -177,6 +178,45 @@ async fn a_hub_is_not_detached_while_a_copy_is_set_aside() -> Result<()> {
     world.migrate(&["detach", "--unverified"]).await?;
     restart_with(&mut world.gateway, None).await?;
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn copies_are_salvaged_and_dropped_without_a_hub_that_is_gone() -> Result<()> {
+    let mut world = World::start().await?;
+    secret(&world, ID).await?;
+    let (model, id) = (world.model(ID), legacy_id(&world.direct(ID)).await?);
+    let unwanted_id = legacy_id(&world.old_model("ada/unwanted").await?).await?;
+    ensure_readable(&model).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    world.direct(ID).delete().await?;
+    world.migrate(&["start", "--repository", ID]).await?;
+    world.blocked_by("denied").await?;
+    world.legacy.process.kill();
+
+    ensure!(world.migrate(&["salvage", ID, &id]).await.is_err(), "silence was enough");
+    world.migrate(&["salvage", ID, &id, "--hub-is-gone"]).await?;
+    ensure_readable(&model).await?;
+    let detach = || world.migrate(&["detach", "--unverified"]);
+    ensure_refused(detach().await, &[&format!("models/ada/unwanted {unwanted_id}")])?;
+    let other = world.migrate(&["drop", "ada/unwanted", &id, "--hub-is-gone"]).await;
+    ensure_refused(other, &["is not set aside"])?;
+    world.migrate(&["drop", "ada/unwanted", &unwanted_id, "--hub-is-gone"]).await?;
+    detach().await?;
+    restart_with(&mut world.gateway, None).await?;
+    eventually("it serves", async || Ok(ensure_readable(&model).await.is_ok())).await
+}
+
+#[tokio::test]
+async fn a_hub_that_answers_is_not_taken_for_gone() -> Result<()> {
+    let world = World::start().await?;
+    let id = legacy_id(&world.old_model(ID).await?).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    for verb in ["salvage", "drop"] {
+        ensure_refused(world.migrate(&[verb, ID, &id, "--hub-is-gone"]).await, &["not set aside"])?;
+    }
+    Ok(())
 }
 
 #[tokio::test]

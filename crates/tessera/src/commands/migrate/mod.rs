@@ -217,6 +217,11 @@ enum Verb {
         repository: String,
         /// Its id on the legacy hub, as `set-aside` shows it
         legacy_id: String,
+        /// The legacy hub has gone for good: take its silence for a denial, even of a copy that is not set aside
+        // It frees the store from a hub that will never answer; there is no gain to measure. It is off
+        // because a hub that is only down may have later writes (journal/bugs/empty_stand_in_ends_tokens.md).
+        #[arg(long)]
+        hub_is_gone: bool,
     },
     /// Serve our copy of a repository that the legacy hub has lost. This cannot be undone
     ///
@@ -235,6 +240,11 @@ enum Verb {
         // the repository back (journal/bugs/salvage_drops_acknowledged_tag.md).
         #[arg(long)]
         accept_loss: bool,
+        /// The legacy hub has gone for good: take its silence for a denial, even of a copy that is not set aside
+        // It frees the store from a hub that will never answer; there is no gain to measure. It is off
+        // because a hub that is only down may have later writes (journal/bugs/empty_stand_in_ends_tokens.md).
+        #[arg(long)]
+        hub_is_gone: bool,
     },
     /// Copy a legacy repository that `verify` calls shadowed, under another name
     ///
@@ -396,13 +406,13 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             let all: Vec<SetAside> = operator.get("/api/migration/set-aside").await?;
             output.result(&all, describe::set_aside(&all));
         }
-        Verb::Drop { repository, legacy_id } => {
-            let dropped = Dropped { repository, legacy_id };
+        Verb::Drop { repository, legacy_id, hub_is_gone } => {
+            let dropped = Dropped { repository, legacy_id, hub_is_gone };
             operator.post::<()>("/api/migration/drop", &dropped).await?;
             output.result(&dropped, "Dropped. The next collections will free its space.");
         }
-        Verb::Salvage { repository, legacy_id, accept_loss } => {
-            let request = Salvage { repository, legacy_id, accept_loss };
+        Verb::Salvage { repository, legacy_id, accept_loss, hub_is_gone } => {
+            let request = Salvage { repository, legacy_id, accept_loss, hub_is_gone };
             let salvaged: Salvaged = operator.post("/api/migration/salvage", &request).await?;
             output.result(&salvaged, format!("Salvaged. It is known to lack {salvaged}."));
         }
