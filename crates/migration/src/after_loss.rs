@@ -9,12 +9,12 @@ use tessera_metadata::Key;
 use tessera_store::Store;
 
 use crate::control::{Control, HOME};
-use crate::{OldCopies, Result};
+use crate::{Attachment, OldCopies, Result};
 
 const PAGE_RECORDS: usize = 1024;
 const NAMES_AT_ONCE: usize = 64;
 
-/// Call it while no node runs. Returns whether a verdict of `verify` was withdrawn.
+/// Call it while no node runs. Returns whether the store had done with its legacy hub until now.
 pub async fn mend_after_loss(store: &Store, catalog: &Catalog) -> Result<bool> {
     for kind in Kind::ALL {
         let mut after = None;
@@ -26,7 +26,9 @@ pub async fn mend_after_loss(store: &Store, catalog: &Catalog) -> Result<bool> {
             entries.buffer_unordered(NAMES_AT_ONCE).try_collect::<()>().await?;
         }
     }
-    withdraw_verdict(store).await
+    let was_verified = withdraw_verdict(store).await?;
+    // The loss may have undone switches, and no node without the hub can serve those repositories.
+    Ok(Attachment::undo_detach(store.metadata()).await? || was_verified)
 }
 
 /// A tombstone is indexed too, since a name that has one is not indexed when it is used again.

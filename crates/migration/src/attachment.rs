@@ -95,6 +95,15 @@ impl Attachment {
         Ok(Seen::read(metadata).await?.is_needed())
     }
 
+    /// Has the store need its hub again, unless that is verified. Returns whether it had been detached.
+    pub(crate) async fn undo_detach(metadata: &Metadata) -> Result<bool> {
+        let Seen { attached, version, .. } = Seen::read(metadata).await?;
+        let Some(detached) = attached.filter(|it| it.is_detached) else { return Ok(false) };
+        let attached = Attached { is_detached: false, ..detached };
+        let outcome = metadata.put_if(&Key::new(HOME), version, &attached).await?;
+        outcome.is_committed().then_some(true).ok_or(Error::Contended)
+    }
+
     /// Why this node may not serve, as of its last check.
     pub fn objection(&self) -> Option<String> {
         self.objection.borrow().clone()

@@ -82,7 +82,7 @@ pub(super) async fn run(
         engines.groups_in_use() > 1 && store.metadata().noted_loss().await?.is_some();
     if is_out_of_step && mend_after_loss(&store, &catalog).await? {
         output
-            .note("The legacy hub may be needed again. Run `tessera migrate start` and `verify`.");
+            .note("The legacy hub may be needed again. Run `tessera migrate start` and `verify`, or `detach --unverified` if it is gone.");
     }
     taking_over.finish().await?;
 

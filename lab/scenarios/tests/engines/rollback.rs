@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use futures::future;
-use lab_cluster::{Cluster, LegacyHub, Node, Options, Shape};
+use lab_cluster::{Cluster, LegacyHub, Node, Options, Ready, Shape};
 use lab_driver::{Client, Protocol, Repository};
 use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::files::noise;
@@ -258,20 +258,28 @@ async fn a_store_whose_switches_were_lost_can_leave_a_hub_that_is_gone() -> Resu
     let old = exchange_disks(&cluster, None).await?;
     node.operator.migrate().await?;
     legacy.process.kill();
+    let with_hub = node.process.launch.arguments.clone();
+    let at = with_hub.iter().position(|it| it == "--legacy").context("it has no hub")?;
+    let without_hub = [&with_hub[..at], &with_hub[at + 2..]].concat();
+    node.process.launch.arguments.clone_from(&without_hub);
+    node.process.restart().await?;
+    let merely_alive = Ready::Answering(format!("{}/health/live", node.url));
+    let ready = std::mem::replace(&mut node.process.launch.ready, merely_alive);
     accept_loss(&cluster, &old, &mut node, &config).await?;
 
-    let detach = || node.operator.run(&["migrate", "detach", "--unverified"]);
-    let refusal = format!("{:#}", detach().await.err().context("no switch was undone")?);
+    let detach = ["migrate", "detach", "--unverified"];
+    let refusal = node.operator.run(&detach).await.err().context("it is still detached")?;
+    let refusal = format!("{refusal:#}");
+    (node.process.launch.arguments, node.process.launch.ready) = (with_hub, ready);
+    node.process.restart().await?;
     let words = Vec::from_iter(refusal.split([' ', ',', '\n', '"']));
     let salvage = async |named: &[&str]| {
         node.operator.run(&["migrate", "salvage", named[0], named[1], "--hub-is-gone"]).await
     };
     let named = words.windows(2).filter(|it| it[0].starts_with("models/"));
     future::try_join_all(named.map(salvage)).await?;
-    detach().await?;
-    let arguments = &mut node.process.launch.arguments;
-    let at = arguments.iter().position(|it| it == "--legacy").context("it has no hub")?;
-    arguments.drain(at..at + 2);
+    node.operator.run(&detach).await?;
+    node.process.launch.arguments = without_hub;
     node.process.restart().await?;
     for (number, model) in (0..).zip(models_at(&node.url)) {
         ensure_file(&model, "main", PATH, &content(number, 0)).await?;
