@@ -24,7 +24,7 @@ pub enum Error {
     #[error("{0} is a user: choose another name for the organisation")]
     NotAnOrganisation(String),
     #[error(
-        "the legacy hub has an account named {0}: choose another name, or add --same-accounts if you mean that one"
+        "the legacy hub has an account named {0}: choose another name, or add --same-accounts if you mean that one. With `org add` that goes for the user too, so first make somebody new with `token create --new-user`"
     )]
     NameOfLegacyHub(String),
     #[error("{0} is the name of an account already: choose another for a new user")]

@@ -42,6 +42,16 @@ impl Record for KeptName {
     const REPEATABLE: bool = true;
 }
 
+impl Token {
+    /// Whether it is an adopted token for which this name means the same account on both sides.
+    fn shares(&self, name: &str) -> bool {
+        self.adoption.as_ref().is_some_and(|adoption| {
+            (self.user == name || adoption.role_in(name).is_some())
+                && !adoption.unshared.contains(name)
+        })
+    }
+}
+
 impl Accounts {
     /// Whether this name means an account here, and is not left to whoever registers it on the legacy hub.
     pub async fn is_our_name(&self, name: &str) -> Result<bool> {
@@ -61,6 +71,12 @@ impl Accounts {
     /// Whether a token of the legacy hub has had rights under this name.
     pub async fn is_shared_name(&self, name: &str) -> Result<bool> {
         Ok(self.metadata.get(&self.shared_key(name)).await?.is_some())
+    }
+
+    /// The same, going by the tokens themselves, since version 0.1 recorded no shared names. This
+    /// reads every partition.
+    pub async fn has_adopted_token(&self, name: &str) -> Result<bool> {
+        Ok(self.tokens().await?.iter().any(|token| token.shares(name)))
     }
 
     /// Records the operator's word that the legacy hub's account of this name is ours too. Adopted
@@ -97,10 +113,7 @@ impl Accounts {
         old: Option<Token>,
     ) -> Result<BTreeSet<String>> {
         // Version 0.1 shared every name, and recorded none of them.
-        let was_shared = |name: &str| {
-            let Some(Token { user, adoption: Some(adoption), .. }) = &old else { return false };
-            (user == name || adoption.role_in(name).is_some()) && !adoption.unshared.contains(name)
-        };
+        let was_shared = |name: &str| old.as_ref().is_some_and(|old| old.shares(name));
         let mut unshared = BTreeSet::new();
         for name in vouched.names() {
             if !self.reserve(name, was_shared(name)).await? {

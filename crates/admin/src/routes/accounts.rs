@@ -85,14 +85,20 @@ async fn add(
     Query(Joining { role, same_accounts }): Query<Joining>,
 ) -> Result<Json<()>> {
     prepare(&admin, &organisation, SHARED_ORGANISATION, same_accounts).await?;
-    prepare(&admin, &user, Account::shared_user(), same_accounts).await?;
+    // Most of the hub's members own nothing there, so it may take the operator's word to know of them.
+    match same_accounts && !admin.accounts.is_our_name(&user).await? {
+        true => admin.accounts.create_shared(&user, Account::shared_user()).await?,
+        false => prepare(&admin, &user, Account::shared_user(), same_accounts).await?,
+    }
     Ok(Json(admin.accounts.add_member(&organisation, &user, role.unwrap_or(Access::Write)).await?))
 }
 
 /// If only the legacy hub has this name, makes its account `shared`, provided that the operator means
 /// the hub's. Otherwise this refuses, since the operator may not know that the name is taken.
 async fn prepare(admin: &Admin, name: &str, shared: Account, means_the_hubs: bool) -> Result<()> {
-    if admin.accounts.account(name).await?.is_some() || !hub_has(admin, name).await? {
+    if admin.accounts.account(name).await?.is_some()
+        || !(hub_has(admin, name).await? || admin.accounts.has_adopted_token(name).await?)
+    {
         return Ok(());
     }
     match means_the_hubs {
@@ -106,9 +112,24 @@ pub(super) async fn hub_has(admin: &Admin, name: &str) -> Result<bool> {
     if admin.accounts.is_shared_name(name).await? {
         return Ok(true);
     }
-    let Some(migration) = &admin.migration else { return Ok(false) };
     // If it was ours first, a repository that somebody has made there since does not change that.
-    Ok(!admin.accounts.is_our_name(name).await? && migration.has_repositories_of(name).await?)
+    if admin.accounts.is_our_name(name).await? {
+        return Ok(false);
+    }
+    match &admin.migration {
+        _ if !admin.catalog.select(name, 1, |it| it.is_from_the_hub()).await?.is_empty() => {
+            Ok(true)
+        }
+        Some(migration) => Ok(migration.has_repositories_of(name).await?),
+        None => Ok(false),
+    }
+}
+
+/// Whether Tessera has an account, a repository or an adopted token under this name.
+pub(super) async fn is_in_use_here(admin: &Admin, name: &str) -> Result<bool> {
+    Ok(admin.accounts.is_our_name(name).await?
+        || !admin.catalog.select(name, 1, |it| !it.deleted).await?.is_empty()
+        || admin.accounts.has_adopted_token(name).await?)
 }
 
 async fn remove(

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Account, Error as AccountsError, Scope, Token};
 use tessera_runtime::Timestamp;
 
+use super::accounts::{hub_has, is_in_use_here};
 use crate::{Admin, Result};
 
 /// A token to make.
@@ -106,8 +107,8 @@ async fn create(
     };
     // A token is for whoever has the name already, on either side.
     let account = admin.accounts.account(&new.user).await?;
-    let is_the_hubs = account.is_none() && super::accounts::hub_has(&admin, &new.user).await?;
-    if new.new_user && (account.is_some() || is_the_hubs) {
+    let is_the_hubs = account.is_none() && hub_has(&admin, &new.user).await?;
+    if new.new_user && (is_the_hubs || is_in_use_here(&admin, &new.user).await?) {
         return Err(AccountsError::NameTaken(new.user).into());
     }
     if is_the_hubs || new.same_accounts {

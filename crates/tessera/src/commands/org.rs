@@ -43,7 +43,8 @@ enum Verb {
         /// What they may do in its repositories
         #[arg(long, default_value = "write", value_parser = ["read", "write"])]
         role: String,
-        /// Where only the legacy hub has one of these names, it means the hub's account
+        /// The user is the legacy hub's, unless Tessera has that name already. So is the
+        /// organisation, if only the hub has it. For somebody new, first run `token create --new-user`
         // It lets one account have a name's rights on both sides; there is no gain to measure. It
         // is off because a stranger may have registered that name on the hub. Give it if you know
         // that they are the same (journal/legacy-rights.md).

@@ -21,6 +21,7 @@ mod large_files;
 mod late;
 mod listings;
 mod moments;
+mod names;
 mod namesakes;
 mod odd_paths;
 mod oddities;

@@ -1,0 +1,100 @@
+//! The operator's commands tell the legacy hub's names from unused ones.
+
+use anyhow::{Result, ensure};
+use lab_cluster::ADMIN_TOKEN;
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Record};
+
+use crate::kept_tokens::metadata_of;
+use crate::rights::{ensure_readable, is_refused, secret, through};
+use crate::world::{BOB, Setup, World, ensure_refused};
+
+#[derive(Serialize, Deserialize)]
+struct SharedName;
+
+impl Record for SharedName {
+    const TABLE: &'static str = "shared-name";
+}
+
+/// Deletes a record that version 0.1 did not write.
+async fn forget<R: Record>(world: &World, name: &str) -> Result<()> {
+    let metadata = metadata_of(world).await?;
+    let key = Key::<R>::new(metadata.partition_of(name.as_bytes())).with(name);
+    ensure!(metadata.get(&key).await?.is_some(), "{name} is not in {}", R::TABLE);
+    Ok(metadata.delete(&key).await.map(drop)?)
+}
+
+async fn ensure_taken(world: &World, name: &str) -> Result<()> {
+    let issued = world.gateway.operator.run(&["token", "create", name, "--new-user"]).await;
+    ensure_refused(issued, &["is the name of an account already"])
+}
+
+#[tokio::test]
+async fn a_role_reaches_a_user_of_the_hub_whom_no_gateway_has_seen() -> Result<()> {
+    let world =
+        World::with(Setup { legacy: &["--user=cat:hf_cat:lab"], ..Setup::default() }).await?;
+    secret(&world, "lab/one").await?;
+    world.switch_all().await?;
+    for (user, token) in [("cat", "hf_cat"), ("bob", BOB)] {
+        let add = ["org", "add", "lab", user, "--role=read", "--same-accounts"];
+        world.gateway.operator.run(&add).await?;
+        let model = through(&world, token, "lab/one");
+        ensure_readable(&model).await?;
+        ensure!(is_refused(model.delete().await), "{user} may write");
+        through(&world, token, &format!("{user}/own")).create(true).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_hubs_owners_keep_their_names_when_nodes_run_without_it() -> Result<()> {
+    let mut world =
+        World::with(Setup { legacy: &["--user=dan:hf_dan:acme"], ..Setup::default() }).await?;
+    let ids = ["acme/one", "dan/one"];
+    for id in ids {
+        through(&world, "hf_dan", id).at(&world.legacy.url).create(true).await?;
+    }
+    world.switch_all().await?;
+    world.turn_off().await?;
+    world.worker.process.kill();
+    world.gateway.process.kill();
+    let options = lab_cluster::Node::options().beside(&world.gateway);
+    let node = options.start().await?;
+
+    let issued = node.operator.run(&["token", "create", "dan", "--new-user"]).await;
+    ensure_refused(issued, &["is the name of an account already"])?;
+    node.operator.run(&["org", "add", "acme", "dan", "--same-accounts"]).await?;
+    let token = node.operator.create_token("dan").await?;
+    for id in ids {
+        through(&world, &token, id).at(&node.url).refs().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_new_user_does_not_get_a_name_under_which_the_operator_has_a_repository() -> Result<()> {
+    let world = World::start().await?;
+    world.switch_all().await?;
+    through(&world, ADMIN_TOKEN, "acme/secret").create(true).await?;
+    ensure_taken(&world, "acme").await
+}
+
+#[tokio::test]
+async fn the_names_of_a_token_that_version_0_1_adopted_are_the_hubs() -> Result<()> {
+    let mut world = World::start().await?;
+    through(&world, BOB, "bob/old").at(&world.legacy.url).create(true).await?;
+    world.switch_all().await?;
+    world.turn_off().await?;
+    let model = world.model("lab/one");
+    model.create(true).await?;
+    for name in ["ada", "lab"] {
+        forget::<SharedName>(&world, name).await?;
+    }
+    ensure_taken(&world, "ada").await?;
+    let operator = &world.gateway.operator;
+    ensure_refused(operator.run(&["org", "create", "lab"]).await, &["the legacy hub has"])?;
+    operator.run(&["org", "add", "lab", "eve", "--same-accounts"]).await?;
+    operator.run(&["org", "remove", "lab", "ada"]).await?;
+    ensure!(is_refused(model.refs().await), "the member who was removed still reads");
+    Ok(())
+}
