@@ -13,4 +13,4 @@ A kept name counts as an account does. No account is made, since nothing says wh
 
 **Cost.** A new table, `kept-name`, and a few more calls for each creation by an operator, which were not measured. A user of the hub who has no repository
 there and has never been seen needs `--same-accounts` for a repository that the operator makes for them. Names under which an earlier release made
-repositories are not kept until the operator makes another, or an account.
+repositories are [kept when a token first comes with them](upgrade_keeps_no_name.md).

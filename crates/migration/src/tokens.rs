@@ -146,6 +146,9 @@ impl Migration {
         vouched.was_tried = true;
         let mut new_names = Vec::from_iter(probes.iter().map(|(owner, ..)| *owner));
         new_names.retain(|name| !record.is_some_and(|it| has_had(it, name)));
+        for name in &new_names {
+            Box::pin(self.keep_if_ours_first(name)).await?;
+        }
         vouched.second_looks = self.ended_salvages(&new_names).await?;
         vouched.namesakes = self.find_namesakes(&identity, record).await?;
         if vouched.is_limited {

@@ -16,6 +16,13 @@ impl Record for SharedName {
     const TABLE: &'static str = "shared-name";
 }
 
+#[derive(Serialize, Deserialize)]
+struct KeptName;
+
+impl Record for KeptName {
+    const TABLE: &'static str = "kept-name";
+}
+
 /// Deletes a record that version 0.1 did not write.
 async fn forget<R: Record>(world: &World, name: &str) -> Result<()> {
     let metadata = metadata_of(world).await?;
@@ -97,4 +104,19 @@ async fn the_names_of_a_token_that_version_0_1_adopted_are_the_hubs() -> Result<
     operator.run(&["org", "remove", "lab", "ada"]).await?;
     ensure!(is_refused(model.refs().await), "the member who was removed still reads");
     Ok(())
+}
+
+#[tokio::test]
+async fn what_the_operator_made_under_version_0_1_goes_only_to_an_earlier_holder_of_the_name()
+-> Result<()> {
+    let world = World::with(Setup { legacy: &["--user=acme:hf_acme"], ..Setup::default() }).await?;
+    through(&world, BOB, "bob/old").at(&world.legacy.url).create(true).await?;
+    world.switch_all().await?;
+    for id in ["acme/secret", "bob/secret"] {
+        through(&world, ADMIN_TOKEN, id).create(true).await?;
+    }
+    forget::<KeptName>(&world, "acme").await?;
+    let theirs = through(&world, "hf_acme", "acme/secret");
+    ensure!(is_refused(theirs.refs().await) && is_refused(theirs.delete().await));
+    Ok(through(&world, BOB, "bob/secret").refs().await.map(drop)?)
 }
