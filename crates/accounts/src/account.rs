@@ -109,8 +109,7 @@ impl Accounts {
             local.remove(organisation);
             local.extend(is_local.then(|| organisation.to_owned()));
         })
-        .await?;
-        self.set_removed(organisation, user, false).await
+        .await
     }
 
     /// Takes a user out of an organisation, whether they joined it here or on the legacy hub.
@@ -118,7 +117,7 @@ impl Accounts {
     pub async fn remove_member(&self, organisation: &str, user: &str) -> Result<()> {
         // The hub's organisation of that name may be another, of which this says nothing.
         if !self.account(organisation).await?.is_some_and(|it| it.is_local(organisation)) {
-            self.set_removed(organisation, user, true).await?;
+            self.note_removals(user, &[organisation.to_owned()].into()).await?;
             self.leave_adopted(organisation, user).await?;
         }
         if self.account(user).await?.is_some() {

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::caller::{Member, Who};
 use crate::heard::Heard;
-use crate::{Accounts, Caller, Result, TokenId, Vouched};
+use crate::{Accounts, Caller, Result, Token, TokenId, Vouched};
 
 /// For how long a node may go on trusting a token that was revoked through another node.
 pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
@@ -92,8 +92,7 @@ impl Accounts {
             return Ok(None);
         }
         let token = vouched.applied_to(hash, None, vouched.names().map(str::to_owned).collect());
-        let removals = self.metadata.get(&self.removals_key(&token.user)).await?;
-        let mut member = Member::new(token, None, removals.map(|it| it.value).unwrap_or_default());
+        let mut member = self.read_member(token).await?;
         member.is_recorded = false;
         let member = Arc::new(member);
         self.recent.members.insert(TokenId::of(hash), (member.clone(), read_at));
@@ -125,14 +124,19 @@ impl Accounts {
         let Some(token) = self.token_as_heard(id).await?.filter(|token| token.is_valid()) else {
             return Ok(None);
         };
-        let keys = (self.account_key(&token.user), self.removals_key(&token.user));
-        let (account, removals) = self.metadata.get_together(keys).await?;
-        let removals = removals.map(|found| found.value).unwrap_or_default();
-        let member = Arc::new(Member::new(token, account.map(|found| found.value), removals));
+        let member = Arc::new(self.read_member(token).await?);
         self.recent.members.insert(id, (member.clone(), read_at));
         if self.recent.changes.load(Ordering::SeqCst) != changes {
             self.recent.members.remove(&id);
         }
         Ok(Some(member))
+    }
+
+    /// Adds to a token what the operator has said of its user.
+    pub(crate) async fn read_member(&self, token: Token) -> Result<Member> {
+        let keys = (self.account_key(&token.user), self.removals_key(&token.user));
+        let (account, removals) = self.metadata.get_together(keys).await?;
+        let removals = removals.map(|found| found.value).unwrap_or_default();
+        Ok(Member::new(token, account.map(|found| found.value), removals))
     }
 }

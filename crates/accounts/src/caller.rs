@@ -120,7 +120,7 @@ pub(crate) struct Member {
 
 impl Member {
     /// `account` and `removals` are those under the name of the token's user.
-    pub(crate) fn new(mut token: Token, account: Option<Account>, removals: Removals) -> Self {
+    pub(crate) fn new(mut token: Token, account: Option<Account>, mut removals: Removals) -> Self {
         let (mut joined, mut local) = match account {
             Some(Account::User { roles, local }) => (roles, local),
             _ => Default::default(),
@@ -129,6 +129,7 @@ impl Member {
             let is_shared = |name: &str| !local.contains(name) && !local.contains(&token.user);
             for (organisation, role) in joined.iter().filter(|(name, _)| is_shared(name)) {
                 adoption.lower(organisation, Some(role));
+                removals.0.remove(organisation);
             }
             for organisation in &removals.0 {
                 adoption.lower(organisation, None);

@@ -41,7 +41,8 @@ impl TokenCeiling {
     }
 }
 
-/// The organisations from which the operator has removed one user, and has not added them since.
+/// The organisations from which the operator has ever removed one user. A role in the user's account
+/// counts instead while it lasts, so whatever moment a backup has of the account, one of the two holds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Removals(pub(crate) BTreeSet<String>);
 
@@ -63,18 +64,10 @@ impl Accounts {
         .await
     }
 
-    /// Records whether a user is to be kept out of an organisation.
-    pub(crate) async fn set_removed(
-        &self,
-        organisation: &str,
-        user: &str,
-        is_removed: bool,
-    ) -> Result<()> {
-        self.change_ceiling(&self.removals_key(user), |Removals(names)| match is_removed {
-            true => _ = names.insert(organisation.to_owned()),
-            false => _ = names.remove(organisation),
-        })
-        .await
+    /// Records that a user is to be kept out of these organisations.
+    pub(crate) async fn note_removals(&self, user: &str, from: &BTreeSet<String>) -> Result<()> {
+        let add = |Removals(names): &mut Removals| names.extend(from.iter().cloned());
+        self.change_ceiling(&self.removals_key(user), add).await
     }
 
     async fn change_ceiling<R: Record + Clone + Default + PartialEq>(

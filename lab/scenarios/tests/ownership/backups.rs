@@ -108,3 +108,42 @@ async fn a_token_that_is_first_seen_during_a_backup_is_still_tried_before_a_swit
     })
     .await
 }
+
+#[tokio::test]
+async fn a_reader_who_is_removed_during_a_backup_does_not_write_after_its_restore() -> Result<()> {
+    // The first partition is copied first, and has what is known of this user.
+    let is_first = |key: &[u8]| Metadata::in_memory(16).partition_of(key) == Partition(0);
+    let mut names = (0..).map(|number| format!("user{number}"));
+    let user = names.find(|name| is_first(name.as_bytes())).context("no name")?;
+    let tokens = ["hf_first", "hf_second"].map(|token| format!("--user={user}:{token}:lab"));
+    let legacy = LegacyHub::start_with(&[&tokens[0], &tokens[1]]).await?;
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let start = |site: &Site| {
+        let options = Node::options().data(site.data.clone()).args(&site.config.arguments());
+        options.legacy(&legacy.url).start()
+    };
+    let (node, backup) = (start(&old).await?, old.path("backup").display().to_string());
+    Client::new(&node.url).token("hf_first").model("lab/first").create(true).await?;
+    node.operator.run(&["migrate", "start"]).await?;
+    node.operator.run(&["migrate", "wait", "--timeout=2m"]).await?;
+    node.operator.run(&["org", "add", "lab", &user, "--role=read", "--same-accounts"]).await?;
+
+    let gates = Gates::new(old.path("gates"))?;
+    let gate = gates.close("backup-after-pass")?;
+    let mut create = old.command(&["create", &backup])?;
+    let remove = async {
+        gate.reached().await?;
+        node.operator.run(&["org", "remove", "lab", &user]).await?;
+        gate.open();
+        anyhow::Ok(())
+    };
+    tokio::try_join!(remove, succeed(create.env("TESSERA_GATES", gates.folder())))?;
+    drop(node);
+
+    new.run(&["restore", &backup]).await?;
+    let node = start(&new).await?;
+    let made = Client::new(&node.url).token("hf_second").model("lab/second").create(true).await;
+    ensure!(made.is_err_and(|error| error.status() == Some(403)), "the member may write");
+    Ok(())
+}
