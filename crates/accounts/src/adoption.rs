@@ -240,7 +240,12 @@ impl Accounts {
         amend: impl Fn(&mut Token, Option<&Token>),
     ) -> Result<()> {
         let id = TokenId::of(hash);
-        let unshared = self.unshared_names(vouched, self.token(id).await?).await?;
+        let old = self.token(id).await?;
+        let is_renamed = |old: &&Token| old.adoption.is_some() && old.user != vouched.user;
+        if let Some(old) = old.as_ref().filter(is_renamed) {
+            self.carry_ceilings(old, &vouched.user).await?;
+        }
+        let unshared = self.unshared_names(vouched, old).await?;
         self.change_token(id, |old| match old {
             Some(old) if old.hash != hash || old.revoked || old.adoption.is_none() => Some(old),
             old => {

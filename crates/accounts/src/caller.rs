@@ -113,7 +113,7 @@ pub(crate) struct Member {
     pub(crate) joined: Roles,
     /// Which of those, and of the user's own name, are local accounts.
     pub(crate) local: BTreeSet<String>,
-    removals: Removals,
+    pub(crate) removals: Removals,
     /// False if there is no room to store the token, so that its rights here are not known.
     pub(crate) is_recorded: bool,
 }

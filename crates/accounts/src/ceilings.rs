@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
 
 use crate::{
-    Access, Accounts, Error, Extent, Limit, MAX_ATTEMPTS, Result, Token, TokenId, Vouched,
+    Access, Account, Accounts, Error, Extent, Limit, MAX_ATTEMPTS, Result, Token, TokenId, Vouched,
 };
 
 /// Where the operator has said that one token may only read, or may work at all.
@@ -68,6 +68,19 @@ impl Accounts {
     pub(crate) async fn note_removals(&self, user: &str, from: &BTreeSet<String>) -> Result<()> {
         let add = |Removals(names): &mut Removals| names.extend(from.iter().cloned());
         self.change_ceiling(&self.removals_key(user), add).await
+    }
+
+    /// To be called before a token's record names another user, as it does after a rename on the legacy
+    /// hub. What the operator took from the old name goes with the token.
+    pub(crate) async fn carry_ceilings(&self, token: &Token, new_name: &str) -> Result<()> {
+        if let Some(Account::User { roles, local }) = self.account(&token.user).await? {
+            let is_shared = |name: &&String| !local.contains(*name) && !local.contains(&token.user);
+            self.change_ceiling(&self.ceiling_key(token.id()), |ceiling| {
+                ceiling.reads_only_in.extend(roles.reads.iter().filter(is_shared).cloned());
+            })
+            .await?;
+        }
+        self.note_removals(new_name, &self.read_member(token.clone()).await?.removals.0).await
     }
 
     async fn change_ceiling<R: Record + Clone + Default + PartialEq>(

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use proptest::prelude::{any, prop_assert, proptest};
 use tessera_accounts::{
-    Access, Accounts, Error, Origin, REVOCATION_DELAY, Scope, Signer, Token, TokenId, Vouched,
+    Access, Account, Accounts, Error, Origin, REVOCATION_DELAY, Scope, Signer, Token, TokenId,
+    Vouched,
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata};
@@ -147,4 +148,37 @@ fn a_signature_is_good_for_one_store_one_purpose_and_one_text() {
         prop_assert!(altered == signed || signer.verify::<String>("download", &altered).is_err());
         prop_assert!(signer.verify::<String>("download", &noise).is_err());
     });
+}
+
+#[tokio::test]
+async fn what_the_operator_took_from_a_user_outlasts_a_rename_on_the_legacy_hub() {
+    let accounts = Accounts::new(Metadata::in_memory(4), []);
+    let organisations = ["left", "reads", "returned"];
+    let adopt_as = async |user: &str| {
+        let roles = organisations.map(|name| (name.to_owned(), Some(Access::Write))).into();
+        let vouched = Vouched { user: user.to_owned(), roles, ..Vouched::default() };
+        accounts.adopt(Sha256::of(b"hf_bob"), &vouched).await.unwrap();
+    };
+    let roles = async || {
+        let roles = accounts.authenticate("hf_bob").await.unwrap().unwrap().roles();
+        organisations.map(|name| roles.get(name).copied())
+    };
+    adopt_as("bob").await;
+    accounts.create_shared("bob", Account::shared_user()).await.unwrap();
+    for name in organisations {
+        accounts.create_shared(name, Account::Organisation { is_local: false }).await.unwrap();
+        accounts.remove_member(name, "bob").await.unwrap();
+    }
+    accounts.add_member("reads", "bob", Access::Read).await.unwrap();
+    accounts.add_member("returned", "bob", Access::Write).await.unwrap();
+    for name in ["bob", "robert", "rob"] {
+        adopt_as(name).await;
+        assert_eq!(roles().await, [None, Some(Access::Read), Some(Access::Write)], "as {name}");
+    }
+
+    accounts.create_shared("rob", Account::shared_user()).await.unwrap();
+    for name in organisations {
+        accounts.add_member(name, "rob", Access::Write).await.unwrap();
+    }
+    assert_eq!(roles().await, [Some(Access::Write); 3]);
 }
