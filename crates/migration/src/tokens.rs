@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
-use tessera_accounts::{Access, Caller, Token, TokenId, Vouched};
+use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{Credential, Identity, Listed, Probe, Role};
@@ -321,14 +321,12 @@ impl Migration {
     /// Those of these accounts for which nobody could write once the legacy hub is off.
     pub(crate) async fn without_tokens(&self, mut owners: BTreeSet<String>) -> Result<Vec<String>> {
         for token in self.accounts.tokens().await? {
-            if let Some(caller) = self.accounts.caller(token.id()).await?
-                && !token.has_unknown_limits()
-            {
-                let roles = caller.roles();
-                owners.retain(|owner| {
-                    let writes = owner == caller.name() || roles.get(owner) == Some(&Access::Write);
-                    !writes || token.is_namesake_of(owner)
-                });
+            let Some(caller) = self.accounts.caller(token.id()).await? else { continue };
+            for owner in caller.roles().into_keys().chain([token.user]) {
+                // No repository has this name, so a token that is limited to some does not count.
+                if caller.may(Access::Write, &format!("models/{owner}/*"), Origin::Both) {
+                    owners.remove(&owner);
+                }
             }
         }
         Ok(owners.into_iter().collect())

@@ -3,10 +3,11 @@
 use anyhow::{Result, ensure};
 use lab_cluster::ADMIN_TOKEN;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tessera_metadata::{Key, Record};
 
 use crate::kept_tokens::metadata_of;
-use crate::rights::{ensure_readable, is_refused, secret, through};
+use crate::rights::{ensure_readable, import, is_refused, secret, through};
 use crate::world::{BOB, Setup, World, ensure_refused};
 
 #[derive(Serialize, Deserialize)]
@@ -119,4 +120,22 @@ async fn what_the_operator_made_under_version_0_1_goes_only_to_an_earlier_holder
     let theirs = through(&world, "hf_acme", "acme/secret");
     ensure!(is_refused(theirs.refs().await) && is_refused(theirs.delete().await));
     Ok(through(&world, BOB, "bob/secret").refs().await.map(drop)?)
+}
+
+#[tokio::test]
+async fn verify_lists_the_owners_whose_known_tokens_cannot_write() -> Result<()> {
+    let legacy =
+        &["--user=dan:hf_dan:acme", "--user=dan:hf_reader:acme", "--read-only-tokens=hf_reader"];
+    let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    for id in ["acme/one", "dan/one"] {
+        through(&world, "hf_dan", id).at(&world.legacy.url).create(true).await?;
+    }
+    through(&world, "hf_reader", "dan/one").refs().await?;
+    world.switch_all().await?;
+    let listed =
+        async || anyhow::Ok(world.migrate(&["verify"]).await?["owners_without_tokens"].take());
+    ensure!(listed().await? == json!(["acme", "dan"]));
+    import(&world, "hf_dan dan acme", &["--only=dan"]).await?;
+    ensure!(listed().await? == json!(["acme"]));
+    Ok(())
 }
