@@ -9,11 +9,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Reservation};
 
 use crate::{Error, Hub, Result, hold};
 
 const COPIES_AT_ONCE: usize = 16;
+const ROOTS_AT_ONCE: usize = 500;
 
 impl Hub {
     /// Gives `to` these objects of `from`, ready to be committed. Returns those that `from` lacks.
@@ -27,7 +28,9 @@ impl Hub {
         let to = self.open(caller, to, Access::Write).await?;
         let from = self.open_switched(caller, from, Access::Read).await?;
         hold(|| self.inspect_objects(from.id, to.id, files)).await?;
+        let room = hold(|| self.reserve_copies(from.id, to.id, files)).await?;
         let missing = self.copy_roots(from.id, to.id, files).await?;
+        drop(room);
         self.mirror(to.id, files).await?;
         match missing.len() == files.len() {
             true => self.believe(&from, Ok(missing)).await,
@@ -48,6 +51,21 @@ impl Hub {
             .try_filter_map(|found| ready(Ok(found)))
             .boxed();
         Ok(self.store.inspect_before_copying(from, to, roots).await?)
+    }
+
+    /// Takes room for all files at once, so that none is copied if a later one would not fit.
+    async fn reserve_copies(
+        &self,
+        from: RepositoryId,
+        to: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<Reservation> {
+        let mut sizes = Vec::new();
+        for batch in files.chunks(ROOTS_AT_ONCE) {
+            let roots = batch.iter().zip(self.store.roots(from, batch).await?);
+            sizes.extend(roots.filter_map(|(sha256, root)| Some((root?.size, Some(*sha256)))));
+        }
+        Ok(self.store.reserve(to, &sizes).await?)
     }
 
     /// Returns the files that `from` lacks.

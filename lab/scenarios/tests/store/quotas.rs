@@ -88,6 +88,31 @@ async fn a_commit_whose_inline_files_do_not_all_fit_stores_none() -> Result<()> 
 }
 
 #[tokio::test]
+async fn a_copy_whose_files_do_not_all_fit_stores_none() -> Result<()> {
+    let scene = Scene::start().await?;
+    let source = scene.client(&["bob"]).await?.model("bob/source");
+    source.create(false).await?;
+    let mut files = Vec::new();
+    for seed in 0..8 {
+        let pushed = source.push(Protocol::WholeFile, "main", "file", noise(seed, 100_000)).await?;
+        files.push(json!({ "sha256": pushed.pointer.sha256 }));
+    }
+    scene.node.operator.run(&["quota", "set", "ada", "400kB"]).await?;
+    let copy = async |files: &[_]| {
+        let body = json!({ "target": { "name": scene.model.id() }, "files": files });
+        scene.ada.post(&source.api("lfs-files/duplicate"), &body).await
+    };
+    assert_refused(copy(&files).await, 403, EXCEEDED);
+    assert_eq!(used_bytes(&scene).await?, 0);
+    // Those that it has already need no room.
+    for count in [2, 4, 4] {
+        copy(&files[..count]).await?;
+    }
+    assert_eq!(used_bytes(&scene).await?, 400_000);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_refused_commit_stores_nothing_although_its_inline_files_outgrow_memory() -> Result<()> {
     let scene = Scene::start().await?;
     scene.node.operator.run(&["quota", "set", "ada", "20MiB"]).await?;
