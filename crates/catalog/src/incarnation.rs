@@ -50,7 +50,6 @@ impl Catalog {
     ) -> Result<()> {
         self.copy_table::<Conventions>(from, to, |_| true).await?;
         self.copy_table::<FewestDigits>(from, to, |_| true).await?;
-        self.copy_table::<TagMessage>(from, to, |_| true).await?;
         self.copy_table::<TagObject>(from, to, |_| true).await?;
         self.copy_table::<PointerLength>(from, to, |_| true).await?;
         self.copy_table::<IndexedFromStart>(from, to, |_| true).await?;

@@ -11,6 +11,7 @@
 mod alias;
 mod check;
 mod commit;
+mod copied_refs;
 mod downloaded;
 mod error;
 mod first_release;
@@ -48,6 +49,7 @@ use tessera_store::{RepositoryId, Store};
 pub use alias::{Alias, AliasState, Case, StoredAliases};
 pub use check::Flaw;
 pub use commit::{Change, InlineAdded, Proposal};
+pub use copied_refs::CopiedRefs;
 pub use downloaded::Download;
 pub use error::{Error, Result};
 pub use forwarded_tag::ForwardedTag;

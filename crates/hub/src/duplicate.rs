@@ -20,7 +20,7 @@ use std::future::ready;
 use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
-    Catalog, Commit, Error as CatalogError, Head, Pending, RefName, Repository, RepositoryName,
+    Catalog, Commit, CopiedRefs, Error as CatalogError, Pending, Repository, RepositoryName,
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Version};
@@ -106,7 +106,7 @@ struct Duplicate<'a> {
 struct Contents {
     /// The version of the source's purges before the rest was read.
     purges: Option<Version>,
-    refs: Vec<(RefName, Head)>,
+    refs: CopiedRefs,
     commits: Vec<Key<Commit>>,
     /// The files, unless it is all of them.
     only: Option<BTreeSet<Sha256>>,
@@ -126,7 +126,7 @@ impl Duplicate<'_> {
             .await?;
             repeat(|| async {
                 catalog.copy_history(self.source.id, self.id, &commits).await?;
-                Ok(catalog.seed_refs(self.id, &refs).await?)
+                Ok(catalog.seed_copied_refs(self.id, &refs).await?)
             })
             .await
         };
@@ -167,12 +167,11 @@ impl Duplicate<'_> {
     async fn read_contents(&self) -> Result<Contents> {
         let (Hub { store, catalog, .. }, source) = (self.hub, self.source.id);
         let purges = hold(|| store.purges_version(source)).await?;
-        let mut refs = hold(|| catalog.refs(source)).await?;
-        refs.retain(|(name, _)| !matches!(name, RefName::Other(_)));
+        let refs = hold(|| catalog.refs_to_copy(source)).await?;
         let (commits, only) = if self.right == Some(Access::Write) {
             (hold(|| catalog.list_commits(source)).await?, None)
         } else {
-            let (commits, files) = hold(|| catalog.reached(source, &refs)).await?;
+            let (commits, files) = hold(|| catalog.reached(source, &refs.heads)).await?;
             (commits, Some(files))
         };
         Ok(Contents { purges, refs, commits, only })

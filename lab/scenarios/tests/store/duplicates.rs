@@ -37,6 +37,33 @@ async fn a_commit_made_in_the_source_meanwhile_is_not_copied_without_its_file() 
 }
 
 #[tokio::test]
+async fn a_tag_that_is_made_again_meanwhile_is_copied_with_the_message_that_it_had() -> Result<()> {
+    let (scene, copy) = start().await?;
+    let tag = async |name: &str, message: &str| {
+        let tag = json!({ "tag": name, "message": message });
+        anyhow::Ok(scene.ada.post(&scene.model.api("tag/main"), &tag).await?)
+    };
+    let tags_of = async |model: &Repository| {
+        anyhow::Ok(scene.ada.get(&model.api("refs?include_messages=1")).await?["tags"].clone())
+    };
+    // They are more than one read or one transaction holds.
+    for number in 0..20 {
+        tag(&format!("v{number}"), &format!("{number:>2}").repeat(50_000)).await?;
+    }
+    tag("latest", "the old notes").await?;
+    let before = tags_of(&scene.model).await?;
+    let gate = scene.node.gates.close("duplicate-after-roots")?;
+    let move_it = async {
+        scene.model.push(Protocol::Xet, "main", "later", noise(2, MIB)).await?;
+        scene.model.delete_tag("latest").await?;
+        tag("latest", "the new notes").await
+    };
+    assert_eq!(overtake(gate, duplicate(&scene), move_it).await?.0?, 200);
+    assert!(tags_of(&copy).await? == before, "the copy has a tag that its source never had");
+    Ok(())
+}
+
+#[tokio::test]
 async fn what_the_source_purged_is_not_purged_from_a_repository_made_meanwhile() -> Result<()> {
     let (scene, copy) = start().await?;
     let leaked = scene.model.push(Protocol::Xet, "main", "leaked", noise(2, MIB)).await?.pointer;
