@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
 use tessera_catalog::{Commit, CommitId, FewestDigits, PinnedCommit, Repository, RepositoryName};
-use tessera_metadata::Transaction;
+use tessera_metadata::{MAX_OPERATIONS, Transaction};
 use tessera_store::RepositoryId;
 
 use crate::{Migration, Obstacle, Reason, Result};
@@ -35,6 +35,24 @@ impl Migration {
         }
     }
 
+    /// Gives `heir` the notes of a copy that is set aside, so that they outlive it.
+    pub(crate) async fn inherit_pins(&self, old: RepositoryId, heir: RepositoryId) -> Result<()> {
+        for batch in self.pins_in(old).await?.chunks(MAX_OPERATIONS) {
+            let mut transaction = Transaction::new(heir.partition());
+            self.store.require_alive(&mut transaction, heir);
+            for commit in batch {
+                transaction.put(&heir.key().with(commit.0), &PinnedCommit(*commit));
+            }
+            let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
+        }
+        Ok(())
+    }
+
+    async fn pins_in(&self, copy: RepositoryId) -> Result<Vec<CommitId>> {
+        let pins = self.metadata.scan_all(copy.key::<PinnedCommit>());
+        Ok(pins.map_ok(|(_, it)| it.value.0).try_collect().await?)
+    }
+
     /// An obstacle for each such commit that would be lost with the legacy hub.
     pub(crate) async fn lacking_pinned(
         &self,
@@ -45,8 +63,7 @@ impl Migration {
         let namesakes = self.formers(&ours.name).await?.into_iter().map(|it| it.value.record.id);
         let mut commits = BTreeSet::new();
         for copy in namesakes.chain(old_copies.iter().copied()).chain([ours.id]) {
-            let pins = self.metadata.scan_all(copy.key::<PinnedCommit>());
-            commits.extend(pins.map_ok(|(_, it)| it.value.0).try_collect::<Vec<_>>().await?);
+            commits.extend(self.pins_in(copy).await?);
         }
         let keys: Vec<_> = commits.iter().map(|commit| Commit::key(ours.id, *commit)).collect();
         let mut obstacles = Vec::new();

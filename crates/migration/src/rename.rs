@@ -48,6 +48,7 @@ impl Migration {
     /// Has the import of `new` take in the commits and tags' messages of a copy that it has left under an old name.
     pub(crate) async fn carry_over(&self, old: RepositoryId, new: &Repository) -> Result<()> {
         self.catalog.inherit_tag_messages(old, new.id).await?;
+        self.inherit_pins(old, new.id).await?;
         let commits = BTreeSet::from_iter(self.commits_to_carry(old, new).await?);
         // A commit keeps the refs that had it, so that a stale listing cannot take it from them.
         let mut records = BTreeSet::from_iter(commits.iter().map(|it| (*it, label(*it))));

@@ -195,6 +195,10 @@ impl Migration {
     ) -> Result<()> {
         let hub_is_gone = self.believes_hub_gone(hub_is_gone).await;
         let former = self.still_set_aside(name, legacy_id, hub_is_gone).await?;
+        // A read of the name's next holder may have been noted under this copy's record.
+        if let Some(holder) = self.catalog.lookup(name).await?.filter(|it| !it.deleted) {
+            self.inherit_pins(former.value.record.id, holder.id).await?;
+        }
         drop_former(&self.store, &self.catalog, &former).await?;
         self.forget_former(&former.value).await;
         self.look_again(name).await

@@ -9,6 +9,7 @@ use lab_scenarios::overtake;
 use serde_json::json;
 
 use crate::real_hub::{ID, Site};
+use crate::salvage::legacy_id;
 use crate::world::{Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, weights};
 
 /// Makes two repositories with the same commit, as a clone has, in one second or in two.
@@ -229,6 +230,37 @@ async fn verify_names_a_commit_that_was_read_by_its_id_and_that_no_ref_reaches()
         ensure!(site.ada.model(id).resolve(&squashed, "a").await.is_ok() == is_wanted);
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_that_was_read_under_an_old_name_is_still_named_after_a_drop() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    let (squashed, old) = (squashed_commit(&git)?, legacy_id(&site.model).await?);
+    site.model.resolve(&squashed, "a").await?;
+    site.hub.rename(ID, "ada/new")?;
+    ensure_refused(site.finish_migrating().await, &["pinned-commit", &squashed])?;
+    site.migrate(&["drop", ID, &old]).await?;
+    ensure_refused(site.finish_migrating().await, &["pinned-commit", &squashed])
+}
+
+#[tokio::test]
+async fn a_commit_that_was_read_under_a_namesakes_record_is_still_named_after_a_drop() -> Result<()>
+{
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").make()?;
+    let namesake = legacy_id(&site.model).await?;
+    site.hub.rename(ID, "ada/old")?;
+    let squashed = squashed_commit(&site.hub.create(ID)?)?;
+    site.model.resolve(&squashed, "a").await?;
+    site.migrate(&["drop", ID, &namesake]).await?;
+    ensure_refused(site.finish_migrating().await, &["pinned-commit", &squashed])
+}
+
+/// Makes a commit with the file `a`, which no ref reaches.
+fn squashed_commit(git: &GitRepository) -> Result<String> {
+    let kept = git.commit("main").text("a", "kept").make()?;
+    let squashed = git.commit("main").text("a", "pinned").make()?;
+    git.set_ref("refs/heads/main", &kept).map(|()| squashed)
 }
 
 #[tokio::test]
