@@ -23,9 +23,9 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::EarlyPurge;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version, Versioned};
-use tessera_store::{Purged, RepositoryId, Retired, Store};
+use tessera_store::{Purged, Purges, RepositoryId, Retired, Store};
 
-use crate::{Error, Result};
+use crate::{Error, Migration, Result};
 
 /// A file takes up to four writes in its heir's transaction.
 const FILES_AT_ONCE: usize = MAX_OPERATIONS / 5;
@@ -37,6 +37,11 @@ struct PurgedIn(Vec<RepositoryId>);
 
 impl Record for PurgedIn {
     const TABLE: &'static str = "migration-purged-in";
+}
+
+impl Migration {
+    /// The table of the index. A backup must copy it after the repositories, so that it names every heir.
+    pub const PURGE_INDEX: &str = PurgedIn::TABLE;
 }
 
 /// The purges of one of the legacy hub's repositories, under all the names that it has had.
@@ -125,6 +130,7 @@ impl<'a> PurgeIndex<'a> {
 
     /// The first holder that has the tombstone, if the purge still stands. An upload removes a
     /// tombstone, and so ends the purge. One that was cleared with its incarnation says nothing.
+    /// Nor does an heir that has never purged anything: a restore has lost what it was given.
     async fn witness_to(
         &self,
         sha256: Sha256,
@@ -132,11 +138,12 @@ impl<'a> PurgeIndex<'a> {
     ) -> Result<Option<RepositoryId>> {
         let mut witness = None;
         for holder in holders {
-            let keys = (&Purged::key(*holder, &sha256), &holder.key::<Retired>());
+            let tombstone = Purged::key(*holder, &sha256);
+            let keys = (tombstone, holder.key::<Purges>(), holder.key::<Retired>());
             match self.store.metadata().get_together(keys).await? {
-                (Some(_), _) => witness = witness.or(Some(*holder)),
-                (None, None) => return Ok(None),
-                (None, Some(_)) => {}
+                (Some(_), ..) => witness = witness.or(Some(*holder)),
+                (None, Some(_), None) => return Ok(None),
+                (None, ..) => {}
             }
         }
         Ok(witness)

@@ -29,9 +29,11 @@ use crate::user::at_named_path;
 
 /// The tables whose records are written before a record in another partition relies on them: a
 /// pack before a root, a name in its owner's index and under its legacy id before the repository,
+/// an heir among the holders of a purge before it is named or its forerunner is dropped,
 /// an old name and a token's trial before the switch, and a user and the notes of a token before it.
-const WRITTEN_FIRST: [&[&str]; 3] = [
+const WRITTEN_FIRST: [&[&str]; 4] = [
     &[PackRecord::TABLE, Catalog::NAME_INDEX, Alias::TABLE, OldCopies::NAME_INDEX],
+    &[Migration::PURGE_INDEX],
     &Accounts::TABLES,
     &Migration::TOKEN_NOTES,
 ];

@@ -34,6 +34,7 @@ mod pushing;
 mod ranges;
 mod real_hub;
 mod remade;
+mod renames_in_backups;
 mod requests;
 mod rereading;
 mod restores;

@@ -465,7 +465,7 @@ async fn a_hub_that_tells_cases_apart_gets_no_other_spellings() -> Result<()> {
     Ok(site.ada.model("ada/MODEL").create(false).await?)
 }
 
-async fn ensure_purged(model: &Repository) -> Result<()> {
+pub(crate) async fn ensure_purged(model: &Repository) -> Result<()> {
     let read = model.pull(Protocol::WholeFile, "main", WEIGHTS).await;
     ensure!(read.is_err_and(|error| error.code() == Some("EntryNotFound")), "it is back");
     Ok(())
