@@ -79,6 +79,7 @@ mod tokens;
 mod trials;
 mod true_head;
 mod under_way;
+mod unindexed_purges;
 mod unrecorded;
 mod unsupported;
 mod vacancy;

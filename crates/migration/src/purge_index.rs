@@ -68,6 +68,21 @@ impl<'a> PurgeIndex<'a> {
         Ok(())
     }
 
+    /// Those of these files of which no purge has been recorded.
+    pub(crate) async fn lacking(&self, files: &[Sha256]) -> Result<Vec<Sha256>> {
+        let keys = Vec::from_iter(files.iter().map(|it| self.prefix.clone().with(it.as_bytes())));
+        let entries = files.iter().zip(self.store.metadata().get_many(&keys).await?);
+        Ok(entries.filter_map(|(sha256, entry)| entry.is_none().then_some(*sha256)).collect())
+    }
+
+    /// Records an earlier purge of this file, unless any has been recorded meanwhile.
+    pub(crate) async fn add_earlier(&self, holder: RepositoryId, sha256: &Sha256) -> Result<()> {
+        let (key, holders) = (self.prefix.clone().with(sha256.as_bytes()), PurgedIn(vec![holder]));
+        let _superseded_if_it_conflicts =
+            self.store.metadata().put_if(&key, None, &holders).await?;
+        Ok(())
+    }
+
     /// Gives `heir` the tombstones that still stand, and takes the others from it. That is done
     /// only while this record, whose change will give the heir its place, still has this version.
     pub(crate) async fn pass_on<R: Record>(

@@ -301,7 +301,7 @@ impl Migration {
     }
 
     /// Each purged file, when it was purged, and where the refs stood if that was before the start.
-    async fn purges_in(
+    pub(crate) async fn purges_in(
         &self,
         repository: RepositoryId,
     ) -> Result<Vec<(Sha256, Timestamp, Option<EarlyPurge>)>> {

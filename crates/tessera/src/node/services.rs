@@ -12,7 +12,7 @@ use tessera_admission::Admission;
 use tessera_cache::DiskCache;
 use tessera_collector::Collector;
 use tessera_hub::Hub;
-use tessera_migration::Attachment;
+use tessera_migration::{Attachment, Migration};
 use tessera_ownership::Watch;
 use tessera_peers::{Peers, Steering};
 use tessera_store::Store;
@@ -102,6 +102,7 @@ impl Assembly {
         }
         if let Some(migration) = migration.clone() {
             migration.register_metrics(&mut registry);
+            workers.spawn(index_earlier_purges(migration.clone(), attachment.clone()));
             if settings.roles.contains(&Role::Worker) {
                 let attachment = attachment.clone();
                 workers.spawn(async move {
@@ -214,4 +215,13 @@ fn store_settings(settings: &Settings, engines: &Engines) -> Result<tessera_stor
         patience: limits.patience,
         ..tessera_store::Settings::default()
     })
+}
+
+/// It asks the legacy hub, so it waits until that is known to be this store's.
+async fn index_earlier_purges(migration: Migration, attachment: Arc<Attachment>) {
+    let once = || async {
+        migration.index_earlier_purges().await;
+        std::future::pending().await
+    };
+    attachment.while_admitted(once).await
 }

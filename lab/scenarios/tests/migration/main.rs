@@ -51,6 +51,7 @@ mod switch;
 mod tag_messages;
 mod tokens;
 mod trials;
+mod unindexed_purges;
 mod unsupported;
 mod uploads;
 mod vacancy;

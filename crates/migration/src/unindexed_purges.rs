@@ -1,0 +1,84 @@
+//! Enters the purges that version 0.1 made in the index (`purge_index.rs`), which it did not keep.
+//!
+//! Nothing leads from a new name to a copy of that version's, so this cannot wait for a rename. Each
+//! node does it when it starts. The last node to be upgraded therefore finds all such purges.
+//!
+//! Invariant (saved): a purge is entered only while its copy is the repository's latest. A later
+//! copy has not inherited it, so the index would not learn of an upload there that has ended it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tessera_catalog::Repository;
+use tessera_chunking::Sha256;
+use tessera_metadata::Key;
+use tessera_store::{Purges, RepositoryId};
+use tokio::time::sleep;
+
+use crate::authority::is_legacy;
+use crate::purge_index::PurgeIndex;
+use crate::{Error, Migration, Result};
+
+const RETRY: Duration = Duration::from_secs(30);
+
+impl Migration {
+    /// Makes the purges of version 0.1 outlast a rename. It returns when that is done for all.
+    pub async fn index_earlier_purges(&self) {
+        let mut partitions = Vec::from_iter(self.metadata.partitions());
+        let mut copies = BTreeSet::new();
+        loop {
+            // One that fails holds up no other.
+            for partition in std::mem::take(&mut partitions) {
+                let records = self.metadata.scan_all(Key::<Purges>::new(partition));
+                let ids = records.map_ok(|(key, _)| RepositoryId::leading(key.suffix()));
+                match ids.try_collect::<Vec<_>>().await {
+                    Ok(ids) => copies.extend(ids.into_iter().flatten()),
+                    Err(_) => partitions.push(partition),
+                }
+            }
+            for copy in std::mem::take(&mut copies) {
+                if let Err(error) = self.index_if_latest(copy).await {
+                    tracing::warn!(%error, %copy, "its earlier purges are not yet indexed");
+                    copies.insert(copy);
+                }
+            }
+            if partitions.is_empty() && copies.is_empty() {
+                return;
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    async fn index_if_latest(&self, copy: RepositoryId) -> Result<()> {
+        let Some(ours) = self.catalog.find(copy).await?.filter(is_legacy) else { return Ok(()) };
+        if self.unindexed_purges(&ours).await?.is_empty() {
+            return Ok(());
+        }
+        // If it has been renamed already, `follow_rename` sees to its purges.
+        match self.has_left(&ours).await {
+            Ok(false) => self.index_earlier_purges_of(&ours).await,
+            Ok(true) | Err(Error::OtherIncarnation(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The same for one copy, which must be its repository's latest.
+    pub(crate) async fn index_earlier_purges_of(&self, copy: &Repository) -> Result<()> {
+        for sha256 in self.unindexed_purges(copy).await? {
+            self.purge_index_of(copy).add_earlier(copy.id, &sha256).await?;
+        }
+        Ok(())
+    }
+
+    /// This release gives each purge an `EarlyPurge`. If such a one is not indexed, it was refused.
+    async fn unindexed_purges(&self, copy: &Repository) -> Result<Vec<Sha256>> {
+        let purges = self.purges_in(copy.id).await?.into_iter();
+        let files = purges.filter_map(|(sha256, _, early)| early.is_none().then_some(sha256));
+        self.purge_index_of(copy).lacking(&Vec::from_iter(files)).await
+    }
+
+    fn purge_index_of(&self, copy: &Repository) -> PurgeIndex<'_> {
+        PurgeIndex::of(&self.store, copy.authority.legacy_id().unwrap_or_default())
+    }
+}

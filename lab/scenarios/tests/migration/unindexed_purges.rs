@@ -1,0 +1,78 @@
+//! Purges as version 0.1 made them, which left nothing but a tombstone, in repositories that are renamed.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use lab_driver::Protocol;
+use lab_legacy_hub::Quirks;
+use lab_scenarios::eventually;
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Metadata, Record, SqliteEngine};
+
+use crate::real_hub::{ID, Site, ensure_purged, redirect};
+use crate::world::{WEIGHTS, ensure_file, first_large_file, weights};
+
+#[derive(Serialize, Deserialize)]
+struct PurgedIn(Vec<[u8; 16]>);
+
+impl Record for PurgedIn {
+    const TABLE: &'static str = "migration-purged-in";
+}
+
+#[derive(Serialize, Deserialize)]
+struct EarlyPurge;
+
+impl Record for EarlyPurge {
+    const TABLE: &'static str = "early-purge";
+}
+
+#[derive(Serialize, Deserialize)]
+struct KnownAs;
+
+impl Record for KnownAs {
+    const TABLE: &'static str = "migration-known-as";
+}
+
+async fn purged_as_of_old() -> Result<(Site, Metadata)> {
+    let (site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").date(1000).large(WEIGHTS, &weights(0)).make()?;
+    site.model.purge(&first_large_file(&site.model).await?).await?;
+    let engine = SqliteEngine::open(site.node.data().join("metadata.sqlite"))?;
+    let metadata = Metadata::open(Arc::new(engine), 16).await?.0;
+    for partition in metadata.partitions() {
+        metadata.delete_all(Key::<PurgedIn>::new(partition)).await?;
+        metadata.delete_all(Key::<EarlyPurge>::new(partition)).await?;
+        metadata.delete_all(Key::<KnownAs>::new(partition)).await?;
+    }
+    Ok((site, metadata))
+}
+
+#[tokio::test]
+async fn a_purge_of_version_0_1_follows_a_rename_that_is_seen_under_the_old_name() -> Result<()> {
+    let (mut site, _) = purged_as_of_old().await?;
+    site.hub.rename(ID, "ada/new")?;
+    redirect(&site.ada, reqwest::Method::GET, &format!("/api/models/{ID}")).await?;
+    site.before_and_after(async |site| ensure_purged(&site.ada.model("ada/new")).await).await
+}
+
+#[tokio::test]
+async fn a_purge_of_version_0_1_follows_any_rename_once_a_node_has_started() -> Result<()> {
+    let (mut site, metadata) = purged_as_of_old().await?;
+    site.node.process.restart().await?;
+    eventually("the purge is indexed", async || {
+        for partition in metadata.partitions() {
+            if !metadata.scan(&Key::<PurgedIn>::new(partition), None, 1).await?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    })
+    .await?;
+    site.hub.rename(ID, "ada/second")?;
+    let second = site.ada.model("ada/second");
+    ensure_purged(&second).await?;
+
+    second.push(Protocol::WholeFile, "main", "again", weights(0)).await?;
+    site.hub.rename("ada/second", "ada/third")?;
+    ensure_file(&site.ada.model("ada/third"), "main", "again", &weights(0)).await
+}
