@@ -14,7 +14,7 @@ use tessera_legacy::{self as legacy, Object};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::FileId;
 
-use crate::{Error, Hub, Result};
+use crate::{Error, Hub, Result, hold};
 
 pub(super) type Body = BoxStream<'static, Result<Bytes>>;
 
@@ -32,30 +32,39 @@ pub(super) struct Origin {
 
 impl Origin {
     pub(super) fn relay(&self, range: Range<u64>) -> Relay {
-        let Self { ref hub, ref name, file, size, failed_hash } = *self;
-        let migration = hub.migration().expect("only a hub that forwards has such files");
-        let source = migration.relay(name, Object { sha256: file.sha256, size }, range.clone());
         Relay {
-            hub: hub.clone(),
-            file,
-            source: source.err_into().boxed(),
-            hasher: (range == (0..size)).then(Sha256Hasher::new),
-            failed_hash,
+            origin: self.clone(),
+            source: self.download(range.clone()),
+            hasher: (range == (0..self.size)).then(Sha256Hasher::new),
             left: range,
         }
+    }
+
+    fn download(&self, range: Range<u64>) -> Body {
+        let migration = self.hub.migration().expect("only a hub that forwards has such files");
+        let object = Object { sha256: self.file.sha256, size: self.size };
+        migration.relay(&self.name, object, range).err_into().boxed()
+    }
+
+    /// The rest of a download that has failed, with its first piece. The legacy hub may have been
+    /// turned off by now, in which case the store has it.
+    async fn resume(&self, rest: Range<u64>) -> Result<(Option<Bytes>, Body)> {
+        let root = self.hub.served_root(self.file.repository, self.file.sha256).await?;
+        let mut source = match root.filter(|root| rest.end <= root.size) {
+            Some(root) => self.hub.store.read(&root, rest).err_into().boxed(),
+            None => self.download(rest),
+        };
+        Ok((source.try_next().await?, source))
     }
 }
 
 /// Passes on a download from the legacy hub.
 pub(super) struct Relay {
-    hub: Hub,
-    file: FileId,
+    origin: Origin,
     source: Body,
     left: Range<u64>,
     /// Present if the whole file is being read.
     hasher: Option<Sha256Hasher>,
-    /// Whether an earlier read of it had the wrong hash.
-    failed_hash: bool,
 }
 
 impl Relay {
@@ -66,13 +75,13 @@ impl Relay {
 
     pub(super) async fn next(&mut self) -> Result<Option<Bytes>> {
         let piece = match timed(Phase::Legacy, self.source.try_next()).await {
-            // The legacy hub may have been turned off by now, in which case the store has the rest.
             Err(error @ Error::Legacy(legacy::Error::WrongSize { .. })) => return Err(error),
-            Err(error @ Error::Legacy(_)) => {
-                let root = self.hub.served_root(self.file.repository, self.file.sha256).await?;
-                let root = root.filter(|root| self.left.end <= root.size).ok_or(error)?;
-                self.source = self.hub.store.read(&root, self.left.clone()).err_into().boxed();
-                self.source.try_next().await?
+            // It is held like any other read, since two errors put hf_xet to sleep for hours.
+            Err(Error::Legacy(_)) => {
+                let (origin, left) = (&self.origin, &self.left);
+                let (piece, source) = Box::pin(hold(|| origin.resume(left.clone()))).await?;
+                self.source = source;
+                piece
             }
             piece => piece?,
         };
@@ -89,12 +98,13 @@ impl Relay {
 
     /// Fails if the whole file had the wrong hash, but first sees to it that a retry fails too.
     async fn judge(&mut self, actual: Sha256) -> Result<()> {
-        let FileId { repository, sha256 } = self.file;
-        if self.failed_hash != (actual != sha256)
-            && let Some(migration) = self.hub.migration()
+        let Origin { ref hub, file, failed_hash, .. } = self.origin;
+        let FileId { repository, sha256 } = file;
+        if failed_hash != (actual != sha256)
+            && let Some(migration) = hub.migration()
         {
-            migration.note_hash(self.file, actual == sha256).await.ok();
-            self.hub.served.forget(repository);
+            migration.note_hash(file, actual == sha256).await.ok();
+            hub.served.forget(repository);
         }
         if actual != sha256 {
             tracing::error!(%sha256, "a file on the legacy hub fails its hash");

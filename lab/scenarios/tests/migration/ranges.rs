@@ -1,6 +1,7 @@
 //! Parts of a large file that is only on the legacy hub, which has no hash for them.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
@@ -185,4 +186,21 @@ async fn no_short_range_of_a_huge_file_is_wrong() {
     let file = LargeFile::of(HUGE_SIZE).await.unwrap();
     file.flip_a_bit().unwrap();
     file.ensure_no_wrong_range(Protocol::WholeFile).await.unwrap();
+}
+
+/// A second error would put hf_xet to sleep for hours.
+#[tokio::test]
+async fn a_read_outlasts_an_outage_that_is_longer_than_the_connectors_patience() -> Result<()> {
+    let LargeFile { mut world, model, bytes, .. } = LargeFile::start().await?;
+    let resolved = model.resolve("main", WEIGHTS).await?;
+    world.legacy.process.kill();
+    let reads = [0..SIZE, MIB..2 * MIB].map(async |range| {
+        let read = model.read(Protocol::WholeFile, &resolved, range.start as u64..range.end as u64);
+        ensure_same(&read.await?, &bytes[range])
+    });
+    let outage = async {
+        tokio::time::sleep(Duration::from_secs(26)).await;
+        world.legacy.process.restart().await
+    };
+    tokio::try_join!(try_join_all(reads), outage).map(drop)
 }
