@@ -40,11 +40,12 @@ impl Hub {
     pub(super) async fn race_for_branch(
         &self,
         forwarding: &Forwarding,
-        draft: &Draft,
+        draft: &mut Draft,
         write: &mut Write,
         head: &mut Option<CommitId>,
     ) -> Result<Forwarded> {
-        let Draft { caller, repository, proposal, .. } = draft;
+        let (caller, repository) = (&draft.caller.clone(), &draft.repository.clone());
+        let proposal = &draft.proposal;
         let (mut patience, mut refused) = (Patience::new(), BTreeSet::new());
         if head.is_none() && proposal.parent.is_none() && is_secret(draft) {
             forwarding.make_first_commit(draft).await?;
@@ -59,6 +60,7 @@ impl Hub {
                 queues.let_turn_pass(&branch).await;
                 self.require_writer(caller, repository).await?;
             }
+            Box::pin(self.heed_purges(forwarding, draft, write)).await?;
             return forwarding.write(caller, repository, write).await;
         }
         let outcome = loop {
@@ -76,6 +78,7 @@ impl Hub {
             if let Write::Commit(new) = write {
                 new.parent = head.map(|head| head.to_string());
             }
+            Box::pin(self.heed_purges(forwarding, draft, write)).await?;
             let outcome = forwarding.write_on(Condition::Gateways, caller, repository, write).await;
             let has_lost = matches!(&outcome, Err(Error::Legacy(it)) if it.status() == Some(412));
             let Some(overtaken) = head.filter(|_| has_lost) else { break outcome };

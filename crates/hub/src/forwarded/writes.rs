@@ -1,8 +1,9 @@
 //! Forwarded writes. One that finds its repository switched is made locally after all.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryFutureExt;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
@@ -236,9 +237,6 @@ impl Hub {
         let inline = puts(draft).filter(|(_, file)| !file.lfs);
         let sizes = Vec::from_iter(inline.map(|(_, file)| (file.size, Some(file.sha256))));
         hold(|| self.store.require_room(id, &sizes)).await?;
-        if !draft.purged.is_empty() {
-            forwarding.hold_before_writing(|| forwarding.expect_returns(draft)).await?;
-        }
         let outcome = self.send_commit(forwarding, draft, &mut write, head).await;
         let may_count = match &outcome {
             Ok(forwarded) => matches!(forwarded, Forwarded::Done(_)),
@@ -296,11 +294,11 @@ impl Hub {
     async fn send_commit(
         &self,
         forwarding: &Forwarding,
-        draft: &Draft,
+        draft: &mut Draft,
         write: &mut Write,
         mut head: Option<CommitId>,
     ) -> Result<Forwarded> {
-        let repository = &draft.repository;
+        let repository = &draft.repository.clone();
         let mut outcome = self.race_for_branch(forwarding, draft, write, &mut head).await;
         let large = large_files(draft);
         // The legacy hub may lack a file that has its root, because a gateway died between the two
@@ -330,20 +328,44 @@ impl Hub {
         let sender = (draft.repository.id, draft.proposal.id);
         let purged = std::mem::take(&mut draft.purged);
         hold(|| forwarding.migration.complete_returns(sender, &purged)).await?;
-        let inline =
-            draft.proposal.changes.iter().zip(&new.changes).filter_map(|both| match both {
-                (Change::Put(_, file), legacy::Change::Inline { content, .. }) => {
-                    Some((file.sha256, content.clone()))
-                }
-                _ => None,
-            });
-        let inline = inline.collect();
+        let inline = inline_files(draft, new);
         self.bring_back_twins(forwarding, draft, inline).await
     }
 
-    /// The legacy hub knows nothing of purges, so they are enforced here.
+    /// The legacy hub knows nothing of purges, so they are enforced here. Call it before each attempt,
+    /// once that has its parent. A purge that it misses then has no commit between itself and this one.
+    pub(super) async fn heed_purges(
+        &self,
+        forwarding: &Forwarding,
+        draft: &mut Draft,
+        write: &mut Write,
+    ) -> Result<()> {
+        let Write::Commit(new) = write else { unreachable!("only a commit carries files") };
+        self.find_purged(draft, new).await?;
+        if !draft.purged.is_empty() {
+            new.mark = Some(draft.proposal.id);
+            // If they have been purged again, that has deleted the notes of an earlier attempt.
+            forwarding.hold_before_writing(|| forwarding.expect_returns(draft)).await?;
+        }
+        Ok(())
+    }
+
+    /// Refuses a commit with a large file that is purged, and keeps the inline ones that are.
+    async fn find_purged(&self, draft: &mut Draft, new: &NewCommit) -> Result<()> {
+        let hashes: Vec<_> = puts(draft).map(|(_, file)| file.sha256).collect();
+        let are_purged = hold(|| self.store.purged(draft.repository.id, &hashes)).await?;
+        let purged = hashes.into_iter().zip(are_purged).filter_map(|(it, is)| is.then_some(it));
+        let purged = BTreeSet::from_iter(purged);
+        if let Some((path, _)) =
+            puts(draft).find(|(_, file)| file.lfs && purged.contains(&file.sha256))
+        {
+            return Err(not_uploaded(path));
+        }
+        let mut inline = inline_files(draft, new).into_iter().filter(|(it, _)| purged.contains(it));
+        inline.try_for_each(|(sha256, content)| draft.keep_purged(sha256, content))
+    }
+
     async fn spell_commit(&self, draft: &mut Draft) -> Result<NewCommit> {
-        let id = draft.repository.id;
         let inline = puts(draft).filter(|(_, file)| !file.lfs);
         let inline_bytes: u64 = inline.map(|(_, file)| file.size).sum();
         if inline_bytes > MAX_INLINE_BYTES {
@@ -355,19 +377,6 @@ impl Hub {
         }
         // Each file may have to be read back, and is then written into the request as base64.
         charge((inline_bytes + inline_bytes * 4 / 3) as usize).await;
-        let hashes: Vec<_> = puts(draft).map(|(_, file)| file.sha256).collect();
-        let purged = hold(|| self.store.purged(id, &hashes)).await?;
-        if let Some(((path, _), _)) =
-            puts(draft).zip(&purged).find(|((_, file), purged)| file.lfs && **purged)
-        {
-            return Err(not_uploaded(path));
-        }
-        for (sha256, _) in hashes.iter().zip(purged).filter(|(_, purged)| *purged) {
-            if let Some(content) = hold(|| self.inline_content(draft, sha256)).await? {
-                draft.keep_purged(*sha256, content)?;
-            }
-        }
-
         let mut changes = Vec::new();
         for (index, change) in draft.proposal.changes.iter().enumerate() {
             let path = change.path().to_owned();
@@ -391,14 +400,17 @@ impl Hub {
             });
         }
         let proposal = &draft.proposal;
-        Ok(NewCommit {
+        let new = NewCommit {
             branch: proposal.branch.clone(),
             title: proposal.title.clone(),
             message: proposal.message.clone(),
-            mark: (!draft.purged.is_empty()).then_some(proposal.id),
+            mark: None,
             parent: proposal.parent.clone(),
             changes,
-        })
+        };
+        // What can be refused already does not wait for a turn.
+        self.find_purged(draft, &new).await?;
+        Ok(new)
     }
 }
 
@@ -407,6 +419,17 @@ fn puts(draft: &Draft) -> impl Iterator<Item = (&str, &File)> {
         Change::Put(path, file) => Some((&**path, file)),
         Change::DeleteFile(_) | Change::DeleteFolder(_) => None,
     })
+}
+
+/// The bytes of the inline files in `new`, which was spelt from `draft`.
+fn inline_files(draft: &Draft, new: &NewCommit) -> BTreeMap<Sha256, Bytes> {
+    let files = draft.proposal.changes.iter().zip(&new.changes).filter_map(|both| match both {
+        (Change::Put(_, file), legacy::Change::Inline { content, .. }) => {
+            Some((file.sha256, content.clone()))
+        }
+        _ => None,
+    });
+    files.collect()
 }
 
 fn large_files(draft: &Draft) -> Vec<Sha256> {

@@ -45,6 +45,34 @@ async fn a_commit_that_is_applied_anew_brings_its_file_back_only_then() -> Resul
 }
 
 #[tokio::test]
+async fn a_commit_that_is_sent_again_heeds_a_purge_that_has_come_meanwhile() -> Result<()> {
+    let world = World::start().await?;
+    let (model, other) = (world.old_model(ID).await?, world.another_gateway().await?);
+    let rival = model.at(&other.url);
+    let lose_to_purge = async |sha256: &str, edit| {
+        let purge_and_win = async {
+            rival.purge(sha256).await?;
+            Ok(rival.commit("main", &[Edit::Inline("other", sha256.as_bytes())]).await?)
+        };
+        let on_its_way = world.gateway.gates.close("write-before-forward")?;
+        anyhow::Ok(status(
+            overtake(on_its_way, model.commit("main", &[edit]), purge_and_win).await?.0,
+        ))
+    };
+    for (text, was_purged_before) in [(&b"new"[..], false), (b"newer", true)] {
+        let sha256 = Content::from(text).pointer().await.sha256;
+        if was_purged_before {
+            model.purge(&sha256).await?;
+        }
+        assert_eq!(lose_to_purge(&sha256, Edit::Inline(NOTE, text)).await?, 200);
+        ensure_file(&model, "main", NOTE, text).await?;
+    }
+    let large = model.push(Protocol::WholeFile, "main", "old", weights(7)).await?.pointer;
+    assert_eq!(lose_to_purge(&large.sha256, Edit::Large(NOTE, &large)).await?, 400);
+    ensure_file(&model, "main", NOTE, b"newer").await
+}
+
+#[tokio::test]
 async fn a_commit_that_has_landed_does_not_bring_its_file_back_a_second_time() -> Result<()> {
     for is_read_first in [false, true] {
         let world = World::start().await?;
