@@ -2,12 +2,25 @@
  * (crates/hub/src/twins.rs).
  *
  * If the commit comes first, the purge is refused. If the purge comes first, the commit brings the
- * bytes back. Checked: in neither order does an acknowledged commit lack its file. */
+ * bytes back. Checked: in neither order does an acknowledged commit lack its file.
+ *
+ * In the commit's place there may be a new branch at an old commit that has the file, or the upload
+ * of the object, where until then those bytes were only inline. */
 bool is_on_branch, is_purged, is_acknowledged;
+bool is_object = true, has_begun;
 byte added;               /* the version of the record that the commit rewrites */
 
 active proctype commit() {
   if
+  :: atomic { !has_begun -> is_object = false; is_on_branch = true };
+     atomic { is_object = true; is_purged = false }
+  :: /* A branch that is made after the purge never has the file. */
+     atomic {
+       !is_purged -> is_on_branch = true;
+#ifndef BUG_BRANCH_UNNOTED
+       added++
+#endif
+     }
   :: /* After the switch, one transaction does it all. */
      atomic { is_on_branch = true; is_purged = false; added++ }
   :: /* Before it, the legacy hub makes the commit. */
@@ -27,6 +40,16 @@ active proctype commit() {
 
 active proctype purge() {
   byte seen;
+  has_begun = true;
+  if
+  :: !is_object ->
+#ifdef BUG_UNSEARCHED_UNFENCED
+     is_purged = true; goto done
+#else
+     atomic { if :: !is_object -> is_purged = true; goto done :: else fi }
+#endif
+  :: else
+  fi;
 search:
 #ifndef BUG_SEARCH_BEFORE_VERSION
   seen = added;

@@ -66,8 +66,9 @@ pub struct Proposal {
     pub inline: Unrooted,
 }
 
-/// Rewritten by every commit that adds an inline file, before that is acknowledged. A purge that
-/// has searched the branches for inline files is made on condition of its version.
+/// Rewritten by every commit that adds an inline file, and for every new branch, before that is
+/// acknowledged. A purge that has searched the branches for inline files is made on condition of
+/// its version.
 ///
 /// There is one for each size, so that a stream of other files does not hold a purge up, and one
 /// that stands for all sizes.
@@ -85,6 +86,11 @@ impl InlineAdded {
     /// Where the record for one size is, or the one for all.
     pub fn key(repository: RepositoryId, size: Option<u64>) -> Key<Self> {
         size.map_or(repository.key(), |size| repository.key().with(size.to_be_bytes()))
+    }
+
+    /// Makes `transaction` say that any inline file may have been added, as by a new branch.
+    pub fn note_any(transaction: &mut Transaction, repository: RepositoryId) {
+        transaction.put(&Self::key(repository, None), &Self);
     }
 
     /// Makes `transaction` say that inline files of these sizes have been added.

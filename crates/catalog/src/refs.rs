@@ -10,7 +10,8 @@ use tessera_runtime::Timestamp;
 use tessera_store::{Precedence, RepositoryId, Retired};
 
 use crate::{
-    Catalog, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, Result, TagMessage, TreeId,
+    Catalog, CommitId, Error, InlineAdded, MAX_ATTEMPTS, RefName, Repository, Result, TagMessage,
+    TreeId,
 };
 
 /// A commit, with as much of it as a read needs.
@@ -140,6 +141,9 @@ impl Catalog {
             name.put(&mut transaction, repository.id, head);
             if let RefName::Tag(tag) = name {
                 TagMessage::set(&mut transaction, repository, tag, commit, message);
+            }
+            if is_branch && head.is_some() {
+                InlineAdded::note_any(&mut transaction, repository.id);
             }
             if self.metadata.commit(transaction).await?.is_committed() {
                 return Ok(());

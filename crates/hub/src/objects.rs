@@ -111,7 +111,7 @@ impl Hub {
         if let Some(migration) = migration {
             hold(|| migration.cancel_returns(repository.id, &others)).await?;
         }
-        self.store.purge(repository.id, &others).await?;
+        self.purge_unsearched(caller, &repository, &others).await?;
         if let Some(migration) = migration {
             for copy in hold(|| migration.prepare_other_copies(&repository, files)).await? {
                 self.store.purge(copy, files).await?;

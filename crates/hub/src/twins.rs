@@ -6,6 +6,8 @@
 //! Invariant (saved): a commit rewrites [`InlineAdded`] before it is acknowledged, and a purge is made
 //! only if that has not changed since it searched the branches. A forwarded commit lands before it
 //! can do that, so it then looks for tombstones. One of the two always sees the other.
+//! A new branch rewrites that record too. And a file that was no object, and so needed no search, is
+//! purged only if it still is none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,7 +17,7 @@ use tessera_accounts::Caller;
 use tessera_catalog::{Error as CatalogError, InlineAdded, Repository, Twin};
 use tessera_chunking::Sha256;
 use tessera_metadata::Version;
-use tessera_store::{Purged, Queue};
+use tessera_store::{Purged, Queue, Root};
 use tokio::time::Instant;
 
 use crate::forwarded::{Forwarding, There};
@@ -38,7 +40,8 @@ pub(crate) struct WithoutTwins {
 #[derive(Clone, Copy, PartialEq)]
 enum OnTwin {
     Refuse,
-    /// It has taken objects already, so it came before the twin's commit, which brought those bytes back.
+    /// It counts as earlier than a commit or an upload that brought those bytes back. So it must once
+    /// it has taken anything.
     LeaveOut,
 }
 
@@ -82,9 +85,34 @@ impl Hub {
         &self,
         caller: &Caller,
         repository: &Repository,
-        mut left: WithoutTwins,
+        objects: WithoutTwins,
     ) -> Result<()> {
-        let (began, mut on_twin, mut queue) = (Instant::now(), OnTwin::Refuse, Queue::default());
+        self.purge_objects(caller, repository, objects, OnTwin::Refuse).await
+    }
+
+    /// Purges the files that [`Self::spare_twins`] had no need to search for. If one has been uploaded
+    /// since and has a twin, the purge counts as earlier than that upload, and so leaves it.
+    pub(crate) async fn purge_unsearched(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        files: &[Sha256],
+    ) -> Result<()> {
+        let may_have_twin = |root: &Root| !root.inline && root.size <= MAX_INLINE_BYTES as u64;
+        let left = self.store.purge_except(repository.id, files, may_have_twin).await?;
+        let objects = left.into_iter().map(|(sha256, root)| (sha256, root.size)).collect();
+        let objects = self.search_for_twins(caller, repository, objects, OnTwin::LeaveOut).await?;
+        self.purge_objects(caller, repository, objects, OnTwin::LeaveOut).await
+    }
+
+    async fn purge_objects(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        mut left: WithoutTwins,
+        mut on_twin: OnTwin,
+    ) -> Result<()> {
+        let (began, mut queue) = (Instant::now(), Queue::default());
         while !left.objects.is_empty() {
             let (batch, sizes): (Vec<Sha256>, BTreeSet<u64>) =
                 left.objects.iter().take(Purged::AT_ONCE).unzip();

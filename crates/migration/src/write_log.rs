@@ -202,6 +202,9 @@ impl LogEntry {
             let creations_ended = undoings_ended.filter(|_| !creates);
             let (commit, epoch) = (self.commit, self.epoch);
             let change = RefChange { name, creates, ended, creations_ended, commit, epoch };
+            if creates && matches!(change.name, RefName::Branch(_)) {
+                InlineAdded::note_any(transaction, self.repository);
+            }
             transaction.put(key, &change);
         }
     }

@@ -155,6 +155,43 @@ impl Store {
         Ok(())
     }
 
+    /// Purges these files, but for those that are `spared` for their roots, which it returns. Only a
+    /// root that is absent or inline is held to what it was, since an object stays one.
+    pub async fn purge_except(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+        spared: impl Fn(&Root) -> bool,
+    ) -> Result<Vec<(Sha256, Root)>> {
+        let mut left = Vec::new();
+        for batch in Vec::from_iter(BTreeSet::from_iter(files.to_vec())).chunks(Purged::AT_ONCE) {
+            let keys = Vec::from_iter(batch.iter().map(|sha256| Root::key(repository, sha256)));
+            let queue = Queue::default();
+            loop {
+                let read = || async { Ok::<_, Error>(self.metadata().get_many(&keys).await?) };
+                let (mut going, mut staying, mut fences) = (Vec::new(), Vec::new(), Vec::new());
+                for (&sha256, root) in batch.iter().zip(self.patiently(read).await?) {
+                    match root {
+                        Some(root) if spared(&root.value) => staying.push((sha256, root.value)),
+                        Some(root) if !root.value.inline => going.push(sha256),
+                        _ => {
+                            going.push(sha256);
+                            fences
+                                .push((Root::key(repository, &sha256), root.map(|it| it.version)));
+                        }
+                    }
+                }
+                if going.is_empty()
+                    || self.purge_behind(repository, &going, &fences, &queue).await?
+                {
+                    left.extend(staying);
+                    break;
+                }
+            }
+        }
+        Ok(left)
+    }
+
     async fn purge_batch(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
         // If it has been deleted, that has done it, and tombstones would never be cleared.
         while let Some(transaction) = self.purging(repository, files).await? {

@@ -282,6 +282,49 @@ async fn a_purge_that_has_taken_objects_spares_a_late_twin_and_is_not_refused() 
 }
 
 #[tokio::test]
+async fn a_purge_finds_a_twin_on_a_branch_that_is_made_after_its_search() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    for branch in ["unswitched", "switched"] {
+        if branch == "switched" {
+            world.switch_all().await?;
+        }
+        let old = write_note(&model, branch).await?;
+        let object =
+            model.push(Protocol::WholeFile, "main", NOTE, branch.as_bytes()).await?.pointer;
+        write_note(&model, "newer").await?;
+        let restore = async {
+            model.create_branch(branch, &old).await?;
+            ensure_file(&model, branch, NOTE, branch.as_bytes()).await
+        };
+        let searched = world.gateway.gates.close("purge-before-tombstones")?;
+        assert_eq!(status(overtake(searched, model.purge(&object.sha256), restore).await?.0), 409);
+        ensure_file(&model, branch, NOTE, branch.as_bytes()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_spares_a_twin_whose_object_is_uploaded_after_its_search() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    for text in ["unswitched", "switched"] {
+        if text == "switched" {
+            world.switch_all().await?;
+        }
+        write_note(&model, text).await?;
+        let content = Content::from(text.as_bytes());
+        let object = content.pointer().await;
+        let upload =
+            async { Ok(model.upload(Protocol::WholeFile, "main", &object, &content).await?) };
+        let searched = world.gateway.gates.close("purge-before-tombstones")?;
+        overtake(searched, model.purge(&object.sha256), upload).await?.0?;
+        ensure_file(&model, "main", NOTE, text.as_bytes()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_inline_commit_that_races_the_purge_of_an_unused_twin_keeps_its_file() -> Result<()> {
     let world = World::start().await?;
     let model = world.old_model(ID).await?;

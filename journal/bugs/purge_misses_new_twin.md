@@ -1,0 +1,19 @@
+# A purge took an inline twin that a new branch had (partly open)
+
+**How it showed.** While a purge searched the branches, another was made from an old commit that had the object's bytes inline, and the file was read there. The purge then got a 200, and took it.
+Likewise if bytes that were only inline were uploaded as an object during their purge: both requests got a 200, and the object and the inline file were gone.
+
+**Found by.** A tester of the core.
+
+**Cause.** Only a commit made a purge [search again](unswitched_purge_takes_inline_file.md). And a file that was no object at first was purged without any condition.
+
+**Fix.** A new branch counts as a commit of inline files of every size. A file that was no object is purged on condition of its root. If it has become one and has a twin, the purge counts
+as earlier than that upload, and leaves it (`hub/src/twins.rs`, `models/twins.pml`).
+
+**What remains.** Before the switch, a branch is recorded before it is sent and after it has landed. A purge that begins its search and ends between those two can miss it, and counts as the earlier one.
+Only somebody who reads that branch before its creation is acknowledged can tell. It is [the same gap](resent_commit_misses_purge.md) as a commit's, and has no script of its own.
+
+**Test.** `a_purge_finds_a_twin_on_a_branch_that_is_made_after_its_search` and `a_purge_spares_a_twin_whose_object_is_uploaded_after_its_search`.
+
+**Cost.** A branch writes one more record. If branches are made for two minutes without a gap in which to search, the purge of an object of up to 10 MiB [gets a 503](inline_commits_starve_purge.md).
+A purge makes one more read for each 100 other files. Not measured.
