@@ -154,29 +154,43 @@ impl Catalog {
                 batch.iter().zip(self.store.roots(snapshot.repository, &wanted).await?)
             {
                 hashes[*index] = root.map(|root| XetFile::of(&root, files[*index]));
-                hashes[*index].inspect(|hash| cache.insert(key(files[*index]), *hash));
             }
         }
-        let hidden = files.iter().zip(&hashes).filter(|(_, hash)| hash.is_none());
-        self.confirm_hidden(snapshot, &Vec::from_iter(hidden.map(|(sha256, _)| *sha256))).await?;
+        let read = || missing.iter().map(|index| (files[*index], hashes[*index]));
+        let hidden = Vec::from_iter(read().filter(|(_, hash)| hash.is_none()).map(|it| it.0));
+        let shown = Vec::from_iter(read().filter(|(_, hash)| hash.is_some()).map(|it| it.0));
+        if self.confirm_files(snapshot, &hidden, &shown).await? {
+            for (sha256, hash) in read() {
+                hash.inspect(|hash| cache.insert(key(sha256), *hash));
+            }
+        }
         Ok(hashes)
     }
 
-    /// Fails, to be repeated with a new snapshot, if any of these files may have been purged after this
-    /// one was taken, and its ref has moved on. That may never have lacked a file at those paths.
-    pub async fn confirm_hidden(&self, snapshot: &Snapshot, files: &[Sha256]) -> Result<()> {
-        let Snapshot { repository, purges, head, via: Some((via, taken)), .. } = *snapshot else {
-            return Ok(());
-        };
+    /// Fails, to be repeated with a new snapshot, if its ref has moved on, and since it was taken a
+    /// `hidden` file may have been purged, or a `shown` one have come back. The ref may never have
+    /// looked like that. Returns whether what is shown may be cached for other snapshots of that moment.
+    pub async fn confirm_files(
+        &self,
+        snapshot: &Snapshot,
+        hidden: &[Sha256],
+        shown: &[Sha256],
+    ) -> Result<bool> {
+        let Snapshot { repository, purges, head, via } = *snapshot;
+        let shown = if snapshot.may_hide_files() { shown } else { &[] };
         // If that record has gone, so has the repository, as the caller will find.
         let is_unchanged = |now: Option<Version>| now.is_none() || now == purges;
-        if files.is_empty() || is_unchanged(self.store.purges_version(repository).await?) {
-            return Ok(());
+        if (hidden.is_empty() && shown.is_empty())
+            || is_unchanged(self.store.purges_version(repository).await?)
+        {
+            return Ok(true);
         }
-        // Tombstones that an earlier try has seen are older, so purges of other files starve nobody.
-        let keys = Vec::from_iter(files.iter().map(|sha256| Purged::key(repository, sha256)));
+        let Some((via, taken)) = via else { return Ok(false) };
+        // Records that an earlier try has seen are older, so other files starve nobody.
+        let keys = Vec::from_iter(hidden.iter().map(|sha256| Purged::key(repository, sha256)));
         let (tombstones, seen) =
             (self.metadata.get_many(&keys).await?, &self.memory.tombstones_seen);
+        let returned = self.store.versions_of_returned(repository, shown).await?;
         let is_older = |version: Option<Version>| {
             let Some(version) = version else { return false };
             let first_seen = seen.get(&version).unwrap_or_else(Instant::now);
@@ -184,12 +198,13 @@ impl Catalog {
             first_seen < taken
         };
         let versions = tombstones.into_iter().map(|found| Some(found?.version));
+        let versions = versions.chain(returned.into_iter().map(Some));
         if versions.filter(|version| !is_older(*version)).count() == 0 {
-            return Ok(());
+            return Ok(false);
         }
         let refs = self.refs(repository).await?;
         let has_stayed = refs.iter().any(|(name, now)| *now == head && fingerprint(name) == via);
-        has_stayed.then_some(()).ok_or(Error::Contended)
+        has_stayed.then_some(false).ok_or(Error::Contended)
     }
 
     /// What [`Self::file_hashes`] would say of a file that is not purged, if that needs no read.
@@ -197,7 +212,8 @@ impl Catalog {
         self.memory.file_hashes.get(&(snapshot.repository, snapshot.purges, file))
     }
 
-    /// Notes the file hash of a root that was read after the snapshot was taken.
+    /// Notes the file hash of a root that was read after the snapshot was taken, if
+    /// [`Self::confirm_files`] allows.
     pub fn cache_file_hash(&self, snapshot: &Snapshot, file: Sha256, hash: XetFile) {
         self.memory.file_hashes.insert((snapshot.repository, snapshot.purges, file), hash);
     }

@@ -10,7 +10,7 @@ use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Vers
 use tessera_runtime::Timestamp;
 use tessera_store::{
     Expected, FileHashAlias, Grant, Importing, PartialImport, Pin, Purged, Purges, Recent,
-    RepositoryId, Retired, Root, UploadId,
+    RepositoryId, Retired, Returned, Root, UploadId,
 };
 
 use crate::Result;
@@ -52,6 +52,7 @@ impl Run<'_> {
             metadata.delete_all(repository.key::<Root>()),
             metadata.delete_all(repository.key::<FileHashAlias>()),
             metadata.delete_all(repository.key::<Purged>()),
+            metadata.delete_all(repository.key::<Returned>()),
             metadata.delete_all(repository.key::<Importing>()),
             metadata.delete_all(repository.key::<PartialImport>()),
         )?;

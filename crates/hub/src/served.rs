@@ -191,11 +191,13 @@ impl Hub {
             }
             _ => {
                 let Some(root) = self.check(file).await?.root() else {
-                    self.catalog.confirm_hidden(snapshot, &[sha256]).await?;
+                    self.catalog.confirm_files(snapshot, &[sha256], &[]).await?;
                     return Ok(None);
                 };
-                self.served.resolved.insert(file, snapshot.purges);
-                self.catalog.cache_file_hash(snapshot, sha256, XetFile::of(&root, sha256));
+                if self.catalog.confirm_files(snapshot, &[], &[sha256]).await? {
+                    self.served.resolved.insert(file, snapshot.purges);
+                    self.catalog.cache_file_hash(snapshot, sha256, XetFile::of(&root, sha256));
+                }
                 let (store, expected) = (self.store.clone(), root.clone());
                 tokio::spawn(async move { store.expect_read(&expected, 0..expected.size).await });
                 root

@@ -66,7 +66,7 @@ pub use pack::PackRecord;
 pub use pin::{Pin, Pinned, UploadId};
 pub use precedence::{Claimed, Precedence, Queue};
 pub use publish::{Intent, Published, Staged};
-pub use purge::{Purged, Purges, Witness};
+pub use purge::{Purged, Purges, Returned, Witness};
 pub use quota::{Quota, ReadTenures, Reservation, Tenure};
 pub use read::{ColdReader, Form, Locations};
 pub use recent::Recent;

@@ -11,7 +11,7 @@ use tessera_metadata::{Key, Keys, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::Timestamp;
 
 use crate::precedence::{Queue, Way};
-use crate::{Claimed, Error, FileHashAlias, RepositoryId, Result, Retired, Root, Store};
+use crate::{Claimed, Error, FileHashAlias, FileId, RepositoryId, Result, Retired, Root, Store};
 
 /// Rewritten whenever the set of a repository's purged files changes, or healing gives a file another hash.
 ///
@@ -47,6 +47,22 @@ impl Purged {
     /// The file whose tombstone has this key.
     pub fn file_in(key: &Key<Self>) -> Sha256 {
         Sha256::from_bytes(*key.suffix().last_chunk().expect("the key ends with a hash"))
+    }
+}
+
+/// Marks a file that has been purged, and may have come back. It is written just before the return,
+/// and stays. Any other file that is present now was never hidden.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Returned;
+
+impl Record for Returned {
+    const TABLE: &'static str = "returned";
+    const REPEATABLE: bool = true;
+}
+
+impl Returned {
+    fn key(repository: RepositoryId, sha256: &Sha256) -> Key<Self> {
+        repository.key().with(sha256.as_bytes())
     }
 }
 
@@ -255,6 +271,38 @@ impl Store {
     /// A version that changes with every purge in the repository. There is none before the first.
     pub async fn purges_version(&self, repository: RepositoryId) -> Result<Option<Version>> {
         Ok(self.metadata().get(&repository.key::<Purges>()).await?.map(|purges| purges.version))
+    }
+
+    /// Call it before a file's tombstone gives way to a root.
+    pub(crate) async fn mark_return(&self, file: FileId) -> Result<()> {
+        let mut transaction = Transaction::new(file.repository.partition());
+        self.require_alive(&mut transaction, file.repository);
+        transaction.put(&Returned::key(file.repository, &file.sha256), &Returned);
+        // It conflicts only if the repository has gone, and then so does the return.
+        self.patiently(|| self.commit(transaction.clone())).await.map(drop)
+    }
+
+    /// For each of these files that is marked as [`Returned`], the version of its root or tombstone.
+    /// While that stands, it has neither gone nor come back.
+    pub async fn versions_of_returned(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<Vec<Version>> {
+        let keys = Vec::from_iter(files.iter().map(|sha256| Returned::key(repository, sha256)));
+        let marks = files.iter().zip(self.metadata().get_many(&keys).await?);
+        let returned = Vec::from_iter(marks.filter_map(|(sha256, mark)| mark.and(Some(*sha256))));
+        let mut versions = Vec::new();
+        for batch in returned.chunks(MAX_OPERATIONS / 2) {
+            let keys =
+                batch.iter().map(|it| (Root::key(repository, it), Purged::key(repository, it)));
+            let keys: (Vec<_>, Vec<_>) = keys.unzip();
+            let (roots, tombstones) = self.metadata().get_together(keys).await?;
+            versions.extend(roots.into_iter().zip(tombstones).filter_map(|(root, tombstone)| {
+                root.map(|root| root.version).or(tombstone.map(|tombstone| tombstone.version))
+            }));
+        }
+        Ok(versions)
     }
 
     /// Which of these files have been purged, and not uploaded again since.

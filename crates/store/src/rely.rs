@@ -464,6 +464,9 @@ impl Store {
             if earlier.as_ref().map_or(purged.is_some(), |it| it.value.manifest != root.manifest) {
                 self.log_replacement(file, &root, purged.as_ref().map(|it| &it.value)).await?;
             }
+            if purged.is_some() {
+                self.mark_return(file).await?;
+            }
 
             let mut transaction = Transaction::new(repository.partition());
             self.require_alive(&mut transaction, repository);

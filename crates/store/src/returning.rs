@@ -136,6 +136,7 @@ impl Store {
         let root = Root { locations: self.locate_runs(&secured.root.manifest), ..secured.root };
         one.transaction.put(&key, &root);
         if let Some(purged) = purged {
+            self.mark_return(file).await?;
             self.log_replacement(file, &root, Some(&purged.value)).await?;
             if origin == Origin::User && !root.manifest.is_embedded() {
                 one.logged.push((tombstone.clone(), purged.version));

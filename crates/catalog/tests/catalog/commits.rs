@@ -103,6 +103,29 @@ async fn a_branch_is_read_again_only_if_a_file_that_it_had_was_purged_meanwhile(
 }
 
 #[tokio::test]
+async fn a_branch_is_read_again_only_if_a_file_that_it_had_came_back_meanwhile() {
+    let world = World::new().await;
+    let (file, id) = (world.upload("doomed").await, world.repository.id);
+    world.catalog.commit(&world.repository, &proposal([put("file", file)])).await.unwrap();
+    let list_around_return_of = async |text: &str, moves: bool| {
+        world.store.purge(id, &[world.upload(text).await.sha256]).await.unwrap();
+        let snapshot = world.at("main").await.unwrap();
+        if moves {
+            // A file that is new on each try must not hold a listing up.
+            let new = world.upload(&snapshot.head.commit.to_string()).await;
+            world.catalog.commit(&world.repository, &proposal([put("new", new)])).await.unwrap();
+        }
+        world.upload(text).await;
+        let tree = world.catalog.tree(id, snapshot.head.tree).files("", "", 10).await.unwrap();
+        let files = Vec::from_iter(tree.iter().map(|(_, file)| file.sha256));
+        world.catalog.file_hashes(&snapshot, &files).await.map(|hashes| hashes[0].is_some())
+    };
+    assert!(list_around_return_of("doomed", false).await.unwrap());
+    assert!(matches!(list_around_return_of("doomed", true).await, Err(Error::Contended)));
+    assert!(list_around_return_of("other", true).await.unwrap());
+}
+
+#[tokio::test]
 async fn a_warm_node_hides_a_file_as_soon_as_it_is_purged() {
     let world = World::new().await;
     let file = world.upload("doomed").await;

@@ -84,7 +84,7 @@ pub(crate) struct Forwarding {
     queues: queue::Queues,
     /// The SHA-256 of inline files that this node has read.
     inline_hashes: Arc<Cache<BlobId, Sha256>>,
-    /// When this node first saw each tombstone that hides a file of the legacy hub's.
+    /// When this node first saw each record that hides a file of the legacy hub's, or shows one again.
     tombstones_seen: Arc<Cache<(FileId, Option<Version>), Instant>>,
     /// Files that are being sent from the store to the legacy hub.
     copies: Budget,

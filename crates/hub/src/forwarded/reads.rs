@@ -56,9 +56,11 @@ impl Hub {
                 let file = vec![(path.to_owned(), blob)];
                 if !self.purged_inline(&repository, commit, file).await?.is_empty() {
                     let hidden = [there.hash_of_hidden_inline(blob)];
-                    there.confirm_hiding((revision, commit), &hidden).await?;
+                    there.confirm_files((revision, commit), &hidden, &[]).await?;
                     return self.believe_refusal(&repository, Err(missing())).await;
                 }
+                let shown = there.forwarding.inline_hashes.get(&blob);
+                there.confirm_files((revision, commit), &[], shown.as_slice()).await?;
                 FileInfo { size, blob, lfs: None, xet_hash: None, pointer_bytes: None }
             }
             Content::Large(legacy::Object { sha256, size }) => {
@@ -70,8 +72,9 @@ impl Hub {
                     ([sha256], self.expect_legacy_download(file, known, sighting));
                 let (xet_hash, ()) =
                     futures::try_join!(xet_hash, self.confirm_if_purged(&repository, &files))?;
-                if xet_hash.is_none() {
-                    there.confirm_hiding((revision, commit), &files).await?;
+                match xet_hash {
+                    None => there.confirm_files((revision, commit), &files, &[]).await?,
+                    Some(_) => there.confirm_files((revision, commit), &[], &files).await?,
                 }
                 let xet_hash = xet_hash.ok_or_else(missing);
                 let xet_hash = self.believe_refusal(&repository, xet_hash).await?;
@@ -178,16 +181,17 @@ impl<'a> There<'a> {
             Some(commit) => self.hub.purged_inline(&self.repository, commit, inline).await?,
             None => BTreeSet::new(),
         };
-        if let Some(commit) = theirs.commit {
-            let inline = purged_inline.iter().map(|blob| self.hash_of_hidden_inline(*blob));
-            let hidden = Vec::from_iter(inline.chain(purged.iter().copied()));
-            self.confirm_hiding((revision, commit), &hidden).await?;
-        }
-        let shown = files.into_iter().filter(|(_, file)| match file.sha256 {
+        files.retain(|(_, file)| match file.sha256 {
             Some(sha256) => !purged.contains(&sha256),
             None => !purged_inline.contains(&file.blob),
         });
-        let files = shown.map(|(path, file)| (path, describe(file, None))).collect();
+        if let Some(commit) = theirs.commit {
+            let inline = purged_inline.iter().map(|blob| self.hash_of_hidden_inline(*blob));
+            let hidden = Vec::from_iter(inline.chain(purged.iter().copied()));
+            let shown = Vec::from_iter(files.iter().filter_map(|(_, it)| self.hash_of_shown(it)));
+            self.confirm_files((revision, commit), &hidden, &shown).await?;
+        }
+        let files = files.into_iter().map(|(path, file)| (path, describe(file, None))).collect();
         Ok(Info { summary: summarise(theirs), files })
     }
 
@@ -237,12 +241,15 @@ impl<'a> There<'a> {
             && revision.bytes().all(|byte| byte.is_ascii_hexdigit());
         if !may_be_short_id && entries.iter().all(|entry| entry.file.is_some_and(is_enough)) {
             let shown = self.entries(None, entries.clone()).await?;
-            if shown.len() == entries.len() {
+            let (id, store) = (self.repository.id, &self.hub.store);
+            if shown.len() == entries.len()
+                && (!has_purges || store.versions_of_returned(id, &large).await?.is_empty())
+            {
                 return Ok(shown);
             }
         }
-        // A folder's id is made from its commit's, and an inline or purged file is judged at a commit.
-        // This route does not give one.
+        // A folder's id is made from its commit's, and an inline, purged or returned file is judged at
+        // a commit. This route does not give one.
         let commit = self.revision(revision).await?.commit.ok_or_else(|| no_revision(revision))?;
         let id = commit.to_string();
         let entries = if id == revision { entries } else { self.paths(&id, paths).await? };
@@ -257,9 +264,15 @@ impl<'a> There<'a> {
     ) -> Result<Vec<TreeEntry>> {
         let shown = self.entries(Some(commit), entries.clone()).await?;
         let paths = BTreeSet::from_iter(shown.iter().map(|entry| &entry.path));
-        let hidden = entries.iter().filter(|entry| !paths.contains(&entry.path));
-        let hidden = Vec::from_iter(hidden.filter_map(|it| Some(self.hash_of_hidden(&it.file?))));
-        self.confirm_hiding((revision, commit), &hidden).await?;
+        let (mut hidden, mut present) = (Vec::new(), Vec::new());
+        for legacy::Entry { path, file, .. } in &entries {
+            match file {
+                Some(file) if paths.contains(path) => present.extend(self.hash_of_shown(file)),
+                Some(file) => hidden.push(self.hash_of_hidden(file)),
+                None => {}
+            }
+        }
+        self.confirm_files((revision, commit), &hidden, &present).await?;
         Ok(shown)
     }
 

@@ -5,7 +5,7 @@ use lab_driver::{Client, Content, Edit, Protocol, XetSession};
 use lab_scenarios::{eventually, overtake};
 
 use crate::world::{
-    BOB, WEIGHTS, World, counted, ensure_file, first_large_file, status, texts, weights,
+    BOB, NOTE, WEIGHTS, World, counted, ensure_file, first_large_file, status, texts, weights,
 };
 
 const ID: &str = "ada/model";
@@ -88,5 +88,26 @@ async fn a_file_that_was_purged_long_ago_makes_no_read_begin_anew() -> Result<()
     let answered = elsewhere.gates.close("read-after-forward")?;
     assert_eq!(status(overtake(answered, reader.resolve("main", WEIGHTS), rotate).await?.0), 404);
     assert_eq!(counted(&elsewhere, "forwarded_reads").await?, before + 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purged_file_that_is_replaced_and_comes_back_elsewhere_is_not_served() -> Result<()> {
+    let world = World::start().await?;
+    let (model, elsewhere) = (world.old_model(ID).await?, world.another_gateway().await?);
+    let reader = model.at(&elsewhere.url);
+    for gate in ["read-after-forward", "download-before-recheck"] {
+        if gate == "download-before-recheck" {
+            world.switch_all().await?;
+        }
+        let bad = gate.as_bytes();
+        model.commit("main", &[Edit::Inline(NOTE, bad)]).await?;
+        model.purge(&Content::from(bad).pointer().await.sha256).await?;
+        let edits = [Edit::Inline(NOTE, b"good"), Edit::Inline("old", bad)];
+        let replace = async { Ok(model.commit("main", &edits).await?) };
+        let has_head = elsewhere.gates.close(gate)?;
+        let (found, _) = overtake(has_head, reader.resolve("main", NOTE), replace).await?;
+        assert_eq!(found?.etag, model.resolve("main", NOTE).await?.etag);
+    }
     Ok(())
 }
