@@ -12,3 +12,6 @@ A token that is first seen after the rename has nothing to tie it to the old nam
 **Test.** `what_the_operator_took_from_a_user_outlasts_a_rename_on_the_legacy_hub`.
 
 **Cost.** A few more calls at a rename.
+
+**Still open.** `renamed_member_with_a_new_token` shows that remainder. Filing the limits under the hub's id for the user would close it where the hub gives ids,
+and a token of that user has been seen. That needs a new table, and was not tried.
