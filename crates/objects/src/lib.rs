@@ -14,6 +14,7 @@ mod failover;
 mod handle;
 mod health;
 mod heir;
+mod listing;
 mod markers;
 mod memory;
 mod metrics;

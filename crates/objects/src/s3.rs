@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{self, AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::ReqwestConnector;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
@@ -28,6 +29,7 @@ use tokio::sync::Semaphore;
 use crate::bucket::check_name;
 use crate::checksum::{Checksum, Md5Connector, WithMd5, content_md5};
 use crate::failover::Failover;
+use crate::listing::WholeListings;
 use crate::{Bucket, Error, Payload, Result};
 
 /// Ceph takes several seconds to route around a frozen node, and a second request would wait for
@@ -134,9 +136,13 @@ impl S3Bucket {
             Checksum::Md5 => {
                 let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
                 let region = region.unwrap_or_else(|| "us-east-1".into());
-                builder.with_region(&region).with_http_connector(Md5Connector { region })
+                builder
+                    .with_region(&region)
+                    .with_http_connector(WholeListings(Md5Connector { region }))
             }
-            Checksum::Crc64Nvme => builder.with_checksum_algorithm(aws::Checksum::CRC64NVME),
+            Checksum::Crc64Nvme => builder
+                .with_checksum_algorithm(aws::Checksum::CRC64NVME)
+                .with_http_connector(WholeListings(ReqwestConnector::default())),
         };
         let builder = builder
             .with_bucket_name(settings.bucket)
