@@ -71,6 +71,28 @@ async fn a_download_outlasts_silence_an_expired_url_and_an_ignored_range() {
 }
 
 #[tokio::test]
+async fn a_download_has_the_headers_of_its_action_but_takes_our_token_to_no_stranger() {
+    fn answer(url: &str, request: Request, _: usize) -> Response {
+        let has = |name| request.headers().contains_key(name);
+        if request.uri().path() == "/blob" {
+            return match has("x-ticket") && !has("authorization") {
+                true => CONTENT.into_response(),
+                false => StatusCode::FORBIDDEN.into_response(),
+            };
+        }
+        let href = url.replace("127.0.0.1", "localhost") + "/blob";
+        let header = json!({ "X-Ticket": "1", "Authorization": "Bearer operator" });
+        let actions = json!({ "download": { "href": href, "header": header } });
+        axum::Json(json!({ "objects": [{ "oid": object().sha256, "actions": actions }] }))
+            .into_response()
+    }
+    let (hub, _) = hub(answer).await;
+    let pieces: Vec<Bytes> = hub.download(&name(), object(), 0..20).try_collect().await.unwrap();
+    assert_eq!(pieces.concat(), CONTENT);
+    assert_eq!(hub.sizes(&name(), &[object().sha256]).await.unwrap(), [Some(20)]);
+}
+
+#[tokio::test]
 async fn a_size_is_found_whether_the_batch_echoes_ours_or_refuses_it() {
     let (echoing, _) = hub(|url, request, _| match request.uri().path() {
         "/blob" => {

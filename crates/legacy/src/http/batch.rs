@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use futures::future::join_all;
-use reqwest::Url;
+use reqwest::Method;
 use reqwest::header::{ACCEPT, CONTENT_TYPE, RANGE};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 
+use super::link::Link;
 use super::{HttpHub, download, transport};
 use crate::{Absent, Credential, Error, LegacyHub, Object, Refusal, Result, all_pages};
 
@@ -124,12 +125,17 @@ impl HttpHub {
         self.batch(&Credential::Operator, repository, operation, &[object]).await?.remove(0)
     }
 
-    pub(super) async fn download_url(
+    pub(super) async fn download_link(
         &self,
         repository: &RepositoryName,
         object: Object,
-    ) -> Result<Url> {
-        url_of(self.batch_one(repository, "download", object).await?)
+    ) -> Result<Link> {
+        self.link_of(self.batch_one(repository, "download", object).await?)
+    }
+
+    fn link_of(&self, actions: Actions) -> Result<Link> {
+        let download = actions.download.ok_or_else(|| Error::unknown("it gave no download URL"))?;
+        Ok(self.link(&download, download.href.parse().map_err(Error::unknown)?))
     }
 
     /// Asks for download URLs, and keeps them: a download often follows. Returns the size that the
@@ -144,9 +150,12 @@ impl HttpHub {
         for objects in objects.chunks(OBJECTS_PER_CALL) {
             let results = self.batch(credential, repository, "download", objects).await?;
             for (object, result) in objects.iter().zip(results) {
-                held.push(match result.and_then(|actions| Ok((actions.size, url_of(actions)?))) {
-                    Ok((size, url)) => {
-                        self.urls.insert((repository.clone(), object.sha256), url);
+                held.push(match result.and_then(|it| Ok((it.size, self.link_of(it)?))) {
+                    Ok((size, link)) => {
+                        // Headers may hold a user's token, which must serve nobody else's download.
+                        let is_ours = matches!(credential, Credential::Operator);
+                        let link = if is_ours { link } else { link.url.into() };
+                        self.urls.insert((repository.clone(), object.sha256), link);
                         Some(size)
                     }
                     Err(Error::Refused(_)) => None,
@@ -178,9 +187,9 @@ impl HttpHub {
                 .zip(results)
                 .filter_map(|(sha256, actions)| Some((sha256, actions.ok()?)));
             let sized = join_all(offered.map(|(sha256, actions)| async move {
-                let (stated, url) = (actions.size, url_of(actions).ok()?);
-                self.urls.insert((repository.clone(), sha256), url.clone());
-                Some((sha256, if stated > 0 { stated } else { self.probe_size(url).await? }))
+                let (stated, link) = (actions.size, self.link_of(actions).ok()?);
+                self.urls.insert((repository.clone(), sha256), link.clone());
+                Some((sha256, if stated > 0 { stated } else { self.probe_size(link).await? }))
             }));
             sizes.extend(sized.await.into_iter().flatten());
         }
@@ -196,14 +205,9 @@ impl HttpHub {
         Ok(files.iter().map(|sha256| sizes.get(sha256).copied()).collect())
     }
 
-    async fn probe_size(&self, url: Url) -> Option<u64> {
-        let request = self.clients.content.get(url).header(RANGE, "bytes=0-0");
+    async fn probe_size(&self, link: Link) -> Option<u64> {
+        let request = link.request(&self.clients.content, Method::GET).header(RANGE, "bytes=0-0");
         let reply = transport::send(request, self.deadlines.silence).await.ok()?;
         download::file_size(&reply)
     }
-}
-
-fn url_of(actions: Actions) -> Result<Url> {
-    let download = actions.download.ok_or_else(|| Error::unknown("it gave no download URL"))?;
-    download.href.parse().map_err(Error::unknown)
 }

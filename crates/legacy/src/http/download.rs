@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::StreamExt;
 use reqwest::header::RANGE;
-use reqwest::{Response, StatusCode};
+use reqwest::{Method, Response, StatusCode};
 use tessera_catalog::RepositoryName;
 
 use super::HttpHub;
@@ -74,11 +74,11 @@ impl Download {
 
     async fn connect(&self) -> Result<(Response, u64)> {
         let key = (self.repository.clone(), self.object.sha256);
-        let (url, fresh) = match self.hub.urls.get(&key) {
-            Some(url) => (url, false),
-            None => (self.hub.download_url(&self.repository, self.object).await?, true),
+        let (link, fresh) = match self.hub.urls.get(&key) {
+            Some(link) => (link, false),
+            None => (self.hub.download_link(&self.repository, self.object).await?, true),
         };
-        let request = (self.hub.clients.content.get(url.clone()))
+        let request = (link.request(&self.hub.clients.content, Method::GET))
             .header(RANGE, format!("bytes={}-{}", self.wanted.start, self.wanted.end - 1));
         // The bytes of files come from a bucket, and have a limit of their own.
         let reply = unpaced(transport::send(request, self.hub.deadlines.silence)).await.map_err(
@@ -95,7 +95,7 @@ impl Download {
             },
         )?;
         if fresh {
-            self.hub.urls.insert(key, url);
+            self.hub.urls.insert(key, link);
         }
         let expected = self.object.size;
         if let Some(actual) = file_size(&reply).filter(|actual| *actual != expected) {

@@ -5,6 +5,7 @@ mod descriptions;
 mod download;
 mod git;
 mod history;
+mod link;
 mod marks;
 mod probe;
 mod redirect;
@@ -25,6 +26,7 @@ use serde::de::DeserializeOwned;
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 
+use link::Link;
 use transport::Clients;
 pub use transport::Deadlines;
 pub use urls::{fits_a_url, revision_fits_a_url};
@@ -52,7 +54,7 @@ pub struct HttpHub {
     deadlines: Deadlines,
     clients: Clients,
     /// Signed URLs that the hub has handed out. Each saves a download one round trip, until it fails.
-    urls: Arc<Cache<(RepositoryName, Sha256), Url>>,
+    urls: Arc<Cache<(RepositoryName, Sha256), Link>>,
     /// Repositories that were described with very many paths.
     large_repositories: Arc<Cache<RepositoryName, ()>>,
 }

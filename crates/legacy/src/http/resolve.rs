@@ -51,7 +51,7 @@ impl HttpHub {
             let content = match sha256 {
                 Some(sha256) => {
                     if let Some(url) = target.filter(|_| !redirect::is_relative(&reply)) {
-                        self.urls.insert((repository.clone(), sha256), url);
+                        self.urls.insert((repository.clone(), sha256), url.into());
                     }
                     Content::Large(Object { sha256, size })
                 }

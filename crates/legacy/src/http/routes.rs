@@ -271,11 +271,15 @@ impl LegacyHub for HttpHub {
     }
 
     fn known_url(&self, repository: &RepositoryName, file: Sha256) -> Option<String> {
-        self.urls.get(&(repository.clone(), file)).map(String::from)
+        self.urls.get(&(repository.clone(), file)).map(|link| link.url.into())
     }
 
     fn suggest_url(&self, repository: &RepositoryName, file: Sha256, url: &str) {
-        self.urls.get_or_insert_with(&(repository.clone(), file), || url.parse()).ok();
+        self.urls
+            .get_or_insert_with(&(repository.clone(), file), || {
+                url.parse::<reqwest::Url>().map(Into::into)
+            })
+            .ok();
     }
 
     async fn sizes(

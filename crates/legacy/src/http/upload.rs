@@ -65,17 +65,8 @@ impl HttpHub {
         Ok(())
     }
 
-    /// A request with the headers that an action asks for. Hubs echo the token of the batch there,
-    /// and such a header is left out unless the request goes to the hub itself.
     fn request_for(&self, action: &Action, method: Method, url: Url) -> RequestBuilder {
-        let is_for_the_hub = self.is_the_hub(&url);
-        let headers = action.header.keys().filter_map(|name| Some((name, action.text(name)?)));
-        let is_token = |value: &str| value.split(' ').any(|word| word == &*self.operator_token);
-        headers
-            .filter(|(_, value)| is_for_the_hub || !is_token(value))
-            .fold(self.clients.writes.request(method, url), |it, (name, value)| {
-                it.header(name, value)
-            })
+        self.link(action, url).request(&self.clients.writes, method)
     }
 
     async fn put_parts(&self, upload: &Action, object: Object, source: &mut Source) -> Result<()> {
