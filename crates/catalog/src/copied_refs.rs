@@ -39,7 +39,8 @@ impl Catalog {
             for (tag, (record, message)) in batch.iter().zip(records) {
                 let Some(head) = record.and_then(|it| it.value.0) else { continue };
                 refs.heads.push((tag.clone(), head));
-                if let Some(message) = message.map(|it| it.value).filter(|it| !it.text.is_empty()) {
+                // Even one with no words is needed: it parts the tag from an earlier tag's object.
+                if let Some(message) = message.map(|it| it.value) {
                     charge(message.text.len()).await;
                     refs.messages.push((tag.short().to_owned(), message));
                 }

@@ -140,7 +140,7 @@ impl Catalog {
             transaction.require(&key, seen.map(|seen| seen.version));
             name.put(&mut transaction, repository.id, head);
             if let RefName::Tag(tag) = name {
-                TagMessage::set(&mut transaction, repository, tag, commit, message);
+                TagMessage::set(&mut transaction, repository.id, tag, commit, message);
             }
             if is_branch && head.is_some() {
                 InlineAdded::note_any(&mut transaction, repository.id);

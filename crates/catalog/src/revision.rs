@@ -58,7 +58,7 @@ impl Conventions {
 pub struct TagObject {
     /// The commit that it stands for.
     pub commit: CommitId,
-    /// The tags that were listed with its id.
+    /// The tags that the legacy hub last listed with its id.
     pub tags: Vec<RefName>,
 }
 
@@ -113,17 +113,24 @@ impl Catalog {
         Ok(refs.into_iter().map(|found| found?.value.0).collect())
     }
 
+    /// Every tag object that was imported into a repository, with its id.
+    pub async fn tag_objects(&self, id: RepositoryId) -> Result<Vec<(CommitId, TagObject)>> {
+        let objects = self.metadata.scan_all(id.key::<TagObject>());
+        Ok(objects.map_ok(|(key, object)| (id_in(&key), object.value)).try_collect().await?)
+    }
+
     /// A repository's refs as clients are shown them: an annotated tag has its own object's id.
     pub async fn listed_refs(&self, repository: RepositoryId) -> Result<Vec<(RefName, CommitId)>> {
-        let objects = self.metadata.scan_all(repository.key::<TagObject>()).err_into();
-        let (refs, objects): (_, Vec<_>) =
-            tokio::try_join!(biased; self.refs(repository), objects.try_collect())?;
         let mut annotated = BTreeMap::new();
-        for (key, object) in objects {
-            let TagObject { commit, tags } = object.value;
-            annotated.extend(tags.into_iter().map(|tag| ((tag, commit), id_in(&key))));
+        for (id, TagObject { commit, tags }) in self.tag_objects(repository).await? {
+            annotated.extend(tags.into_iter().map(|tag| ((tag, commit), id)));
         }
-        let listed = refs.into_iter().map(|(name, head)| {
+        if !annotated.is_empty() {
+            let changed = self.tags_changed_here(repository).await?;
+            annotated.retain(|(tag, _), _| !changed.contains(tag));
+        }
+        // The refs come last, or a tag that is deleted meanwhile would be shown without its object.
+        let listed = self.refs(repository).await?.into_iter().map(|(name, head)| {
             let id = annotated.get(&(name.clone(), head.commit)).copied();
             (name, id.unwrap_or(head.commit))
         });

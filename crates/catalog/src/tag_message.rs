@@ -1,6 +1,6 @@
 //! The messages that tags were made with. Each lies beside its tag's record, which every read needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 
 use futures::TryStreamExt;
@@ -9,7 +9,7 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::charge;
 use tessera_store::{RepositoryId, Retired};
 
-use crate::{Catalog, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, Result};
+use crate::{Catalog, CommitId, Error, MAX_ATTEMPTS, RefName, Result};
 
 /// What was said of a tag when it was made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,25 +43,24 @@ impl TagMessage {
     /// Makes `transaction` record the words of a tag that is made here, or none if it is deleted.
     pub(crate) fn set(
         transaction: &mut Transaction,
-        repository: &Repository,
+        repository: RepositoryId,
         tag: &str,
         commit: CommitId,
         text: &str,
     ) {
-        let (key, text) = (key(repository.id, tag), text.to_owned());
-        // An answer of the legacy hub may still be on its way, and must find that it is too late.
-        let was_legacy = repository.authority.legacy_id().is_some() || repository.is_rescued;
-        if was_legacy || !text.is_empty() {
-            let event = Event::ChangedHere;
-            transaction.put(&key, &Self { commit, text, deletions_ended: 0, event, generation: 0 });
-        } else {
-            transaction.delete(&key);
-        }
+        let (key, text) = (key(repository, tag), text.to_owned());
+        // Even with no words it outdates a late answer of the legacy hub, and an imported tag's object.
+        let event = Event::ChangedHere;
+        transaction.put(&key, &Self { commit, text, deletions_ended: 0, event, generation: 0 });
     }
 }
 
 pub(crate) fn key(repository: RepositoryId, tag: &str) -> Key<TagMessage> {
     repository.key().with(tag)
+}
+
+fn tag_in(key: &Key<TagMessage>) -> RefName {
+    RefName::Tag(String::from_utf8_lossy(&key.suffix()[size_of::<RepositoryId>()..]).into_owned())
 }
 
 impl Catalog {
@@ -72,10 +71,16 @@ impl Catalog {
         let messages = records.and_then(|(key, message)| async move {
             // The text is held once more in the reply.
             charge(2 * message.value.text.len()).await;
-            let tag = String::from_utf8_lossy(&key.suffix()[size_of::<RepositoryId>()..]);
-            Ok((RefName::Tag(tag.into_owned()), message.value))
+            Ok((tag_in(&key), message.value))
         });
         Ok(messages.try_collect().await?)
+    }
+
+    /// The tags that have been made or deleted here, and so are no longer the legacy hub's.
+    pub(crate) async fn tags_changed_here(&self, id: RepositoryId) -> Result<BTreeSet<RefName>> {
+        let records = self.metadata.scan_all(id.key::<TagMessage>());
+        let changed = records.try_filter(|(_, it)| ready(it.value.event == Event::ChangedHere));
+        Ok(changed.map_ok(|(key, _)| tag_in(&key)).try_collect().await?)
     }
 
     /// Gives a renamed repository the messages that it had under an old name, unless it has later ones.

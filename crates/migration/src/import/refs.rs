@@ -4,11 +4,11 @@
 //! had before they were listed. Sealing changes that version, so no stalled worker can put older
 //! refs in the place of those that the switch listed, and after the switch none can write at all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use tessera_catalog::{CommitId, Head, ImportedRef, RefName, RefsWritten, Repository};
-use tessera_metadata::{MAX_BYTES, MAX_OPERATIONS, Transaction};
+use tessera_catalog::{CommitId, Head, ImportedRef, RefName, RefsWritten, Repository, TagObject};
+use tessera_metadata::{MAX_BYTES, MAX_OPERATIONS, Transaction, Version};
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 
@@ -66,6 +66,30 @@ impl Migration {
             }
             if !self.metadata.commit(transaction).await?.is_committed() {
                 return Err(Error::Overtaken);
+            }
+        }
+        self.detach_old_tag_objects(seen, version, listing).await
+    }
+
+    /// Takes from each tag object the names that the hub no longer lists with it. Such a tag may have
+    /// been made again at the same commit. The object stays, since its id still names that commit.
+    async fn detach_old_tag_objects(
+        &self,
+        seen: &Repository,
+        version: Version,
+        listing: &Listing,
+    ) -> Result<()> {
+        let listed: BTreeSet<_> = listing.refs.iter().map(|(name, id)| (name, *id)).collect();
+        for (id, mut object) in self.catalog.tag_objects(seen.id).await? {
+            let before = object.tags.len();
+            object.tags.retain(|tag| listed.contains(&(tag, id)));
+            if object.tags.len() < before {
+                let mut transaction = Transaction::new(seen.id.partition());
+                transaction.require(&self.catalog.name_key(&seen.name), Some(version));
+                transaction.put(&TagObject::key(seen.id, id), &object);
+                if !self.metadata.commit(transaction).await?.is_committed() {
+                    return Err(Error::Overtaken);
+                }
             }
         }
         Ok(())

@@ -713,3 +713,35 @@ async fn an_annotated_tag_can_be_deleted_through_a_gateway_before_the_switch() -
     site.finish_migrating().await?;
     ensure_file(&site.model, &tagged, "a", b"tagged").await
 }
+
+#[tokio::test]
+async fn a_tag_that_is_made_again_is_not_listed_with_the_deleted_tags_object() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    let commit = git.commit("main").text("a", "text").make()?;
+    git.annotated_tag("early", &commit)?;
+    git.annotated_tag("late", &commit)?;
+    let untouched = git.annotated_tag("untouched", &commit)?;
+    let remake = async |model: &Repository, tag: &str, message: &str| {
+        model.delete_tag(tag).await?;
+        let request = model.client().request(Method::POST, &model.api("tag/main"));
+        let body = json!({ "tag": tag, "message": message });
+        anyhow::Ok(request.json(&body).send().await?.error_for_status()?)
+    };
+    site.migrate(&["start", "--no-switch"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    remake(&site.model, "early", "Corrected").await?;
+    site.finish_migrating().await?;
+
+    site.model.duplicate("ada/copy").await?;
+    let copy = site.ada.model("ada/copy");
+    for (model, message) in [(&site.model, "Corrected"), (&copy, "")] {
+        remake(model, "late", message).await?;
+        let tags = &site.ada.get(&model.api("refs?include_messages=1")).await?["tags"];
+        ensure!(texts(tags, "targetCommit") == [&*commit, &*commit, &*untouched], "{tags}");
+        ensure!(tags[0]["message"] == "Corrected", "{tags}");
+        ensure!(tags[1]["message"].as_str().unwrap_or("") == message, "{tags}");
+    }
+    copy.duplicate("ada/third").await?;
+    ensure!(site.ada.model("ada/third").refs().await?["tags"] == copy.refs().await?["tags"]);
+    Ok(())
+}
