@@ -9,9 +9,13 @@ use tessera_runtime::Timestamp;
 
 use crate::{Accounts, Error, Result, Token, TokenId, Vouched};
 
-/// The legacy hub's id for the account.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Holder(String);
+pub(crate) struct Holder {
+    /// The legacy hub's id for the account.
+    id: String,
+    /// When that was recorded.
+    since: Timestamp,
+}
 
 impl Record for Holder {
     const TABLE: &'static str = "name-holder";
@@ -29,21 +33,23 @@ impl Token {
 impl Accounts {
     /// The legacy hub's id for the account that this name means here, if that is known.
     pub async fn holder_of(&self, name: &str) -> Result<Option<String>> {
-        Ok(self.metadata.get(&self.holder_key(name)).await?.map(|found| found.value.0))
+        Ok(self.metadata.get(&self.holder_key(name)).await?.map(|found| found.value.id))
+    }
+
+    /// When that id was recorded.
+    pub async fn held_since(&self, name: &str) -> Result<Option<Timestamp>> {
+        Ok(self.metadata.get(&self.holder_key(name)).await?.map(|found| found.value.since))
     }
 
     /// Gives a name to the account with this id, unless its holder is no longer the one that was `seen`.
     pub async fn pass_name(&self, name: &str, seen: Option<&str>, id: &str) -> Result<()> {
         let key = self.holder_key(name);
         let (holder, version) =
-            self.metadata.get(&key).await?.map(|it| (it.value.0, it.version)).unzip();
+            self.metadata.get(&key).await?.map(|it| (it.value.id, it.version)).unzip();
+        let next = Holder { id: id.to_owned(), since: Timestamp::now() };
         let has_passed = holder.as_deref() == Some(id)
             || holder.as_deref() == seen
-                && self
-                    .metadata
-                    .put_if(&key, version, &Holder(id.to_owned()))
-                    .await?
-                    .is_committed();
+                && self.metadata.put_if(&key, version, &next).await?.is_committed();
         has_passed.then_some(()).ok_or(Error::Contended)
     }
 

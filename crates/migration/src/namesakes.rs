@@ -90,10 +90,12 @@ impl Migration {
         let (name, mut tokens) = (lost.name.owner(), self.accounts.tokens().await?);
         tokens.retain(|it| it.adoption.is_some() && has_had(it, name));
         let is_late = |it: &Token| it.first_seen_under(name) >= lost.since;
-        let has_id = self.accounts.holder_of(name).await?.is_some();
-        let has_true_id = has_id && !tokens.iter().all(is_late);
+        let id_since = self.accounts.held_since(name).await?;
+        // The tokens that showed an id may all have left the organisation since.
+        let has_true_id =
+            id_since.is_some_and(|since| since < lost.since || !tokens.iter().all(is_late));
         // An id is recorded before its token, whose examination may have got no further.
-        let has_stray_id = has_id && tokens.is_empty();
+        let has_stray_id = id_since.is_some() && tokens.is_empty();
         // An import is the operator's word.
         tokens.retain(|it| is_late(it) && it.adoption.as_ref().is_some_and(|it| it.was_tried));
         if has_true_id

@@ -151,6 +151,34 @@ async fn an_owner_whose_token_comes_between_the_loss_and_the_salvage_is_let_in()
 }
 
 #[tokio::test]
+async fn a_salvage_keeps_the_id_of_an_organisation_whose_members_have_all_left() -> Result<()> {
+    let setup = Setup { legacy: BOBS_TOKENS, nodes: SHORT_MEMORY, bug: None };
+    let (world, liar) = World::with_liar(setup).await?;
+    let first_era = with_id(&liar, "first");
+    let direct = through(&world, "hf_first", "acme/secret").at(&world.legacy.url);
+    fill(&direct).await?;
+    let id = direct.info("main").await?["_id"].as_str().context("no id")?.to_owned();
+    show(&world, "hf_first").await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    direct.delete().await?;
+    first_era.end();
+
+    let closure = liar.tell(Lie::edit(is_whoami, |answer| answer["orgs"] = json!([])));
+    for _ in 0..10 {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        show(&world, "hf_first").await?;
+    }
+    world.migrate(&["salvage", "acme/secret", &id]).await?;
+    closure.end();
+
+    let _second_era = with_id(&liar, "second");
+    let _moved_in = with_date(&liar, LONG_AGO, |id| id == "acme/old");
+    fill(&through(&world, "hf_second", "acme/old").at(&world.legacy.url)).await?;
+    ensure_closed(&through(&world, "hf_second", "acme/secret")).await
+}
+
+#[tokio::test]
 async fn a_repository_of_the_same_date_is_not_an_older_one() -> Result<()> {
     // The catalog has one of them first, whatever its order is.
     for (lost, kept) in [("bob/one", "bob/two"), ("bob/two", "bob/one")] {
