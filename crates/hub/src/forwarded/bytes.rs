@@ -19,7 +19,7 @@ use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Object};
 use tessera_store::{FileId, RepositoryId};
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Forwarding;
 use super::cached::get_or_read;
@@ -31,8 +31,8 @@ const SMALL_FILE_BYTES: u64 = 10 << 20;
 
 const CHECKED_BYTES: u64 = 128 << 20;
 const INLINE_BYTES: u64 = 32 << 20;
-/// Of all the files that are being read whole into memory. No reading waits for its client.
-pub(super) const ARRIVING_BYTES: u32 = 256 << 20;
+/// Of all the files of one kind that are being read whole into memory.
+const ARRIVING_BYTES: u32 = 128 << 20;
 
 pub(super) type CheckedFiles = Cache<FileId, Bytes, ByLength>;
 
@@ -55,10 +55,17 @@ impl<K> Weighter<K, Bytes> for ByLength {
     }
 }
 
-impl Forwarding {
+/// A permit for each byte that is being read into a cache. No reading waits for its client.
+pub(super) struct Arriving(Semaphore);
+
+impl Arriving {
+    pub(super) fn new() -> Self {
+        Self(Semaphore::new(ARRIVING_BYTES as usize))
+    }
+
     async fn memory_for(&self, file_bytes: u64) -> SemaphorePermit<'_> {
         let bytes = file_bytes.min(ARRIVING_BYTES.into()) as u32;
-        self.arriving.acquire_many(bytes).await.expect("it is never closed")
+        self.0.acquire_many(bytes).await.expect("it is never closed")
     }
 }
 
@@ -117,7 +124,7 @@ impl Hub {
         };
         if !is_whole && !range.is_empty() && is_small {
             let check = async {
-                let _memory = forwarding.memory_for(object.size).await;
+                let _memory = forwarding.arriving_checked.memory_for(object.size).await;
                 let (mut whole, mut content) =
                     (origin.relay(0..object.size), Vec::with_capacity(object.size as usize));
                 while let Some(piece) = whole.next().await? {
@@ -161,7 +168,7 @@ impl Hub {
             return Ok(self.store.read(&root, range).err_into().boxed());
         }
         let read = || async {
-            let _memory = forwarding.memory_for(ticket.size).await;
+            let _memory = forwarding.arriving_inline.memory_for(ticket.size).await;
             let content = forwarding.migration.legacy().read_inline(name, commit, path).await?;
             match BlobId::of(&content) == blob {
                 true => Ok(content),

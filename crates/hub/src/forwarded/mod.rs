@@ -49,7 +49,6 @@ use tessera_metadata::Version;
 use tessera_migration::Migration;
 use tessera_runtime::{Budget, ErrorKind};
 use tessera_store::FileId;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 pub(crate) use early_copy::EarlyCopy;
@@ -75,8 +74,9 @@ pub(crate) struct Forwarding {
     checks: Arc<checks::Checks>,
     /// The bytes of inline files that it has read there, by the repository that had them.
     inline_files: Arc<bytes::InlineFiles>,
-    /// A permit for each byte that is being read into `checked` or `inline_files`.
-    arriving: Arc<Semaphore>,
+    arriving_checked: Arc<bytes::Arriving>,
+    /// These have room of their own, since they can be had while the legacy hub's bucket fails.
+    arriving_inline: Arc<bytes::Arriving>,
     receipts: Arc<receipts::Receipts>,
     full_names: Arc<full_names::FullNames>,
     trees: Arc<trees::Trees>,
@@ -139,7 +139,8 @@ impl Hub {
             checked: bytes::checked_files().into(),
             checks: checks::Checks::new().into(),
             inline_files: bytes::inline_files().into(),
-            arriving: Semaphore::new(bytes::ARRIVING_BYTES as usize).into(),
+            arriving_checked: bytes::Arriving::new().into(),
+            arriving_inline: bytes::Arriving::new().into(),
             receipts: receipts::receipts().into(),
             full_names: Arc::default(),
             trees: trees::Trees::new().into(),

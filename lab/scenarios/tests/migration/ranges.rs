@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use lab_cluster::Node;
+use lab_cluster::{Lie, Node};
 use lab_driver::{Protocol, Repository};
 use lab_scenarios::files::{MIB, ensure_same, noise};
 use lab_scenarios::{Kind, RealClient, User};
 
-use crate::world::{ADA, Setup, WEIGHTS, World, counted};
+use crate::world::{ADA, NOTE, Setup, WEIGHTS, World, counted, write_note};
 
 const ID: &str = "ada/model";
 const SIZE: usize = 20 * MIB + 17;
@@ -203,4 +203,29 @@ async fn a_read_outlasts_an_outage_that_is_longer_than_the_connectors_patience()
         world.legacy.process.restart().await
     };
     tokio::try_join!(try_join_all(reads), outage).map(drop)
+}
+
+#[tokio::test]
+async fn ranges_that_wait_for_the_legacy_hubs_bucket_hold_up_no_inline_file() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (direct, model) = (world.direct(ID), world.model(ID));
+    direct.create(false).await?;
+    write_note(&direct, "inline").await?;
+    let mut files = Vec::new();
+    for number in 0..27 {
+        let path = format!("{number}.bin");
+        direct.push(Protocol::WholeFile, "main", &path, noise(number, 10 * MIB)).await?;
+        files.push(model.resolve("main", &path).await?);
+    }
+    let outage = liar.tell(Lie::refuse(|_, path| path.starts_with("/storage/"), 503, ""));
+    let ranges = files.iter().map(|file| model.read(Protocol::WholeFile, file, 0..100));
+    let inline = async {
+        outage.told(50).await?;
+        ensure_same(&model.pull(Protocol::WholeFile, "main", NOTE).await?, b"inline")
+    };
+    tokio::select! {
+        biased;
+        ended = try_join_all(ranges) => anyhow::bail!("the ranges came first: {:?}", ended.err()),
+        read = inline => read,
+    }
 }
