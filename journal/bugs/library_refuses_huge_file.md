@@ -6,8 +6,8 @@
 
 **Cause.** Those releases believe only the reply to [their second HEAD](second_head_stale_cache.md), which had no Xet headers.
 
-**Fix.** They send no second HEAD now.
+**Fix.** They send no second HEAD now, and are told of Xet for a file of that size. Smaller ones [still come without it](new_library_without_cookies_misfiles.md).
 
-**Test.** `a_release_that_follows_every_redirect_downloads_a_file_that_needs_xet`, which scales the library's limit down.
+**Test.** `no_release_sends_a_second_head_whose_failure_it_would_hide` and `a_release_that_follows_every_redirect_is_told_of_xet_for_a_file_that_needs_it`. No test in the suite moves 50 GB.
 
-**Cost.** As for that bug.
+**Cost.** None.

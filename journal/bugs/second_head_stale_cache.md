@@ -11,4 +11,4 @@ The tests had no release between 1.23 and 2.9.
 
 **Test.** `no_release_sends_a_second_head_whose_failure_it_would_hide`.
 
-**Cost.** These releases now learn of Xet. So with Xet switched off they [can get a 412](overwrite_refuses_library_download.md) if the path is overwritten after their HEAD, as their neighbours can.
+**Cost.** None. The first form of this fix also told them of Xet for every file, which [caused a bug](new_library_without_cookies_misfiles.md).

@@ -1,6 +1,7 @@
 //! Stands in for the cookie of a HEAD, for the downloads of `huggingface_hub` that go on without it.
 //!
-//! Before 1.0 it throws its cookies away when a connection fails, and hf_transfer never has any.
+//! Before 1.0, and from 1.33 to 2.8, it throws its cookies away when a connection fails, and hf_transfer
+//! never has any.
 //! `HfFileSystem` sends the same GET and must have the newest content, but it asks the API first, and
 //! is given a cookie there. The GET may reach another gateway, so the HEAD leaves a memo.
 
@@ -73,5 +74,5 @@ pub(crate) fn lacks_cookies(request: &HeaderMap) -> bool {
 
 /// Earlier releases know nothing of Xet, and so go on at the signed URL.
 fn is_forgetful(request: &HeaderMap) -> bool {
-    matches!(library_release(request), Some((0, 30..)))
+    matches!(library_release(request), Some((0, 30..) | (1, 33..) | (2, ..=8)))
 }

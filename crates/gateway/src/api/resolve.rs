@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use tessera_hub::Resolved;
 
 use super::jar::set_cookies;
-use super::resume::{Asked, Verdict, follows_older_head};
+use super::resume::{Asked, Verdict, can_do_without_xet, follows_older_head};
 use crate::Shared;
 use crate::bridge::{self, Steerable};
 use crate::client::{Client, declines_xet, follows_every_redirect};
@@ -33,7 +33,9 @@ pub(super) async fn resolve(
     let resolve = |caller| async move { hub.resolve(&caller, name, revision, path).await };
     let (mut resolved, caller) = reader.read(hub, resolve).await?;
     if method == Method::HEAD
-        && (declines_xet(&headers) || follows_older_head(&headers, &target, &resolved.file))
+        && (declines_xet(&headers)
+            || can_do_without_xet(&headers, resolved.file.size)
+            || follows_older_head(&headers, &target, &resolved.file))
     {
         // It then goes on at the signed URL, where no overwrite can overtake it.
         resolved.file.xet_hash = None;

@@ -18,7 +18,7 @@ use super::blocks::judge_block;
 use super::forgetful::LastHead;
 use super::jar::{Jar, Note, set_cookies};
 use crate::bridge::Extent;
-use crate::client::{Client, only_streams_retry};
+use crate::client::{Client, follows_every_redirect, only_streams_retry};
 use crate::error::{Error, Result};
 use crate::request::Target;
 
@@ -163,6 +163,12 @@ pub(super) fn follows_older_head(head: &HeaderMap, target: &Target, file: &FileI
         && Jar::new(head, target, &file.etag()).agrees(Note::Named) == Some(false)
 }
 
+/// Whether this is one of the releases that never use Xet if they are redirected, and this file does not
+/// need it. Telling them of it would bring them back to the path, where they may have lost their cookies.
+pub(super) fn can_do_without_xet(head: &HeaderMap, file_bytes: u64) -> bool {
+    file_bytes <= LARGEST_PLAIN_DOWNLOAD_BYTES && follows_every_redirect(head)
+}
+
 /// The name under which downloads at `revision` are recorded, unless it can only mean `commit`.
 ///
 /// Anyone may read, so no reader may be able to make up new names. Git accepts an id in any case,
@@ -199,7 +205,17 @@ fn may_mix(client: Client) -> Error {
 mod tests {
     use std::collections::BTreeSet;
 
-    use super::{CommitId, movable_name};
+    use axum::http::HeaderValue;
+    use axum::http::header::USER_AGENT;
+
+    use super::{CommitId, HeaderMap, can_do_without_xet, movable_name};
+
+    #[test]
+    fn a_release_that_follows_every_redirect_is_told_of_xet_for_a_file_that_needs_it() {
+        let head = HeaderMap::from_iter([(USER_AGENT, HeaderValue::from_static("hf_hub/2.5.0"))]);
+        assert!(can_do_without_xet(&head, 50_000_000_000));
+        assert!(!can_do_without_xet(&head, 50_000_000_001));
+    }
 
     #[test]
     fn revisions_that_a_reader_can_make_up_have_few_names() {

@@ -1,10 +1,9 @@
 //! Everything that a repository can do, through the real Python API.
 
 use anyhow::Result;
-use lab_driver::Protocol;
-use lab_scenarios::files::{MIB, noise};
+use lab_driver::Edit;
 use lab_scenarios::{Deployment, Kind, RealClient};
-use lab_tools::python::{HUB_0_16, HUB_0_23, XET_1_1_10, XET_1_4, XET_1_7};
+use lab_tools::python::{HUB_0_16, HUB_0_23, XET_1_1_10, XET_1_4};
 use serde_json::json;
 
 use crate::matrix::for_each;
@@ -32,25 +31,13 @@ async fn the_newest_python_duplicates_a_repository_and_copies_between_two() -> R
     RealClient::new(Kind::NEW, &user)?.python(program, json!({ "user": user.name })).await.map(drop)
 }
 
-/// Runs a program about a repository that has a card and a file of two mebibytes.
-async fn run_in(kind: Kind, program: &str) -> Result<()> {
+#[tokio::test]
+async fn a_release_that_needs_counts_and_tags_takes_a_snapshot_and_lists_models() -> Result<()> {
+    const PROGRAM: &str = "hub.snapshot_download(arguments)\nassert list(api.list_models())";
     let deployment = Deployment::embedded().await?;
     let user = deployment.user().await?;
     let model = user.model(&user.create_repository("model").await?);
-    model.push(Protocol::WholeFile, "main", "README.md", noise(1, 100)).await?;
-    model.push(Protocol::WholeFile, "main", "weights", noise(2, 2 * MIB)).await?;
-    RealClient::new(kind, &user)?.python(program, json!(model.id())).await.map(drop)
-}
-
-#[tokio::test]
-async fn a_release_that_needs_counts_and_tags_takes_a_snapshot_and_lists_models() -> Result<()> {
-    let program = "hub.snapshot_download(arguments)\nassert list(api.list_models())";
-    run_in(Kind::Python(HUB_0_23), program).await
-}
-
-#[tokio::test]
-async fn a_release_that_follows_every_redirect_downloads_a_file_that_needs_xet() -> Result<()> {
-    let program = "hub.constants.MAX_HTTP_DOWNLOAD_SIZE = 1 << 20\n\
-        hub.hf_hub_download(arguments, 'weights')";
-    run_in(Kind::Python(XET_1_7), program).await
+    model.commit("main", &[Edit::Inline("README.md", b"A card")]).await?;
+    let client = RealClient::new(Kind::Python(HUB_0_23), &user)?;
+    client.python(PROGRAM, json!(model.id())).await.map(drop)
 }

@@ -8,6 +8,7 @@ use lab_scenarios::files::{MIB, ensure_same, noise};
 use lab_scenarios::{Deployment, Direction, Fault, Kind, RealClient, Relay, User};
 use lab_tools::python::{RELEASES, XET_1_2, XET_1_5, XET_1_8};
 use reqwest::Method;
+use reqwest::redirect::Policy;
 use serde_json::json;
 
 const PATH: &str = "weights.bin";
@@ -178,6 +179,27 @@ async fn the_library_never_files_a_newer_version_under_an_older_commit() -> Resu
 async fn nor_does_it_when_a_failed_connection_has_cost_it_its_cookies() -> Result<()> {
     const FORGET: &str = "meanwhile = getattr(hub.utils, 'reset_sessions', lambda: None)\n";
     run_in_every_release_without_xet(&format!("{FORGET}{OVERTAKEN_DOWNLOAD}")).await
+}
+
+#[tokio::test]
+async fn nor_do_the_later_releases_that_lose_their_cookies() -> Result<()> {
+    let on = Deployment::embedded().await?;
+    let (user, model) = with_first_version(&on).await?;
+    let http = reqwest::Client::builder().no_proxy().redirect(Policy::none()).build()?;
+    let url = user.file_url(model.id(), PATH)?;
+    let ask = |method, release| {
+        let request = http.request(method, url.as_str()).bearer_auth(&user.token);
+        request.header("user-agent", format!("hf_hub/{release}")).send()
+    };
+    let is_told_of_xet = async |release| {
+        anyhow::Ok(ask(Method::HEAD, release).await?.headers().contains_key("x-xet-hash"))
+    };
+    ensure!(!is_told_of_xet("2.5.0").await?, "it will come back to the path");
+    ensure!(is_told_of_xet("2.8.0").await?);
+    push(&model, 2).await?;
+    let status = ask(Method::GET, "2.8.0").await?.status();
+    ensure!(!status.is_redirection(), "it is given the newer version");
+    Ok(())
 }
 
 const ASK: &str = "meanwhile = lambda: hub.get_hf_file_metadata(hub.hf_hub_url(id, path))\n";
