@@ -38,6 +38,8 @@ impl Migration {
         (repository, proposal): (RepositoryId, CommitId),
         files: &[ExpectedReturn],
     ) -> Result<()> {
+        let hashes = Vec::from_iter(files.iter().map(|file| file.sha256));
+        self.store.log_expected_returns(repository, &hashes).await?;
         let prefix = ExpectedReturn::prefix(repository, proposal);
         for batch in files.chunks(Returning::MAX_FILES) {
             // This is conditional, so a lost attempt cannot land after the note has been withdrawn.

@@ -462,7 +462,8 @@ impl Store {
             root.locations = self.locate_runs(&root.manifest);
             // The chunks that the file had until now will be swept, although it lives on.
             if earlier.as_ref().map_or(purged.is_some(), |it| it.value.manifest != root.manifest) {
-                self.log_replacement(file, &root, purged.as_ref().map(|it| &it.value)).await?;
+                let tombstone = purged.as_ref().map(|it| &it.value);
+                self.log_replacement(file, &root, tombstone, origin).await?;
             }
             if purged.is_some() {
                 self.mark_return(file).await?;

@@ -137,7 +137,7 @@ impl Store {
         one.transaction.put(&key, &root);
         if let Some(purged) = purged {
             self.mark_return(file).await?;
-            self.log_replacement(file, &root, Some(&purged.value)).await?;
+            self.log_replacement(file, &root, Some(&purged.value), origin).await?;
             if origin == Origin::User && !root.manifest.is_embedded() {
                 one.logged.push((tombstone.clone(), purged.version));
             }

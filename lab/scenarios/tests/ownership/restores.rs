@@ -450,12 +450,25 @@ async fn a_purged_file_does_not_come_back_while_no_cell_can_log_that() -> Result
     restore_from_before_a_file_came_back(100, Twist::CellIsFullAtFirst).await
 }
 
+#[tokio::test]
+async fn no_commit_takes_a_purged_file_to_the_legacy_hub_while_no_cell_can_log_that() -> Result<()>
+{
+    restore_from_before_a_file_came_back(100, Twist::CellIsFullBeforeAnInlineReturn).await
+}
+
+#[tokio::test]
+async fn an_inline_file_comes_back_and_is_logged_although_the_cell_fills_meanwhile() -> Result<()> {
+    restore_from_before_a_file_came_back(100, Twist::CellFillsDuringAnInlineReturn).await
+}
+
 #[derive(PartialEq)]
 enum Twist {
     None,
     PurgeIsRepeated,
     YearsPass,
     CellIsFullAtFirst,
+    CellIsFullBeforeAnInlineReturn,
+    CellFillsDuringAnInlineReturn,
 }
 
 /// Dates every entry of the file log to the year 1970.
@@ -497,7 +510,29 @@ async fn restore_from_before_a_file_came_back(size: usize, twist: Twist) -> Resu
         ensure!(refused.is_err_and(|error| error.status() == Some(507)), "it came back unlogged");
         cell.misbehave(|_| None);
     }
-    push(&node.url, "again.bin").await?;
+    let content = noise(1, size);
+    let inline = [Edit::Inline("again.bin", &content)];
+    if twist == Twist::CellIsFullBeforeAnInlineReturn {
+        let files_at_first = model(&legacy.url).tree("main").await?.len();
+        cell.misbehave(|it| (it.verb == Verb::Put).then_some(Fault::Full));
+        let refused = model(&node.url).commit("main", &inline).await;
+        ensure!(model(&legacy.url).tree("main").await?.len() == files_at_first, "it has landed");
+        ensure!(refused.is_err_and(|error| error.status() == Some(507)));
+        model(&node.url).tree("main").await?;
+        cell.misbehave(|_| None);
+    }
+    if twist == Twist::CellFillsDuringAnInlineReturn {
+        let mut is_full = false;
+        cell.misbehave(move |it| {
+            let is_entry = it.verb == Verb::Put && it.key.starts_with("markers/files/");
+            (is_entry && std::mem::replace(&mut is_full, true)).then_some(Fault::Full)
+        });
+        model(&node.url).commit("main", &inline).await?;
+        lab_scenarios::ensure_file(&model(&node.url), "main", "again.bin", &content).await?;
+        cell.misbehave(|_| None);
+    } else {
+        push(&node.url, "again.bin").await?;
+    }
     if twist == Twist::YearsPass {
         age_the_file_log(&cell);
         node.operator.run(&["gc", "run"]).await?;
