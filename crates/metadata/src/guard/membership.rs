@@ -165,7 +165,10 @@ impl Membership {
 
     /// A member is filled from the leader's database, so if the other two differ, the one with
     /// less damage is made the leader. `None` if that could not be done yet.
-    pub(super) async fn let_the_sounder_lead(&self) -> Option<()> {
+    ///
+    /// A member's answers do not show damage in its history, although its database does. So if we
+    /// have `just_refused` one, and neither member seems worse, the other takes its turn.
+    pub(super) async fn let_the_sounder_lead(&self, just_refused: bool) -> Option<()> {
         if comparison::agree(&self.other_clients).await? {
             return Some(());
         }
@@ -174,7 +177,9 @@ impl Membership {
         {
             Ordering::Less => (one, other),
             Ordering::Greater => (other, one),
-            Ordering::Equal => return Some(()),
+            Ordering::Equal if !just_refused => return Some(()),
+            Ordering::Equal if leads(one).await? => (other, one),
+            Ordering::Equal => (one, other),
         };
         let StatusResponse { header, leader, .. } = status(sounder).await.ok()?;
         let id = header?.member_id;
@@ -199,6 +204,11 @@ impl Membership {
 pub(super) async fn write(via: &Member) -> Result<WriteResponse, Setback> {
     let request = RangeKey { key: "never".into() };
     call(via, "/etcdserverpb.KV/DeleteRange", request).await
+}
+
+async fn leads(member: &Member) -> Option<bool> {
+    let StatusResponse { header, leader, .. } = status(member).await.ok()?;
+    Some(header?.member_id == leader)
 }
 
 pub(super) async fn move_lead(leader: &Member, id: u64) -> Result<Empty, Setback> {

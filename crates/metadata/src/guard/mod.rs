@@ -239,10 +239,10 @@ impl Guard {
             loop {
                 membership.barrier().await;
                 if !is_useless {
-                    Self::prepare_to_catch_up(membership, ours).await;
+                    Self::prepare_to_catch_up(membership, ours, refusals > 0).await;
                     return Ok(Ground::Barrier);
                 }
-                if let Some(ground) = self.consider_replacement(membership).await {
+                if let Some(ground) = self.consider_replacement(membership, refusals > 0).await {
                     return Ok(ground);
                 }
                 sleep(RETRY_INTERVAL).await;
@@ -271,12 +271,12 @@ impl Guard {
 
     /// Keeps a damaged leader from sending its database over our good one. It does not insist,
     /// because the other two may be unable to answer until this member is back.
-    async fn prepare_to_catch_up(membership: &Membership, ours: &Report) {
+    async fn prepare_to_catch_up(membership: &Membership, ours: &Report, just_refused: bool) {
         if fault::planted("BUG_SKIP_COMPARISON") || !membership.is_far_behind(ours.log_end).await {
             return;
         }
         for _ in 0..TRIES_TO_COMPARE {
-            if membership.let_the_sounder_lead().await.is_some() {
+            if membership.let_the_sounder_lead(just_refused).await.is_some() {
                 return;
             }
         }
@@ -290,9 +290,13 @@ impl Guard {
     }
 
     /// `None` if the other two could not be compared yet.
-    async fn consider_replacement(&self, membership: &Membership) -> Option<Ground> {
+    async fn consider_replacement(
+        &self,
+        membership: &Membership,
+        just_refused: bool,
+    ) -> Option<Ground> {
         if !self.disk.holds_a_voter() {
-            membership.let_the_sounder_lead().await?;
+            membership.let_the_sounder_lead(just_refused).await?;
         } else if !membership.are_others_sound().await? {
             error!("another member is damaged, so this disk is kept; {SEE_THE_RUNBOOK}");
             return Some(Ground::Barrier);

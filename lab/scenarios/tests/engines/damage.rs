@@ -424,6 +424,18 @@ async fn an_empty_member_is_filled_although_both_others_are_damaged() -> Result<
 }
 
 #[tokio::test]
+async fn an_empty_member_is_filled_although_the_leaders_history_is_damaged() -> Result<()> {
+    let (cluster, [leader, emptied, _]) = group_with_a_damaged_leader(IN_THE_KEY).await?;
+    let url = &cluster.etcd_config().groups[0][leader..=leader];
+    etcdctl(url, &["del", "p", "q"])?;
+    lengthen_log(&url[0], ENTRIES_BEYOND_THE_LOG).await?;
+    cluster.kill(MEMBERS[emptied]).await?;
+    cluster.empty_disk(MEMBERS[emptied])?;
+    cluster.start(MEMBERS[emptied]).await?;
+    eventually("it serves", async || Ok(takes_a_write(&cluster, emptied))).await
+}
+
+#[tokio::test]
 async fn a_member_starts_although_etcd_sets_a_broken_file_aside() -> Result<()> {
     let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
     cluster.kill(MEMBERS[0]).await?;
