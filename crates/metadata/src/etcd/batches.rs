@@ -167,7 +167,7 @@ impl Batch for Commits {
         if self.has_puts {
             // The first put counts the group's progress. They also make etcd enforce its quota, for
             // which it overlooks nested puts.
-            let count = group.joined.run.count_batch(group.neighbours.sightings());
+            let count = group.joined.run.count_batch(&group.neighbours.sightings());
             let puts = vec![RequestOp::put(PROGRESS_KEY, Bytes::new()), count];
             operations.extend(if is_unchecked { unchecked(puts) } else { puts });
             operations.push(group.joined.run.read_count());

@@ -16,6 +16,7 @@ use super::batches::{RECORD_MARK, unpack};
 use super::group::Group;
 use super::member::Member;
 use super::pages::Cursor;
+use super::runs;
 use super::wire::{KeyValue, ResponseOp, TxnRequest};
 use crate::{Error, Result, bucketed, record};
 
@@ -75,9 +76,11 @@ pub(super) fn holds_more(one: &Answer, other: &Answer) -> bool {
     })
 }
 
-/// The group's own keys have no checksum. So any other that passes is a record which has lost its mark.
+/// The group's own keys lack a record's checksum. So any other that passes is a record which has lost its mark.
 pub(crate) fn is_damaged(found: &KeyValue) -> bool {
-    passes_checksum(found) != found.key.starts_with(RECORD_MARK) && !is_foreign(found)
+    let has_mark = found.key.starts_with(RECORD_MARK);
+    (passes_checksum(found) != has_mark && !is_foreign(found))
+        || (!has_mark && runs::is_damaged(found))
 }
 
 /// Another program's key, such as a probe's `ping`, may start with the mark. It is told from a damaged
@@ -128,6 +131,21 @@ mod tests {
                     *bytes.nth(place).unwrap() ^= 1 << bit;
                     assert!(is_damaged(&flipped), "{tables:?} {place} {bit}");
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn every_flipped_bit_of_a_runs_key_or_value_is_seen() {
+        let (key, value) = (runs::key(7).into(), runs::seal(7, b"sightings").into());
+        let sound = KeyValue { key, version: 1, value };
+        assert!(!is_damaged(&sound));
+        assert!(!is_damaged(&KeyValue { value: Vec::new(), ..sound.clone() }));
+        for place in 0..sound.key.len() + sound.value.len() {
+            for bit in 0..8 {
+                let mut flipped = sound.clone();
+                *flipped.key.iter_mut().chain(&mut flipped.value).nth(place).unwrap() ^= 1 << bit;
+                assert!(is_damaged(&flipped), "{place} {bit}");
             }
         }
     }

@@ -11,7 +11,6 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
 
-use bytes::Bytes;
 use futures::future;
 use serde::{Deserialize, Serialize};
 
@@ -57,10 +56,10 @@ impl Neighbours {
     }
 
     /// What this process knows of them now.
-    pub(super) fn sightings(&self) -> Bytes {
+    pub(super) fn sightings(&self) -> Vec<u8> {
         let groups = self.0.get().into_iter().flatten().filter_map(Weak::upgrade);
         let sightings: Vec<_> = groups.map(|group| Sighting::of(&group)).collect();
-        postcard::to_extend(&sightings, Vec::new()).expect("numbers serialize").into()
+        postcard::to_extend(&sightings, Vec::new()).expect("numbers serialize")
     }
 }
 
@@ -70,8 +69,7 @@ pub(super) async fn compare(groups: &[Arc<Group>]) -> Result<()> {
         return Ok(());
     }
     let keys = future::try_join_all(groups.iter().map(|group| keys_of_runs(group))).await?;
-    // An earlier release left the value empty.
-    let decode = |found: &KeyValue| postcard::from_bytes::<Vec<Sighting>>(&found.value).ok();
+    let decode = |found| postcard::from_bytes::<Vec<Sighting>>(runs::unseal(found)?).ok();
     let sightings: Vec<_> = keys.iter().flatten().filter_map(decode).flatten().collect();
     future::try_join_all(groups.iter().map(|group| verify(group, &sightings))).await.map(drop)
 }

@@ -29,13 +29,15 @@ use tokio::sync::watch;
 use super::fence::Fence;
 use super::group::{Freshness, Group};
 use super::receipts::Receipts;
-use super::wire::{Compare, Relation, RequestOp, ResponseOp};
+use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp};
 use crate::witness::Checkpoint;
 use crate::{Position, Result};
 
 /// Where the keys of all runs lie.
 pub(super) const KEYS: Range<Bytes> =
     Bytes::from_static(b"batches/")..Bytes::from_static(b"batches0");
+
+const ID_DIGITS: usize = 16;
 
 /// This process's run in one group, and how many of its batches the group is known to have applied.
 pub(super) struct Run {
@@ -64,9 +66,9 @@ impl Run {
         Position { run: self.id, commits: *self.batches.borrow() }
     }
 
-    pub(super) fn count_batch(&self, sightings: Bytes) -> RequestOp {
+    pub(super) fn count_batch(&self, sightings: &[u8]) -> RequestOp {
         self.sent.fetch_add(1, Relaxed);
-        RequestOp::put(key(self.id), sightings)
+        RequestOp::put(key(self.id), seal(self.id, sightings))
     }
 
     /// Its result goes to [`Self::note_count`].
@@ -139,7 +141,28 @@ impl RunFile {
 }
 
 pub(super) fn key(run: u64) -> Bytes {
-    format!("batches/{run:016x}").into()
+    format!("batches/{run:0ID_DIGITS$x}").into()
+}
+
+/// The value ends with a checksum that covers the run's id too, since a flip in either reads as a loss.
+pub(super) fn seal(run: u64, sightings: &[u8]) -> Bytes {
+    [sightings, &checksum(&key(run)[KEYS.start.len()..], sightings)].concat().into()
+}
+
+/// What a run's key says of the other groups. `None` if it is damaged, or an earlier release left it empty.
+pub(super) fn unseal(found: &KeyValue) -> Option<&[u8]> {
+    let id = found.key.get(KEYS.start.len()..).filter(|id| id.len() == ID_DIGITS)?;
+    let (sightings, sum) = found.value.split_last_chunk()?;
+    (checksum(id, sightings) == *sum).then_some(sightings)
+}
+
+/// Whether a run's key fails its checksum, or passes it and no longer lies among the others.
+pub(super) fn is_damaged(found: &KeyValue) -> bool {
+    !found.value.is_empty() && unseal(found).is_some() != found.key.starts_with(&KEYS.start)
+}
+
+fn checksum(id: &[u8], sightings: &[u8]) -> [u8; 4] {
+    crc32c::crc32c_append(crc32c::crc32c(id), sightings).to_le_bytes()
 }
 
 /// How many times the key that was read has been put.

@@ -6,12 +6,14 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::future;
 use lab_cluster::{Cluster, LegacyHub, Node, Options, Ready, Shape};
 use lab_driver::{Client, Protocol, Repository};
 use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::files::noise;
 use lab_scenarios::{ensure_file, eventually};
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::{
@@ -176,6 +178,31 @@ async fn a_repository_that_outlasts_the_loss_of_another_groups_writes_is_listed(
 #[tokio::test]
 async fn a_loss_that_only_another_group_remembers_is_noticed() -> Result<()> {
     lose_entries_of_the_index(true).await
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_what_one_group_remembers_of_another_is_no_loss() -> Result<()> {
+    let shape = Shape { etcd_groups: 2, ..ONE_ETCD_GROUP };
+    let (cluster, cell) =
+        (Cluster::temporary(shape, Options::default()).await?, S3::start().await?);
+    let (mut node, _config) = node_on(&cluster, &cell).await?;
+    let client = Client::new(&node.url).token(&node.operator.token);
+    for number in 0..32 {
+        client.model(&format!("owner{number}/model")).create(false).await?;
+    }
+    node.process.kill();
+    let first = &cluster.etcd_config().groups[0];
+    let runs = etcdctl(first, &["get", "--prefix", "batches/", "--write-out=json"])?;
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    for run in serde_json::from_str::<Value>(&runs)?["kvs"].as_array().context("no runs")? {
+        let mut value = BASE64_STANDARD.decode(run["value"].as_str().context("no value")?)?;
+        // This is in the id of the same process's run in the second group.
+        *value.iter_mut().nth_back(7).context("too short")? ^= 0x40;
+        let put = json!({"key": run["key"], "value": BASE64_STANDARD.encode(value)}).to_string();
+        http.post(format!("{}/v3/kv/put", first[0])).body(put).send().await?.error_for_status()?;
+    }
+    node.process.restart().await?;
+    client.model("owner0/another").create(false).await.map_err(Into::into)
 }
 
 async fn lose_entries_of_the_index(is_other_evidence_lost: bool) -> Result<()> {
