@@ -12,6 +12,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
 
 use futures::future;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::batches::SCAN_GRACE;
@@ -26,7 +27,7 @@ use crate::{Position, Result};
 pub(super) struct Neighbours(OnceLock<Vec<Weak<Group>>>);
 
 /// What a process knew of one group.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Sighting {
     /// The checksum of the group's label, so it no longer counts once a loss has been accepted.
     label: u32,
@@ -44,6 +45,20 @@ impl Sighting {
 
     fn is_about_the_same_group(&self, other: &Self) -> bool {
         self.label == other.label && runs::group_of(self.run) == runs::group_of(other.run)
+    }
+}
+
+/// One sighting for each label and run. Every group has its own of each, which are too many to hold.
+#[derive(Default)]
+struct Furthest(HashMap<(u32, u64), Sighting>);
+
+impl Furthest {
+    fn include(&mut self, sightings: Vec<Sighting>) {
+        for new in sightings {
+            let kept = self.0.entry((new.label, new.run)).or_insert(new);
+            kept.progress = kept.progress.max(new.progress);
+            kept.batches = kept.batches.max(new.batches);
+        }
     }
 }
 
@@ -68,9 +83,13 @@ pub(super) async fn compare(groups: &[Arc<Group>]) -> Result<()> {
     if groups.len() == 1 {
         return Ok(());
     }
-    let keys = future::try_join_all(groups.iter().map(|group| keys_of_runs(group))).await?;
-    let decode = |found| postcard::from_bytes::<Vec<Sighting>>(runs::unseal(found)?).ok();
-    let sightings: Vec<_> = keys.iter().flatten().filter_map(decode).flatten().collect();
+    let furthest = Mutex::new(Furthest::default());
+    let note = |found: &KeyValue| {
+        let sightings = runs::unseal(found).and_then(|it| postcard::from_bytes(it).ok());
+        furthest.lock().include(sightings.unwrap_or_default());
+    };
+    future::try_join_all(groups.iter().map(|group| visit_runs(group, &note))).await?;
+    let sightings = Vec::from_iter(furthest.into_inner().0.into_values());
     future::try_join_all(groups.iter().map(|group| verify(group, &sightings))).await.map(drop)
 }
 
@@ -79,19 +98,33 @@ async fn verify(group: &Group, sightings: &[Sighting]) -> Result<()> {
     let sightings = Vec::from_iter(sightings.iter().filter(|it| it.is_about_the_same_group(&ours)));
     // From now on, every request to a group that is behind this fails and stops it.
     group.joined.raise_floor(sightings.iter().map(|it| it.progress).max().unwrap_or(0));
-    let keys = keys_of_runs(group).await?.into_iter();
-    let counts: HashMap<_, _> = keys.map(|it| (it.key, it.version.unsigned_abs())).collect();
+    let mut counts = HashMap::new();
+    visit_runs(group, |it| _ = counts.insert(it.key.clone(), it.version.unsigned_abs())).await?;
     let count = |run| counts.get(&runs::key(run)[..]).copied().unwrap_or(0);
     if sightings.iter().all(|it| count(it.run) >= it.batches) { Ok(()) } else { group.stop().await }
 }
 
-async fn keys_of_runs(group: &Group) -> Result<Vec<KeyValue>> {
-    let (mut next, mut keys) = (Some(Cursor::new(runs::KEYS)), Vec::new());
+async fn visit_runs(group: &Group, mut visit: impl FnMut(&KeyValue)) -> Result<()> {
+    let mut next = Some(Cursor::new(runs::KEYS));
     while let Some(cursor) = next {
         let answer = group.read(vec![cursor.read()], Freshness::Linearizable, SCAN_GRACE).await?;
         let page = answer.results[0].found();
-        keys.extend_from_slice(page);
+        page.iter().for_each(&mut visit);
         next = cursor.after(page);
     }
-    Ok(keys)
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_furthest_that_a_run_was_seen_is_kept() {
+        let seen = |label, progress, batches| Sighting { label, progress, run: 1, batches };
+        let mut furthest = Furthest::default();
+        furthest.include(vec![seen(1, 9, 2), seen(1, 7, 3), seen(1, 1, 1), seen(2, 50, 50)]);
+        let kept = furthest.0[&(1, 1)];
+        assert_eq!((furthest.0.len(), kept.progress, kept.batches), (2, 9, 3));
+    }
 }
