@@ -11,17 +11,17 @@ The hub makes a tag only if there is none. So if another creation has written me
 Taking turns would not do, since a turn must end by a timer while its answer may still come.
 
 At first the late answer won in every other case, so it was enough that a deletion had once failed, or had a late answer too, or was made here after the switch. Now a record says whether
-its tag was made there, deleted there, or changed here, and the last kind is never replaced by an answer. Another creation's words are replaced only if that one was sent before the last confirmed
-deletion, and this one after it. Otherwise they stay, and the late creation gets a 503 that calls its outcome unknown.
+its tag was made there, deleted there, or changed here, and the last kind is never replaced by an answer. A deletion counts as failed if it had no answer
+when the late creation was sent, and has none after a whole deletion and creation since. Where either order remains possible, the later answer wins.
 
-**What remains.** One creation is held up on its way while the tag is made, deleted, and made again with a late answer. A deletion lands and loses its answer, and the first creation lands.
-The late answer then replaces its words, as the script `late_answer_misplaces_tag_message` shows. Had those two creations landed in the other order, with that deletion between them,
-the gateways would have seen just the same, and the replacement would be right. The hub's answers do not say which of its writes came first, and no route gives a message back.
-Likewise, a creation that gets that 503 may have been the later one. Its tag then shows the other's words, if both are at one commit, as it does if its gateway dies.
+**What remains.** The answers to a creation and to a deletion are both late, while the tag is made again. The first creation's answer then replaces the new words, as the script
+`late_answer_misplaces_tag_message` shows. Had those two requests been slow instead of their answers, the gateways would have seen just the same, and the replacement would be right.
+The hub's answers do not say which of its writes came first, and no route gives a message back. Keeping the first words in such a doubt, with a 503, was tried, and
+[was wrong five times as often](raced_tag_shows_deleted_words.md). Likewise, if a deletion that counts as failed does land between two creations, the tag shows the earlier one's words.
 
-**Test.** `a_tag_has_the_message_of_its_last_creation_whichever_write_is_late`, `a_failed_deletion_lets_no_late_answer_replace_a_message`, `two_late_answers_replace_no_message` and
+**Test.** `a_tag_has_the_message_of_its_last_creation_whichever_write_is_late`, `a_failed_deletion_lets_no_late_answer_replace_a_message` and
 `an_answer_that_is_late_past_the_switch_gives_a_new_tag_no_message`, in `lab/scenarios/tests/migration/tag_messages.rs`.
 
 **Cost.** The record gains two fields. A tag that is made again without a message gets a record with no words, which an earlier release lists as an empty message.
 A forwarded creation of a tag makes one more read of the metadata, and both it and a deletion read before the hub is asked. Not measured.
-In a migrated repository, every tag that is made or deleted after the switch leaves a small record. A creation that races with both a deletion and another creation can get a 503.
+In a migrated repository, every tag that is made or deleted after the switch leaves a small record.

@@ -3,11 +3,10 @@
 //! The hub's answers need not come in the order of its writes. But it makes a tag only if there is
 //! none, so a deletion lies between any two creations, and each deletion is on record before it is sent.
 //!
-//! Invariant (saved): a late answer changes no message of a tag that the hub must have made afterwards.
+//! Invariant (saved): a late answer replaces another creation's message only if a deletion may lie between them.
 
 use futures::TryStreamExt;
-use tessera_metadata::Error::Unsettled;
-use tessera_metadata::{Transaction, Versioned};
+use tessera_metadata::{Key, Transaction, Versioned};
 use tessera_store::{RepositoryId, Retired};
 
 use crate::tag_message::{Event, key};
@@ -18,26 +17,33 @@ pub struct ForwardedTag {
     repository: RepositoryId,
     tag: String,
     seen: Option<Versioned<TagMessage>>,
-    deletions_ended: u64,
+    deletions: Deletions,
+}
+
+/// The deletions of a tag that have been sent to the legacy hub, and that it has not refused.
+#[derive(Default)]
+struct Deletions {
+    ended: u64,
+    unanswered: Vec<Key<RefChange>>,
 }
 
 impl Catalog {
     /// Call this before the write is sent.
     pub async fn prepare_to_forward(&self, id: RepositoryId, tag: &str) -> Result<ForwardedTag> {
         let seen = self.metadata.get(&key(id, tag)).await?;
-        let ended = self.deletions_of(id, tag).await?.iter().filter(|it| it.ended).count() as u64;
-        Ok(ForwardedTag { repository: id, tag: tag.to_owned(), seen, deletions_ended: ended })
+        let deletions = self.deletions_of(id, tag).await?;
+        Ok(ForwardedTag { repository: id, tag: tag.to_owned(), seen, deletions })
     }
 
     /// Keeps the message of a tag that the hub has made, unless a later one has been made.
-    /// If that cannot be told, nothing is written, and the outcome is called unknown.
     pub async fn note_tag_made(
         &self,
         sent: &ForwardedTag,
         commit: CommitId,
         text: &str,
     ) -> Result<()> {
-        let &ForwardedTag { repository, ref tag, ref seen, deletions_ended } = sent;
+        let &ForwardedTag { repository, ref tag, ref seen, ref deletions } = sent;
+        let deletions_ended = deletions.ended;
         let (key, seen) = (key(repository, tag), seen.as_ref().map(|seen| seen.version));
         for _ in 0..MAX_ATTEMPTS {
             let found = self.metadata.get(&key).await?;
@@ -65,27 +71,26 @@ impl Catalog {
     }
 
     /// Whether a record that was written while `sent` was on its way is of a later tag.
+    ///
+    /// Where either order is possible, the order of the answers is the likelier one.
     async fn is_later(&self, sent: &ForwardedTag, other: &TagMessage) -> Result<bool> {
-        let deletions = self.deletions_of(sent.repository, &sent.tag).await?;
-        let ended = deletions.iter().filter(|it| it.ended).count() as u64;
-        match other.event {
-            Event::ChangedHere => Ok(true),
-            Event::DeletedThere => Ok(false),
-            // No deletion can have come after the other.
-            Event::MadeThere if deletions.len() as u64 <= other.deletions_ended => Ok(true),
-            // The other was sent before the last deletion that is known to have landed, and ours after it.
-            Event::MadeThere if other.deletions_ended < ended && sent.deletions_ended == ended => {
-                Ok(false)
-            }
-            Event::MadeThere => Err(Unsettled.into()),
+        if other.event != Event::MadeThere {
+            return Ok(other.event == Event::ChangedHere);
         }
+        // Ours can be the later one only if some deletion has come after the other. One that was
+        // silent before ours was sent, and through a whole deletion and creation since, counts as failed.
+        let (before, now) = (&sent.deletions, self.deletions_of(sent.repository, &sent.tag).await?);
+        let is_overtaken = before.ended < other.deletions_ended;
+        let has_failed = |deletion| is_overtaken && before.unanswered.contains(deletion);
+        Ok(now.ended <= other.deletions_ended && now.unanswered.iter().all(has_failed))
     }
 
     /// Erases the message of a tag that the hub has deleted. One written since may be a later tag's.
     ///
     /// The record stays, or the message would be inherited again from an old name's copy.
     pub async fn note_tag_deleted(&self, sent: &ForwardedTag) -> Result<()> {
-        let &ForwardedTag { repository, ref tag, ref seen, deletions_ended } = sent;
+        let &ForwardedTag { repository, ref tag, ref seen, ref deletions } = sent;
+        let deletions_ended = deletions.ended;
         let Some(Versioned { value: seen, version }) = seen else { return Ok(()) };
         let erased = TagMessage {
             commit: seen.commit,
@@ -97,10 +102,16 @@ impl Catalog {
         Ok(self.metadata.put_if(&key(repository, tag), Some(*version), &erased).await.map(drop)?)
     }
 
-    async fn deletions_of(&self, id: RepositoryId, tag: &str) -> Result<Vec<RefChange>> {
-        let changes = self.metadata.scan_all(RefChange::prefix(id, &RefName::Tag(tag.to_owned())));
-        let mut changes: Vec<_> = changes.map_ok(|(_, it)| it.value).try_collect().await?;
-        changes.retain(|change| !change.creates);
-        Ok(changes)
+    async fn deletions_of(&self, id: RepositoryId, tag: &str) -> Result<Deletions> {
+        let prefix = RefChange::prefix(id, &RefName::Tag(tag.to_owned()));
+        let (mut changes, mut deletions) = (self.metadata.scan_all(prefix), Deletions::default());
+        while let Some((key, change)) = changes.try_next().await? {
+            match change.value {
+                RefChange { creates: true, .. } => {}
+                RefChange { ended: true, .. } => deletions.ended += 1,
+                RefChange { ended: false, .. } => deletions.unanswered.push(key),
+            }
+        }
+        Ok(deletions)
     }
 }

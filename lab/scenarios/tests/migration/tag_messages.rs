@@ -101,27 +101,37 @@ async fn a_failed_deletion_lets_no_late_answer_replace_a_message() -> Result<()>
         change(&elsewhere, None).await?;
         change(&elsewhere, Some("New")).await
     };
-    let (first, ()) = overtake(late_answer, change(&model, Some("Old")), remake).await?;
+    overtake(late_answer, change(&model, Some("Old")), remake).await?.0?;
     assert_eq!(message(&model).await?.as_deref(), Some("New"));
-    // The gateway cannot tell that its tag was the earlier one, so it must not promise the words.
-    assert!(first.is_err());
+    Ok(())
+}
+
+/// Holds up a creation and a deletion on their way, while the tag is made with `earlier` words.
+async fn make_after_a_slow_deletion(earlier: &str, later: &str) -> Result<Option<String>> {
+    let world = World::start().await?;
+    let model = world.old_model("ada/model").await?;
+    let (deleter, maker) = (world.another_gateway().await?, world.another_gateway().await?);
+    change(&model, Some("")).await?;
+    change(&model, None).await?;
+    let make_and_delete = async {
+        let late_request = deleter.gates.close("write-before-forward")?;
+        let (deleting, making) = (model.at(&deleter.url), model.at(&maker.url));
+        overtake(late_request, change(&deleting, None), change(&making, Some(earlier))).await?.0
+    };
+    let late_request = world.gateway.gates.close("write-before-forward")?;
+    overtake(late_request, change(&model, Some(later)), make_and_delete).await?.0?;
+    message(&model).await
+}
+
+#[tokio::test]
+async fn a_raced_tag_does_not_show_the_words_of_a_deleted_one() -> Result<()> {
+    assert_eq!(make_after_a_slow_deletion("Old", "New").await?.as_deref(), Some("New"));
     Ok(())
 }
 
 #[tokio::test]
-async fn two_late_answers_replace_no_message() -> Result<()> {
-    let world = World::start().await?;
-    let model = world.old_model("ada/model").await?;
-    let (deleter, maker) = (world.another_gateway().await?, world.another_gateway().await?);
-    let remake = async {
-        let late_answer = deleter.gates.close("write-after-forward")?;
-        let (deleting, making) = (model.at(&deleter.url), model.at(&maker.url));
-        overtake(late_answer, change(&deleting, None), change(&making, Some("New"))).await?.0
-    };
-    let late_answer = world.gateway.gates.close("write-after-forward")?;
-    let (first, ()) = overtake(late_answer, change(&model, Some("Old")), remake).await?;
-    assert_eq!(message(&model).await?.as_deref(), Some("New"));
-    assert!(first.is_err());
+async fn a_raced_tag_without_words_is_acknowledged() -> Result<()> {
+    assert_eq!(make_after_a_slow_deletion("", "").await?, None);
     Ok(())
 }
 
