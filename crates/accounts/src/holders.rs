@@ -13,8 +13,8 @@ use crate::{Accounts, Error, Result, Token, TokenId, Vouched};
 pub(crate) struct Holder {
     /// The legacy hub's id for the account.
     id: String,
-    /// When that was recorded.
-    since: Timestamp,
+    /// When that was recorded. Earlier releases did not say.
+    since: Option<Timestamp>,
 }
 
 impl Record for Holder {
@@ -36,9 +36,9 @@ impl Accounts {
         Ok(self.metadata.get(&self.holder_key(name)).await?.map(|found| found.value.id))
     }
 
-    /// When that id was recorded.
+    /// When that id was recorded, if that is known.
     pub async fn held_since(&self, name: &str) -> Result<Option<Timestamp>> {
-        Ok(self.metadata.get(&self.holder_key(name)).await?.map(|found| found.value.since))
+        Ok(self.metadata.get(&self.holder_key(name)).await?.and_then(|found| found.value.since))
     }
 
     /// Gives a name to the account with this id, unless its holder is no longer the one that was `seen`.
@@ -46,7 +46,7 @@ impl Accounts {
         let key = self.holder_key(name);
         let (holder, version) =
             self.metadata.get(&key).await?.map(|it| (it.value.id, it.version)).unzip();
-        let next = Holder { id: id.to_owned(), since: Timestamp::now() };
+        let next = Holder { id: id.to_owned(), since: Some(Timestamp::now()) };
         let has_passed = holder.as_deref() == Some(id)
             || holder.as_deref() == seen
                 && self.metadata.put_if(&key, version, &next).await?.is_committed();

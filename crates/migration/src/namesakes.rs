@@ -92,8 +92,8 @@ impl Migration {
         let is_late = |it: &Token| it.first_seen_under(name) >= lost.since;
         let id_since = self.accounts.held_since(name).await?;
         // The tokens that showed an id may all have left the organisation since.
-        let has_true_id =
-            id_since.is_some_and(|since| since < lost.since || !tokens.iter().all(is_late));
+        let has_true_id = id_since.is_some_and(|since| since < lost.since)
+            || !tokens.iter().all(is_late) && self.accounts.holder_of(name).await?.is_some();
         // An id is recorded before its token, whose examination may have got no further.
         let has_stray_id = id_since.is_some() && tokens.is_empty();
         // An import is the operator's word.

@@ -4,8 +4,11 @@ use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, Liar, Lie, Lying};
 use lab_driver::{Client, Protocol, Repository};
 use lab_scenarios::eventually;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tessera_metadata::{Key, Record};
 
+use crate::kept_tokens::metadata_of;
 use crate::rights::{
     SHORT_MEMORY, ensure_closed, ensure_readable, import, is_refused, secret, through,
 };
@@ -176,6 +179,29 @@ async fn a_salvage_keeps_the_id_of_an_organisation_whose_members_have_all_left()
     let _moved_in = with_date(&liar, LONG_AGO, |id| id == "acme/old");
     fill(&through(&world, "hf_second", "acme/old").at(&world.legacy.url)).await?;
     ensure_closed(&through(&world, "hf_second", "acme/secret")).await
+}
+
+#[tokio::test]
+async fn an_id_that_an_earlier_release_recorded_is_not_taken_for_older_than_a_loss() -> Result<()> {
+    #[derive(Serialize, Deserialize)]
+    struct UndatedHolder(String);
+
+    impl Record for UndatedHolder {
+        const TABLE: &'static str = "name-holder";
+    }
+
+    let (world, liar) = with_bobs_tokens().await?;
+    let _ids = with_id(&liar, "second");
+    let id = copy_diary(&world).await?;
+    lose_diary(&world).await?;
+    show(&world, "hf_first").await?;
+    let metadata = metadata_of(&world).await?;
+    let key = Key::<UndatedHolder>::new(metadata.partition_of(b"bob")).with("bob");
+    let recorded = metadata.get(&key).await?.context("no id was recorded")?;
+    metadata.put(&key, &recorded.value).await?;
+    world.migrate(&["salvage", "bob/diary", &id]).await?;
+    show(&world, "hf_first").await?;
+    ensure_closed(&through(&world, "hf_first", "bob/diary")).await
 }
 
 #[tokio::test]
