@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
-use tessera_catalog::{Kind, RepositoryName};
+use tessera_catalog::{Kind, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{Credential, Identity, Listed, Probe, Role};
 use tessera_runtime::{ErrorKind, fault};
@@ -324,12 +324,20 @@ impl Migration {
             let Some(caller) = self.accounts.caller(token.id()).await? else { continue };
             for owner in caller.roles().into_keys().chain([token.user]) {
                 // No repository has this name, so a token that is limited to some does not count.
-                if caller.may(Access::Write, &format!("models/{owner}/*"), Origin::Both) {
+                if caller.may(Access::Write, &format!("models/{owner}/*"), Origin::Both)
+                    && !(caller.acts_for_local(&owner) && self.has_namesake(&owner).await?)
+                {
                     owners.remove(&owner);
                 }
             }
         }
         Ok(owners.into_iter().collect())
+    }
+
+    /// Whether a repository under a local account's name belongs to the hub's account of that name alone.
+    async fn has_namesake(&self, local: &str) -> Result<bool> {
+        let is_theirs = |it: &Repository| it.is_from_the_hub() && !it.made_for_local && !it.deleted;
+        Ok(!self.catalog.select(local, 1, is_theirs).await?.is_empty())
     }
 }
 

@@ -139,3 +139,19 @@ async fn verify_lists_the_owners_whose_known_tokens_cannot_write() -> Result<()>
     ensure!(listed().await? == json!(["acme"]));
     Ok(())
 }
+
+#[tokio::test]
+async fn verify_does_not_take_a_local_token_for_that_of_its_namesake_on_the_hub() -> Result<()> {
+    let world = World::start().await?;
+    secret(&world, "lab/one").await?;
+    world.switch_all().await?;
+    for user in ["bob", "dora"] {
+        let token = world.gateway.operator.run(&["token", "create", user, "--new-user"]).await?;
+        through(&world, token.trim(), &format!("{user}/ours")).create(true).await?;
+    }
+    through(&world, BOB, "bob/theirs").at(&world.legacy.url).create(true).await?;
+    world.switch_all().await?;
+    let listed = world.migrate(&["verify"]).await?["owners_without_tokens"].take();
+    ensure!(listed == json!(["bob"]), "it lists {listed}");
+    Ok(())
+}
