@@ -8,8 +8,9 @@
 4. An upload of A, after the same process had uploaded exactly 256 files, and another had then uploaded A and B with the same title.
 5. In 0.36, a stream of `HfFileSystem`, after the same process had downloaded two versions of that path.
 6. One of 960 uploads by twelve threads, each of which wrote A and B in turn. A late reply to another thread can put an older cookie back.
+7. In 2.6 and 2.8, with a 503, a GET without cookies after an overwrite, if any process with that token and agent had downloaded the older version. `HfFileSystem.get_file` sends one after a fork, with Xet off.
 
-**Found by.** Not recorded. It came to light during the work on other fixes.
+**Found by.** Not recorded. It came to light during the work on other fixes. A tester of the fixes found 7, which is the price of [one of them](new_library_without_cookies_misfiles.md).
 
 **Cause.** The guards against [a retry that undoes a commit](retried_folder_upload_undoes_commit.md), [a mixed read](file_system_read_mixes.md) and
 [a misfiled download](library_without_cookies_misfiles.md) go by cookies, and refuse when in doubt.
@@ -18,12 +19,12 @@
 the file before it. 3: a thread that has never been sent a listing is refused only a block that starts where its last one ended. 6: a commit with the title that `upload_file` or
 `delete_file` gives is never taken for a retry, since those calls make none.
 
-**What remains, and why.** 4: a list of 256 files looks like the start of a longer upload, whose next list must not move the cookie. So does an upload that was broken off. 5: that GET is
+**What remains, and why.** 4: a list of 256 files looks like the start of a longer upload, whose next list must not move the cookie. So does an upload that was broken off. 5 and 7: that GET is
 the same as the overtaken download of another thread. 6 remains for other titles. Each is refused once, and succeeds when it is run again. Without the guards, a commit is undone or a wrong file is cached in silence, which is worse.
 
 **Test.** `so_it_can_without_cookies`, `a_first_deletion_is_not_taken_for_a_repeat` and `nor_is_a_single_file_whose_cookie_is_old` in `lab/scenarios/tests/clients/repeats.rs`, and
 `a_pool_of_threads_reads_a_file_that_is_opened_anew_and_does_not_read_on` in `overwrites.rs` beside it.
-`nor_is_the_upload_after_one_of_256_files` and `a_stream_is_served_after_downloads_of_two_versions` are expected to fail.
+`nor_is_the_upload_after_one_of_256_files` and `a_stream_is_served_after_downloads_of_two_versions` are expected to fail, and so is the script `honest_request_is_refused_once`, which shows 7.
 
 **Cost.** One more cookie, and a write of metadata for a process's first upload. A retry that has lost its cookies is missed if its token has meanwhile begun an upload on top of the correction.
 Before 1.0, a thread that never lists can seek into another version. Not measured.

@@ -1,15 +1,14 @@
-# A deletion during a token's trial marked it as limited for good
+# The operator remakes an owner's only repository, and the owner loses his name (open)
 
-**How it showed.** A repository was deleted, made and deleted again while a gateway tried its owner's token on it. None of her repositories
-could switch afterwards.
+**How it showed.** The operator deleted Dan's only repository before its switch, and made it again in Tessera. Dan's legacy token was first shown after that. It got a 404 for that
+repository, and a 403 for a new one. Nothing was lost.
 
-**Found by.** The review of 89b5310.
+**Found by.** A tester of the fixes.
 
-**Cause.** The user was refused, the operator was let in, and the user was refused again. That was taken to show that the repository was
-there throughout.
+**Cause.** By reading alone: after the deletion nothing shows that the name is the hub's, so it is [kept from the hub's tokens](hub_namesake_takes_operators_repository.md) as an unused one would be.
 
-**Fix.** The name must have the same `_id` before and after the refusals.
+**Fix.** None has been tried. The deletion could record the name as shared, but that would give it to whoever registers it after its owner has left.
 
-**Test.** `a_repository_that_is_made_again_during_a_trial_does_not_make_a_token_limited`.
+**Test.** The script `remade_repository_locks_owner_out` is expected to fail.
 
-**Cost.** Two more requests when a token is tried and refused. It was not measured.
+**Cost.** None.
