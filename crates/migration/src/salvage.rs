@@ -29,7 +29,7 @@ use crate::backwards::label;
 use crate::import::{Strand, Wanted};
 use crate::many_refs::scan_imported;
 use crate::purge_index::PurgeIndex;
-use crate::{Error, Migration, Result};
+use crate::{Error, Migration, OldCopies, Result};
 
 /// What a salvaged repository lacks, as far as Tessera knows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -83,7 +83,7 @@ impl Migration {
         hub_is_gone: bool,
     ) -> Result<Salvaged> {
         if let Some(id) = self.half_salvaged(name).await? {
-            let salvaged = self.count_losses(id).await?;
+            let salvaged = self.count_losses(id, name, legacy_id).await?;
             return self.finish_salvage(name, id).await.map(|()| salvaged);
         }
         let hub_is_gone = self.believes_hub_gone(hub_is_gone).await;
@@ -94,7 +94,7 @@ impl Migration {
             return Err(CatalogError::RepositoryExists(name.clone()).into());
         }
         let id = former.record.id;
-        let salvaged = self.count_losses(id).await?;
+        let salvaged = self.count_losses(id, name, legacy_id).await?;
         let is_whole = salvaged.has_history
             && salvaged.lost_commits + salvaged.stale_refs + salvaged.lost_files == 0;
         if !is_whole && !accept_loss {
@@ -188,13 +188,40 @@ impl Migration {
         self.look_again(name).await
     }
 
-    async fn count_losses(&self, repository: RepositoryId) -> Result<Salvaged> {
+    async fn count_losses(
+        &self,
+        repository: RepositoryId,
+        name: &RepositoryName,
+        legacy_id: &str,
+    ) -> Result<Salvaged> {
+        // After a rename on the hub, writes are recorded in the new name's copy alone.
+        let others = self.copies_under_other_names(name, legacy_id).await?;
+        let mut stale_refs = self.stale_refs(repository).await?;
+        for other in &others {
+            stale_refs.extend(self.refs_changed_in(*other, repository).await?);
+        }
         Ok(Salvaged {
             has_history: !self.catalog.refs(repository).await?.is_empty(),
-            lost_commits: self.count_unimported(repository).await?,
-            stale_refs: self.count_stale_refs(repository).await?,
+            lost_commits: self.count_unimported(repository, &others).await?,
+            stale_refs: stale_refs.len() as u64,
             lost_files: self.uncopied_files(repository).await?.len() as u64,
         })
+    }
+
+    async fn copies_under_other_names(
+        &self,
+        than: &RepositoryName,
+        legacy_id: &str,
+    ) -> Result<Vec<RepositoryId>> {
+        let mut copies = Vec::new();
+        for name in OldCopies::new(&self.store, &self.catalog).other_names(legacy_id, than).await? {
+            let (holder, aside) = self.copies_named(&name).await?;
+            let holder = holder.filter(|it| !it.deleted).map(|it| it.record);
+            let records = aside.into_iter().map(|it| it.record).chain(holder);
+            let same = records.filter(|it| it.authority.legacy_id() == Some(legacy_id));
+            copies.extend(same.map(|it| it.id));
+        }
+        Ok(copies)
     }
 
     async fn uncopied_files(&self, repository: RepositoryId) -> Result<Vec<Wanted>> {
@@ -202,22 +229,30 @@ impl Migration {
         self.lacking(repository, strands.map_ok(|(_, it)| it.value.files).try_concat().await?).await
     }
 
-    async fn count_unimported(&self, repository: RepositoryId) -> Result<u64> {
-        let records = self.metadata.scan_all(repository.key::<Acknowledged>());
-        let mut commits: Vec<_> = records.map_ok(|(_, it)| it.value.commit).try_collect().await?;
-        commits.sort_unstable();
-        commits.dedup();
+    async fn count_unimported(
+        &self,
+        repository: RepositoryId,
+        others: &[RepositoryId],
+    ) -> Result<u64> {
+        let mut commits = BTreeSet::new();
+        for copy in others.iter().chain([&repository]) {
+            commits.extend(self.acknowledged_in(*copy).await?.into_iter().map(|it| it.commit));
+        }
+        // An acknowledged commit's record is deleted once the commit is stored, so these come second.
+        for copy in others {
+            let stored = self.metadata.scan_all(copy.key::<Commit>());
+            let stored = stored.map_ok(|(key, _)| Commit::id_in(&key));
+            commits.extend(stored.try_collect::<Vec<_>>().await?);
+        }
         let keys: Vec<_> = commits.into_iter().map(|id| Commit::key(repository, id)).collect();
         Ok(self.metadata.get_many(&keys).await?.iter().filter(|it| it.is_none()).count() as u64)
     }
 
     /// A ref that was made and deleted again counts too, since the order of those writes may be unknown.
-    async fn count_stale_refs(&self, repository: RepositoryId) -> Result<u64> {
+    async fn stale_refs(&self, repository: RepositoryId) -> Result<BTreeSet<RefName>> {
         let imported = scan_imported(&self.metadata, repository).await?;
         let mut stale = BTreeSet::new();
-        let mut records = self.metadata.scan_all(repository.key::<Acknowledged>());
-        while let Some((_, found)) = records.try_next().await? {
-            let Acknowledged { name, commit, .. } = found.value;
+        for Acknowledged { name, commit, .. } in self.acknowledged_in(repository).await? {
             let is_reached = match imported.get(&name) {
                 Some(it) => self.catalog.reaches(repository, it.value.1.commit, commit).await?,
                 None => name == label(commit),
@@ -231,7 +266,41 @@ impl Migration {
         }
         deletions.retain(|name, ended| imported.get(name).is_some_and(|it| it.value.2 < *ended));
         stale.extend(deletions.into_keys());
-        Ok(stale.len() as u64)
+        Ok(stale)
+    }
+
+    /// The refs that `other` has ahead of this copy, or has deleted. Which of the two had the later
+    /// name may be unknown, so this can name too many.
+    async fn refs_changed_in(
+        &self,
+        other: RepositoryId,
+        repository: RepositoryId,
+    ) -> Result<BTreeSet<RefName>> {
+        let acknowledged = self.acknowledged_in(other).await?.into_iter();
+        let mut theirs = Vec::from_iter(acknowledged.map(|it| (it.name, it.commit)));
+        theirs.extend(self.imported_refs(other).await?.into_iter().map(|it| (it.0, it.1.commit)));
+        let (ours, mut changed) = (self.imported_refs(repository).await?, BTreeSet::new());
+        let deleted_here = self.deleted_refs(repository).await?;
+        for (name, commit) in theirs {
+            let is_accounted_for = match ours.get(&name) {
+                Some(head) => self.catalog.reaches(repository, head.commit, commit).await?,
+                None => name == label(commit) || deleted_here.contains(&name),
+            };
+            changed.extend((!is_accounted_for).then_some(name));
+        }
+        let deleted_there = self.deleted_refs(other).await?;
+        changed.extend(deleted_there.into_iter().filter(|name| ours.contains_key(name)));
+        Ok(changed)
+    }
+
+    async fn deleted_refs(&self, copy: RepositoryId) -> Result<BTreeSet<RefName>> {
+        let changes = self.ref_changes(copy, None).await?.into_iter();
+        Ok(changes.filter(|it| it.ended && !it.creates).map(|it| it.name).collect())
+    }
+
+    async fn acknowledged_in(&self, copy: RepositoryId) -> Result<Vec<Acknowledged>> {
+        let records = self.metadata.scan_all(copy.key::<Acknowledged>());
+        Ok(records.map_ok(|(_, it)| it.value).try_collect().await?)
     }
 }
 

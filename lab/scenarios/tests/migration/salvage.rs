@@ -3,9 +3,11 @@
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, Gate, Liar, Lie};
 use lab_driver::{Client, Protocol, Repository};
+use lab_legacy_hub::Quirks;
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{eventually, overtake};
 
+use crate::real_hub::Site;
 use crate::world::{
     NOTE, Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, status, weights,
     write_note,
@@ -98,6 +100,40 @@ async fn a_copy_that_lacks_an_acknowledged_change_of_a_ref_is_not_called_whole()
     ensure_refused(world.migrate(&["salvage", ID, &id]).await, &["3 branches or tags"])?;
     ensure!(world.migrate(&["salvage", ID, &id, "--accept-loss"]).await?["stale_refs"] == 3);
     Ok(())
+}
+
+/// A whole copy under [`ID`], whose repository the hub has renamed, and the hub's id for that.
+async fn renamed_after_its_copy() -> Result<(Site, Repository, String)> {
+    let (site, git) = Site::start(Quirks::default()).await?;
+    git.commit("main").text(NOTE, "first").make()?;
+    site.model.create_branch("side", "main").await?;
+    let id = legacy_id(&site.model).await?;
+    site.migrate(&["start", "--no-switch"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    site.migrate(&["pause"]).await?;
+    site.hub.rename(ID, "ada/new")?;
+    let new = site.ada.model("ada/new");
+    new.info("main").await?;
+    Ok((site, new, id))
+}
+
+#[tokio::test]
+async fn a_copy_that_lacks_writes_to_its_new_name_is_not_called_whole() -> Result<()> {
+    let (site, new, id) = renamed_after_its_copy().await?;
+    new.create_tag("v1", "main").await?;
+    new.delete_branch("side").await?;
+    write_note(&new, "second").await?;
+    new.at(&site.hub.url).delete().await?;
+    let lacks = ["1 acknowledged commits", "3 branches or tags"];
+    ensure_refused(site.migrate(&["salvage", ID, &id]).await, &lacks)
+}
+
+#[tokio::test]
+async fn a_copy_is_whole_if_nothing_was_written_to_its_new_name() -> Result<()> {
+    let (site, new, id) = renamed_after_its_copy().await?;
+    new.at(&site.hub.url).delete().await?;
+    site.migrate(&["salvage", ID, &id]).await?;
+    ensure_file(&site.model, "main", NOTE, b"first").await
 }
 
 const LARGE: &str = "large.bin";
