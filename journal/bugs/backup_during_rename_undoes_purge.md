@@ -9,8 +9,8 @@ A backup could also have the incarnation and not its entry. An upload there then
 
 **Fix.** A holder ends a purge only if it has a `Purges` record, which is written with every tombstone and every inherited ending (`migration/src/purge_index.rs`). A backup copies the lists after the repositories.
 
-**What remains.** An heir is given 100 purges in each transaction. If a repository has more, and the heir's partition is copied between two of those transactions, the later purges would still count as ended. That is read from the code, and has not been seen.
+An heir is given 100 purges in each transaction, and a backup could copy it between two of those. So a new heir has an `Inheriting` record until the last, and ends no purge while that stands.
 
-**Test.** `a_purge_stands_although_the_backup_has_missed_the_new_name` and `an_upload_ends_a_purge_under_a_name_that_came_during_the_backup` in `lab/scenarios/tests/migration/renames_in_backups.rs`.
+**Test.** `a_purge_stands_although_the_backup_has_missed_the_new_name`, `a_purge_stands_although_the_backup_has_only_some_of_the_new_names_tombstones` and `an_upload_ends_a_purge_under_a_name_that_came_during_the_backup` in `lab/scenarios/tests/migration/renames_in_backups.rs`.
 
-**Cost.** A backup makes one more scan of each partition. Not measured.
+**Cost.** A backup makes one more scan of each partition, and a new name reads one more key for each holder of a purge. Not measured.

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::EarlyPurge;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version, Versioned};
+use tessera_runtime::fault;
 use tessera_store::{Purged, Purges, RepositoryId, Retired, Store};
 
 use crate::{Error, Migration, Result};
@@ -37,6 +38,15 @@ struct PurgedIn(Vec<RepositoryId>);
 
 impl Record for PurgedIn {
     const TABLE: &'static str = "migration-purged-in";
+}
+
+/// Stands while a new heir has been given only some of its tombstones. A backup may copy the heir
+/// just then, and the index when that names it for all of them.
+#[derive(Serialize, Deserialize)]
+struct Inheriting;
+
+impl Record for Inheriting {
+    const TABLE: &'static str = "migration-inheriting";
 }
 
 impl Migration {
@@ -92,7 +102,13 @@ impl<'a> PurgeIndex<'a> {
     ) -> Result<()> {
         let metadata = self.store.metadata();
         let entries: Vec<_> = metadata.scan_all(self.prefix.clone()).try_collect().await?;
-        for batch in entries.chunks(FILES_AT_ONCE) {
+        let batches = entries.len().div_ceil(FILES_AT_ONCE);
+        // One that has purged before may be the only one that knows of an upload, and must go on saying so.
+        let is_new = batches > 1 && metadata.get(&heir.key::<Purges>()).await?.is_none();
+        for (batch, number) in entries.chunks(FILES_AT_ONCE).zip(1..) {
+            if number > 1 {
+                fault::gate("heir-between-batches").await;
+            }
             let mut index = Transaction::new(self.prefix.partition());
             let (mut inherited, mut ended) = (BTreeMap::new(), Vec::new());
             for (key, Versioned { value: PurgedIn(holders), version }) in batch {
@@ -121,6 +137,11 @@ impl<'a> PurgeIndex<'a> {
             for sha256 in &ended {
                 changes.delete(&Purged::key(heir, sha256));
             }
+            if number == batches {
+                changes.delete(&heir.key::<Inheriting>());
+            } else if is_new {
+                changes.put(&heir.key(), &Inheriting);
+            }
             for transaction in [changes, index].into_iter().filter(|it| !it.is_empty()) {
                 if !metadata.commit(transaction).await?.is_committed() {
                     return Err(Error::Contended);
@@ -145,7 +166,8 @@ impl<'a> PurgeIndex<'a> {
 
     /// The first holder that has the tombstone, if the purge still stands. An upload removes a
     /// tombstone, and so ends the purge. One that was cleared with its incarnation says nothing.
-    /// Nor does an heir that has never purged anything: a restore has lost what it was given.
+    /// Nor does an heir that has never purged anything, or is still inheriting: a restore may have lost
+    /// what it was given.
     async fn witness_to(
         &self,
         sha256: Sha256,
@@ -154,10 +176,15 @@ impl<'a> PurgeIndex<'a> {
         let mut witness = None;
         for holder in holders {
             let tombstone = Purged::key(*holder, &sha256);
-            let keys = (tombstone, holder.key::<Purges>(), holder.key::<Retired>());
+            let keys = (
+                tombstone,
+                holder.key::<Purges>(),
+                holder.key::<Retired>(),
+                holder.key::<Inheriting>(),
+            );
             match self.store.metadata().get_together(keys).await? {
                 (Some(_), ..) => witness = witness.or(Some(*holder)),
-                (None, Some(_), None) => return Ok(None),
+                (None, Some(_), None, None) => return Ok(None),
                 (None, ..) => {}
             }
         }

@@ -1,12 +1,12 @@
 //! A repository that has had a purge gets a new name while a backup runs, and that is restored.
 
 use std::fs;
+use std::process::Stdio;
 
 use anyhow::{Result, ensure};
 use lab_cluster::Gates;
 use lab_driver::{Protocol, Repository};
 use lab_legacy_hub::Quirks;
-use lab_scenarios::overtake;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Metadata, Partition};
 
@@ -20,8 +20,9 @@ fn is_copied_first(key: &[u8]) -> bool {
 }
 
 /// Purges a file, and renames its repository. Either the index of the purge or the new name lies in
-/// the partition that is copied first, and that name is first used just afterwards.
-async fn restored(is_the_index_first: bool) -> Result<(Site, Repository)> {
+/// the partition that is copied first, and that name is first used just afterwards. If `earlier` other
+/// files have been purged too, it is first used just before, and has inherited only some of those.
+async fn restored(is_the_index_first: bool, earlier: usize) -> Result<(Site, Repository)> {
     let (mut site, _) = Site::start(Quirks::real_hub()).await?;
     let mut names = (0..).map(|number| format!("ada/model{number}"));
     let (old, git) = loop {
@@ -34,7 +35,9 @@ async fn restored(is_the_index_first: bool) -> Result<(Site, Repository)> {
         }
     };
     git.commit("main").large(WEIGHTS, &weights(0)).make()?;
-    old.purge(&first_large_file(&old).await?).await?;
+    let mut files = Vec::from_iter((0..earlier).map(|number| format!("{number:064x}")));
+    files.push(first_large_file(&old).await?);
+    old.purge_all(&files).await?;
     let is_wanted =
         |name: &String| is_copied_first(format!("models/{name}").as_bytes()) != is_the_index_first;
     let new = site.ada.model(&names.find(is_wanted).expect("they never end"));
@@ -47,7 +50,25 @@ async fn restored(is_the_index_first: bool) -> Result<(Site, Repository)> {
     let mut create = site.node.operator.command(&backup("create"))?;
     create.env("TESSERA_GATES", gates.folder());
     let gate = gates.close("backup-after-pass")?;
-    let created = overtake(gate, async { create.output().await }, ensure_purged(&new)).await?.0?;
+    let between = site.node.gates.close("heir-between-batches")?;
+    let first_use = async {
+        if earlier == 0 {
+            gate.reached().await?;
+        }
+        ensure_purged(&new).await
+    };
+    let begin = async {
+        if earlier > 0 {
+            between.reached().await?;
+        }
+        let running = create.stdout(Stdio::null()).kill_on_drop(true).spawn()?;
+        gate.reached().await?;
+        between.open();
+        Ok(running)
+    };
+    let ((), running) = tokio::try_join!(first_use, begin)?;
+    gate.open();
+    let created = running.wait_with_output().await?;
     ensure!(created.status.success(), "{created:?}");
 
     site.node.process.kill();
@@ -64,13 +85,20 @@ async fn restored(is_the_index_first: bool) -> Result<(Site, Repository)> {
 
 #[tokio::test]
 async fn a_purge_stands_although_the_backup_has_missed_the_new_name() -> Result<()> {
-    let (mut site, new) = restored(false).await?;
+    let (mut site, new) = restored(false, 0).await?;
+    site.before_and_after(async |_| ensure_purged(&new).await).await
+}
+
+#[tokio::test]
+async fn a_purge_stands_although_the_backup_has_only_some_of_the_new_names_tombstones() -> Result<()>
+{
+    let (mut site, new) = restored(false, 100).await?;
     site.before_and_after(async |_| ensure_purged(&new).await).await
 }
 
 #[tokio::test]
 async fn an_upload_ends_a_purge_under_a_name_that_came_during_the_backup() -> Result<()> {
-    let (site, new) = restored(true).await?;
+    let (site, new) = restored(true, 0).await?;
     ensure_purged(&new).await?;
     new.push(Protocol::WholeFile, "main", "again", weights(0)).await?;
     site.hub.rename(new.id(), "ada/third")?;
