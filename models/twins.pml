@@ -8,6 +8,7 @@
  * of the object, where until then those bytes were only inline. */
 bool is_on_branch, is_purged, is_acknowledged;
 bool is_object = true, has_begun;
+bool is_noted;            /* a branch is on its way to the legacy hub; no timer ends that here */
 byte added;               /* the version of the record that the commit rewrites */
 
 active proctype commit() {
@@ -21,6 +22,10 @@ active proctype commit() {
        added++
 #endif
      }
+  :: /* The legacy hub makes such a branch. */
+     atomic { is_noted = true; added++ };
+     atomic { if :: !is_purged -> is_on_branch = true :: else -> goto done fi };
+     atomic { is_noted = false; added++ }
   :: /* After the switch, one transaction does it all. */
      atomic { is_on_branch = true; is_purged = false; added++ }
   :: /* Before it, the legacy hub makes the commit. */
@@ -35,7 +40,8 @@ active proctype commit() {
      added++;
 #endif
   fi;
-  is_acknowledged = true
+  is_acknowledged = true;
+done: skip
 }
 
 active proctype purge() {
@@ -53,6 +59,9 @@ active proctype purge() {
 search:
 #ifndef BUG_SEARCH_BEFORE_VERSION
   seen = added;
+#endif
+#ifndef BUG_BRANCH_UNAWAITED
+  !is_noted;
 #endif
   if :: is_on_branch -> goto done :: else fi;
 #ifdef BUG_SEARCH_BEFORE_VERSION

@@ -6,8 +6,8 @@
 //! Invariant (saved): a commit rewrites [`InlineAdded`] before it is acknowledged, and a purge is made
 //! only if that has not changed since it searched the branches. A forwarded commit lands before it
 //! can do that, so it then looks for tombstones. One of the two always sees the other.
-//! A new branch rewrites that record too. And a file that was no object, and so needed no search, is
-//! purged only if it still is none.
+//! A new branch rewrites that record too. A forwarded one does so before it is sent, and a search waits
+//! for it to land. And a file that was no object, and so needed no search, is purged only if it still is none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -177,6 +177,10 @@ impl Hub {
         let purged = hold(|| self.store.purged(repository.id, &hashes)).await?;
         let live = objects.clone().into_iter().zip(purged).filter(|(_, purged)| !purged);
         let mut live: Sizes = live.map(|(object, _)| object).collect();
+        // A branch that is noted any later changes one of those versions.
+        if let Some(forwarding) = self.forwarding_for(Some(repository))? {
+            hold(|| forwarding.migration.await_noted_writes(&repository.name)).await?;
+        }
         while !live.is_empty()
             && let Some(Twin { sha256, branch, path }) =
                 self.find_twin(caller, repository, &live).await?

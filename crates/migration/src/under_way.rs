@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_metadata::{Key, Record, Transaction, Version};
-use tessera_runtime::{Timestamp, random};
+use tessera_runtime::{Timestamp, fault, random};
 use tokio::time::{Instant, sleep};
 
 use crate::authority::is_sealed;
@@ -72,11 +72,12 @@ impl Migration {
     }
 
     /// Waits for the writes that have been noted until now.
-    pub(crate) async fn await_noted_writes(&self, name: &RepositoryName) -> Result<()> {
+    pub async fn await_noted_writes(&self, name: &RepositoryName) -> Result<()> {
         let began = Instant::now();
         let notes: Vec<_> =
             self.metadata.scan_all(self.by_name::<UnderWay>(name)).try_collect().await?;
         for (key, note) in notes {
+            fault::gate("noted-write-before-wait").await;
             while self.metadata.get(&key).await?.is_some() {
                 if Timestamp::now() < note.value.until && began.elapsed() < LIFETIME {
                     sleep(POLL).await;

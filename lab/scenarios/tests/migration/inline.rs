@@ -305,6 +305,41 @@ async fn a_purge_finds_a_twin_on_a_branch_that_is_made_after_its_search() -> Res
 }
 
 #[tokio::test]
+async fn a_purge_waits_for_a_branch_that_is_on_its_way() -> Result<()> {
+    let world = World::start().await?;
+    let (model, gates) = (world.old_model(ID).await?, &world.gateway.gates);
+    let old = write_note(&model, "twin").await?;
+    let object = model.push(Protocol::WholeFile, "main", NOTE, &b"twin"[..]).await?.pointer;
+    write_note(&model, "newer").await?;
+    let (sending, landed) =
+        (gates.close("write-before-forward")?, gates.close("write-after-forward")?);
+    let (waiting, searched) =
+        (gates.close("noted-write-before-wait")?, gates.close("purge-before-tombstones")?);
+    // The branch lands once the purge has got as far as it can, and is recorded only after the purge.
+    let purge = async {
+        sending.reached().await?;
+        let land = async {
+            tokio::select! {
+                reached = waiting.reached() => reached?,
+                reached = searched.reached() => reached?,
+            }
+            sending.open();
+            landed.reached().await?;
+            ensure_file(&model, "restored", NOTE, b"twin").await?;
+            drop((waiting, searched));
+            anyhow::Ok(())
+        };
+        let purge = async { Ok(status(model.purge(&object.sha256).await)) };
+        let (answer, ()) = tokio::try_join!(purge, land)?;
+        landed.open();
+        anyhow::Ok(answer)
+    };
+    let create = async { Ok(model.create_branch("restored", &old).await?) };
+    assert_eq!(tokio::try_join!(purge, create)?.0, 409);
+    ensure_file(&model, "restored", NOTE, b"twin").await
+}
+
+#[tokio::test]
 async fn a_purge_spares_a_twin_whose_object_is_uploaded_after_its_search() -> Result<()> {
     let world = World::start().await?;
     let model = world.old_model(ID).await?;
