@@ -11,7 +11,17 @@ but its file read 404. After the switch the same order brings an inline file bac
 
 **What remains.** A purge may still come while the attempt that lands is on its way. It then counts as later than the commit, and takes its file, although a reader may see the old head after that purge.
 The legacy hub knows nothing of tombstones, so it cannot refuse that attempt. Nor can the gateway tell afterwards which came first, so to bring the file back could undo a later purge.
-Purges could wait for every commit that is on its way, at the price of a record for each. That has not been tried.
+The order "commit, then purge" explains every answer but that reader's, whose read began after the purge had been acknowledged.
+
+**Tried, and undone.** Both tries had the gateway look for new tombstones once its commit had landed. Both failed `a_commit_that_has_landed_does_not_bring_its_file_back_a_second_time`,
+in which the commit lands first, and which the gateway cannot tell from this case.
+
+- *Bring the file back.* The script then holds, but a purge that truly came after the commit is undone. A leaked secret would be served again.
+- *Answer with a 503.* Nothing false is acknowledged, but the commit stands without its file all the same. A commit that truly came first gets that 503 too, with no fault anywhere,
+  and a client that sends it again undoes the purge.
+
+**Not tried.** A purge could wait for commits on their way, [as it does for branches](purge_misses_new_twin.md), at the price of two writes for each commit. That wait must end, since a gateway
+may be dead, so it would only narrow the gap. To close it, the purge would have to record where every branch stood, from a hub whose reads may be stale.
 
 **Test.** `a_commit_that_is_sent_again_heeds_a_purge_that_has_come_meanwhile`. `known-issues/lost/purge_passes_commit_on_its_way.py` shows what remains, and is expected to fail.
 
