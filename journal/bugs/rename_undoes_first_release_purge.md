@@ -6,11 +6,11 @@
 
 **Cause.** A new name inherits purges through an index, which that version did not keep.
 
-**Fix.** Each node that has a legacy hub enters such purges in the index when it starts, in the background (`migration/src/unindexed_purges.rs`). A node that finds a name redirected does so before the new name gets its record.
+**Fix.** Each node that has a legacy hub enters such purges in the index when it starts, in the background (`migration/src/unindexed_purges.rs`).
 
-**What remains.** If the new name is used before any node of this release has got to the purge, the file comes back as it did under version 0.1. No node purges it there afterwards, since somebody may have uploaded it again; no way to tell that was tried.
+**What remains.** If the repository is renamed before any node of this release has got to the purge, the file comes back as it did under version 0.1. No node purges it there afterwards, since somebody may have uploaded it again. To do so for a new name that has no record yet was tried, and undone, because it [lost a file](upgrade_revives_ended_purge.md).
 The script `rename_undoes_first_release_purge` shows that.
 
-**Test.** `a_purge_of_version_0_1_follows_a_rename_that_is_seen_under_the_old_name` and `a_purge_of_version_0_1_follows_any_rename_once_a_node_has_started` in `lab/scenarios/tests/migration/unindexed_purges.rs`.
+**Test.** `a_purge_of_version_0_1_follows_any_rename_once_a_node_has_started` in `lab/scenarios/tests/migration/unindexed_purges.rs`.
 
 **Cost.** At its start a node scans one table of each partition, looks up each repository that has had a purge, and reads the tombstones of those that have not switched. Not measured.

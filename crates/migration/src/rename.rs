@@ -124,10 +124,6 @@ pub(crate) async fn follow_rename(migration: &Migration, old: &Repository) -> Re
     let is_the_same = |new: &Repository| is_legacy(new) && new.authority.legacy_id() == legacy_id;
     let mut new = migration.catalog.lookup(&alias.to).await?;
     if new.as_ref().is_none_or(|new| new.deleted) {
-        // Under any other name, a file may have been uploaded again without the index's knowledge.
-        if copies.names(old).await?.is_empty() {
-            Box::pin(migration.index_earlier_purges_of(old)).await?;
-        }
         new = Box::pin(migration.reconcile(&alias.to)).await?;
     }
     // Its job does this too, but the operator may have dropped the old copy by then.

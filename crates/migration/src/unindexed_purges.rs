@@ -3,8 +3,8 @@
 //! Nothing leads from a new name to a copy of that version's, so this cannot wait for a rename. Each
 //! node does it when it starts. The last node to be upgraded therefore finds all such purges.
 //!
-//! Invariant (saved): a purge is entered only while its copy is the repository's latest. A later
-//! copy has not inherited it, so the index would not learn of an upload there that has ended it.
+//! Invariant (saved): a purge is entered only while the legacy hub shows its copy's name. A copy under
+//! a later name has not inherited it, so the index would not learn of an upload there that has ended it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -55,7 +55,7 @@ impl Migration {
         if self.unindexed_purges(&ours).await?.is_empty() {
             return Ok(());
         }
-        // If it has been renamed already, `follow_rename` sees to its purges.
+        // That version filed no names, so nothing says what has been uploaded under a later one.
         match self.has_left(&ours).await {
             Ok(false) => self.index_earlier_purges_of(&ours).await,
             Ok(true) | Err(Error::OtherIncarnation(_)) => Ok(()),
@@ -63,8 +63,7 @@ impl Migration {
         }
     }
 
-    /// The same for one copy, which must be its repository's latest.
-    pub(crate) async fn index_earlier_purges_of(&self, copy: &Repository) -> Result<()> {
+    async fn index_earlier_purges_of(&self, copy: &Repository) -> Result<()> {
         for sha256 in self.unindexed_purges(copy).await? {
             self.purge_index_of(copy).add_earlier(copy.id, &sha256).await?;
         }

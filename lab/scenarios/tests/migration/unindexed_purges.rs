@@ -39,20 +39,31 @@ async fn purged_as_of_old() -> Result<(Site, Metadata)> {
     site.model.purge(&first_large_file(&site.model).await?).await?;
     let engine = SqliteEngine::open(site.node.data().join("metadata.sqlite"))?;
     let metadata = Metadata::open(Arc::new(engine), 16).await?.0;
+    forget_what_is_new(&metadata).await?;
+    Ok((site, metadata))
+}
+
+async fn forget_what_is_new(metadata: &Metadata) -> Result<()> {
     for partition in metadata.partitions() {
         metadata.delete_all(Key::<PurgedIn>::new(partition)).await?;
         metadata.delete_all(Key::<EarlyPurge>::new(partition)).await?;
         metadata.delete_all(Key::<KnownAs>::new(partition)).await?;
     }
-    Ok((site, metadata))
+    Ok(())
 }
 
 #[tokio::test]
-async fn a_purge_of_version_0_1_follows_a_rename_that_is_seen_under_the_old_name() -> Result<()> {
-    let (mut site, _) = purged_as_of_old().await?;
-    site.hub.rename(ID, "ada/new")?;
+async fn a_purge_that_an_upload_has_ended_under_version_0_1_stays_ended() -> Result<()> {
+    let (mut site, metadata) = purged_as_of_old().await?;
+    site.hub.rename(ID, "ada/second")?;
+    site.ada.model("ada/second").push(Protocol::WholeFile, "main", "again", weights(0)).await?;
+    forget_what_is_new(&metadata).await?;
+    site.hub.rename("ada/second", "ada/third")?;
     redirect(&site.ada, reqwest::Method::GET, &format!("/api/models/{ID}")).await?;
-    site.before_and_after(async |site| ensure_purged(&site.ada.model("ada/new")).await).await
+    site.before_and_after(async |site| {
+        ensure_file(&site.ada.model("ada/third"), "main", "again", &weights(0)).await
+    })
+    .await
 }
 
 #[tokio::test]
