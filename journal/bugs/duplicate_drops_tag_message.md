@@ -6,7 +6,7 @@
 
 **Cause.** The refs were read before the files were copied, and the messages afterwards.
 
-**Fix.** Each tag is read together with its message, at the start (`catalog/src/copied_refs.rs`).
+**Fix.** Each tag is read together with its message, at the start (`catalog/src/copied_refs.rs`). At first that [mixed two moments](duplicate_mixes_two_moments.md).
 
 **Test.** `a_tag_that_is_made_again_meanwhile_is_copied_with_the_message_that_it_had` in `lab/scenarios/tests/store/duplicates.rs`.
 

@@ -1,18 +1,23 @@
 //! The refs that a duplicate takes from its source, and the messages of the tags among them.
 //!
-//! Invariant (saved): a tag and its message are read at one instant, so the copy has no tag that
-//! its source never had.
+//! Invariant (saved): all heads come from one scan, and a message counts only if it was read together
+//! with the version of its tag that this scan saw. So the copy has no tag that its source never had.
 
-use tessera_metadata::Transaction;
-use tessera_runtime::charge;
+use std::collections::BTreeMap;
+
+use tessera_metadata::{Transaction, Version};
+use tessera_runtime::{charge, fault};
 use tessera_store::RepositoryId;
 
 use crate::tag_message::key;
 use crate::tree::is_half_full;
-use crate::{Catalog, Head, RefName, Result, TagMessage};
+use crate::{Catalog, Error, Head, MAX_ATTEMPTS, RefName, Result, TagMessage};
 
 /// A message may have 128 KiB.
 const TAGS_AT_ONCE: usize = 16;
+
+/// Each tag's message, and the version that the tag's own record had at that instant.
+type Messages = BTreeMap<RefName, (Version, Option<TagMessage>)>;
 
 /// A repository's branches and tags.
 #[derive(Clone, Default)]
@@ -25,28 +30,47 @@ pub struct CopiedRefs {
 impl Catalog {
     /// Reads what [`Self::seed_copied_refs`] writes.
     pub async fn refs_to_copy(&self, from: RepositoryId) -> Result<CopiedRefs> {
-        let (mut refs, mut tags) = (CopiedRefs::default(), Vec::new());
-        for (name, head) in self.refs(from).await? {
-            match name {
-                RefName::Branch(_) => refs.heads.push((name, head)),
-                RefName::Tag(_) => tags.push(name),
-                RefName::Other(_) => {}
+        // They are kept from try to try, so that a busy tag has to stand still for one read only.
+        let mut messages = Messages::new();
+        for _ in 0..MAX_ATTEMPTS {
+            let mut refs = self.versioned_refs(from).await?;
+            refs.retain(|(name, ..)| !matches!(name, RefName::Other(_)));
+            fault::gate("duplicate-after-refs").await;
+            self.read_messages(from, &unread(&refs, &messages), &mut messages).await?;
+            if !unread(&refs, &messages).is_empty() {
+                continue;
             }
+            let mut copied = CopiedRefs::default();
+            for (name, head, _) in refs {
+                // Even one with no words is needed: it parts the tag from an earlier tag's object.
+                if let Some((_, Some(message))) = messages.remove(&name) {
+                    copied.messages.push((name.short().to_owned(), message));
+                }
+                copied.heads.push((name, head));
+            }
+            return Ok(copied);
         }
+        Err(Error::Contended)
+    }
+
+    async fn read_messages(
+        &self,
+        from: RepositoryId,
+        tags: &[&RefName],
+        messages: &mut Messages,
+    ) -> Result<()> {
         for batch in tags.chunks(TAGS_AT_ONCE) {
             let keys = batch.iter().map(|tag| (tag.key(from), key(from, tag.short())));
             let records = self.metadata.get_together(Vec::from_iter(keys)).await?;
-            for (tag, (record, message)) in batch.iter().zip(records) {
-                let Some(head) = record.and_then(|it| it.value.0) else { continue };
-                refs.heads.push((tag.clone(), head));
-                // Even one with no words is needed: it parts the tag from an earlier tag's object.
-                if let Some(message) = message.map(|it| it.value) {
-                    charge(message.text.len()).await;
-                    refs.messages.push((tag.short().to_owned(), message));
-                }
+            for (&tag, (record, message)) in batch.iter().zip(records) {
+                let (Some(record), message) = (record, message.map(|it| it.value)) else {
+                    continue;
+                };
+                charge(message.as_ref().map_or(0, |it| it.text.len())).await;
+                messages.insert(tag.clone(), (record.version, message));
             }
         }
-        Ok(refs)
+        Ok(())
     }
 
     /// Gives a pending incarnation these refs, with their messages.
@@ -61,4 +85,12 @@ impl Catalog {
         }
         self.seed_refs(to, &refs.heads).await
     }
+}
+
+/// The tags whose messages have not been read at the version that `refs` has.
+fn unread<'a>(refs: &'a [(RefName, Head, Version)], messages: &Messages) -> Vec<&'a RefName> {
+    let tags = refs.iter().filter(|(name, ..)| matches!(name, RefName::Tag(_)));
+    tags.filter(|(tag, _, version)| messages.get(tag).is_none_or(|(read, _)| read != version))
+        .map(|(tag, ..)| tag)
+        .collect()
 }

@@ -5,7 +5,7 @@
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_metadata::{Key, Record, Transaction, Version};
 use tessera_runtime::Timestamp;
 use tessera_store::{Precedence, RepositoryId, Retired};
 
@@ -65,10 +65,19 @@ impl RefName {
 impl Catalog {
     /// A repository's branches, then its tags and then its other refs, each by name.
     pub async fn refs(&self, repository: RepositoryId) -> Result<Vec<(RefName, Head)>> {
+        let refs = self.versioned_refs(repository).await?;
+        Ok(refs.into_iter().map(|(name, head, _)| (name, head)).collect())
+    }
+
+    /// The same, each with the version of its record.
+    pub(crate) async fn versioned_refs(
+        &self,
+        repository: RepositoryId,
+    ) -> Result<Vec<(RefName, Head, Version)>> {
         let records = self.metadata.scan_all(repository.key::<Ref>());
         let live = records.try_filter_map(|(key, record)| async move {
             tessera_runtime::charge(key.suffix().len() + 2 * size_of::<(RefName, Head)>()).await;
-            Ok(record.value.0.map(|head| (RefName::in_key(&key), head)))
+            Ok(record.value.0.map(|head| (RefName::in_key(&key), head, record.version)))
         });
         Ok(live.try_collect().await?)
     }

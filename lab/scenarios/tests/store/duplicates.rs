@@ -64,6 +64,30 @@ async fn a_tag_that_is_made_again_meanwhile_is_copied_with_the_message_that_it_h
 }
 
 #[tokio::test]
+async fn a_copy_has_its_branches_and_its_tags_from_one_moment() -> Result<()> {
+    let (scene, copy) = start().await?;
+    let tag = async |message: &str| {
+        let tag = json!({ "tag": "latest", "message": message });
+        anyhow::Ok(scene.ada.post(&scene.model.api("tag/main"), &tag).await?)
+    };
+    let refs_of = async |model: &Repository| {
+        anyhow::Ok(scene.ada.get(&model.api("refs?include_messages=1")).await?)
+    };
+    tag("the old notes").await?;
+    let before = refs_of(&scene.model).await?;
+    let gate = scene.node.gates.close("duplicate-after-refs")?;
+    let publish = async {
+        scene.model.push(Protocol::Xet, "main", "later", noise(2, MIB)).await?;
+        scene.model.delete_tag("latest").await?;
+        tag("the new notes").await
+    };
+    assert_eq!(overtake(gate, duplicate(&scene), publish).await?.0?, 200);
+    let (copied, after) = (refs_of(&copy).await?, refs_of(&scene.model).await?);
+    assert!(copied == before || copied == after, "the source never had {copied}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn what_the_source_purged_is_not_purged_from_a_repository_made_meanwhile() -> Result<()> {
     let (scene, copy) = start().await?;
     let leaked = scene.model.push(Protocol::Xet, "main", "leaked", noise(2, MIB)).await?.pointer;
