@@ -98,7 +98,7 @@ impl Client {
         let total_bytes = files.iter().map(|file| file.size).sum();
         let count = files.len();
         let (large, inline) = selection::sort(self, repository, &push.branch, files).await?;
-        finished::check_closed(push, &large).await?;
+        let were_closed = finished::check_closed(push, &large).await;
         self.progress().expect(total_bytes);
 
         let mut changes = Vec::new();
@@ -113,6 +113,8 @@ impl Client {
                 .extend(large.iter().zip(hashes).map(|(file, sha256)| Change::large(file, sha256)));
             upload = Some(finished);
         }
+        // It fails only now, so that the next run need not send again what was already written.
+        were_closed?;
         let (commit, changed) =
             commit::commit(self, repository, push, (&large, &inline), &changes).await?;
         if let Some(upload) = upload {
