@@ -113,6 +113,8 @@ impl Hub {
         }
         self.purge_unsearched(caller, &repository, &others).await?;
         if let Some(migration) = migration {
+            // It may have left every file, as uploaded since. Only a copy that has purged can say so.
+            self.store.mark_as_purged_in(repository.id).await?;
             for copy in hold(|| migration.prepare_other_copies(&repository, files)).await? {
                 self.store.purge(copy, files).await?;
                 self.served.forget(copy);

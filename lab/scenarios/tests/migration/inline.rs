@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use lab_cluster::Lie;
 use lab_driver::{Client, Content, Edit, Protocol};
+use lab_legacy_hub::Quirks;
 use lab_scenarios::overtake;
 
+use crate::real_hub::Site;
 use crate::world::{
     ADA, NOTE, Setup, WEIGHTS, World, ensure_file, first_large_file, status, weights, write_note,
 };
@@ -357,6 +359,26 @@ async fn a_purge_spares_a_twin_whose_object_is_uploaded_after_its_search() -> Re
         ensure_file(&model, "main", NOTE, text.as_bytes()).await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_file_that_a_purge_has_spared_outlasts_the_next_rename() -> Result<()> {
+    let (site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").text(NOTE, "spared").make()?;
+    site.model.commit("main", &[Edit::Inline("first", b"1")]).await?;
+    site.hub.rename(ID, "ada/second")?;
+    site.model.info("main").await.ok();
+    let model = site.ada.model("ada/second");
+    model.commit("main", &[Edit::Inline("second", b"2")]).await?;
+
+    let content = Content::from(&b"spared"[..]);
+    let object = content.pointer().await;
+    let upload = async { Ok(model.upload(Protocol::WholeFile, "main", &object, &content).await?) };
+    let searched = site.node.gates.close("purge-before-tombstones")?;
+    overtake(searched, model.purge(&object.sha256), upload).await?.0?;
+    model.push(Protocol::WholeFile, "main", "large", &b"spared"[..]).await?;
+    site.hub.rename("ada/second", "ada/third")?;
+    ensure_file(&site.ada.model("ada/third"), "main", "large", b"spared").await
 }
 
 #[tokio::test]
