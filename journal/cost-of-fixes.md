@@ -39,4 +39,29 @@ On 75be7d3, three runs at 24 Gb/s were late too, where three of 89b5310 were on 
 | Migrated, all new | 0.57, 0.64, 0.49 | 0.49, 0.46, 0.37 | 0.81 | 0.91 |
 | Migrated, 75% shared | 0.59, 0.60, 0.63 | 0.57, 0.51, 0.51 | 0.86 | 0.79 |
 
-The few fixes after acebe437 touch only duplicates, ignored files and retried commits, which none of these benchmarks has.
+## After the later fixes
+
+89b5310 and 21932a5 ran in turn in the same way, three times each. **The embedded main job is still just late at 12 Gb/s.** In each run, 7 of its 707 pulls
+were late, all of files that are still on the legacy hub. Higher loads and the cluster were not timed again.
+
+| `tessera-lab bench --gbps 12 --seconds 10 --seed 7` | 89b5310 | 21932a5 | Ratio |
+|---|---|---|---|
+| Pulls on time by the worse protocol | 100, 100, 100% | 98.9, 98.9, 98.9% | |
+| Ranges of files that have not switched, on time | 100, 100, 100% | 95.6, 95.6, 95.6% | |
+| Their time at p99, ms | 27, 29, 29 | 259, 286, 270 | **9.5** |
+| Gb/s for each busy core | 4.34, 3.85, 3.90 | 3.38, 3.26, 3.28 | **0.84** |
+
+| `tessera-lab measure stream --size 2GB` | 89b5310 | 21932a5 | Ratio | For each busy core |
+|---|---|---|---|---|
+| Pushed, all new | 0.67, 0.69, 0.62 | 0.64, 0.63, 0.61 | 0.94, within the noise | 0.88 |
+| Pushed, 75% shared | 0.60, 0.58, 0.59 | 0.66, 0.63, 0.58 | 1.07, within the noise | 1.03 |
+| Migrated, all new | 0.57, 0.61, 0.60 | 0.52, 0.50, 0.47 | 0.83 | 0.88 |
+| Migrated, 75% shared | 0.66, 0.70, 0.71 | 0.54, 0.54, 0.53 | **0.77** | 0.73 |
+| The same, by a node that has one core | 0.31, 0.33, 0.34 | 0.26, 0.24, 0.24 | **0.75** | |
+
+Every migration was slower than the slowest of its kind on 89b5310. A node that has one core misses its target of 0.3, which 89b5310 met in all three runs.
+
+Two ratios are lower than those of acebe437: that for each busy core in the main job (0.84, against 0.94 at 24 Gb/s), and that of a shared migration
+(0.77, against 0.86). The two commits did not run side by side, so this does not show that the later fixes are the cause.
+
+The fixes after 21932a5 touch purges, tags, duplicates, salvage, names and `tessera push`, and were not timed.
