@@ -12,4 +12,4 @@
 **Test.** `a_copy_that_lacks_writes_to_its_new_name_is_not_called_whole` and `a_copy_is_whole_if_nothing_was_written_to_its_new_name`.
 
 **Cost.** A salvage scans those copies. Which name came later may be unknown, so it can count too many refs, and then needs `--accept-loss`: for example one that was deleted
-on the hub directly after the rename, or deleted under the old name and made again under the new one.
+on the hub directly after the rename, or one that either name has deleted and the other has made.

@@ -280,11 +280,11 @@ impl Migration {
         let mut theirs = Vec::from_iter(acknowledged.map(|it| (it.name, it.commit)));
         theirs.extend(self.imported_refs(other).await?.into_iter().map(|it| (it.0, it.1.commit)));
         let (ours, mut changed) = (self.imported_refs(repository).await?, BTreeSet::new());
-        let deleted_here = self.deleted_refs(repository).await?;
         for (name, commit) in theirs {
             let is_accounted_for = match ours.get(&name) {
                 Some(head) => self.catalog.reaches(repository, head.commit, commit).await?,
-                None => name == label(commit) || deleted_here.contains(&name),
+                // A deletion in this copy excuses nothing, since it may have been the earlier write.
+                None => name == label(commit),
             };
             changed.extend((!is_accounted_for).then_some(name));
         }

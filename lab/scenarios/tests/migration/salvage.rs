@@ -107,6 +107,8 @@ async fn renamed_after_its_copy() -> Result<(Site, Repository, String)> {
     let (site, git) = Site::start(Quirks::default()).await?;
     git.commit("main").text(NOTE, "first").make()?;
     site.model.create_branch("side", "main").await?;
+    site.model.create_branch("deleted", "main").await?;
+    site.model.delete_branch("deleted").await?;
     let id = legacy_id(&site.model).await?;
     site.migrate(&["start", "--no-switch"]).await?;
     site.migrate(&["wait", "--timeout=3m"]).await?;
@@ -126,6 +128,14 @@ async fn a_copy_that_lacks_writes_to_its_new_name_is_not_called_whole() -> Resul
     new.at(&site.hub.url).delete().await?;
     let lacks = ["1 acknowledged commits", "3 branches or tags"];
     ensure_refused(site.migrate(&["salvage", ID, &id]).await, &lacks)
+}
+
+#[tokio::test]
+async fn nor_is_one_that_lacks_a_branch_which_was_made_again_under_its_new_name() -> Result<()> {
+    let (site, new, id) = renamed_after_its_copy().await?;
+    new.create_branch("deleted", "main").await?;
+    new.at(&site.hub.url).delete().await?;
+    ensure_refused(site.migrate(&["salvage", ID, &id]).await, &["1 branches or tags"])
 }
 
 #[tokio::test]
