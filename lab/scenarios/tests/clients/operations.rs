@@ -1,7 +1,8 @@
 //! Everything that a repository can do, through the real Python API.
 
 use anyhow::Result;
-use lab_driver::Edit;
+use lab_driver::{Edit, Protocol};
+use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{Deployment, Kind, RealClient};
 use lab_tools::python::{HUB_0_16, HUB_0_23, XET_1_1_10, XET_1_4};
 use serde_json::json;
@@ -38,6 +39,7 @@ async fn a_release_that_needs_counts_and_tags_takes_a_snapshot_and_lists_models(
     let user = deployment.user().await?;
     let model = user.model(&user.create_repository("model").await?);
     model.commit("main", &[Edit::Inline("README.md", b"A card")]).await?;
+    model.push(Protocol::WholeFile, "main", "weights", noise(1, 2 * MIB)).await?;
     let client = RealClient::new(Kind::Python(HUB_0_23), &user)?;
     client.python(PROGRAM, json!(model.id())).await.map(drop)
 }
