@@ -17,7 +17,8 @@ when the late creation was sent, and has none after a whole deletion and creatio
 **What remains.** The answers to a creation and to a deletion are both late, while the tag is made again. The first creation's answer then replaces the new words, as the script
 `late_answer_misplaces_tag_message` shows. Had those two requests been slow instead of their answers, the gateways would have seen just the same, and the replacement would be right.
 The hub's answers do not say which of its writes came first, and no route gives a message back. Keeping the first words in such a doubt, with a 503, was tried, and
-[was wrong five times as often](raced_tag_shows_deleted_words.md). Likewise, if a deletion that counts as failed does land between two creations, the tag shows the earlier one's words.
+[was wrong five times as often](raced_tag_shows_deleted_words.md). Likewise, if a deletion that counts as failed does land between two creations, [the tag shows the earlier one's words](failed_deletion_keeps_deleted_words.md).
+One slow request and one late answer are enough too, as the script `one_late_answer_replaces_words` shows.
 
 **Test.** `a_tag_has_the_message_of_its_last_creation_whichever_write_is_late`, `a_failed_deletion_lets_no_late_answer_replace_a_message` and
 `an_answer_that_is_late_past_the_switch_gives_a_new_tag_no_message`, in `lab/scenarios/tests/migration/tag_messages.rs`.
