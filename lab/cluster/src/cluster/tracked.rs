@@ -20,6 +20,14 @@ struct Status {
     birth: String,
 }
 
+impl Status {
+    /// A process has let go of its ports and files only when its last thread has ended. It is then a
+    /// zombie, and for a moment dead while its parent collects it.
+    fn is_alive(&self) -> bool {
+        !matches!(self.state, 'Z' | 'X') || self.threads > 1
+    }
+}
+
 impl Tracked {
     pub(super) fn of(pid: u32) -> Option<Self> {
         Some(Self { pid, birth: status(pid)?.birth })
@@ -36,9 +44,8 @@ impl Tracked {
         Ok(fs::write(file, format!("{} {}", self.pid, self.birth))?)
     }
 
-    /// A process has let go of its ports and files only when its last thread has ended.
     pub(super) fn is_alive(&self) -> bool {
-        self.status().is_some_and(|status| status.state != 'Z' || status.threads > 1)
+        self.status().is_some_and(|status| status.is_alive())
     }
 
     pub(super) fn is_paused(&self) -> bool {
@@ -71,4 +78,17 @@ fn status(pid: u32) -> Option<Status> {
         threads: field(20)?.parse().ok()?,
         birth: format!("{} {}", field(22)?, boot.trim()),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Status;
+
+    #[test]
+    fn a_process_that_has_ended_does_not_come_alive_while_it_is_collected() {
+        let is_alive =
+            |state, threads| Status { state, parent: 1, threads, birth: String::new() }.is_alive();
+        assert!(is_alive('T', 1) && is_alive('Z', 2));
+        assert!(!is_alive('Z', 1) && !is_alive('X', 1));
+    }
 }
