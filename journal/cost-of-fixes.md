@@ -39,6 +39,9 @@ On 75be7d3, three runs at 24 Gb/s were late too, where three of 89b5310 were on 
 | Migrated, all new | 0.57, 0.64, 0.49 | 0.49, 0.46, 0.37 | 0.81 | 0.91 |
 | Migrated, 75% shared | 0.59, 0.60, 0.63 | 0.57, 0.51, 0.51 | 0.86 | 0.79 |
 
+In the simulation, a push before the switch may now wait 350 ms, where 300 to 320 were allowed, and make ten commits to the metadata and not nine. It
+[looks for folders](bugs/push_deletes_a_folder.md), [by two routes](bugs/false_answer_deletes_a_folder.md), and [ends its offers](bugs/offer_outlives_forwarded_commit.md).
+
 ## After the later fixes
 
 89b5310 and 21932a5 ran in turn in the same way, three times each. **The embedded main job is still just late at 12 Gb/s.** In each run, 7 of its 707 pulls

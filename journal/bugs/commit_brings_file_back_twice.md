@@ -17,5 +17,6 @@ later than the commit, as it does if the commit lands on the legacy hub.
 **Cost.** None.
 
 **A bug of this fix.** At first it also applied to a switched repository's commit of over 62 purged files, which was then acknowledged without
-a file that had been purged again. That commit is refused, as before: `a_large_commit_is_refused_if_a_file_that_it_brought_back_is_purged_again`.
-That mechanism [lost a file](purge_overtakes_inline_commit.md), and has been replaced, together with its first test.
+a file that had been purged again. For a while that commit was refused, as it had been before.
+The mechanism [lost a file](purge_overtakes_inline_commit.md) too, and has been replaced, together with its tests. Such a commit now lands whole:
+`a_large_commit_has_all_its_files_although_one_that_it_brought_back_is_purged_again`.
