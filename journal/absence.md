@@ -29,7 +29,8 @@ replica cannot bring the repository back.
 
 We weighed retiring a copy when the hub denies it and a forwarded deletion has an *unknown* outcome. That would be a
 legal order of events. But a user whose deletion got a 503 may go on using the repository for a month, and one false
-denial would then destroy it. So such a copy is set aside too, and only stops blocking the migration.
+denial would then destroy it. So such a copy is set aside too, and only stops blocking the migration. Its name is free for a creation
+[unless it has taken a commit since](bugs/empty_hub_lets_a_creation_shadow.md).
 
 After the start, nothing but a gateway can rightly end a repository. So one that vanishes then keeps its name reserved
 and its job blocked. Our first plan was to adopt whatever the hub showed in its place, as before. But the newcomer could

@@ -7,7 +7,8 @@
  *
  * Checked: once a gateway has finished, it has no record, and never gets one. So a withdrawn record
  * does not return, and one gateway's withdrawal does not leave the other's record with no owner.
- * A gateway that dies, or loses the metadata, leaves its record: that outcome is truly unknown. */
+ * A gateway that dies, or loses the metadata, leaves its record. It must not finish, which is to pass
+ * the refusal on, so that for its client too the outcome is unknown. */
 byte withdrawals;
 byte seen[2];
 bool has_record[2], is_on_its_way[2], has_finished[2];
@@ -28,10 +29,17 @@ active [2] proctype gateway() {
 #ifndef BUG_NO_LAST_LOOK
   is_recorded = has_record[_pid];
 #endif
-  atomic {
-    if :: is_recorded -> has_record[_pid] = false; withdrawals++ :: else fi;
-    has_finished[_pid] = true
-  }
+  if
+  :: atomic {
+       if :: is_recorded -> has_record[_pid] = false; withdrawals++ :: else fi;
+       has_finished[_pid] = true
+     }
+#ifdef BUG_FAILED_WITHDRAWAL_IGNORED
+  :: has_finished[_pid] = true
+#else
+  :: skip   /* the withdrawal fails */
+#endif
+  fi
 }
 
 active [2] proctype network() {

@@ -1,15 +1,21 @@
-# A creation took the name of a repository that the legacy hub falsely denied (open)
+# A refused deletion stayed on record, and a creation took the repository's name
 
 **How it showed.** One fresh schedule of the simulation failed on 40b0ce2: `tessera-lab simulate --story lies --replay 707003975`. A commit was acknowledged, and its file was missing under that name in the end.
-The same seed breaks a promise on 87da960 too. It has not been shown on real processes.
+The same seed breaks a promise on 87da960 too.
 
 **Found by.** The simulation.
 
-**Cause.** In the trace, the hub denies the repository, so its copy is set aside. Every listing that a creation of that name then asks for is empty, and the creation succeeds.
-Why that emptiness was believed has not been traced, nor whether `migrate recover` would bring the commit back. The legacy hub still has it.
+**Cause.** The hub falsely refused a deletion with a 404. The gateway tried once to withdraw its record of that deletion, failed, and passed the 404 on. So a deletion of unknown outcome
+stayed on record for good. A commit was then acknowledged, and the hub denied the repository again. That record explained the denial, and with it the empty listings, so the name counted as free.
+The same could follow a deletion that really got no answer, however long its owner had gone on using the repository.
 
-**Fix.** None has been tried.
+**Fix.** A gateway passes the hub's answer to a deletion on only once it has withdrawn the record (`migration/src/write_log.rs`, `models/withdrawal.pml`). It tries for a minute, and then answers 503.
+That goes for the deletion of a ref too.
 
-**Test.** `lab/scenarios/known-issues/lost/empty_hub_lets_a_creation_shadow.py`, which is expected to fail.
+And a deletion of unknown outcome frees a name only if no gateway has committed to that copy since (`set_aside.rs`). Its record counts the commits before it, so no clock is needed.
+Such a deletion can still land at any time, so it still keeps a denial from blocking the migration, and `verify` only notes the copy.
 
-**Cost.** None.
+**Test.** `a_deletion_that_was_refused_frees_no_name_whichever_call_fails` and `an_unanswered_deletion_frees_the_name_only_if_no_commit_has_followed_it`.
+
+**Cost.** The records in `migration-deletion` gain a field. A forwarded deletion of a repository first reads the records of its forwarded commits, and a creation after the start makes one more read.
+If a deletion lands, loses its answer, and also overlaps a commit, its name gets a 409 until the operator runs `migrate drop`.

@@ -191,7 +191,7 @@ impl Migration {
             }
             (_, Ok(commit)) => self.record_landing(&to, &entry, note, *commit).await?,
             (_, Err(_)) => {
-                self.withdraw(&entry).await;
+                self.withdraw_before_answering(&entry).await?;
                 let nothing = Transaction::new(to.id.partition());
                 if let Some(note) = note
                     && self.commit_under_note(nothing, note).await
@@ -300,7 +300,7 @@ impl Migration {
                 }
                 Err(error) => {
                     if !matches!(error, legacy::Error::Unknown { .. }) {
-                        self.withdraw(&entry).await;
+                        self.withdraw_before_answering(&entry).await?;
                     }
                     self.drop_note(note).await;
                     if !matches!(error, legacy::Error::NotSent { .. }) {
@@ -346,7 +346,7 @@ impl Migration {
         // If ours had gone already, this deleted a later one. Its record stays, to explain that.
         let struck_another = deleted && patiently(|| self.give_up(to)).await?;
         if !struck_another {
-            self.withdraw(entry).await;
+            self.withdraw_before_answering(entry).await?;
         }
         if deleted && !struck_another {
             return patiently(|| async { Ok(self.catalog.lookup(&to.name).await?) }).await;

@@ -12,7 +12,9 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Authority, Catalog, Repository, RepositoryName, RepositoryRecord};
+use tessera_catalog::{
+    Authority, Catalog, ForwardedCommit, Repository, RepositoryName, RepositoryRecord,
+};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction, Versioned};
 use tessera_runtime::{Timestamp, fault, random};
@@ -120,8 +122,11 @@ pub(crate) fn denial(name: &RepositoryName, id: &str) -> Obstacle {
 }
 
 /// A deletion of a repository that a gateway is forwarding, or whose outcome it never learned.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Deletion;
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Deletion {
+    /// The incarnation that it was meant for, and how many commits gateways had made there by then.
+    follows: Option<(RepositoryId, u64)>,
+}
 
 impl Record for Deletion {
     const TABLE: &'static str = "migration-deletion";
@@ -336,13 +341,38 @@ impl Migration {
         Ok(!self.metadata.scan(&self.by_name::<Deletion>(name), None, 1).await?.is_empty())
     }
 
+    /// Whether a copy that is set aside under this name has taken a commit since every deletion that
+    /// is on record. Its owner has then gone on using it, and only the hub says that it is gone.
+    pub(crate) async fn has_outlived_deletions(&self, name: &RepositoryName) -> Result<bool> {
+        let deletions = self.metadata.scan_all(self.by_name::<Deletion>(name));
+        let deletions: Vec<_> = deletions.map_ok(|(_, it)| it.value).try_collect().await?;
+        if deletions.is_empty() {
+            return Ok(false);
+        }
+        for former in self.formers(name).await?.iter().filter(|it| !it.value.deleted) {
+            let copy = former.value.record.id;
+            let counts = deletions.iter().filter_map(|it| it.follows).filter(|it| it.0 == copy);
+            let before = counts.map(|(_, commits)| commits).max().unwrap_or(0);
+            if self.count_forwarded_commits(copy).await? > before {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn count_forwarded_commits(&self, id: RepositoryId) -> Result<u64> {
+        let commits = self.metadata.scan_all(id.key::<ForwardedCommit>());
+        Ok(commits.try_fold(0, |count, _| std::future::ready(Ok(count + 1))).await?)
+    }
+
     pub(crate) fn former_key(&self, name: &RepositoryName, legacy_id: &str) -> Key<Former> {
         Former::key(&self.catalog, name, legacy_id)
     }
 
     /// A deletion goes by name, as the legacy hub's own route does.
-    pub(crate) fn new_deletion_key(&self, name: &RepositoryName) -> Key<Deletion> {
-        self.by_name(name).with(random::<u64>().to_be_bytes())
+    pub(crate) async fn new_deletion(&self, of: &Repository) -> Result<(Key<Deletion>, Deletion)> {
+        let follows = Some((of.id, self.count_forwarded_commits(of.id).await?));
+        Ok((self.by_name(&of.name).with(random::<u64>().to_be_bytes()), Deletion { follows }))
     }
 
     /// Clears what is kept for an incarnation that is retired. A failure leaves garbage, or has

@@ -40,7 +40,11 @@ impl Migration {
         creator: &Credential,
         name: &RepositoryName,
     ) -> Result<()> {
-        let denials = self.denials(name, &[Cause::BeforeTheStart, Cause::Unexplained]).await?;
+        let mut doubted = vec![Cause::BeforeTheStart, Cause::Unexplained];
+        if self.has_outlived_deletions(name).await? {
+            doubted.push(Cause::UnconfirmedDeletion);
+        }
+        let denials = self.denials(name, &doubted).await?;
         if !denials.is_empty() && !fault::planted("BUG_BORN_OVER_SET_ASIDE") {
             return Err(Error::NameSetAside(name.clone()));
         }

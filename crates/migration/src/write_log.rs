@@ -6,7 +6,7 @@
 //! Invariant (kept): a write is acknowledged only after its effect has been recorded here. A
 //! deletion, and the creation of a ref, are also recorded before they are sent, so that whoever
 //! sees their effect finds the explanation. Once a deletion's record is withdrawn, no earlier
-//! attempt to write it can land.
+//! attempt to write it can land, and a deletion's sender hears the hub's answer only after that.
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,7 @@ use tessera_metadata::{Key, Record, Transaction, Version};
 use tessera_runtime::{fault, random};
 use tessera_store::RepositoryId;
 
+use crate::forward::patiently;
 use crate::set_aside::Deletion;
 use crate::{Migration, Result};
 
@@ -42,7 +43,7 @@ pub(crate) struct LogEntry {
     /// The commit at which the ref is created, or at which it stood before its deletion.
     commit: Option<CommitId>,
     /// Set if the write deletes the repository.
-    deletion: Option<Key<Deletion>>,
+    deletion: Option<(Key<Deletion>, Deletion)>,
     /// Set if it deletes that or a ref. Its records are written on condition of this version.
     withdrawals: Option<(Key<Withdrawals>, Option<Version>)>,
     /// Set for a commit that could block the switch if it were taken for a direct push (`purges.rs`).
@@ -73,7 +74,7 @@ impl Migration {
         let (name, creates) = match write {
             Write::Create { .. } => return Ok(entry),
             Write::Delete => {
-                return Ok(LogEntry { deletion: Some(self.new_deletion_key(&to.name)), ..entry });
+                return Ok(LogEntry { deletion: Some(self.new_deletion(to).await?), ..entry });
             }
             Write::Commit(new) => {
                 entry.inline_sizes.extend(new.changes.iter().filter_map(|change| match change {
@@ -136,6 +137,16 @@ impl Migration {
         Ok(changes.iter().filter(|change| !change.creates).count() as u64 != *ended)
     }
 
+    /// Like [`Self::withdraw`], but it fails if a deletion stays on record. That record would excuse
+    /// a false answer of the legacy hub, so its sender must not be told that nothing was deleted.
+    pub(crate) async fn withdraw_before_answering(&self, entry: &LogEntry) -> Result<()> {
+        if entry.withdrawals.is_none() || fault::planted("BUG_FAILED_WITHDRAWAL_IGNORED") {
+            self.withdraw(entry).await;
+            return Ok(());
+        }
+        patiently(|| async { Ok(self.metadata.commit(entry.withdrawal()).await?) }).await.map(drop)
+    }
+
     /// Removes what was recorded of a write that is known to have had no effect. If this fails,
     /// the write stays on record as one whose outcome is unknown.
     pub(crate) async fn withdraw(&self, entry: &LogEntry) {
@@ -156,7 +167,7 @@ impl LogEntry {
     fn withdrawal(&self) -> Transaction {
         let mut transaction = Transaction::new(self.repository.partition());
         self.change.iter().for_each(|(key, _)| transaction.delete(key));
-        self.deletion.iter().for_each(|key| transaction.delete(key));
+        self.deletion.iter().for_each(|(key, _)| transaction.delete(key));
         self.sent.iter().for_each(|(key, _)| transaction.delete(key));
         self.withdrawals.iter().for_each(|(key, _)| transaction.put(key, &Withdrawals));
         transaction
@@ -165,7 +176,7 @@ impl LogEntry {
     /// Adds to `transaction` what must be on record before the write is sent.
     pub(crate) fn before_sending(&self, transaction: &mut Transaction) {
         self.withdrawals.iter().for_each(|(key, seen)| transaction.require(key, *seen));
-        self.deletion.iter().for_each(|key| transaction.put(key, &Deletion));
+        self.deletion.iter().for_each(|(key, deletion)| transaction.put(key, deletion));
         if !fault::planted("BUG_DELETION_RECORDED_LATE") {
             self.put_change(transaction, false);
         }
@@ -238,7 +249,7 @@ mod tests {
             reference: None,
             change: None,
             commit: None,
-            deletion: Some(Key::new(partition)),
+            deletion: Some((Key::new(partition), Deletion::default())),
             withdrawals: Some((Key::new(partition), None)),
             sent: None,
             inline_sizes: Vec::new(),

@@ -38,7 +38,7 @@ mod trace;
 mod weather;
 mod world;
 
-pub use overtaking::{Rival, overtake_every_request};
+pub use overtaking::{Rival, failures_that_free_a_name, overtake_every_request};
 pub use promises::{Promise, Violation};
 pub use schedule::{BUGS, Outcome, Schedule, Story};
 pub use search::{Findings, search};

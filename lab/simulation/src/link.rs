@@ -87,6 +87,7 @@ impl Link {
         let (climate, writes) = (&self.world.climate, matches!(kind, Kind::Write(..)));
         let is_cut_off = self.cut_off_until.lock().is_some_and(|end| Instant::now() < end);
         let fate = match self.world.is_calm() {
+            true if self.halt.refuses() => Fate::Refused,
             true => Fate::Answered,
             false if is_cut_off => Fate::Refused,
             false => self.weather.lock().fate(climate, kind),

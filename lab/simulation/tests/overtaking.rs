@@ -1,6 +1,6 @@
 //! Whatever overtakes a request, and wherever, it is answered as if it had come before or after.
 
-use lab_simulation::{Rival, overtake_every_request};
+use lab_simulation::{Rival, failures_that_free_a_name, overtake_every_request};
 
 fn assert_answers_rightly(rival: Rival) {
     let (races, wrong) = overtake_every_request(rival);
@@ -42,4 +42,10 @@ fn a_switch_and_then_a_new_incarnation_may_overtake_any_request() {
 #[test]
 fn a_purge_may_overtake_any_request() {
     assert_answers_rightly(Rival::Purge);
+}
+
+#[test]
+fn a_deletion_that_was_refused_frees_no_name_whichever_call_fails() {
+    assert_eq!(failures_that_free_a_name(None), [0; 0]);
+    assert!(!failures_that_free_a_name(Some("BUG_FAILED_WITHDRAWAL_IGNORED")).is_empty());
 }

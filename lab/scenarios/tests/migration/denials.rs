@@ -229,6 +229,35 @@ async fn a_deletion_that_the_hub_refuses_gives_up_nothing(setup: Setup<'_>) -> R
 }
 
 #[tokio::test]
+async fn an_unanswered_deletion_frees_the_name_only_if_no_commit_has_followed_it() -> Result<()> {
+    for is_deleted_again in [false, true] {
+        let (mut world, liar) = World::with_liar(Setup::default()).await?;
+        let model = used_model(&world).await?;
+        world.migrate(&["start", "--no-switch"]).await?;
+        world.wait().await?;
+        let _unanswered = liar.tell(Lie::refuse(|method, _| method == Method::DELETE, 500, ""));
+        ensure!(status(model.delete().await) == 503);
+        model.push(Protocol::WholeFile, "main", "later.bin", weights(3)).await?;
+
+        if is_deleted_again {
+            // This one lands, and loses its answer.
+            ensure!(status(model.delete().await) == 503);
+            world.direct(ID).delete().await?;
+            model.create(false).await?;
+            continue;
+        }
+        let lies = [liar.tell(Lie::no_repository(ID)), liar.tell(Lie::unlisted(ID))];
+        let Err(refusal) = model.create(false).await else { anyhow::bail!("it was shadowed") };
+        ensure!(refusal.to_string().contains("set-aside"), "{refusal}");
+        drop(lies);
+        world.switch_all().await?;
+        world.turn_off().await?;
+        ensure_file(&model, "main", "later.bin", &weights(3)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn no_repository_is_born_over_one_that_the_hub_falsely_denies() -> Result<()> {
     let lies = [
         (Lie::no_repository(ID), false),

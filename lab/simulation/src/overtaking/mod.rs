@@ -5,6 +5,7 @@
 
 pub(crate) mod requests;
 mod scene;
+mod withdrawals;
 
 use std::fmt;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use self::requests::{Answer, Request};
 pub use self::scene::Rival;
 use self::scene::{Beginning, Scene};
+pub use self::withdrawals::failures_that_free_a_name;
 use crate::node::Node;
 use crate::schedule::enter;
 use crate::world::World;
@@ -32,12 +34,21 @@ const LONGEST_HALT: Duration = Duration::from_secs(5);
 pub(crate) struct Halt {
     /// The number of that call, and whether it takes effect first and then loses its answer.
     plan: Option<(usize, bool)>,
+    /// The number of a call that is refused, and has no effect.
+    refused: Option<usize>,
     calls: AtomicUsize,
     begun: CancellationToken,
     ended: CancellationToken,
 }
 
 impl Halt {
+    /// Whether the next call is to be refused. If so, it is counted here.
+    pub(crate) fn refuses(&self) -> bool {
+        let is_due = self.refused == Some(self.calls.load(Ordering::Relaxed));
+        self.calls.fetch_add(is_due.into(), Ordering::Relaxed);
+        is_due
+    }
+
     /// Lets a call pass, in time. `None` if its answer is lost.
     pub(crate) async fn around<T>(&self, call: impl Future<Output = T>) -> Option<T> {
         let number = self.calls.fetch_add(1, Ordering::Relaxed);
