@@ -74,6 +74,7 @@ impl Migration {
             _ = self.dispatch() => {}
             _ = self.patrol() => {}
             _ = self.settle_doubts() => {}
+            _ = self.watch_link() => {}
         }
     }
 
@@ -123,9 +124,12 @@ impl Migration {
     }
 
     async fn run(&self, lease: Lease) {
+        // Only once, so that a hub which is merely very slow still gets its time.
+        let may_hand_back = lease.job.task.decides_a_round() && lease.job.failures == 0;
         let outcome = tokio::select! {
             biased;
             outcome = Box::pin(self.perform(&lease)) => outcome,
+            error = self.reach.found_silent(), if may_hand_back => Err(error),
             () = self.renew(&lease) => return,
         };
         let (failures, delay, problems) = match outcome {

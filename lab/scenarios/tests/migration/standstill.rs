@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use lab_cluster::{Liar, Lie, Node};
 use lab_driver::{Edit, Protocol};
 use lab_scenarios::files::{MIB, noise};
-use lab_scenarios::{eventually, overtake};
+use lab_scenarios::{Direction, Fault, Relay, eventually, overtake};
 use tokio::time::timeout;
 
 use crate::world::{Setup, WEIGHTS, World, counted, ensure_file, ensure_refused};
@@ -50,6 +50,29 @@ async fn a_worker_that_cannot_reach_the_hub_leaves_the_verdict_to_one_that_can()
     cut.end();
     world.worker.process.kill();
     world.migrate(&["verify"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_worker_whose_link_goes_silent_hands_its_jobs_of_verify_back() -> Result<()> {
+    let mut world = World::start().await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    world.worker.process.kill();
+    let link = Relay::to(&world.legacy.url).await?;
+    let options = Node::options().legacy(&link.url).beside(&world.gateway);
+    let lame = options.args(&["--roles=worker", "--legacy-timeout=10m"]).start().await?;
+    let listed = lame.gates.close("worker-before-enrolling")?;
+    let operator = world.gateway.operator.clone();
+    let verify = tokio::spawn(async move { operator.json(&["migrate", "verify"]).await });
+    listed.reached().await?;
+    link.plan(Fault::StallAll, Direction::Sent, 0);
+    listed.open();
+
+    let handed_back = async || Ok(counted(&lame, "failed_jobs").await? > 0);
+    eventually("it hands a job back", handed_back).await?;
+    world.worker.process.restart().await?;
+    ensure!(verify.await??["legacy_can_be_turned_off"] == true);
+    Ok(())
 }
 
 #[tokio::test]
