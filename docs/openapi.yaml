@@ -954,6 +954,7 @@ components:
         lost_commits: { type: integer }
         stale_refs: { type: integer }
         lost_files: { type: integer }
+        may_lack_more: { type: boolean }
     Dropped:
       description: A repository that is set aside, by its name and its id on the legacy hub.
       type: object

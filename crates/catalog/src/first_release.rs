@@ -36,7 +36,8 @@ impl Catalog {
         Ok(true)
     }
 
-    pub(crate) async fn was_served_by_first_release(&self) -> Result<bool> {
+    /// Whether a gateway of version 0.1 has ever served this store.
+    pub async fn was_served_by_first_release(&self) -> Result<bool> {
         Ok(self.metadata.get(&key()).await?.is_some())
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{Listed, Repository};
@@ -91,6 +91,25 @@ pub(crate) async fn is_listed(migration: &Migration, name: &RepositoryName) -> R
     let items = migration.list_all(name.kind(), Some(name.owner()));
     let is_it = |listed| matches!(listed, Listed::Repository(theirs) if theirs.name == *name);
     items.try_any(|listed| std::future::ready(is_it(listed))).await
+}
+
+/// The name under which the hub lists this `_id`: among the repositories of its former owner, or
+/// else as far as a search goes.
+pub(crate) async fn listed_name(
+    migration: &Migration,
+    former: &RepositoryName,
+    id: &str,
+) -> Result<Option<RepositoryName>> {
+    let anyones = migration.list_all(former.kind(), None).take(MAX_SEARCHED);
+    let mut items = migration.list_all(former.kind(), Some(former.owner())).chain(anyones);
+    while let Some(listed) = items.try_next().await? {
+        if let Listed::Repository(theirs) = listed
+            && theirs.id == id
+        {
+            return Ok(Some(theirs.name));
+        }
+    }
+    Ok(None)
 }
 
 /// Whether any owner has a repository with this `_id`. `None` if the listing is too long or too

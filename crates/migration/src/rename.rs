@@ -11,13 +11,16 @@
 use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
-use tessera_catalog::{Acknowledged, Catalog, Commit, CommitId, Repository, RepositoryName};
+use tessera_catalog::{
+    Acknowledged, Catalog, Commit, CommitId, ForwardedCommit, Repository, RepositoryName,
+};
 use tessera_chunking::Sha256;
 use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction};
 use tessera_store::{RepositoryId, Store};
 
 use crate::authority::is_legacy;
 use crate::backwards::label;
+use crate::listing::listed_name;
 use crate::set_aside::Former;
 use crate::{Error, Migration, OldCopies, Result, SetAside};
 
@@ -43,6 +46,57 @@ impl Migration {
             }
         }
         copies.of(repository).await
+    }
+
+    /// Carries over a copy that is about to be dropped. If its old name has been used again, no
+    /// redirect has led to the new one.
+    pub(crate) async fn carry_over_before_drop(
+        &self,
+        old: &Former,
+        hub_is_gone: bool,
+    ) -> Result<()> {
+        let legacy_id = old.legacy_id();
+        if !hub_is_gone
+            && self.renamed_copy(old).await?.is_none()
+            && let Some(name) = listed_name(self, &old.name, legacy_id).await?
+        {
+            match self.reconcile(&name).await {
+                Ok(_) | Err(Error::OtherIncarnation(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let Some(new) = self.renamed_copy(old).await?.filter(is_legacy) else { return Ok(()) };
+        self.carry_over(old.record.id, &new).await?;
+        self.inherit_forwarded_marks(old.record.id, new.id).await
+    }
+
+    /// Without its mark, a commit would count as a direct push (`purges.rs`).
+    async fn inherit_forwarded_marks(&self, old: RepositoryId, heir: RepositoryId) -> Result<()> {
+        let marks = self.metadata.scan_all(old.key::<ForwardedCommit>());
+        let keys: Vec<_> = marks.map_ok(|(key, _)| key).try_collect().await?;
+        for batch in keys.chunks(MAX_OPERATIONS) {
+            let mut transaction = Transaction::new(heir.partition());
+            self.store.require_alive(&mut transaction, heir);
+            for key in batch {
+                let commit = &key.suffix()[size_of::<RepositoryId>()..];
+                transaction.put(&heir.key().with(commit), &ForwardedCommit);
+            }
+            let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
+        }
+        Ok(())
+    }
+
+    /// The live repository that has a copy's `_id` under another name.
+    async fn renamed_copy(&self, old: &Former) -> Result<Option<Repository>> {
+        let (copies, legacy_id) = (OldCopies::new(&self.store, &self.catalog), old.legacy_id());
+        for name in copies.other_names(legacy_id, &old.name).await? {
+            let now = self.catalog.lookup(&name).await?;
+            let now = now.filter(|it| !it.deleted && it.authority.legacy_id() == Some(legacy_id));
+            if now.is_some() {
+                return Ok(now);
+            }
+        }
+        Ok(None)
     }
 
     /// Has the import of `new` take in the commits and tags' messages of a copy that it has left under an old name.
@@ -149,20 +203,12 @@ pub(crate) async fn was_renamed(migration: &Migration, former: &Former) -> Resul
 
 /// The name that a copy's repository was given. Its old name may lead to a later repository by now.
 async fn new_name_of(migration: &Migration, former: &Former) -> Result<Option<RepositoryName>> {
-    let (catalog, legacy_id) = (&migration.catalog, former.legacy_id());
-    let aliases = catalog.aliases(&former.name).await?;
+    let aliases = migration.catalog.aliases(&former.name).await?;
     let Some(alias) = aliases.latest() else { return Ok(None) };
-    if alias.legacy_id == legacy_id {
+    if alias.legacy_id == former.legacy_id() {
         return Ok(Some(alias.to.clone()));
     }
-    let copies = OldCopies::new(&migration.store, catalog);
-    for name in copies.other_names(legacy_id, &former.name).await? {
-        let now = catalog.lookup(&name).await?;
-        if now.is_some_and(|now| !now.deleted && now.authority.legacy_id() == Some(legacy_id)) {
-            return Ok(Some(name));
-        }
-    }
-    Ok(None)
+    Ok(migration.renamed_copy(former).await?.map(|new| new.name))
 }
 
 /// The commits from which all that a copy has stored or acknowledged can be reached.

@@ -43,6 +43,9 @@ pub struct Salvaged {
     pub stale_refs: u64,
     /// How many large files were never copied.
     pub lost_files: u64,
+    /// Whether these counts may be too low, since version 0.1 kept no record of the writes that it forwarded.
+    #[serde(default)]
+    pub may_lack_more: bool,
 }
 
 /// Where a salvaged repository came from. Its own record no longer says, since the hub has no say over it.
@@ -74,7 +77,7 @@ pub async fn legacy_id_of(store: &Store, repository: &Repository) -> Result<Opti
 
 impl Migration {
     /// Gives a copy that is set aside its name, as a repository that the legacy hub has no say over.
-    /// Unless `accept_loss` is set, it fails if the copy is known to be incomplete.
+    /// Unless `accept_loss` is set, it fails if the copy is, or may be, incomplete.
     pub async fn salvage(
         &self,
         name: &RepositoryName,
@@ -96,6 +99,7 @@ impl Migration {
         let id = former.record.id;
         let salvaged = self.count_losses(id, name, legacy_id).await?;
         let is_whole = salvaged.has_history
+            && !salvaged.may_lack_more
             && salvaged.lost_commits + salvaged.stale_refs + salvaged.lost_files == 0;
         if !is_whole && !accept_loss {
             return Err(Error::Incomplete(salvaged));
@@ -205,6 +209,7 @@ impl Migration {
             lost_commits: self.count_unimported(repository, &others).await?,
             stale_refs: stale_refs.len() as u64,
             lost_files: self.uncopied_files(repository).await?.len() as u64,
+            may_lack_more: self.catalog.was_served_by_first_release().await?,
         })
     }
 
@@ -306,12 +311,16 @@ impl Migration {
 
 impl std::fmt::Display for Salvaged {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { has_history, lost_commits, stale_refs, lost_files } = self;
+        let Self { has_history, lost_commits, stale_refs, lost_files, may_lack_more } = self;
         let history = if *has_history { "" } else { "its whole history, " };
         write!(
             formatter,
             "{history}{lost_commits} acknowledged commits, the latest writes to {stale_refs} branches or tags, and {lost_files} large files"
-        )
+        )?;
+        if *may_lack_more {
+            write!(formatter, ", and perhaps writes of which version 0.1 kept no record")?;
+        }
+        Ok(())
     }
 }
 

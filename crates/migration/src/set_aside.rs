@@ -204,6 +204,7 @@ impl Migration {
         if let Some(holder) = self.catalog.lookup(name).await?.filter(|it| !it.deleted) {
             self.inherit_pins(former.value.record.id, holder.id).await?;
         }
+        self.carry_over_before_drop(&former.value, hub_is_gone).await?;
         drop_former(&self.store, &self.catalog, &former).await?;
         self.forget_former(&former.value).await;
         self.look_again(name).await

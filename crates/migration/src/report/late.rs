@@ -104,9 +104,6 @@ impl Migration {
             if before.is_some_and(|before| before.commit == commit) {
                 continue;
             }
-            if verdict.is_recovered && self.recover_ref(ours.id, name, *head).await? {
-                continue;
-            }
             if self.all_applied_anew(ours.id, before, *head).await? {
                 verdict.notes.push(format!(
                     "legacy commit {commit} missed the switch, and was applied anew"
@@ -114,6 +111,10 @@ impl Migration {
                 continue;
             }
             self.doubt_listing(ours, &listed, name, verdict).await?;
+            // A ref is recovered only once, so it must not come from a stale list.
+            if verdict.is_recovered && self.recover_ref(ours.id, name, *head).await? {
+                continue;
+            }
             if let Some(before) = before
                 && self.reaches(ours.id, before, commit).await?
             {

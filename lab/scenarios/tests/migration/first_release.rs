@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Partition, Record};
 
 use crate::kept_tokens::metadata_of;
-use crate::world::{World, first_large_file};
+use crate::salvage::legacy_id;
+use crate::world::{World, ensure_refused, first_large_file};
 
 #[derive(Serialize, Deserialize)]
 enum Gateways {
@@ -31,6 +32,22 @@ async fn a_purge_outwaits_what_a_gateway_of_version_0_1_remembers() -> Result<()
     let (sha256, began) = (first_large_file(&model).await?, Instant::now());
     model.purge(&sha256).await?;
     ensure!(began.elapsed() >= Duration::from_secs(1), "the other may still serve the file");
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_copy_counts_as_whole_in_a_store_that_version_0_1_has_served() -> Result<()> {
+    let world = World::start().await?;
+    let id = legacy_id(&world.old_model("ada/model").await?).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    let older = Gateways::Only("older".to_owned());
+    metadata_of(&world).await?.put(&Key::new(Partition(0)), &older).await?;
+    world.direct("ada/model").delete().await?;
+
+    ensure_refused(world.migrate(&["salvage", "ada/model", &id]).await, &["version 0.1"])?;
+    let salvaged = world.migrate(&["salvage", "ada/model", &id, "--accept-loss"]).await?;
+    ensure!(salvaged["may_lack_more"] == true);
     Ok(())
 }
 

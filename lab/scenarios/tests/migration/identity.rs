@@ -256,6 +256,48 @@ async fn a_commit_that_was_read_under_a_namesakes_record_is_still_named_after_a_
     ensure_refused(site.finish_migrating().await, &["pinned-commit", &squashed])
 }
 
+#[tokio::test]
+async fn a_drop_loses_nothing_of_a_renamed_repository_whose_name_was_used_again() -> Result<()> {
+    for (new_name, is_used) in [("ada/new", true), ("ada/new", false), ("lab/new", false)] {
+        let mut world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+        let (model, renamed) = (world.old_model(ID).await?, world.model(new_name));
+        let (old, tag) = (legacy_id(&model).await?, json!({ "tag": "v1", "message": "Words" }));
+        model.client().post(&model.api("tag/main"), &tag).await?;
+        model.create_branch("brief", "main").await?;
+        let commit = model.commit("brief", &[Edit::Inline("a", b"kept")]).await?;
+        model.delete_branch("brief").await?;
+        let names = json!({ "fromRepo": ID, "toRepo": new_name });
+        world.direct(ID).client().post("/api/repos/move", &names).await?;
+        world.direct(ID).create(false).await?;
+        if is_used {
+            renamed.commit("main", &[Edit::Inline("b", b"b")]).await?;
+        }
+
+        world.migrate(&["drop", ID, &old]).await?;
+        world.switch_all().await?;
+        world.turn_off().await?;
+        ensure_file(&renamed, &commit, "a", b"kept").await?;
+        let refs = renamed.client().get(&renamed.api("refs?include_messages=1")).await?;
+        assert_eq!(refs["tags"][0]["message"], "Words");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_drop_makes_no_direct_push_of_a_commit_that_was_forwarded_under_the_old_name()
+-> Result<()> {
+    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let model = world.old_model(ID).await?;
+    let old = legacy_id(&model).await?;
+    model.purge(&first_large_file(&model).await?).await?;
+    model.commit("main", &[Edit::Inline("a", b"a")]).await?;
+    let names = json!({ "fromRepo": ID, "toRepo": "ada/new" });
+    world.direct(ID).client().post("/api/repos/move", &names).await?;
+
+    world.migrate(&["drop", ID, &old]).await?;
+    world.switch_all().await
+}
+
 /// Makes a commit with the file `a`, which no ref reaches.
 fn squashed_commit(git: &GitRepository) -> Result<String> {
     let kept = git.commit("main").text("a", "kept").make()?;

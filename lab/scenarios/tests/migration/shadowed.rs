@@ -50,6 +50,27 @@ async fn a_shadowed_repository_fails_verify_by_name_until_it_is_recovered() -> R
 }
 
 #[tokio::test]
+async fn one_stale_list_of_refs_leaves_no_recovered_branch_behind() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("lab/other").await?;
+    let direct = world.direct(ID);
+    direct.create(true).await?;
+    write_note(&direct, "older").await?;
+    let stale = Lie::refs(ID, direct.refs().await?).once();
+    let newer = write_note(&direct, "newer").await?;
+
+    let hidden = [Lie::no_repository(ID), Lie::unlisted(ID)].map(|lie| liar.tell(lie));
+    world.switch_all().await?;
+    world.model(ID).create(false).await?;
+    drop(hidden);
+    let stale = liar.tell(stale);
+    world.migrate(&["recover", ID, RECOVERED]).await?;
+    world.turn_off().await?;
+    ensure!(stale.times() == 1);
+    ensure_head(&world.model(RECOVERED), &newer, "newer").await
+}
+
+#[tokio::test]
 async fn one_route_that_denies_an_unlisted_repository_does_not_free_its_name() -> Result<()> {
     let (world, liar) = World::with_liar(Setup::default()).await?;
     world.old_model("lab/other").await?;
