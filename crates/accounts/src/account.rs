@@ -42,6 +42,12 @@ impl Account {
             Self::Organisation { is_local } => *is_local,
         }
     }
+
+    /// The roles of this account, whose name is `user`, that replace those on the legacy hub.
+    pub(crate) fn shared_roles(&self, user: &str) -> Vec<(&str, Access)> {
+        let Self::User { roles, local } = self else { return Vec::new() };
+        roles.iter().filter(|(name, _)| !local.contains(*name) && !local.contains(user)).collect()
+    }
 }
 
 impl Record for Account {
@@ -77,7 +83,7 @@ impl Accounts {
 
     /// Makes a local user, unless there is a user already.
     pub async fn create_local_user(&self, user: &str) -> Result<()> {
-        self.change_user(user, |_, _| ()).await
+        self.change_user(user, |_, _| ()).await.map(drop)
     }
 
     /// Makes a user who has rights in every repository under that name, unless there is a user already.
@@ -104,12 +110,15 @@ impl Accounts {
     /// they have on the legacy hub.
     pub async fn add_member(&self, organisation: &str, user: &str, role: Access) -> Result<()> {
         let is_local = self.create_organisation(organisation).await?.is_local(organisation);
-        self.change_user(user, |roles, local| {
+        let account = self.change_user(user, |roles, local| {
             roles.set(organisation, Some(role));
             local.remove(organisation);
             local.extend(is_local.then(|| organisation.to_owned()));
-        })
-        .await
+        });
+        if !account.await?.is_local(user) && !is_local {
+            self.note_ruling(organisation, user, Some(role)).await?;
+        }
+        Ok(())
     }
 
     /// Takes a user out of an organisation, whether they joined it here or on the legacy hub.
@@ -117,7 +126,7 @@ impl Accounts {
     pub async fn remove_member(&self, organisation: &str, user: &str) -> Result<()> {
         // The hub's organisation of that name may be another, of which this says nothing.
         if !self.account(organisation).await?.is_some_and(|it| it.is_local(organisation)) {
-            self.note_removals(user, &[organisation.to_owned()].into()).await?;
+            self.note_ruling(organisation, user, None).await?;
             self.leave_adopted(organisation, user).await?;
         }
         if self.account(user).await?.is_some() {
@@ -130,7 +139,7 @@ impl Accounts {
         &self,
         user: &str,
         change: impl Fn(&mut Roles, &mut BTreeSet<String>),
-    ) -> Result<()> {
+    ) -> Result<Account> {
         self.change_account(user, |account| {
             let (mut roles, mut local) = match account {
                 None => (Roles::default(), BTreeSet::from([user.to_owned()])),
@@ -141,7 +150,6 @@ impl Accounts {
             Ok(Account::User { roles, local })
         })
         .await
-        .map(drop)
     }
 
     /// Stores and returns what `change` makes of an account.

@@ -63,6 +63,8 @@ pub enum Extent {
 pub struct Vouched {
     /// For whom it acts.
     pub user: String,
+    /// The hub's id for that user, if it gives one.
+    pub user_id: Option<String>,
     /// The user's organisations, with the role in each.
     pub roles: BTreeMap<String, Option<Access>>,
     /// The most that the token may do.
@@ -241,11 +243,10 @@ impl Accounts {
     ) -> Result<()> {
         let id = TokenId::of(hash);
         let old = self.token(id).await?;
-        let is_renamed = |old: &&Token| old.adoption.is_some() && old.user != vouched.user;
-        if let Some(old) = old.as_ref().filter(is_renamed) {
-            self.carry_ceilings(old, &vouched.user).await?;
-        }
-        let unshared = self.unshared_names(vouched, old).await?;
+        let unshared = self.unshared_names(vouched, old.as_ref()).await?;
+        let is_namesake = vouched.namesakes.get(&vouched.user).is_some_and(Option::is_some);
+        let is_anothers = is_namesake || unshared.contains(&vouched.user);
+        self.follow_rename(old.as_ref(), vouched, is_anothers).await?;
         self.change_token(id, |old| match old {
             Some(old) if old.hash != hash || old.revoked || old.adoption.is_none() => Some(old),
             old => {

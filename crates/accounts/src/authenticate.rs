@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::caller::{Member, Who};
 use crate::heard::Heard;
-use crate::{Accounts, Caller, Result, Token, TokenId, Vouched};
+use crate::{Accounts, Caller, Result, TokenId, Vouched};
 
 /// For how long a node may go on trusting a token that was revoked through another node.
 pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
@@ -92,7 +92,9 @@ impl Accounts {
             return Ok(None);
         }
         let token = vouched.applied_to(hash, None, vouched.names().map(str::to_owned).collect());
-        let mut member = self.read_member(token).await?;
+        let (account, mut rulings) = self.account_and_rulings(&token.user).await?;
+        rulings.inherit(&self.limits_to_follow(vouched).await?, false);
+        let mut member = Member::new(token, account, &rulings);
         member.is_recorded = false;
         let member = Arc::new(member);
         self.recent.members.insert(TokenId::of(hash), (member.clone(), read_at));
@@ -124,19 +126,12 @@ impl Accounts {
         let Some(token) = self.token_as_heard(id).await?.filter(|token| token.is_valid()) else {
             return Ok(None);
         };
-        let member = Arc::new(self.read_member(token).await?);
+        let (account, rulings) = self.account_and_rulings(&token.user).await?;
+        let member = Arc::new(Member::new(token, account, &rulings));
         self.recent.members.insert(id, (member.clone(), read_at));
         if self.recent.changes.load(Ordering::SeqCst) != changes {
             self.recent.members.remove(&id);
         }
         Ok(Some(member))
-    }
-
-    /// Adds to a token what the operator has said of its user.
-    pub(crate) async fn read_member(&self, token: Token) -> Result<Member> {
-        let keys = (self.account_key(&token.user), self.removals_key(&token.user));
-        let (account, removals) = self.metadata.get_together(keys).await?;
-        let removals = removals.map(|found| found.value).unwrap_or_default();
-        Ok(Member::new(token, account.map(|found| found.value), removals))
     }
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessera_runtime::Timestamp;
 
 use crate::account::check_name;
-use crate::ceilings::Removals;
+use crate::rulings::Rulings;
 use crate::{Account, Error, Result, Roles, Token, TokenId};
 
 /// What someone wants to do, or may do. Writing includes reading.
@@ -113,26 +113,28 @@ pub(crate) struct Member {
     pub(crate) joined: Roles,
     /// Which of those, and of the user's own name, are local accounts.
     pub(crate) local: BTreeSet<String>,
-    pub(crate) removals: Removals,
+    /// The legacy hub's organisations out of which the operator keeps the token.
+    removals: BTreeSet<String>,
     /// False if there is no room to store the token, so that its rights here are not known.
     pub(crate) is_recorded: bool,
 }
 
 impl Member {
-    /// `account` and `removals` are those under the name of the token's user.
-    pub(crate) fn new(mut token: Token, account: Option<Account>, mut removals: Removals) -> Self {
+    /// `account` and `rulings` are those under the name of the token's user.
+    pub(crate) fn new(mut token: Token, account: Option<Account>, rulings: &Rulings) -> Self {
+        let (limits, mut removals) =
+            (rulings.limits(&token.user, account.as_ref()), BTreeSet::new());
         let (mut joined, mut local) = match account {
             Some(Account::User { roles, local }) => (roles, local),
             _ => Default::default(),
         };
         if let Some(adoption) = &mut token.adoption {
-            let is_shared = |name: &str| !local.contains(name) && !local.contains(&token.user);
-            for (organisation, role) in joined.iter().filter(|(name, _)| is_shared(name)) {
-                adoption.lower(organisation, Some(role));
-                removals.0.remove(organisation);
-            }
-            for organisation in &removals.0 {
-                adoption.lower(organisation, None);
+            for (organisation, limit) in limits {
+                adoption.lower(&organisation, limit.most);
+                if !local.contains(&organisation) && !local.contains(&token.user) {
+                    joined.set(&organisation, joined.get(&organisation).min(limit.most));
+                }
+                removals.extend(limit.most.is_none().then_some(organisation));
             }
             // The hub's user gains nothing from our account of the same name.
             if adoption.unshared.contains(&token.user)
@@ -287,7 +289,7 @@ impl Caller {
             return false;
         };
         member.token.adoption.is_some()
-            && !member.removals.0.contains(owner)
+            && !member.removals.contains(owner)
             && member.is_in_scope(owner, repository)
             && (member.token.has_unknown_limits()
                 || member.joined_role(owner, origin) < Some(access))

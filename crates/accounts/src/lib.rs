@@ -17,6 +17,7 @@ mod holders;
 mod import;
 mod names;
 mod roles;
+mod rulings;
 mod sealed;
 mod signer;
 mod token;
@@ -53,15 +54,16 @@ pub struct Accounts {
 impl Accounts {
     /// The table of tokens, and then those whose records are written before a token's, or a repository's,
     /// relies on them. A backup copies them last, and in this order.
-    pub const TABLES: [&str; 7] = [
+    pub const TABLES: [&str; 8] = [
         Token::TABLE,
         ceilings::TokenCeiling::TABLE,
         holders::Holder::TABLE,
         names::KeptName::TABLE,
         names::SharedName::TABLE,
         Account::TABLE,
-        // A removal is written before the role leaves the account.
-        ceilings::Removals::TABLE,
+        rulings::LastName::TABLE,
+        // A removal is written before the role leaves the account, and before its user's new name.
+        rulings::Rulings::TABLE,
     ];
 
     /// `operator_tokens` may do anything. They come from a node's settings, and are never stored.

@@ -110,10 +110,10 @@ impl Accounts {
     pub(crate) async fn unshared_names(
         &self,
         vouched: &Vouched,
-        old: Option<Token>,
+        old: Option<&Token>,
     ) -> Result<BTreeSet<String>> {
         // Version 0.1 shared every name, and recorded none of them.
-        let was_shared = |name: &str| old.as_ref().is_some_and(|old| old.shares(name));
+        let was_shared = |name: &str| old.is_some_and(|old| old.shares(name));
         let mut unshared = BTreeSet::new();
         for name in vouched.names() {
             if !self.reserve(name, was_shared(name)).await? {

@@ -90,7 +90,11 @@ async fn add(
         true => admin.accounts.create_shared(&user, Account::shared_user()).await?,
         false => prepare(&admin, &user, Account::shared_user(), same_accounts).await?,
     }
-    Ok(Json(admin.accounts.add_member(&organisation, &user, role.unwrap_or(Access::Write)).await?))
+    admin.accounts.add_member(&organisation, &user, role.unwrap_or(Access::Write)).await?;
+    if let Some(migration) = admin.migration.as_ref().filter(|_| role == Some(Access::Read)) {
+        migration.notice_rename(&organisation, &user).await;
+    }
+    Ok(Json(()))
 }
 
 /// If only the legacy hub has this name, makes its account `shared`, provided that the operator means
@@ -134,7 +138,11 @@ pub(super) async fn is_in_use_here(admin: &Admin, name: &str) -> Result<bool> {
 
 async fn remove(
     State(admin): State<Admin>,
-    Path(names): Path<(String, String)>,
+    Path((organisation, user)): Path<(String, String)>,
 ) -> Result<Json<()>> {
-    Ok(Json(admin.accounts.remove_member(&names.0, &names.1).await?))
+    admin.accounts.remove_member(&organisation, &user).await?;
+    if let Some(migration) = &admin.migration {
+        migration.notice_rename(&organisation, &user).await;
+    }
+    Ok(Json(()))
 }

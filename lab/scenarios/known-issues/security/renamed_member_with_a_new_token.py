@@ -1,5 +1,5 @@
 """security: the operator removes bob from `lab`. His account on the legacy hub is then renamed, and he shows only a token that no gateway has seen.
-Nothing ties that token to the old name, so it has the hub's role in `lab`. With CONTROL=1 he keeps his name."""
+This hub gives no ids. Nothing ties that token to the old name, so it has the hub's role in `lab`. With CONTROL=1 he keeps his name."""
 class Hub(Legacy):
     member = "bob:first:lab"
     def start(s): s.p = spawn([BIN + "/tessera-lab", "legacy-hub", "--listen", f"127.0.0.1:{s.port}", "--operator-token", "op", "--data", s.data, "--user", "ada:ada:lab", "--user", s.member], s.url + "/api/models")

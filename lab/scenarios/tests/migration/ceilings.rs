@@ -1,14 +1,15 @@
 //! What the operator has taken from a legacy token, neither the hub nor an import gives back.
 
 use anyhow::{Result, ensure};
-use lab_cluster::{Liar, Lie};
+use lab_cluster::{Liar, Lie, Lying};
 use lab_scenarios::eventually;
+use serde_json::json;
 
 use crate::rights::{
     SHORT_MEMORY, ensure_closed, ensure_readable, import, is_refused, secret, through,
 };
 use crate::withdrawn::{CAT, is_listed_as_valid, is_whoami, with_cat};
-use crate::world::{ADA, World, write_note};
+use crate::world::{ADA, Setup, World, write_note};
 
 /// Uses a token until a gateway has heard the hub on it again, and has recorded that.
 async fn hear_again(world: &World, liar: &Liar, token: &str) -> Result<()> {
@@ -45,6 +46,48 @@ async fn a_member_whom_the_operator_makes_a_reader_no_longer_writes() -> Result<
     world.gateway.operator.run(&add).await?;
     ensure!(is_refused(write_note(&model, "mine").await) && is_refused(model.delete().await));
     ensure_readable(&model).await
+}
+
+/// Cat has two tokens, of which a gateway has seen one. Nobody asks the hub about that again unbidden.
+async fn with_known_cat() -> Result<(World, Liar)> {
+    let legacy = &["--user=cat:hf_cat:lab", "--user=cat:hf_other:lab"];
+    let setup = Setup { legacy, nodes: &["--legacy-token-lifetime=1h"], bug: None };
+    let (world, liar) = World::with_liar(setup).await?;
+    secret(&world, "lab/one").await?;
+    world.switch_all().await?;
+    let called = call_cat(&liar, "cat");
+    ensure_readable(&through(&world, CAT, "lab/one")).await?;
+    called.end();
+    Ok((world, liar))
+}
+
+/// Has the hub give Cat this name, and always the same id.
+fn call_cat(liar: &Liar, name: &'static str) -> Lying {
+    liar.tell(Lie::edit(is_whoami, move |answer| {
+        if answer["name"] == "cat" {
+            (answer["name"], answer["id"]) = (json!(name), json!("7"));
+        }
+    }))
+}
+
+#[tokio::test]
+async fn a_removed_member_does_not_return_with_a_new_name_and_a_new_token() -> Result<()> {
+    let (world, liar) = with_known_cat().await?;
+    world.gateway.operator.run(&["org", "remove", "lab", "cat"]).await?;
+    let _renamed = call_cat(&liar, "kitty");
+    let model = through(&world, "hf_other", "lab/one");
+    ensure_closed(&model).await?;
+    world.gateway.operator.run(&["org", "add", "lab", "kitty", "--same-accounts"]).await?;
+    ensure_readable(&model).await
+}
+
+#[tokio::test]
+async fn a_removal_under_a_name_that_no_gateway_has_heard_yet_takes_effect() -> Result<()> {
+    let (world, liar) = with_known_cat().await?;
+    let _renamed = call_cat(&liar, "kitty");
+    world.gateway.operator.run(&["org", "remove", "lab", "kitty"]).await?;
+    let model = through(&world, CAT, "lab/one");
+    eventually("Cat is out", async || Ok(is_refused(model.refs().await))).await
 }
 
 #[tokio::test]
@@ -91,7 +134,7 @@ async fn an_import_neither_revives_a_token_nor_strips_its_roles() -> Result<()> 
 async fn an_import_does_not_give_back_a_role_that_the_hub_took_away() -> Result<()> {
     let (mut world, liar) = with_cat(SHORT_MEMORY).await?;
     let model = through(&world, CAT, "lab/one");
-    let _left = liar.tell(Lie::edit(is_whoami, |it| it["orgs"] = serde_json::json!([])));
+    let _left = liar.tell(Lie::edit(is_whoami, |it| it["orgs"] = json!([])));
     eventually("the role has ended", async || Ok(is_refused(model.refs().await))).await?;
     world.turn_off().await?;
     import(&world, "hf_cat cat lab", &[]).await?;

@@ -1,0 +1,172 @@
+//! What the operator has said of a user's place in the legacy hub's organisations.
+//!
+//! The operator speaks of a name, and a user can change that on the hub. So limits follow their user,
+//! who is known by a token or by the hub's id. Each is dated, since a token may report a rename late.
+//!
+//! Invariant: a rename never raises a limit, and no token's record has the new name before the limits
+//! have reached it. Only a later word of the operator's lifts one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Record};
+use tessera_runtime::Timestamp;
+
+use crate::{Access, Account, Accounts, Error, MAX_ATTEMPTS, Result, Token, Vouched};
+
+/// The most that a user's legacy tokens may do in one organisation.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ruling {
+    pub(crate) most: Option<Access>,
+    said_at: Timestamp,
+}
+
+impl Default for Ruling {
+    fn default() -> Self {
+        Self { most: Some(Access::Write), said_at: Timestamp::default() }
+    }
+}
+
+/// For each organisation in which a user may not write, the ruling that says so.
+pub(crate) type Limits = BTreeMap<String, Ruling>;
+
+/// All that stands under one user's name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Rulings {
+    /// The organisations from which the user has ever been removed. A role in the user's account counts
+    /// instead while it lasts, so whatever moment a backup has of the account, one of the two holds.
+    removals: BTreeSet<String>,
+    /// When the operator last spoke of each organisation, and the most that such a role may give. That is
+    /// less than the role if a later limit has come from a former name.
+    latest: BTreeMap<String, Ruling>,
+}
+
+impl Record for Rulings {
+    const TABLE: &'static str = "member-removals";
+}
+
+impl Rulings {
+    /// What these rulings and the `account` of that name leave a `user`.
+    pub(crate) fn limits(&self, user: &str, account: Option<&Account>) -> Limits {
+        let mut roles: BTreeMap<_, _> = self.removals.iter().map(|it| (&**it, None)).collect();
+        let joined = account.into_iter().flat_map(|it| it.shared_roles(user));
+        roles.extend(joined.map(|(organisation, role)| (organisation, Some(role))));
+        let mut limits = self.latest.clone();
+        for (organisation, role) in roles {
+            let limit = limits.entry(organisation.to_owned()).or_default();
+            limit.most = limit.most.min(role);
+        }
+        limits.retain(|_, limit| limit.most < Some(Access::Write));
+        limits
+    }
+
+    /// Takes on the limits of a former name. A later word under this one counts instead, unless this
+    /// name `is_anothers` here, so that the word was meant for somebody else.
+    pub(crate) fn inherit(&mut self, limits: &Limits, is_anothers: bool) {
+        for (organisation, limit) in limits {
+            self.removals.extend(limit.most.is_none().then(|| organisation.clone()));
+            let own = self.latest.entry(organisation.clone()).or_default();
+            if is_anothers || own.said_at <= limit.said_at {
+                own.most = own.most.min(limit.most);
+                own.said_at = own.said_at.max(limit.said_at);
+            }
+        }
+    }
+}
+
+/// The name that the account with one of the legacy hub's ids had when it was last seen.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LastName(String);
+
+impl Record for LastName {
+    const TABLE: &'static str = "last-name";
+    const REPEATABLE: bool = true;
+}
+
+impl Accounts {
+    /// Records that the operator has given a user this role in an organisation, or none.
+    pub(crate) async fn note_ruling(
+        &self,
+        organisation: &str,
+        user: &str,
+        role: Option<Access>,
+    ) -> Result<()> {
+        self.change_ceiling(&self.rulings_key(user), |rulings| {
+            let latest = rulings.latest.entry(organisation.to_owned()).or_default();
+            // It is later than the word that it replaces, whatever this node's clock says.
+            latest.said_at = Timestamp::now().max(latest.said_at + Duration::from_millis(1));
+            match role {
+                Some(_) => latest.most = role,
+                None => _ = rulings.removals.insert(organisation.to_owned()),
+            }
+        })
+        .await
+    }
+
+    /// To be called before a token's record, which was `old`, says what is `vouched`. If its user has been
+    /// renamed, this takes their limits to the new name. For `is_anothers`, see [`Rulings::inherit`].
+    pub(crate) async fn follow_rename(
+        &self,
+        old: Option<&Token>,
+        vouched: &Vouched,
+        is_anothers: bool,
+    ) -> Result<()> {
+        let carry_from = async |former: &str| {
+            let limits = self.limits_of(former).await?;
+            let inherit = |rulings: &mut Rulings| rulings.inherit(&limits, is_anothers);
+            self.change_ceiling(&self.rulings_key(&vouched.user), inherit).await
+        };
+        if let Some(old) = old.filter(|old| old.adoption.is_some() && old.user != vouched.user) {
+            carry_from(&old.user).await?;
+        }
+        let Some(id) = &vouched.user_id else { return Ok(()) };
+        let (key, name) = (self.last_name_key(id), LastName(vouched.user.clone()));
+        for _ in 0..MAX_ATTEMPTS {
+            let (last, version) =
+                self.metadata.get(&key).await?.map(|it| (it.value.0, it.version)).unzip();
+            match last {
+                Some(last) if last == vouched.user => return Ok(()),
+                Some(last) => carry_from(&last).await?,
+                None => {}
+            }
+            if self.metadata.put_if(&key, version, &name).await?.is_committed() {
+                return Ok(());
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// The limits that [`Self::follow_rename`] would take to the name of a new token's user.
+    pub(crate) async fn limits_to_follow(&self, vouched: &Vouched) -> Result<Limits> {
+        let key = vouched.user_id.as_deref().map(|id| self.last_name_key(id));
+        let Some(key) = key else { return Ok(Limits::new()) };
+        match self.metadata.get(&key).await? {
+            Some(last) => self.limits_of(&last.value.0).await,
+            None => Ok(Limits::new()),
+        }
+    }
+
+    async fn limits_of(&self, user: &str) -> Result<Limits> {
+        let (account, rulings) = self.account_and_rulings(user).await?;
+        Ok(rulings.limits(user, account.as_ref()))
+    }
+
+    pub(crate) async fn account_and_rulings(
+        &self,
+        user: &str,
+    ) -> Result<(Option<Account>, Rulings)> {
+        let keys = (self.account_key(user), self.rulings_key(user));
+        let (account, rulings) = self.metadata.get_together(keys).await?;
+        Ok((account.map(|it| it.value), rulings.map(|it| it.value).unwrap_or_default()))
+    }
+
+    /// It is in the partition of the user's account, so that one call reads both.
+    fn rulings_key(&self, user: &str) -> Key<Rulings> {
+        Key::new(self.account_key(user).partition()).with(user)
+    }
+
+    fn last_name_key(&self, id: &str) -> Key<LastName> {
+        Key::new(self.metadata.partition_of(id.as_bytes())).with(id)
+    }
+}
