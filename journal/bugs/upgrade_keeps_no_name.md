@@ -7,7 +7,7 @@
 **Cause.** A name was kept only as a repository was born, which earlier releases did not do.
 
 **Fix.** Before the hub's word first gives a token a name, the name is kept if its oldest repository was made here, no adopted token has had it, and the hub lists
-no older repository under it. An import is the operator's word, and still shares such a name.
+no older repository under it. Nodes now also do that [when they start](upgraded_name_is_kept_too_late.md).
 
 **Test.** `what_the_operator_made_under_version_0_1_goes_only_to_an_earlier_holder_of_the_name`.
 

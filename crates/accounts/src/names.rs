@@ -79,6 +79,22 @@ impl Accounts {
         Ok(self.tokens().await?.iter().any(|token| token.shares(name)))
     }
 
+    /// Those of these names for which [`Self::has_adopted_token`] is false, by one reading of the tokens.
+    pub async fn without_adopted_tokens(
+        &self,
+        mut names: BTreeSet<String>,
+    ) -> Result<BTreeSet<String>> {
+        if names.is_empty() {
+            return Ok(names);
+        }
+        for token in self.tokens().await? {
+            let roles = token.adoption.as_ref().map(|it| it.roles()).unwrap_or_default();
+            let its_names = roles.iter().map(|(name, _)| name).chain([&*token.user]);
+            its_names.filter(|name| token.shares(name)).for_each(|name| _ = names.remove(name));
+        }
+        Ok(names)
+    }
+
     /// Records the operator's word that the legacy hub's account of this name is ours too. Adopted
     /// tokens gain by it when they are next adopted.
     pub async fn share_name(&self, name: &str) -> Result<()> {

@@ -80,6 +80,7 @@ mod trials;
 mod true_head;
 mod under_way;
 mod unindexed_purges;
+mod unkept_names;
 mod unrecorded;
 mod unsupported;
 mod vacancy;

@@ -58,24 +58,6 @@ impl Migration {
         Ok(found)
     }
 
-    /// To be called before a token first gets a name. An earlier release did not keep the names under
-    /// which the operator made repositories, so this keeps one unless the hub had it before that.
-    pub(crate) async fn keep_if_ours_first(&self, name: &str) -> Result<()> {
-        if self.accounts.is_shared_name(name).await? || self.accounts.is_our_name(name).await? {
-            return Ok(());
-        }
-        let mut records = self.catalog.select(name, usize::MAX, |_| true).await?;
-        records.retain(|it| it.is_from_the_hub() || !it.deleted);
-        let oldest = records.iter().min_by_key(|it| it.created_at);
-        if let Some(ours) = oldest.filter(|it| !it.is_from_the_hub())
-            && !self.accounts.has_adopted_token(name).await?
-            && !self.lists_older(name, ours.created_at).await?
-        {
-            self.accounts.keep_name(name).await?;
-        }
-        Ok(())
-    }
-
     async fn came_after_a_loss(&self, token: Option<&Token>, name: &str) -> Result<bool> {
         // An import is the operator's word, and no salvage doubts it.
         let token = token.filter(|it| it.adoption.as_ref().is_some_and(|it| it.was_tried));
@@ -204,7 +186,7 @@ impl Migration {
 
     /// Whether the hub's present holder of a name has a repository from before this time, and so had
     /// the name then.
-    async fn lists_older(&self, name: &str, than: Timestamp) -> Result<bool> {
+    pub(crate) async fn lists_older(&self, name: &str, than: Timestamp) -> Result<bool> {
         let is_older = |it: &Listed| matches!(it, Listed::Repository(it) if it.name.owner() == name && it.created < than);
         for kind in Kind::ALL {
             let mut cursor = None;

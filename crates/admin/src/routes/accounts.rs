@@ -121,6 +121,7 @@ pub(super) async fn hub_has(admin: &Admin, name: &str) -> Result<bool> {
         return Ok(false);
     }
     match &admin.migration {
+        Some(migration) if migration.is_ours_first(name).await? => Ok(false),
         _ if !admin.catalog.select(name, 1, |it| it.is_from_the_hub()).await?.is_empty() => {
             Ok(true)
         }

@@ -102,7 +102,7 @@ impl Assembly {
         }
         if let Some(migration) = migration.clone() {
             migration.register_metrics(&mut registry);
-            workers.spawn(index_earlier_purges(migration.clone(), attachment.clone()));
+            workers.spawn(catch_up_after_upgrade(migration.clone(), attachment.clone()));
             if settings.roles.contains(&Role::Worker) {
                 let attachment = attachment.clone();
                 workers.spawn(async move {
@@ -217,10 +217,10 @@ fn store_settings(settings: &Settings, engines: &Engines) -> Result<tessera_stor
     })
 }
 
-/// It asks the legacy hub, so it waits until that is known to be this store's.
-async fn index_earlier_purges(migration: Migration, attachment: Arc<Attachment>) {
+/// Records what version 0.1 did not. It asks the legacy hub, so it waits until that is known to be this store's.
+async fn catch_up_after_upgrade(migration: Migration, attachment: Arc<Attachment>) {
     let once = || async {
-        migration.index_earlier_purges().await;
+        tokio::join!(migration.index_earlier_purges(), migration.keep_earlier_names());
         std::future::pending().await
     };
     attachment.while_admitted(once).await

@@ -1,5 +1,5 @@
-"""security: under 0.1 the operator made the private internal/weights. After the upgrade Eve registers `internal` on the legacy hub. She reads it if she moves an old repository
-of hers there (HOW=move), or if she makes a new one there and the operator runs `token create internal` (HOW=token). With CONTROL=1 this release has made it."""
+"""security: under 0.1 the operator made the private internal/weights. Before the upgrade Eve registers `internal` on the legacy hub, and moves an old repository
+of hers there. She reads the operator's afterwards. With CONTROL=1 she comes after the upgrade."""
 class Hub(Legacy):
     def __init__(s, *users): s.spec = users; Legacy.__init__(s)
     def start(s): s.p = spawn([BIN + "/tessera-lab", "legacy-hub", "--listen", f"127.0.0.1:{s.port}", "--operator-token", "op", "--data", s.data, "--git"] + [w for u in s.spec for w in ("--user", u)], s.url + "/api/models")
@@ -14,13 +14,14 @@ class Old(Node):
     def start(s, legacy=None, token="op"): s.legacy = legacy; s.using(lambda: Node.start(s, legacy, token))
     def cli(s, *words, **more): return s.using(lambda: Node.cli(s, *words, **more))
     def upgrade(s): s.p.terminate(); s.p.wait(); s.is_old = False; s.start(s.legacy)
-OLD = BIN if os.environ.get("CONTROL") else os.environ.get("TESSERA_0_1", BIN + "-0.1"); HOW = os.environ.get("HOW", "move")
+OLD = os.environ.get("TESSERA_0_1", BIN + "-0.1")
 hub = Hub("ada:ada", "eve:eve"); assert hub.create("ada/x") == 200 == hub.create("eve/old", "eve"); time.sleep(2)
 node = Old(hub.url); assert node.migrate() == 0; secret = rnd(100_000, 1)
-assert node.create("internal/weights", ADMIN, private=True) == 200; node.commit("internal/weights", {"w.bin": secret}, tok=ADMIN); node.upgrade(); time.sleep(2)
-hub.become("ada:ada", "eve:eve:internal")
-if HOW == "move":
+assert node.create("internal/weights", ADMIN, private=True) == 200; node.commit("internal/weights", {"w.bin": secret}, tok=ADMIN)
+def upgrade(): node.upgrade(); time.sleep(2)
+def move():
+    hub.become("ada:ada", "eve:eve:internal")
     r = call("POST", hub.url + "/api/repos/move", {"fromRepo": "eve/old", "toRepo": "internal/old", "type": "model"}, "eve"); assert r[0] == 200, r
-else: assert hub.create("internal/new", "eve") == 200; time.sleep(1); node.cli("token", "create", "internal")
+for step in (upgrade, move) if os.environ.get("CONTROL") else (move, upgrade): step()
 for _ in range(3): read = node.get("internal/weights", "w.bin", tok="eve")[0]; time.sleep(1)
-verdict(read != 200, f"{HOW}: Eve's read got {read}")
+verdict(read != 200, f"Eve's read got {read}")

@@ -1,7 +1,8 @@
 //! The operator's commands tell the legacy hub's names from unused ones.
 
 use anyhow::{Result, ensure};
-use lab_cluster::ADMIN_TOKEN;
+use lab_cluster::{ADMIN_TOKEN, Liar, Lie, Lying};
+use lab_scenarios::eventually;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tessera_metadata::{Key, Record};
@@ -120,6 +121,55 @@ async fn what_the_operator_made_under_version_0_1_goes_only_to_an_earlier_holder
     let theirs = through(&world, "hf_acme", "acme/secret");
     ensure!(is_refused(theirs.refs().await) && is_refused(theirs.delete().await));
     Ok(through(&world, BOB, "bob/secret").refs().await.map(drop)?)
+}
+
+/// The operator has made `acme/secret` as version 0.1 would, and somebody has registered `acme` on the hub.
+async fn with_unkept_name() -> Result<(World, Liar)> {
+    let setup = Setup { legacy: &["--user=acme:hf_acme"], ..Setup::default() };
+    let (world, liar) = World::with_liar(setup).await?;
+    secret(&world, "lab/one").await?;
+    world.switch_all().await?;
+    through(&world, ADMIN_TOKEN, "acme/secret").create(true).await?;
+    forget::<KeptName>(&world, "acme").await?;
+    Ok((world, liar))
+}
+
+/// Has the hub list `acme/bait` with this date.
+fn date_bait(liar: &Liar, date: &'static str) -> Lying {
+    liar.tell(Lie::edit(
+        |_, path| path == "/api/models",
+        move |page| {
+            let listed = page.as_array_mut().into_iter().flatten();
+            listed
+                .filter(|it| it["id"] == "acme/bait")
+                .for_each(|it| it["createdAt"] = json!(date));
+        },
+    ))
+}
+
+#[tokio::test]
+async fn nor_to_one_who_moves_an_older_repository_there_once_a_node_has_started() -> Result<()> {
+    let (mut world, liar) = with_unkept_name().await?;
+    world.worker.process.restart().await?;
+    let metadata = metadata_of(&world).await?;
+    let key = Key::<KeptName>::new(metadata.partition_of(b"acme")).with("acme");
+    eventually("the name is kept", async || Ok(metadata.get(&key).await?.is_some())).await?;
+    let _moved = date_bait(&liar, "2020-01-01T00:00:00.000Z");
+    through(&world, "hf_acme", "acme/bait").at(&world.legacy.url).create(false).await?;
+    ensure!(is_refused(through(&world, "hf_acme", "acme/secret").refs().await));
+    Ok(())
+}
+
+#[tokio::test]
+async fn nor_to_one_who_has_made_a_repository_there_when_the_name_gets_a_token() -> Result<()> {
+    let (world, liar) = with_unkept_name().await?;
+    // The hub's dates are whole seconds, and this one must be the younger.
+    let _younger = date_bait(&liar, "2100-01-01T00:00:00.000Z");
+    through(&world, "hf_acme", "acme/bait").at(&world.legacy.url).create(false).await?;
+    let ours = world.gateway.operator.create_token("acme").await?;
+    through(&world, &ours, "acme/secret").refs().await?;
+    ensure!(is_refused(through(&world, "hf_acme", "acme/secret").refs().await));
+    Ok(())
 }
 
 #[tokio::test]
