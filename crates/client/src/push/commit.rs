@@ -165,6 +165,7 @@ pub(super) async fn commit(
     unless_unchanged.set_query(Some("unless_unchanged=1"));
     let paths: Vec<&str> = changes.iter().map(|change| change.path.as_str()).collect();
     let lacked_at_first = std::sync::OnceLock::new();
+    let changed = || lacked_at_first.get().copied().unwrap_or(0);
     let unanswered = Mutex::new(None::<Unanswered<'_>>);
     let attempt = || async {
         let parent = head(client, repository, &push.branch).await?;
@@ -172,7 +173,7 @@ pub(super) async fn commit(
         if let Some(earlier) = earlier
             && let Some(commit) = earlier.find(client, repository, &parent).await?
         {
-            return Ok((commit, *lacked_at_first.get().expect("an attempt has counted them")));
+            return Ok((commit, changed()));
         }
         let entries = client.entries(repository, &parent, &paths).await?;
         let mut present: HashMap<&str, String> =
@@ -188,23 +189,22 @@ pub(super) async fn commit(
 
         let is_lacking = |change: &&Change| present.get(&*change.path) != Some(&change.content_id);
         let lacking: Vec<&Change> = changes.iter().filter(is_lacking).collect();
-        if lacking.is_empty() {
-            let changed = lacked_at_first.get().copied().unwrap_or(0);
-            let doubts = doubts((large, inline), changes);
-            if doubts.is_empty() {
-                return Ok((parent, changed));
-            }
-            let (_, body) = spell(push, &parent, &doubts);
-            return Ok((send::<Answer>(client, &unless_unchanged, &body).await?.id, changed));
+        let (url, sent) = if lacking.is_empty() {
+            (&unless_unchanged, doubts((large, inline), changes))
+        } else {
+            lacked_at_first.get_or_init(|| lacking.len());
+            client.progress().transfer(lacking.iter().map(|change| change.inline_bytes).sum());
+            (&url, lacking)
+        };
+        if sent.is_empty() {
+            return Ok((parent, changed()));
         }
-        let changed = *lacked_at_first.get_or_init(|| lacking.len());
-        let (title, body) = spell(push, &parent, &lacking);
-        client.progress().transfer(lacking.iter().map(|change| change.inline_bytes).sum());
-        let answer: Result<Answer> = send(client, &url, &body).await;
+        let (title, body) = spell(push, &parent, &sent);
+        let answer: Result<Answer> = send(client, url, &body).await;
         if answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry) {
-            *unanswered.lock() = Some(Unanswered { parent, title, changes: lacking });
+            *unanswered.lock() = Some(Unanswered { parent, title, changes: sent });
         }
-        Ok((answer?.id, changed))
+        Ok((answer?.id, changed()))
     };
     transport.retry("committing", attempt).await
 }

@@ -188,14 +188,22 @@ async fn push_unanswered(
 ) -> Result<Output> {
     let model = desk.user.model(&desk.user.create_repository("model").await?);
     desk.write("notes", b"mine")?;
+    lose_answer(desk, "push notes", meanwhile(model)).await
+}
+
+async fn lose_answer(
+    desk: &Desk,
+    push: &str,
+    meanwhile: impl Future<Output = Result<()>>,
+) -> Result<Output> {
     let gate =
         desk.deployment.node().context("it is one node")?.gates.close("commit-before-ref")?;
-    let push = desk.command("push notes")?.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    let push = desk.command(push)?.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     gate.reached().await?;
     desk.relay.plan(Fault::StallAll, Direction::Received, 0);
     gate.open();
     eventually("the answer is held", async || Ok(desk.relay.has_struck())).await?;
-    meanwhile(model).await?;
+    meanwhile.await?;
     desk.relay.heal();
     desk.relay.cut_stalled();
     Ok(push.wait_with_output().await?)
@@ -236,6 +244,20 @@ async fn a_purged_file_that_is_pushed_again_gets_one_new_commit() -> Result<()> 
     assert_ne!(first, second);
     assert_eq!(second, push().await?);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_purged_file_is_not_pushed_over_a_later_one_although_the_answer_was_lost() -> Result<()> {
+    let bytes = noise(1, MIB);
+    let desk = Desk::with_model(&bytes).await?;
+    let model = desk.user.model(&desk.repository);
+    model.purge(&Content::from(bytes).pointer().await.sha256).await?;
+    let overwrite =
+        async { Ok(model.commit("main", &[Edit::Inline("model.bin", b"later")]).await.map(drop)?) };
+    let output = lose_answer(&desk, "push model.bin", overwrite).await?;
+    assert!(output.status.success(), "{output:?}");
+    desk.run("pull --to in").await?;
+    desk.holds("in/model.bin", b"later")
 }
 
 #[tokio::test]
