@@ -303,8 +303,9 @@ fn number_of(commit: CommitId) -> u64 {
 }
 
 /// When a commit has failed, `huggingface_hub` sends it again in parts, and numbers their titles.
+/// Its user may have numbered the title already.
 fn without_part(title: &str) -> &str {
-    title.rsplit_once(" (part ").map_or(title, |(start, _)| start).trim()
+    title.split_once(" (part ").map_or(title, |(start, _)| start).trim()
 }
 
 /// Whether a `logged` title may be one that was `sent`. A hub that is built on git keeps only the first
@@ -326,5 +327,10 @@ mod tests {
             assert!(is_titled(logged, sent), "{logged}");
         }
         assert!(!is_titled("Step 10", sent));
+    }
+
+    #[test]
+    fn a_title_that_its_user_numbered_is_known_once_the_library_has_numbered_it_too() {
+        assert!(is_titled("Add labels (part 3)", "Add labels (part 3) (part 2)"));
     }
 }
