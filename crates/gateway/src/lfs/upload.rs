@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::ETAG;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
@@ -35,7 +36,12 @@ pub(super) async fn receive(
     };
     let sha256 = tokio::spawn(inherit(receiving.in_current_span()))
         .await
-        .expect("an upload does not panic")?;
+        .expect("an upload does not panic")
+        .map_err(|error| match error.status {
+            // The legacy hub may refuse an object so, but git-lfs takes that for success at a PUT.
+            StatusCode::UNPROCESSABLE_ENTITY => error.with_status(StatusCode::BAD_REQUEST),
+            _ => error,
+        })?;
     Ok(([(ETAG, format!("\"{sha256}\""))], Json(json!({}))).into_response())
 }
 

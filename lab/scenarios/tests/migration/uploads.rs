@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
+use lab_cluster::Lie;
 use lab_driver::{Content, Edit, Protocol};
 use lab_scenarios::files::{ensure_same, noise};
 use lab_scenarios::{eventually, overtake};
@@ -10,7 +11,7 @@ use reqwest::Method;
 use serde_json::json;
 
 use crate::world::{
-    NOTE, Setup, WEIGHTS, World, ensure_file, ensure_head, texts, weights, write_note,
+    NOTE, Setup, WEIGHTS, World, ensure_file, ensure_head, status, texts, weights, write_note,
 };
 
 const ID: &str = "ada/model";
@@ -40,6 +41,28 @@ async fn the_legacy_hub_gets_every_upload_whole_even_in_parts_and_through_errors
     for (seed, pointer) in uploaded {
         ensure_same(&std::fs::read(world.legacy.file(&pointer.sha256))?, &weights(seed))?;
     }
+    Ok(())
+}
+
+/// git-lfs takes a 422 of a PUT for success.
+#[tokio::test]
+async fn an_object_that_the_legacy_hub_finds_invalid_is_refused_with_a_400() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    let content = Content::from(weights(1));
+    let pointer = content.pointer().await;
+    let error = json!({ "code": 422, "message": "Too large" });
+    let refusal = json!({ "oid": pointer.sha256, "size": pointer.size, "error": error });
+    let _refusing = liar.tell(Lie::edit(
+        |_, path| path.ends_with("/objects/batch"),
+        move |answer| {
+            let object = &answer["objects"][0];
+            if object["oid"] == refusal["oid"] && object["actions"]["upload"].is_object() {
+                answer["objects"][0] = refusal.clone();
+            }
+        },
+    ));
+    assert_eq!(status(model.upload(Protocol::WholeFile, "main", &pointer, &content).await), 400);
     Ok(())
 }
 
