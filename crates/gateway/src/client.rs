@@ -62,6 +62,12 @@ pub(crate) fn retries_commits(request: &HeaderMap) -> bool {
     library_release(request).is_some_and(|release| release > (1, 8))
 }
 
+/// Whether this is a release of `huggingface_hub` that may keep its pass to write, and the chunk API's
+/// URL, until they expire. Releases 1.4 to 1.18 do, and 0.36 and 1.23 do not.
+pub(crate) fn keeps_its_pass(request: &HeaderMap) -> bool {
+    library_release(request).is_some_and(|release| ((1, 0)..(1, 23)).contains(&release))
+}
+
 /// Whether this is `tessera push`, or another user of its library.
 pub(crate) fn is_our_client(request: &HeaderMap) -> bool {
     request.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"tessera/"))

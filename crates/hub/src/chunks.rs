@@ -70,9 +70,9 @@ pub struct IssuedPass {
     pub memory: String,
 }
 
-/// The present epoch of one token.
+/// The present epoch of one token, and when it began.
 #[derive(Serialize, Deserialize)]
-struct Epoch(u32);
+struct Epoch(u32, Timestamp);
 
 impl Record for Epoch {
     const TABLE: &'static str = "epoch";
@@ -370,13 +370,29 @@ impl Hub {
     pub async fn admit_upload(&self, pass: &Pass) -> Result<Upload> {
         let id = pass.upload.ok_or(Error::PassOnlyReads)?;
         // Nothing is acknowledged on this alone, so it does not matter who has authority.
-        self.reopen_to_upload(pass.holder(), pass.repository, |_| true).await?;
+        let reopened = self.reopen_to_upload(pass.holder(), pass.repository, |_| true).await;
+        if matches!(reopened, Err(Error::RightsEnded))
+            && matches!(self.catalog.find(pass.repository).await, Ok(None))
+        {
+            // A client that keeps its pass would show it to the next repository of that name too.
+            self.begin_epoch(pass.token).await.ok();
+        }
+        reopened?;
         let caller = self.recognise(pass.holder()).await?;
         Ok(Upload { repository: pass.repository, id, grantee: grantee(&caller) })
     }
 
+    /// Whether a pass from before this token's present epoch may still be valid. A client that keeps
+    /// its pass keeps its memory too, and would be refused again.
+    pub async fn may_hold_outdated_pass(&self, caller: &Caller) -> Result<bool> {
+        let key = self.epoch_key(caller.token_id());
+        let epoch = hold(|| self.store.metadata().get(&key).err_into::<StoreError>()).await?;
+        Ok(epoch.is_some_and(|epoch| epoch.value.1.age() < PASS_LIFETIME))
+    }
+
     async fn begin_epoch(&self, token: TokenId) -> Result<(), StoreError> {
-        Ok(self.store.metadata().put(&self.epoch_key(token), &Epoch(random())).await?)
+        let epoch = Epoch(random(), Timestamp::now());
+        Ok(self.store.metadata().put(&self.epoch_key(token), &epoch).await?)
     }
 
     fn epoch_key(&self, token: TokenId) -> Key<Epoch> {

@@ -14,6 +14,7 @@ use tessera_hub::{Error as HubError, Hub, Object, RepositoryName, hold};
 
 use crate::Shared;
 use crate::body::JsonBody;
+use crate::client::keeps_its_pass;
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
 use crate::request::{BaseUrl, Reader, Target, shown_token};
@@ -55,8 +56,9 @@ pub(super) async fn batch(
     let agent = request.headers().get(USER_AGENT);
     let is_git_lfs = agent.is_some_and(|agent| agent.as_bytes().starts_with(b"git-lfs/"));
     let token = shown_token(request.headers());
+    let keeps_its_pass = keeps_its_pass(request.headers());
     let answering = async {
-        let reader = Reader::of(&gateway.hub, token).await?;
+        let mut reader = Reader::of(&gateway.hub, token).await?;
         let JsonBody(batch) = JsonBody::<Batch>::from_request(request, &gateway).await?;
         if batch.hash_algo.as_deref().is_some_and(|algorithm| !matches!(algorithm, "sha256" | "")) {
             return Err(Error::new(StatusCode::CONFLICT, "`hash_algo` must be sha256"));
@@ -65,21 +67,23 @@ pub(super) async fn batch(
             return Err(Error::too_large("send at most 4,096 objects in a batch"));
         }
         try_charge(batch.objects.len() * ANSWER_BYTES).await?;
-        Ok((answer(&gateway.hub, reader, &target.name, &batch, &base).await?, batch))
+        // git-lfs's own Xet agent expects more of a batch than `huggingface_hub` does, so it gets `basic`.
+        let offers_xet = batch.transfers.iter().flatten().any(|transfer| transfer == "xet");
+        let mut by_xet = offers_xet && !is_git_lfs && batch.operation == Direction::Upload;
+        if by_xet && keeps_its_pass {
+            let caller = reader.identify(&gateway.hub).await?;
+            by_xet = !gateway.hub.may_hold_outdated_pass(&caller).await?;
+            reader = Reader::Known(caller);
+        }
+        Ok((answer(&gateway.hub, reader, &target.name, &batch, &base).await?, by_xet))
     };
-    let (objects, batch) = if is_git_lfs {
+    let (objects, by_xet) = if is_git_lfs {
         let busy = |_| Error::new(StatusCode::TOO_MANY_REQUESTS, "the hub is busy: try again");
         tokio::time::timeout(LONGEST_HOLD_FOR_GIT_LFS, answering).await.map_err(busy)??
     } else {
         answering.await?
     };
-    // git-lfs's own Xet agent expects more of a batch than `huggingface_hub` does, so it gets `basic`.
-    let offers_xet = batch.transfers.iter().flatten().any(|transfer| transfer == "xet");
-    let transfer = if offers_xet && !is_git_lfs && batch.operation == Direction::Upload {
-        "xet"
-    } else {
-        "basic"
-    };
+    let transfer = if by_xet { "xet" } else { "basic" };
     let reply = json!({ "transfer": transfer, "objects": objects, "hash_algo": "sha256" });
     Ok(([(CONTENT_TYPE, "application/vnd.git-lfs+json")], Json(reply)).into_response())
 }

@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use lab_scenarios::files::{MIB, ensure_same, next_checkpoint, noise};
 use lab_scenarios::{Deployment, Direction, Kind, RealClient, Relay, User};
 use lab_tools::python::{XET_1_1_10, XET_1_2, XET_1_4, XET_1_5};
+use serde_json::json;
 
 const CHECKPOINT_BYTES: usize = 32 * MIB;
 /// An eighth is new. The rest allows for the chunks at the edges of each edit, and for metadata.
@@ -67,4 +68,56 @@ pub(crate) async fn a_copy_in_another_repository_is_stored_once(on: &Deployment)
     let repository = other.create_repository("tuned").await?;
     upload_next(on, (&other, Kind::OLD), (&repository, "model.bin"), &next_checkpoint(&base, 42))
         .await
+}
+
+async fn run_with_a_kept_pass(program: &str) -> Result<()> {
+    for on in [Deployment::embedded().await?, Deployment::before_migration().await?] {
+        let user = on.user().await?;
+        let arguments = json!({ "id": user.create_repository("model").await? });
+        RealClient::new(Kind::Python(XET_1_4), &user)?.python(program, arguments).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_library_that_keeps_its_pass_is_refused_only_once_after_a_purge() -> Result<()> {
+    const PROGRAM: &str = "\
+import io, random
+id, frozen = arguments['id'], random.Random(0).randbytes(4 << 20)
+step = lambda number: frozen + random.Random(number).randbytes(1 << 20)
+save = lambda content, path: api.upload_file(path_or_fileobj=content, path_in_repo=path, repo_id=id)
+# A stream is sent whole, so the next upload is offered its chunks.
+save(io.BufferedReader(io.BytesIO(step(1))), '1.bin')
+first = list(api.list_lfs_files(id))
+save(step(2), '2.bin')
+api.permanently_delete_lfs_files(id, first)
+try:
+    save(step(3), '3.bin')
+except Exception:
+    save(step(3), '3.bin')
+else:
+    raise AssertionError('the library has remembered no offer, so this test shows nothing')
+save(step(4), '4.bin')
+for number in (3, 4):
+    assert open(hub.hf_hub_download(id, f'{number}.bin'), 'rb').read() == step(number)
+";
+    run_with_a_kept_pass(PROGRAM).await
+}
+
+#[tokio::test]
+async fn a_library_that_keeps_its_pass_is_refused_only_once_by_a_remade_repository() -> Result<()> {
+    const PROGRAM: &str = "\
+import subprocess, sys
+id = arguments['id']
+save = lambda content: api.upload_file(path_or_fileobj=content, path_in_repo='a.bin', repo_id=id)
+save(bytes(1000))
+remake = f'import huggingface_hub as hub; hub.delete_repo({id!r}); hub.create_repo({id!r})'
+subprocess.check_call([sys.executable, '-c', remake])
+try:
+    save(bytes(2000))
+except Exception:
+    save(bytes(2000))
+assert open(hub.hf_hub_download(id, 'a.bin'), 'rb').read() == bytes(2000)
+";
+    run_with_a_kept_pass(PROGRAM).await
 }
