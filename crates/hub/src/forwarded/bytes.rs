@@ -78,7 +78,6 @@ impl Hub {
         failed_hash: bool,
     ) -> Result<Body> {
         let missing = || Error::ObjectNotFound(ticket.sha256);
-        let forwarding = self.forwarding.as_ref().ok_or_else(missing)?;
         let repository = ticket.repository;
         let name = hold(|| self.catalog.name_of(repository)).await?;
         let name = name.or_else(|| Some(ticket.unrecorded.clone()?.0)).ok_or_else(missing)?;
@@ -86,8 +85,9 @@ impl Hub {
             (&ticket.unhashed_path, ticket.commit, ticket.blob)
         {
             let place = (&name, commit, &**path);
-            return hold(|| self.read_inline(forwarding, ticket, place, blob, range.clone())).await;
+            return hold(|| self.read_inline(ticket, place, blob, range.clone())).await;
         }
+        let forwarding = self.forwarding.as_ref().ok_or_else(missing)?;
         let object = Object { sha256: ticket.sha256, size: ticket.size };
         if object.size == 0 && object.sha256 != Sha256::of(b"") {
             // No reply would carry any bytes to correct this size, or to be checked.
@@ -149,7 +149,6 @@ impl Hub {
 
     async fn read_inline(
         &self,
-        forwarding: &Forwarding,
         ticket: &ContentTicket,
         (name, commit, path): (&RepositoryName, CommitId, &str),
         blob: BlobId,
@@ -167,6 +166,8 @@ impl Hub {
             let root = root.ok_or(Error::ObjectNotFound(file.sha256))?;
             return Ok(self.store.read(&root, range).err_into().boxed());
         }
+        // Only now is the legacy hub needed. A URL may outlast this node's restart without it.
+        let forwarding = self.forwarding.as_ref().ok_or(Error::ObjectNotFound(ticket.sha256))?;
         let read = || async {
             let _memory = forwarding.arriving_inline.memory_for(ticket.size).await;
             let content = forwarding.migration.legacy().read_inline(name, commit, path).await?;

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, LegacyHub, Liar, Node, NodeOptions, Ready};
-use lab_driver::{Client, Protocol};
+use lab_driver::{Client, Edit, Protocol};
 use lab_scenarios::eventually;
 
 use crate::denials::collect;
@@ -44,6 +44,22 @@ pub(crate) async fn restart_with(node: &mut Node, legacy: Option<&str>) -> Resul
 
 fn in_front_of(legacy: &LegacyHub) -> NodeOptions {
     Node::options().legacy(&legacy.url)
+}
+
+#[tokio::test]
+async fn an_inline_files_url_from_before_the_switch_outlasts_the_legacy_hub() -> Result<()> {
+    let mut world = World::start().await?;
+    let (model, text) = (world.old_model(ID).await?, b"settings\n".repeat(2000));
+    world.direct(ID).commit("main", &[Edit::Inline("config.txt", &text)]).await?;
+    let url = format!("{}/{ID}/resolve/main/config.txt", world.gateway.url);
+    let signed = reqwest::get(url).await?.error_for_status()?.url().clone();
+    ensure!(signed.path().starts_with("/content/"), "{signed}");
+    world.switch_all().await?;
+    world.turn_off().await?;
+    restart_with(&mut world.gateway, None).await?;
+    eventually("the gateway serves", async || Ok(model.info("main").await.is_ok())).await?;
+    ensure!(reqwest::get(signed).await?.error_for_status()?.bytes().await? == text);
+    Ok(())
 }
 
 #[tokio::test]
