@@ -23,8 +23,8 @@ in which the commit lands first, and which the gateway cannot tell from this cas
 **Not tried.** A purge could wait for commits on their way, [as it does for branches](purge_misses_new_twin.md), at the price of two writes for each commit. That wait must end, since a gateway
 may be dead, so it would only narrow the gap. To close it, the purge would have to record where every branch stood, from a hub whose reads may be stale.
 
-A commit also misses a purge that comes [while it is held](held_commit_misses_purge.md).
+A commit also used to miss a purge that came [while it was held](held_commit_misses_purge.md).
 
 **Test.** `a_commit_that_is_sent_again_heeds_a_purge_that_has_come_meanwhile`. `known-issues/lost/purge_passes_commit_on_its_way.py` shows what remains, and is expected to fail.
 
-**Cost.** Each attempt reads its files' tombstones, and notes the purged ones anew, while its branch has to stand still. Not measured.
+**Cost.** Each attempt reads its files' tombstones, and the notes of the purged ones, while its branch has to stand still. Not measured.

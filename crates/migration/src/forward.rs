@@ -58,13 +58,15 @@ pub enum Condition {
     Gateways,
 }
 
-/// A write that the legacy hub has made or refused.
-struct Sent {
-    /// The name's record just before the write was sent.
+/// One attempt at a write, which has nothing left to wait for. [Send](Migration::send) it or
+/// [call it off](Migration::call_off).
+#[must_use]
+pub struct Attempt {
+    /// The name's record just before the write is sent.
     to: Repository,
     entry: LogEntry,
     note: Option<Note>,
-    answer: legacy::Result<Option<CommitId>>,
+    began: Instant,
 }
 
 impl Migration {
@@ -166,20 +168,110 @@ impl Migration {
         }
     }
 
-    /// Sends an authorised write to the legacy hub, unless the name is switched. `to` is the record
-    /// that it was authorised against. It is never sent to a later incarnation of that name.
+    /// Waits until an authorised write can be [sent](Self::send) to the legacy hub. `None` if the name
+    /// is switched. `to` is the record that the write was authorised against, and it is never sent to a
+    /// later incarnation of that name. Its first attempt `began` the time for which it is held.
     ///
     /// A new ref must start at a commit id, or its effect could not be recognised.
-    pub async fn write(
+    pub async fn prepare_attempt(
         &self,
-        credential: &Credential,
         to: &Repository,
         write: &Write,
+        began: Instant,
+    ) -> Result<Option<Attempt>> {
+        let (name, creates) = (&to.name, matches!(write, Write::Create { .. }));
+        loop {
+            let (seen, mut entry) = tokio::try_join!(biased;
+                patiently(|| self.settled(name)),
+                patiently(|| self.log_entry(to, write)),
+            )?;
+            if is_switched(&seen) {
+                return Ok(None);
+            }
+            let Some(seen) = seen.filter(|seen| creates || !seen.deleted && seen.id == to.id)
+            else {
+                match patiently(|| self.bring_back(to.id)).await? {
+                    Some(_) => continue,
+                    None => return Err(CatalogError::RepositoryNotFound(name.clone()).into()),
+                }
+            };
+            if let Write::DeleteRef(deleted) = write {
+                match self.commit_under(name, deleted).await {
+                    Ok(commit) => entry.keep(commit),
+                    Err(_) if self.has_left_by_now(&seen).await => continue,
+                    Err(error) if error.kind() != ErrorKind::Retry => return Err(error),
+                    Err(error) => {
+                        self.pause_before_sending_again(began, error).await?;
+                        continue;
+                    }
+                }
+            }
+            let mut note = None;
+            if let Write::Commit(_) = write {
+                patiently(|| self.note_commit(&entry)).await?;
+            } else {
+                note = patiently(|| self.note_write(&seen, &entry)).await?;
+                if note.is_none() {
+                    continue;
+                }
+            }
+            if creates && patiently(|| self.is_started()).await? {
+                self.drop_note(note).await;
+                return Ok(None);
+            }
+            return Ok(Some(Attempt { to: seen, entry, note, began }));
+        }
+    }
+
+    /// Gives up an attempt that has not reached the legacy hub.
+    pub async fn call_off(&self, attempt: Attempt) {
+        self.withdraw(&attempt.entry).await;
+        self.drop_note(attempt.note).await;
+    }
+
+    /// Sends the write for which `attempt` was prepared. `None`, after a pause, if the legacy hub has
+    /// turned it away, and another attempt is to be made.
+    pub async fn send(
+        &self,
+        attempt: Attempt,
+        credential: &Credential,
+        write: &Write,
         condition: Condition,
+    ) -> Result<Option<Forwarded>> {
+        fault::gate("write-before-forward").await;
+        if attempt.note.is_some()
+            && let Err(error) = Box::pin(self.require_not_replaced()).await
+        {
+            self.call_off(attempt).await;
+            return Err(error);
+        }
+        match self.legacy.write(credential, &attempt.to.name, write).await {
+            answer @ (Ok(_) | Err(legacy::Error::Refused(_))) => {
+                self.conclude(attempt, write, condition, answer).await.map(Some)
+            }
+            Err(error @ legacy::Error::Unknown { .. }) => {
+                self.drop_note(attempt.note).await;
+                Err(error.into())
+            }
+            Err(error) => {
+                self.withdraw_before_answering(&attempt.entry).await?;
+                self.drop_note(attempt.note).await;
+                if !matches!(error, legacy::Error::NotSent { .. }) {
+                    return Err(error.into());
+                }
+                self.pause_before_sending_again(attempt.began, error.into()).await.map(|()| None)
+            }
+        }
+    }
+
+    /// Records a write that the legacy hub has made or refused, and finds out whether that counts.
+    async fn conclude(
+        &self,
+        Attempt { to, entry, note, .. }: Attempt,
+        write: &Write,
+        condition: Condition,
+        answer: legacy::Result<Option<CommitId>>,
     ) -> Result<Forwarded> {
-        let Some(Sent { to, entry, note, answer }) = self.send(credential, to, write).await? else {
-            return Ok(Forwarded::Ours);
-        };
         self.metrics.forwarded_writes.inc();
         fault::gate("write-after-forward").await;
         let after = match (write, &answer) {
@@ -236,80 +328,6 @@ impl Migration {
         }
         self.metrics.missed_writes.inc();
         commit.map(Forwarded::Missed).ok_or(Error::CrossedTheSwitch)
-    }
-
-    /// Sends a write until the legacy hub has answered it. `None` if it is to be made here instead.
-    async fn send(
-        &self,
-        credential: &Credential,
-        to: &Repository,
-        write: &Write,
-    ) -> Result<Option<Sent>> {
-        let (began, creates) = (Instant::now(), matches!(write, Write::Create { .. }));
-        let name = &to.name;
-        loop {
-            let (seen, mut entry) = tokio::try_join!(biased;
-                patiently(|| self.settled(name)),
-                patiently(|| self.log_entry(to, write)),
-            )?;
-            if is_switched(&seen) {
-                return Ok(None);
-            }
-            let Some(seen) = seen.filter(|seen| creates || !seen.deleted && seen.id == to.id)
-            else {
-                match patiently(|| self.bring_back(to.id)).await? {
-                    Some(_) => continue,
-                    None => return Err(CatalogError::RepositoryNotFound(name.clone()).into()),
-                }
-            };
-            if let Write::DeleteRef(deleted) = write {
-                match self.commit_under(name, deleted).await {
-                    Ok(commit) => entry.keep(commit),
-                    Err(_) if self.has_left_by_now(&seen).await => continue,
-                    Err(error) if error.kind() != ErrorKind::Retry => return Err(error),
-                    Err(error) => {
-                        self.pause_before_sending_again(began, error).await?;
-                        continue;
-                    }
-                }
-            }
-            let mut note = None;
-            if let Write::Commit(_) = write {
-                patiently(|| self.note_commit(&entry)).await?;
-            } else {
-                note = patiently(|| self.note_write(&seen, &entry)).await?;
-                if note.is_none() {
-                    continue;
-                }
-            }
-            if creates && patiently(|| self.is_started()).await? {
-                self.drop_note(note).await;
-                return Ok(None);
-            }
-            fault::gate("write-before-forward").await;
-            if note.is_some()
-                && let Err(error) = Box::pin(self.require_not_replaced()).await
-            {
-                self.withdraw(&entry).await;
-                self.drop_note(note).await;
-                return Err(error);
-            }
-            match self.legacy.write(credential, name, write).await {
-                answer @ (Ok(_) | Err(legacy::Error::Refused(_))) => {
-                    return Ok(Some(Sent { to: seen, entry, note, answer }));
-                }
-                Err(error) => {
-                    if !matches!(error, legacy::Error::Unknown { .. }) {
-                        self.withdraw_before_answering(&entry).await?;
-                    }
-                    self.drop_note(note).await;
-                    if !matches!(error, legacy::Error::NotSent { .. }) {
-                        return Err(error.into());
-                    }
-                    self.pause_before_sending_again(began, error.into()).await?;
-                }
-            }
-        }
     }
 
     /// The commit that a legacy ref leads to. A tag may be listed by its own id, or lead to none.

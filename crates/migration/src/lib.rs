@@ -109,7 +109,7 @@ pub use attachment::Attachment;
 pub use control::{Goal, Selection};
 pub use error::{Error, Result};
 pub use failed_hash::FailedHash;
-pub use forward::{Condition, Forwarded};
+pub use forward::{Attempt, Condition, Forwarded};
 pub use health::LegacyHealth;
 pub use leftovers::Leftovers;
 pub use obstacle::{Obstacle, Reason};

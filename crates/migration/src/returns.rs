@@ -55,6 +55,17 @@ impl Migration {
         Ok(())
     }
 
+    /// Whether the notes of all these files still stand.
+    pub async fn expects_returns(
+        &self,
+        (repository, proposal): (RepositoryId, CommitId),
+        files: &BTreeMap<Sha256, Bytes>,
+    ) -> Result<bool> {
+        let prefix = ExpectedReturn::prefix(repository, proposal);
+        let keys = Vec::from_iter(files.keys().map(|it| prefix.clone().with(it.as_bytes())));
+        Ok(self.metadata.get_many(&keys).await?.iter().all(Option::is_some))
+    }
+
     /// Brings back the files of a proposal that has landed, unless someone else has dealt with them.
     pub async fn complete_returns(
         &self,

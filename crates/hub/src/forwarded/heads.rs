@@ -60,8 +60,7 @@ impl Hub {
                 queues.let_turn_pass(&branch).await;
                 self.require_writer(caller, repository).await?;
             }
-            Box::pin(self.heed_purges(forwarding, draft, write)).await?;
-            return forwarding.write(caller, repository, write).await;
+            return self.write_commit(forwarding, draft, write, Condition::Senders).await;
         }
         let outcome = loop {
             if must_queue && turn.as_ref().is_none_or(Turn::is_over) {
@@ -78,8 +77,7 @@ impl Hub {
             if let Write::Commit(new) = write {
                 new.parent = head.map(|head| head.to_string());
             }
-            Box::pin(self.heed_purges(forwarding, draft, write)).await?;
-            let outcome = forwarding.write_on(Condition::Gateways, caller, repository, write).await;
+            let outcome = self.write_commit(forwarding, draft, write, Condition::Gateways).await;
             let has_lost = matches!(&outcome, Err(Error::Legacy(it)) if it.status() == Some(412));
             let Some(overtaken) = head.filter(|_| has_lost) else { break outcome };
             patience.bear_loss()?;

@@ -37,23 +37,15 @@ impl Forwarding {
         to: &Repository,
         write: &Write,
     ) -> Result<Forwarded> {
-        self.write_on(Condition::Senders, caller, to, write).await
-    }
-
-    pub(super) async fn write_on(
-        &self,
-        condition: Condition,
-        caller: &Caller,
-        to: &Repository,
-        write: &Write,
-    ) -> Result<Forwarded> {
-        let credential = credential_of(caller);
-        let outcome =
-            self.migration.write(&credential, to, write, condition).await.map_err(Error::from);
-        outcome.map_err(|error| match conceal(caller, &to.name, error) {
-            error if matches!(credential, Credential::Operator) => not_the_users_fault(error),
-            error => error,
-        })
+        let (migration, credential) = (&self.migration, credential_of(caller));
+        let (began, told) = (Instant::now(), |error| as_told_to(caller, to, error));
+        while let Some(attempt) = migration.prepare_attempt(to, write, began).await.map_err(told)? {
+            let sent = migration.send(attempt, &credential, write, Condition::Senders).await;
+            if let Some(outcome) = sent.map_err(told)? {
+                return Ok(outcome);
+            }
+        }
+        Ok(Forwarded::Ours)
     }
 
     /// Like [`hold`], for a question that comes before a write. It waits for the legacy hub only as
@@ -90,7 +82,11 @@ impl Forwarding {
     /// Notes a commit's purged files, so that they come back if it lands, whatever becomes of this node.
     async fn expect_returns(&self, draft: &Draft) -> Result<()> {
         let Draft { caller, repository, proposal, purged, .. } = draft;
-        let branch = &proposal.branch;
+        let (sender, branch) = ((repository.id, proposal.id), &proposal.branch);
+        // An earlier attempt may have made them. But they are deleted if the files are purged again.
+        if self.migration.expects_returns(sender, purged).await? {
+            return Ok(());
+        }
         let Some(theirs) = self.branch_there(caller, repository, branch).await? else {
             return Ok(());
         };
@@ -105,7 +101,7 @@ impl Forwarding {
             mark: Some(proposal.id),
         });
         let notes: Vec<_> = notes.collect();
-        Ok(self.migration.expect_returns((repository.id, proposal.id), &notes).await?)
+        Ok(self.migration.expect_returns(sender, &notes).await?)
     }
 
     /// Deletes those notes, since the commit does not count. But a hub may make a commit after `head`
@@ -173,6 +169,16 @@ pub(crate) fn credential_of(caller: &Caller) -> Credential {
     match caller.secret().filter(|_| is_adopted) {
         Some(secret) => Credential::User(secret.to_owned()),
         None => Credential::Operator,
+    }
+}
+
+/// What the sender of a write is told of its failure.
+fn as_told_to(caller: &Caller, to: &Repository, error: MigrationError) -> Error {
+    match conceal(caller, &to.name, error.into()) {
+        error if matches!(credential_of(caller), Credential::Operator) => {
+            not_the_users_fault(error)
+        }
+        error => error,
     }
 }
 
@@ -332,9 +338,33 @@ impl Hub {
         self.bring_back_twins(forwarding, draft, inline).await
     }
 
-    /// The legacy hub knows nothing of purges, so they are enforced here. Call it before each attempt,
-    /// once that has its parent. A purge that it misses then has no commit between itself and this one.
-    pub(super) async fn heed_purges(
+    /// Like [`Forwarding::write`], for a commit that has its parent. Each attempt looks for purges last
+    /// of all, since it may have been held for long.
+    pub(super) async fn write_commit(
+        &self,
+        forwarding: &Forwarding,
+        draft: &mut Draft,
+        write: &mut Write,
+        condition: Condition,
+    ) -> Result<Forwarded> {
+        let (caller, to) = (&draft.caller.clone(), &draft.repository.clone());
+        let (migration, credential) = (&forwarding.migration, credential_of(caller));
+        let (began, told) = (Instant::now(), |error| as_told_to(caller, to, error));
+        while let Some(attempt) = migration.prepare_attempt(to, write, began).await.map_err(told)? {
+            if let Err(error) = Box::pin(self.heed_purges(forwarding, draft, write)).await {
+                migration.call_off(attempt).await;
+                return Err(error);
+            }
+            let sent = migration.send(attempt, &credential, write, condition).await;
+            if let Some(outcome) = sent.map_err(told)? {
+                return Ok(outcome);
+            }
+        }
+        Ok(Forwarded::Ours)
+    }
+
+    /// The legacy hub knows nothing of purges, so they are enforced here.
+    async fn heed_purges(
         &self,
         forwarding: &Forwarding,
         draft: &mut Draft,
@@ -344,7 +374,6 @@ impl Hub {
         self.find_purged(draft, new).await?;
         if !draft.purged.is_empty() {
             new.mark = Some(draft.proposal.id);
-            // If they have been purged again, that has deleted the notes of an earlier attempt.
             forwarding.hold_before_writing(|| forwarding.expect_returns(draft)).await?;
         }
         Ok(())

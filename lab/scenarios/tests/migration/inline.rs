@@ -75,6 +75,31 @@ async fn a_commit_that_is_sent_again_heeds_a_purge_that_has_come_meanwhile() -> 
 }
 
 #[tokio::test]
+async fn a_commit_that_is_held_heeds_a_purge_that_has_come_meanwhile() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    let hold_during_purge = async |sha256: &str, edit| {
+        let busy = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 429, "Busy").once());
+        let on_its_way = world.gateway.gates.close("write-before-forward")?;
+        let purge = async { Ok(model.purge(sha256).await?) };
+        let (answer, ()) = overtake(on_its_way, model.commit("main", &[edit]), purge).await?;
+        ensure!(busy.times() == 1, "it was never turned away");
+        Ok(status(answer))
+    };
+    for (text, was_purged_before) in [(&b"new"[..], false), (b"newer", true)] {
+        let sha256 = Content::from(text).pointer().await.sha256;
+        if was_purged_before {
+            model.purge(&sha256).await?;
+        }
+        assert_eq!(hold_during_purge(&sha256, Edit::Inline(NOTE, text)).await?, 200);
+        ensure_file(&model, "main", NOTE, text).await?;
+    }
+    let large = model.push(Protocol::WholeFile, "main", "old", weights(7)).await?.pointer;
+    assert_eq!(hold_during_purge(&large.sha256, Edit::Large(NOTE, &large)).await?, 400);
+    ensure_file(&model, "main", NOTE, b"newer").await
+}
+
+#[tokio::test]
 async fn a_commit_that_has_landed_does_not_bring_its_file_back_a_second_time() -> Result<()> {
     for is_read_first in [false, true] {
         let world = World::start().await?;
