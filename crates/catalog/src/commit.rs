@@ -71,7 +71,7 @@ pub struct Proposal {
 /// its version.
 ///
 /// There is one for each size, so that a stream of other files does not hold a purge up, and one
-/// that stands for all sizes.
+/// that stands for all sizes. A last one is for [every commit](Self::key_of_commits).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InlineAdded;
 
@@ -86,6 +86,12 @@ impl InlineAdded {
     /// Where the record for one size is, or the one for all.
     pub fn key(repository: RepositoryId, size: Option<u64>) -> Key<Self> {
         size.map_or(repository.key(), |size| repository.key().with(size.to_be_bytes()))
+    }
+
+    /// Where the record is that every commit rewrites, since it may delete or replace a large file, and
+    /// so leave an inline one alone. Only a purge that has found the two together depends on it.
+    pub fn key_of_commits(repository: RepositoryId) -> Key<Self> {
+        repository.key().with([0])
     }
 
     /// Makes `transaction` say that any inline file may have been added, as by a new branch.
@@ -191,6 +197,7 @@ impl Catalog {
             transaction.include(&race.conditions_now(own_claim).await?);
             let inline = edit.puts("").filter(|(_, file)| !file.lfs).map(|(_, file)| file.size);
             InlineAdded::note(&mut transaction, repository.id, inline);
+            transaction.put(&InlineAdded::key_of_commits(repository.id), &InlineAdded);
             let head = commit.put(&mut transaction, repository.id, proposal.id);
             branch.put(&mut transaction, repository.id, Some(head));
             if own_claim.is_some() {

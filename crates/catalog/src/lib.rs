@@ -63,7 +63,7 @@ pub use imported::{
 pub use locate::{Located, Snapshot, XetFile};
 pub use memos::{Subject, Topic};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};
-pub use paths::{IndexedFromStart, Twin};
+pub use paths::{IndexedFromStart, Twin, Twins};
 pub use pending::Pending;
 pub use pointer::PointerLength;
 pub use refs::{Head, Ref};

@@ -79,6 +79,16 @@ pub struct Twin {
     pub path: String,
 }
 
+/// What a search of the branches for twins has found.
+pub enum Twins {
+    /// No branch has one.
+    None,
+    /// Each branch that has one has its object too, until a commit takes that away.
+    BesideObjects,
+    /// This one's branch has its bytes nowhere as a large file.
+    Alone(Twin),
+}
+
 impl Catalog {
     /// Adds the files that a commit puts to the index. The last writes are left in `batch`, which
     /// stays less than half full, as after [`Tree::save`](crate::Tree::save).
@@ -145,13 +155,13 @@ impl Catalog {
         Ok(commits.iter().flatten().any(|commit| commit.value.date >= since))
     }
 
-    /// One of these files that the head of a branch has inline, and nowhere as a large file.
+    /// Looks for one of these files that the head of a branch has inline, and nowhere as a large file.
     pub async fn find_only_inline(
         &self,
         repository: RepositoryId,
         files: &BTreeSet<Sha256>,
-    ) -> Result<Option<Twin>> {
-        let mut seen = BTreeSet::new();
+    ) -> Result<Twins> {
+        let (mut seen, mut found) = (BTreeSet::new(), Twins::None);
         for (name, head) in self.refs_default_first(repository).await? {
             let RefName::Branch(_) = name else { break };
             let (tree, mut inline) = (self.tree(repository, head.tree), BTreeMap::new());
@@ -171,12 +181,13 @@ impl Catalog {
             })
             .await?;
             if let Some((sha256, path)) = inline.pop_first() {
-                return Ok(Some(Twin { sha256, branch: name, path }));
+                return Ok(Twins::Alone(Twin { sha256, branch: name, path }));
             }
+            found = Twins::BesideObjects;
             // A later branch may share the part that has the twin, and lack the large file.
             seen.clear();
         }
-        Ok(None)
+        Ok(found)
     }
 
     /// The default branch, then the other branches, then the rest.

@@ -8,15 +8,16 @@
 //! can do that, so it then looks for tombstones. One of the two always sees the other.
 //! A new branch rewrites that record too. A forwarded one does so before it is sent, and a search waits
 //! for it to land. And a file that was no object, and so needed no search, is purged only if it still is none.
+//! A purge that has passed a twin because its branch has the object too searches again after any commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tessera_accounts::Caller;
-use tessera_catalog::{Error as CatalogError, InlineAdded, Repository, Twin};
+use tessera_catalog::{Error as CatalogError, InlineAdded, Repository, Twin, Twins};
 use tessera_chunking::Sha256;
-use tessera_metadata::Version;
+use tessera_metadata::{Key, Version};
 use tessera_store::{Purged, Queue, Root};
 use tokio::time::Instant;
 
@@ -34,6 +35,8 @@ pub(crate) type Sizes = BTreeMap<Sha256, u64>;
 pub(crate) struct WithoutTwins {
     pub(crate) objects: Sizes,
     versions: BTreeMap<Option<u64>, Option<Version>>,
+    /// The fence against every commit, if a branch has one of them both inline and as a large file.
+    commits: Option<(Key<InlineAdded>, Option<Version>)>,
 }
 
 /// What becomes of a purge that meets a twin.
@@ -118,6 +121,7 @@ impl Hub {
                 left.objects.iter().take(Purged::AT_ONCE).unzip();
             let fences = sizes.into_iter().map(Some).chain([None]);
             let fences = fences.map(|it| (InlineAdded::key(repository.id, it), left.versions[&it]));
+            let fences = fences.chain(left.commits.clone());
             if self
                 .store
                 .purge_behind(repository.id, &batch, &Vec::from_iter(fences), &queue)
@@ -148,7 +152,8 @@ impl Hub {
             let (legacy, file) = (forwarding.migration.legacy(), [sha256]);
             let object = Sizes::from([(sha256, content.len() as u64)]);
             if hold(|| legacy.sizes(&draft.repository.name, &file)).await?[0].is_some()
-                && self.find_twin(&draft.caller, &draft.repository, &object).await?.is_some()
+                && let Twins::Alone(_) =
+                    self.find_twins(&draft.caller, &draft.repository, &object).await?
             {
                 draft.purged.insert(sha256, content);
             }
@@ -164,13 +169,16 @@ impl Hub {
         on_twin: OnTwin,
     ) -> Result<WithoutTwins> {
         if objects.is_empty() {
-            return Ok(WithoutTwins { objects, versions: BTreeMap::new() });
+            return Ok(WithoutTwins { objects, versions: BTreeMap::new(), commits: None });
         }
         let sizes = BTreeSet::from_iter(objects.values().copied().map(Some).chain([None]));
-        let fences = Vec::from_iter(sizes.iter().map(|it| InlineAdded::key(repository.id, *it)));
+        let commits = InlineAdded::key_of_commits(repository.id);
+        let fences = sizes.iter().map(|it| InlineAdded::key(repository.id, *it));
+        let fences = Vec::from_iter(fences.chain([commits.clone()]));
         let read =
             || async { self.store.metadata().get_many(&fences).await.map_err(CatalogError::from) };
-        let versions = hold(read).await?.into_iter().map(|found| Some(found?.version));
+        let mut versions = hold(read).await?.into_iter().map(|found| Some(found?.version));
+        let commits = (commits, versions.next_back().flatten());
         let versions = sizes.into_iter().zip(versions).collect();
         // The twin of an object that has been purged already is gone too.
         let hashes = Vec::from_iter(objects.keys().copied());
@@ -181,26 +189,31 @@ impl Hub {
         if let Some(forwarding) = self.forwarding_for(Some(repository))? {
             hold(|| forwarding.migration.await_noted_writes(&repository.name)).await?;
         }
-        while !live.is_empty()
-            && let Some(Twin { sha256, branch, path }) =
-                self.find_twin(caller, repository, &live).await?
-        {
+        while !live.is_empty() {
+            let Twin { sha256, branch, path } =
+                match self.find_twins(caller, repository, &live).await? {
+                    Twins::None => break,
+                    Twins::BesideObjects => {
+                        return Ok(WithoutTwins { objects, versions, commits: Some(commits) });
+                    }
+                    Twins::Alone(twin) => twin,
+                };
             if on_twin == OnTwin::Refuse {
                 return Err(Error::InUseInline { branch: branch.short().to_owned(), path });
             }
             live.remove(&sha256);
             objects.remove(&sha256);
         }
-        Ok(WithoutTwins { objects, versions })
+        Ok(WithoutTwins { objects, versions, commits: None })
     }
 
-    /// One of these objects that the head of a branch has inline, and nowhere as a large file.
-    async fn find_twin(
+    /// Searches the heads of all branches, on whichever side has authority.
+    async fn find_twins(
         &self,
         caller: &Caller,
         repository: &Repository,
         objects: &Sizes,
-    ) -> Result<Option<Twin>> {
+    ) -> Result<Twins> {
         let hashes = &BTreeSet::from_iter(objects.keys().copied());
         let there = |there| There::find_only_inline(there, objects);
         let here = |id| async move { Ok(self.catalog.find_only_inline(id, hashes).await?) };

@@ -194,6 +194,7 @@ impl LogEntry {
         InlineAdded::note(&mut transaction, self.repository, self.inline_sizes.iter().copied());
         if let Some(made) = made {
             transaction.put(&ForwardedCommit::key(self.repository, made), &ForwardedCommit);
+            transaction.put(&InlineAdded::key_of_commits(self.repository), &InlineAdded);
             self.sent.iter().for_each(|(key, _)| transaction.delete(key));
         }
         if let (Some((name, ended)), None | Some((_, true)), Some(commit)) =

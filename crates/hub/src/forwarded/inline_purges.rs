@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tessera_catalog::{
-    BlobId, CommitId, DEFAULT_BRANCH, Error as CatalogError, RefName, Repository, Twin,
+    BlobId, CommitId, DEFAULT_BRANCH, Error as CatalogError, RefName, Repository, Twin, Twins,
 };
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Folder, fits_a_url};
@@ -86,10 +86,11 @@ impl There<'_> {
     }
 
     /// Like the catalog's. Only an inline file that is as long as one of the objects is read.
-    pub(crate) async fn find_only_inline(self, objects: &Sizes) -> Result<Option<Twin>> {
+    pub(crate) async fn find_only_inline(self, objects: &Sizes) -> Result<Twins> {
         let sizes = BTreeSet::from_iter(objects.values().copied());
         let (default, refs) =
             futures::try_join!(self.revision(DEFAULT_BRANCH), self.clone().refs())?;
+        let mut found = Twins::None;
         for (name, head) in refs {
             let RefName::Branch(_) = name else { continue };
             let theirs = legacy::Repository { commit: Some(head), ..default.clone() };
@@ -106,9 +107,12 @@ impl There<'_> {
                 |sha256: &Sha256| objects.contains_key(sha256) && !large.contains(sha256);
             if let Some(at) = hashes.iter().position(is_a_twin) {
                 let (sha256, (path, _)) = (hashes[at], inline.swap_remove(at));
-                return Ok(Some(Twin { sha256, branch: name, path }));
+                return Ok(Twins::Alone(Twin { sha256, branch: name, path }));
+            }
+            if hashes.iter().any(|sha256| objects.contains_key(sha256)) {
+                found = Twins::BesideObjects;
             }
         }
-        Ok(None)
+        Ok(found)
     }
 }

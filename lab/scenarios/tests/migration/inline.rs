@@ -332,6 +332,35 @@ async fn a_purge_finds_a_twin_on_a_branch_that_is_made_after_its_search() -> Res
 }
 
 #[tokio::test]
+async fn a_purge_finds_a_twin_whose_large_file_goes_after_its_search() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    for side in ["unswitched", "switched"] {
+        if side == "switched" {
+            world.switch_all().await?;
+        }
+        let purge_during = async |text: &str, edit| {
+            write_note(&model, text).await?;
+            let object =
+                model.push(Protocol::WholeFile, "main", "old", text.as_bytes()).await?.pointer;
+            let commit = async { Ok(model.commit("main", &[edit]).await?) };
+            let searched = world.gateway.gates.close("purge-before-tombstones")?;
+            anyhow::Ok(status(overtake(searched, model.purge(&object.sha256), commit).await?.0))
+        };
+        for (how, edit) in
+            [("deleted", Edit::Delete("old")), ("replaced", Edit::Inline("old", b"x"))]
+        {
+            let text = format!("{side} and {how}");
+            assert_eq!(purge_during(&text, edit).await?, 409);
+            ensure_file(&model, "main", NOTE, text.as_bytes()).await?;
+        }
+        assert_eq!(purge_during(side, Edit::Inline("other", b"x")).await?, 200);
+        ensure!(model.resolve("main", NOTE).await.is_err());
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_purge_waits_for_a_branch_that_is_on_its_way() -> Result<()> {
     let world = World::start().await?;
     let (model, gates) = (world.old_model(ID).await?, &world.gateway.gates);
