@@ -306,10 +306,13 @@ impl Hub {
     ) -> Result<Forwarded> {
         let repository = &draft.repository.clone();
         let mut outcome = self.race_for_branch(forwarding, draft, write, &mut head).await;
-        let large = large_files(draft);
+        if !is_bad_request(&outcome) {
+            return outcome;
+        }
         // The legacy hub may lack a file that has its root, because a gateway died between the two
         // stores, or because the hub denied the repository during the upload.
-        if is_bad_request(&outcome) && !large.is_empty() {
+        let large = self.without_inline(repository, large_files(draft)).await?;
+        if !large.is_empty() {
             self.mirror(repository.id, &large).await?;
             outcome = self.race_for_branch(forwarding, draft, write, &mut head).await;
             // A hub that denied the repository again was sent nothing. The user is not to blame.
@@ -321,6 +324,21 @@ impl Hub {
             }
         }
         outcome
+    }
+
+    /// Leaves out the files whose bytes we have only inline. Nobody has uploaded those, and to give them
+    /// to the legacy hub would make objects of them, whatever became of the commit.
+    async fn without_inline(
+        &self,
+        repository: &Repository,
+        files: Vec<Sha256>,
+    ) -> Result<Vec<Sha256>> {
+        let roots = hold(|| self.store.roots(repository.id, &files)).await?;
+        let kept = files
+            .into_iter()
+            .zip(roots)
+            .filter(|(_, root)| !root.as_ref().is_some_and(|it| it.inline));
+        Ok(kept.map(|(sha256, _)| sha256).collect())
     }
 
     /// Brings back the inline files of a commit that has landed, if they were purged before it.

@@ -582,6 +582,29 @@ async fn text_that_git_would_take_for_a_pointer_is_saved_as_it_was_sent() -> Res
 }
 
 #[tokio::test]
+async fn a_refused_commit_makes_no_object_of_an_inline_file() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, text) = (world.old_model(ID).await?, "{}\n".repeat(500));
+    let pointer = Content::from(text.as_bytes()).pointer().await;
+    // A file that comes back has a root before its repository is imported.
+    model.purge(&pointer.sha256).await?;
+    write_note(&model, &text).await?;
+    let objects = model.large_files().await?.len();
+    let refusing = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 400, "Refused"));
+    assert_eq!(status(model.commit("main", &[Edit::Large("large", &pointer)]).await), 400);
+    assert_eq!(model.large_files().await?.len(), objects);
+    refusing.end();
+    for protocol in Protocol::BOTH {
+        let text = format!("{text}{protocol}");
+        model.purge(&Content::from(text.as_bytes()).pointer().await.sha256).await?;
+        write_note(&model, &text).await?;
+        model.push(protocol, "main", "large", text.as_bytes()).await?;
+        ensure_file(&model, "main", "large", text.as_bytes()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn short_text_that_is_kept_as_a_large_file_stays_one() -> Result<()> {
     let world = World::start().await?;
     let (model, text) = (world.old_model(ID).await?, Content::from(b"{}\n".repeat(500)));
