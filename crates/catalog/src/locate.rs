@@ -4,7 +4,7 @@
 //! request did. All that a cache supplies is immutable, or is a guess that the same call checks.
 
 use tessera_chunking::{Hash, Sha256};
-use tessera_metadata::Version;
+use tessera_metadata::{MAX_OPERATIONS, Version};
 use tessera_store::{Purged, Purges, RepositoryId, Root};
 use tokio::time::Instant;
 
@@ -157,12 +157,18 @@ impl Catalog {
             }
         }
         let read = || missing.iter().map(|index| (files[*index], hashes[*index]));
-        let hidden = Vec::from_iter(read().filter(|(_, hash)| hash.is_none()).map(|it| it.0));
-        let shown = Vec::from_iter(read().filter(|(_, hash)| hash.is_some()).map(|it| it.0));
+        let (hidden, shown) = hidden_and_shown(read());
         if self.confirm_files(snapshot, &hidden, &shown).await? {
             for (sha256, hash) in read() {
                 hash.inspect(|hash| cache.insert(key(sha256), *hash));
             }
+        } else if missing.len() < files.len() && files.len() <= MAX_OPERATIONS {
+            // What was cached is from before a purge or a return, and the rest may be from after it.
+            let roots = files.iter().zip(self.store.roots(snapshot.repository, files).await?);
+            hashes = roots.map(|(sha256, root)| Some(XetFile::of(&root?, *sha256))).collect();
+            let (hidden, shown) =
+                hidden_and_shown(files.iter().copied().zip(hashes.iter().copied()));
+            self.confirm_files(snapshot, &hidden, &shown).await?;
         }
         Ok(hashes)
     }
@@ -244,6 +250,16 @@ impl RefName {
         let (commit, refs) = meanings(self.short());
         self.fits_a_key() && commit.is_none() && refs.contains(self)
     }
+}
+
+fn hidden_and_shown(
+    files: impl Iterator<Item = (Sha256, Option<XetFile>)>,
+) -> (Vec<Sha256>, Vec<Sha256>) {
+    let (mut hidden, mut shown) = (Vec::new(), Vec::new());
+    for (sha256, hash) in files {
+        if hash.is_some() { &mut shown } else { &mut hidden }.push(sha256);
+    }
+    (hidden, shown)
 }
 
 /// Stands for a ref's name, in a fixed size.

@@ -126,6 +126,24 @@ async fn a_branch_is_read_again_only_if_a_file_that_it_had_came_back_meanwhile()
 }
 
 #[tokio::test]
+async fn a_cached_file_is_not_listed_beside_one_that_came_back_after_its_purge() {
+    let world = World::new().await;
+    let (cached, returning) = (world.upload("cached").await, world.upload("returning").await);
+    let both = proposal([put("cached", cached), put("returning", returning)]);
+    world.catalog.commit(&world.repository, &both).await.unwrap();
+    world.store.purge(world.repository.id, &[returning.sha256]).await.unwrap();
+    let snapshot = world.at("main").await.unwrap();
+    let shown = async || {
+        let hashes = world.catalog.file_hashes(&snapshot, &[cached.sha256, returning.sha256]).await;
+        Vec::from_iter(hashes.unwrap().iter().map(Option::is_some))
+    };
+    assert_eq!(shown().await, [true, false]);
+    world.store.purge(world.repository.id, &[cached.sha256]).await.unwrap();
+    world.upload("returning").await;
+    assert_eq!(shown().await, [false, true]);
+}
+
+#[tokio::test]
 async fn a_warm_node_hides_a_file_as_soon_as_it_is_purged() {
     let world = World::new().await;
     let file = world.upload("doomed").await;

@@ -12,6 +12,7 @@ use tessera_catalog::{
 };
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Folder, fits_a_url};
+use tessera_runtime::fault;
 use tessera_store::{Purges, RepositoryId};
 
 use super::There;
@@ -28,32 +29,37 @@ impl Hub {
         Ok(purges.map_err(CatalogError::from)?.is_some())
     }
 
-    /// Those of a commit's inline `files` that were purged.
-    pub(super) async fn purged_inline(
+    /// Those of a commit's `inline` files that were purged, and those of its `large` ones. All tombstones
+    /// are read together, after the inline files, which may take long.
+    pub(super) async fn purged_in(
         &self,
-        repository: &Repository,
-        commit: CommitId,
-        mut files: Vec<(String, BlobId)>,
-    ) -> Result<BTreeSet<BlobId>> {
+        (repository, commit): (&Repository, CommitId),
+        mut inline: Vec<(String, BlobId)>,
+        large: &[Sha256],
+    ) -> Result<(BTreeSet<BlobId>, BTreeSet<Sha256>)> {
         // Such a file cannot be read, and that must not keep its neighbours from being listed.
-        files.retain(|(path, _)| fits_a_url(path));
-        if files.is_empty() || !self.has_purges(repository.id).await? {
-            return Ok(BTreeSet::new());
+        inline.retain(|(path, _)| fits_a_url(path));
+        if inline.is_empty() {
+            let purged = self.store.purged(repository.id, large).await?;
+            return Ok((BTreeSet::new(), those_of(large, &purged)));
         }
-        let blobs: Vec<_> = files.iter().map(|(_, blob)| *blob).collect();
-        let hashes = self.inline_hashes(repository, commit, files).await?;
+        if !self.has_purges(repository.id).await? {
+            return Ok(Default::default());
+        }
+        let blobs: Vec<_> = inline.iter().map(|(_, blob)| *blob).collect();
+        fault::gate("read-before-inline-hashes").await;
+        let hashes = self.inline_hashes(repository, commit, inline).await?;
         self.confirm_if_purged(repository, &hashes).await?;
-        let mut purged = self.store.purged(repository.id, &hashes).await?;
-        if let Some(migration) = self.migration().filter(|_| purged.contains(&true)) {
+        let all = [&hashes, large].concat();
+        let mut purged = self.store.purged(repository.id, &all).await?;
+        if let Some(migration) = self.migration().filter(|_| purged[..hashes.len()].contains(&true))
+        {
             // This may be the very commit that brings them back.
             migration.settle_returns(repository, &hashes).boxed().await?;
-            purged = self.store.purged(repository.id, &hashes).await?;
+            purged = self.store.purged(repository.id, &all).await?;
         }
-        Ok(blobs
-            .into_iter()
-            .zip(purged)
-            .filter_map(|(blob, purged)| purged.then_some(blob))
-            .collect())
+        let (of_inline, of_large) = purged.split_at(hashes.len());
+        Ok((those_of(&blobs, of_inline), those_of(large, of_large)))
     }
 
     async fn inline_hashes(
@@ -115,4 +121,8 @@ impl There<'_> {
         }
         Ok(found)
     }
+}
+
+fn those_of<T: Copy + Ord>(files: &[T], are_purged: &[bool]) -> BTreeSet<T> {
+    files.iter().zip(are_purged).filter_map(|(file, is)| is.then_some(*file)).collect()
 }

@@ -54,7 +54,7 @@ impl Hub {
         let file = match content.ok_or_else(missing)? {
             Content::Inline { blob, size } => {
                 let file = vec![(path.to_owned(), blob)];
-                if !self.purged_inline(&repository, commit, file).await?.is_empty() {
+                if !self.purged_in((&repository, commit), file, &[]).await?.0.is_empty() {
                     let hidden = [there.hash_of_hidden_inline(blob)];
                     there.confirm_files((revision, commit), &hidden, &[]).await?;
                     return self.believe_refusal(&repository, Err(missing())).await;
@@ -174,12 +174,12 @@ impl<'a> There<'a> {
             charge(listing.keys().map(|path| path.len() + LISTED_FILE_BYTES).sum()).await;
             files.extend(listing.iter().filter_map(|(path, file)| Some((path.clone(), (*file)?))));
         }
-        let purged = self.purged_among(files.iter().filter_map(|(_, file)| file.sha256)).await?;
+        let large = Vec::from_iter(files.iter().filter_map(|(_, file)| file.sha256));
         let inline = files.iter().filter(|(_, file)| file.sha256.is_none());
         let inline = inline.map(|(path, file)| (path.clone(), file.blob)).collect();
-        let purged_inline = match theirs.commit {
-            Some(commit) => self.hub.purged_inline(&self.repository, commit, inline).await?,
-            None => BTreeSet::new(),
+        let (purged_inline, purged) = match theirs.commit {
+            Some(commit) => self.hub.purged_in((&self.repository, commit), inline, &large).await?,
+            None => Default::default(),
         };
         files.retain(|(_, file)| match file.sha256 {
             Some(sha256) => !purged.contains(&sha256),
@@ -412,14 +412,13 @@ impl<'a> There<'a> {
     ) -> Result<Vec<TreeEntry>> {
         let large: Vec<_> = entries.iter().filter_map(|entry| entry.file?.sha256).collect();
         let mut roots = self.hub.store.roots(self.repository.id, &large).await?.into_iter();
-        let purged = self.purged_among(large.iter().copied()).await?;
         let inline = entries.iter().filter_map(|entry| {
             Some((entry.path.clone(), entry.file.filter(|file| file.sha256.is_none())?.blob))
         });
         let inline: Vec<_> = inline.collect();
-        let purged_inline = match commit {
-            Some(commit) => self.hub.purged_inline(&self.repository, commit, inline).await?,
-            None => BTreeSet::new(),
+        let (purged_inline, purged) = match commit {
+            Some(commit) => self.hub.purged_in((&self.repository, commit), inline, &large).await?,
+            None => (BTreeSet::new(), self.purged_among(large.iter().copied()).await?),
         };
         let described = entries.into_iter().filter_map(|legacy::Entry { path, file, .. }| {
             let item = match file {

@@ -1,11 +1,13 @@
-"""An answer rests on one moment. Of a branch's two files one is purged. While a listing waits for the legacy hub, that file is uploaded again, and then the other is
-purged. So one of them was there at every moment, but the listing shows neither. CONTROL=1 leaves out the second purge."""
-hub = Legacy(); proxy = Proxy(hub.url); large, small = rnd(100_000, 1), b"a small file"; hub.create("ada/m"); hub.commit("ada/m", {"large": large}, {"small": small})
-node = Node(proxy.url); node.purge("ada/m", large); held, go_on, answer = threading.Event(), threading.Event(), []
-def hook(method, target, forward):
-    if target.endswith("/small") and not held.is_set(): held.set(); go_on.wait(20)
-proxy.hook = hook; reader = threading.Thread(target=lambda: answer.append(call("GET", node.api("ada/m") + "/tree/main", None, "ada"))); reader.start(); assert held.wait(20)
-node.upload("ada/m", large); assert node.get("ada/m", "large") == (200, large)
-if not os.environ.get("CONTROL"): node.purge("ada/m", small)
-go_on.set(); reader.join(); assert answer[0][0] == 200; paths = {it["path"] for it in json.loads(answer[0][1])} & {"large", "small"}
-verdict(paths, f"the listing shows {sorted(paths)}")
+"""An answer rests on one moment. A branch has 20,000 files, of which the first and the last are uploaded again and purged in turn, so that one of them is there at every moment.
+Their records are read by different calls, and a listing can show neither. This is a race. CONTROL=1 has only 400 files."""
+hub = Legacy(); a, z = rnd(1000, 1), rnd(1000, 2); hub.create("ada/m"); count = 400 if os.environ.get("CONTROL") else 20_000
+hub.commit("ada/m", {"a": a, "z": z}); node = Node(hub.url); assert node.migrate() == 0; mixed, lists = [], 0
+for first in range(0, count, 2000): node.commit("ada/m", inline={f"m/{n}": b"%d" % n for n in range(first, min(count, first + 2000))})
+def swap():
+    while time.time() < end and not mixed:
+        for content in (a, z): node.purge("ada/m", content); time.sleep(0.02); node.upload("ada/m", content)
+end = time.time() + 40; swapping = threading.Thread(target=swap); swapping.start()
+while time.time() < end and not mixed:
+    status, body = call("GET", node.api("ada/m"), None, "ada")[:2]; lists += 1
+    if status == 200 and not {"a", "z"} & {it["rfilename"] for it in json.loads(body)["siblings"]}: mixed.append(lists)
+swapping.join(); verdict(not mixed, f"of {lists} listings, {len(mixed)} showed neither file")

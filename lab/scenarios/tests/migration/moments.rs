@@ -111,3 +111,29 @@ async fn a_purged_file_that_is_replaced_and_comes_back_elsewhere_is_not_served()
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_listing_judges_its_large_and_its_inline_files_at_one_moment() -> Result<()> {
+    let world = World::start().await?;
+    let (model, elsewhere) = (world.old_model(ID).await?, world.another_gateway().await?);
+    let (reader, large) = (model.at(&elsewhere.url), Content::from(weights(0)));
+    let (object, small) = (large.pointer().await, Content::from(&b"small"[..]).pointer().await);
+    for is_tree in [true, false] {
+        model.commit("main", &[Edit::Inline(NOTE, b"small")]).await?;
+        model.purge(&object.sha256).await?;
+        let swap = async {
+            model.upload(Protocol::WholeFile, "main", &object, &large).await?;
+            Ok(model.purge(&small.sha256).await?)
+        };
+        let list = async {
+            anyhow::Ok(match is_tree {
+                true => texts(&reader.tree("main").await?.into(), "path"),
+                false => texts(&reader.info("main").await?["siblings"], "rfilename"),
+            })
+        };
+        let reading = elsewhere.gates.close("read-before-inline-hashes")?;
+        let paths = overtake(reading, list, swap).await?.0?;
+        assert!(paths.contains(&WEIGHTS.into()) && !paths.contains(&NOTE.into()), "{paths:?}");
+    }
+    Ok(())
+}
