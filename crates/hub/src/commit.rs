@@ -74,6 +74,8 @@ pub struct Draft {
     shelf: Shelf,
     /// Inline files of a forwarded commit that have been purged. They come back once it has landed.
     pub(crate) purged: BTreeMap<Sha256, Bytes>,
+    /// Their chunks, which are stored before that, since no cell may have room afterwards.
+    returning: Unrooted,
     unstored_bytes: usize,
     purged_bytes: usize,
     /// The most that the inline files in memory have come to.
@@ -161,6 +163,7 @@ impl Hub {
             copies: Vec::new(),
             unstored: BTreeMap::new(),
             purged: BTreeMap::new(),
+            returning: Unrooted::default(),
             unstored_bytes: 0,
             purged_bytes: 0,
             charged_bytes: 0,
@@ -215,6 +218,7 @@ impl Hub {
             None => self.commit_here(&mut draft).await,
         };
         self.store.release(draft.proposal.inline).await;
+        self.store.release(draft.returning).await;
         self.believe_refusal(&repository, made).await
     }
 
@@ -318,6 +322,13 @@ impl Hub {
         let inline = &Mutex::new(&mut draft.proposal.inline);
         hold(|| async { self.store.write_unrooted(id, *inline.lock().await, files.clone()).await })
             .await
+    }
+
+    /// Stores the chunks of the purged files that a forwarded commit is to bring back.
+    pub(crate) async fn store_purged(&self, draft: &mut Draft) -> Result<()> {
+        let (files, id) = (&draft.purged, draft.repository.id);
+        let pinned = &Mutex::new(&mut draft.returning);
+        hold(|| async { self.store.store_for_return(id, *pinned.lock().await, files).await }).await
     }
 
     /// An inline file's bytes. `None` if it had to be stored early, and has been purged and swept since.

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Chunker, Hash, Sha256, TreeHasher};
 use tessera_formats::{ManifestBuilder, PackBuilder};
 use tessera_metadata::{Key, MAX_OPERATIONS, Transaction, Version};
@@ -74,6 +75,30 @@ impl Store {
             self.prepare_file(FileId { repository, sha256 }, source, Origin::User)
         };
         Ok(together(repository, try_join_all(Vec::from_iter(files.iter().map(prepare))).await?))
+    }
+
+    /// Stores and pins what [`Self::prepare_return`] will need for these files, so that it takes no more
+    /// room. Call it while their commit can still be refused. Those that are in `pinned` are left out.
+    pub async fn store_for_return(
+        &self,
+        repository: RepositoryId,
+        pinned: &mut Unrooted,
+        files: &BTreeMap<Sha256, Bytes>,
+    ) -> Result<()> {
+        let lacks_pack = |(sha256, content): &(Sha256, Bytes)| {
+            content.len() as u64 > EMBEDDED_BYTES && !pinned.files.contains_key(sha256)
+        };
+        let files = Vec::from_iter(files.clone().into_iter().filter(lacks_pack));
+        let writes = stream::iter(files).map(|(sha256, content)| async move {
+            let draft = background(|| draft_of(content)).await?;
+            let upload = (repository, UploadId::random());
+            Ok::<_, Error>((sha256, self.secure(upload, draft, &Checked::default()).await?))
+        });
+        let mut writes = writes.buffer_unordered(Returning::MAX_FILES).boxed();
+        while let Some((sha256, secured)) = writes.try_next().await? {
+            pinned.files.insert(sha256, Written::Secured(secured));
+        }
+        Ok(())
     }
 
     /// Call this once the transaction has been tried.

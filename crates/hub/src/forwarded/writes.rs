@@ -243,6 +243,8 @@ impl Hub {
         let inline = puts(draft).filter(|(_, file)| !file.lfs);
         let sizes = Vec::from_iter(inline.map(|(_, file)| (file.size, Some(file.sha256))));
         hold(|| self.store.require_room(id, &sizes)).await?;
+        // This may take long, so it is not left until the commit has its turn.
+        Box::pin(self.store_purged(draft)).await?;
         let outcome = self.send_commit(forwarding, draft, &mut write, head).await;
         let may_count = match &outcome {
             Ok(forwarded) => matches!(forwarded, Forwarded::Done(_)),
@@ -392,6 +394,7 @@ impl Hub {
         self.find_purged(draft, new).await?;
         if !draft.purged.is_empty() {
             new.mark = Some(draft.proposal.id);
+            self.store_purged(draft).await?;
             forwarding.hold_before_writing(|| forwarding.expect_returns(draft)).await?;
         }
         Ok(())

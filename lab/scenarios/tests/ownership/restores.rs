@@ -461,6 +461,49 @@ async fn an_inline_file_comes_back_and_is_logged_although_the_cell_fills_meanwhi
     restore_from_before_a_file_came_back(100, Twist::CellFillsDuringAnInlineReturn).await
 }
 
+#[tokio::test]
+async fn no_commit_takes_a_purged_file_to_the_legacy_hub_until_its_pack_is_stored() -> Result<()> {
+    let (legacy, cell) = (LegacyHub::start_with(&["--user=ada:hf_ada"]).await?, S3::start().await?);
+    let site = Site::new(&[&cell])?;
+    let options = Node::options().data(site.data.clone()).args(&site.config.arguments());
+    let node = options.legacy(&legacy.url).start().await?;
+    let [direct, model] = [&legacy.url, &node.url]
+        .map(|url| Client::new(url).token(LEGACY_TOKEN).model("ada/engine"));
+    let content = noise(1, 100_000);
+    direct.create(false).await?;
+    model
+        .purge(
+            &direct
+                .push(Protocol::WholeFile, "main", "first.bin", content.clone())
+                .await?
+                .pointer
+                .sha256,
+        )
+        .await?;
+    let (inline, files_at_first) =
+        ([Edit::Inline("again.bin", &content)], direct.tree("main").await?.len());
+    let fill = || {
+        cell.misbehave(|it| {
+            (it.verb == Verb::Put && !it.key.starts_with("markers/")).then_some(Fault::Full)
+        })
+    };
+
+    fill();
+    let refused = model.commit("main", &inline).await;
+    ensure!(direct.tree("main").await?.len() == files_at_first, "it has landed");
+    ensure!(refused.is_err_and(|error| error.status() == Some(507)));
+    model.tree("main").await?;
+
+    cell.misbehave(|_| None);
+    let landed = node.gates.close("write-after-forward")?;
+    let fill_meanwhile = async {
+        fill();
+        Ok(())
+    };
+    overtake(landed, model.commit("main", &inline), fill_meanwhile).await?.0?;
+    lab_scenarios::ensure_file(&model, "main", "again.bin", &content).await
+}
+
 #[derive(PartialEq)]
 enum Twist {
     None,
