@@ -313,7 +313,8 @@ fn failure(name: &str, error: &object_store::Error) -> Error {
         }
         _ if says(&["invalid peer certificate"]) => Error::Misconfigured { cause },
         PermissionDenied { .. } | Unauthenticated { .. } => Error::Misconfigured { cause },
-        NotFound { .. } => Error::NotFound { name: name.into() },
+        // A proxy that has no route says 404 too, but knows nothing of the object.
+        NotFound { .. } if says(&["NoSuchKey"]) => Error::NotFound { name: name.into() },
         _ => Error::Unavailable { cause },
     }
 }
