@@ -32,12 +32,22 @@ const ARRIVED: &str = ".snap.db";
 const RENAMED: [&str; 2] = ["db", ".broken"];
 
 /// Paths, each with its inode.
-type Files = BTreeSet<(PathBuf, u64)>;
+pub(super) type Files = BTreeSet<(PathBuf, u64)>;
+
+/// Call this before etcd starts, since nothing that it lists is read. If it fails, all is.
+pub(super) fn already_there(folder: &Path) -> Files {
+    renamed(folder).unwrap_or_default()
+}
 
 /// Returns, with `etcd` stopped, once it has been sent a database that is not shown to be sound,
 /// and that it may not take all the same.
-pub(super) async fn until_unsound(folder: &Path, etcd: Pid, may_take: impl AsyncFn() -> bool) {
-    let mut known = renamed(folder).unwrap_or_default();
+pub(super) async fn until_unsound(
+    folder: &Path,
+    mut known: Files,
+    etcd: Pid,
+    may_take: impl AsyncFn() -> bool,
+) {
+    fault::gate("guard.watch").await;
     let mut tripwire = Tripwire::new(folder, etcd);
     if let Err(error) = tripwire.renew() {
         warn!(%error, "the kernel cannot stop etcd, which may take a database before it is read");

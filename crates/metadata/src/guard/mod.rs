@@ -52,6 +52,7 @@ use tessera_runtime::fault;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
+use self::arrival::Files;
 use self::comparison::Standing;
 use self::daemon::{Cause, Daemon, Ending};
 pub use self::disk::Disk;
@@ -137,7 +138,7 @@ impl Guard {
         let (mut stop, mut suspicion, mut failed_starts) = (pin!(stop), Suspicion::default(), 0);
         let mut refusals = 0;
         loop {
-            let (mut daemon, ground) = tokio::select! {
+            let (mut daemon, ground, known) = tokio::select! {
                 started = self.start(&membership, &mut suspicion, refusals) => started?,
                 () = &mut stop => return Ok(()),
             };
@@ -147,7 +148,7 @@ impl Guard {
             let earlier_refusals = mem::take(&mut refusals);
             let Ending { status, cause } = tokio::select! {
                 ending = daemon.ending() => ending?,
-                trouble = self.attend(&membership, pid, &is_sound, is_excused) => {
+                trouble = self.attend(&membership, pid, known, &is_sound, is_excused) => {
                     match trouble? {
                         Trouble::Broken => {
                             warn!("this member has other records than its group; it is stopped");
@@ -187,7 +188,7 @@ impl Guard {
         membership: &Membership,
         suspicion: &mut Suspicion,
         refusals: u32,
-    ) -> Result<(Daemon, Ground)> {
+    ) -> Result<(Daemon, Ground, Files)> {
         // Holding the member's own port also proves that it is stopped.
         let reporter = Reporter::bind(&membership.me.peer).await?;
         let log_end = self.disk.log_end()?.filter(|_| !suspicion.is_disk_unreadable());
@@ -220,7 +221,8 @@ impl Guard {
         drop(reporter);
         fault::gate("guard.start").await;
         info!(?ground, ?log_end, "starting etcd");
-        Ok((Daemon::start(self, &membership.me, ground == Ground::Founding)?, ground))
+        let known = arrival::already_there(&self.disk.database_folder());
+        Ok((Daemon::start(self, &membership.me, ground == Ground::Founding)?, ground, known))
     }
 
     async fn wait_for_ground(
@@ -309,6 +311,7 @@ impl Guard {
         &self,
         members: &Membership,
         pid: Pid,
+        known: Files,
         is_sound: &Cell<bool>,
         is_excused: bool,
     ) -> Result<Trouble> {
@@ -322,7 +325,7 @@ impl Guard {
         let is_checked = !fault::planted("BUG_SKIP_COMPARISON");
         tokio::select! {
             biased;
-            () = arrival::until_unsound(&folder, pid, may_take), if is_checked => Ok(Trouble::SentDamage),
+            () = arrival::until_unsound(&folder, known, pid, may_take), if is_checked => Ok(Trouble::SentDamage),
             trouble = self.see_into_service(members, pid, is_sound) => trouble,
         }
     }

@@ -1,5 +1,5 @@
-"""saved: as starting_member_takes_damage, but each restarted member's own guard stands still too, from the moment when it has forked etcd. No tripwire is set,
-so both followers take the leader's damaged database, and the file reads 404. With CONTROL=1 that guard runs."""
+"""saved: as starting_member_takes_damage, but each restarted member's own guard stands still too, from the moment when it has forked etcd. The tripwire covers only etcd's first thread,
+so on a busy machine a follower is now and then stopped too late, and takes the leader's damaged database. The file reads 500, or 404 if both do. With CONTROL=1 that guard runs."""
 def etcd_program():
     """The laboratory's etcd, which any `tessera-lab cluster up` unpacks into TESSERA_TOOLS."""
     tools = os.environ.setdefault("TESSERA_TOOLS", os.path.join(os.path.dirname(BIN), "tools")); path = f"{tools}/etcd/root/usr/bin/etcd"

@@ -369,6 +369,34 @@ async fn a_member_that_is_starting_takes_no_damaged_database() -> Result<()> {
     Ok(())
 }
 
+/// Whether a signal has stopped this member's etcd.
+fn is_stopped(cluster: &Cluster, member: usize) -> Result<bool> {
+    let flag = format!("--data-dir={}\0", cluster.data(MEMBERS[member]).join("etcd").display());
+    Ok(fs::read_dir("/proc")?.flatten().any(|process| {
+        let read = |name| fs::read_to_string(process.path().join(name)).unwrap_or_default();
+        read("cmdline").contains(&flag) && read("status").contains("T (stopped)")
+    }))
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "gates exist only in debug builds")]
+async fn a_database_waits_for_a_guard_that_has_stood_still_since_it_started_etcd() -> Result<()> {
+    let (options, gates) = guards_held_at(&[])?;
+    let options = Options { etcd_flags: vec!["--snapshot-count=10".into()], ..options };
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, options).await?;
+    let gate = gates.path().join("guard.watch");
+    fs::write(&gate, "")?;
+    let waits = async {
+        eventually("it waits for its guard", async || is_stopped(&cluster, 0)).await?;
+        Ok(fs::remove_file(&gate)?)
+    };
+    cluster.kill(MEMBERS[0]).await?;
+    lengthen_log(&cluster.etcd_config().groups[0][1], ENTRIES_BEYOND_THE_LOG).await?;
+    future::try_join(cluster.start(MEMBERS[0]), waits).await?;
+    // Only a guard that has taken the file for new lets etcd go on.
+    eventually("it catches up", async || Ok(takes_a_write(&cluster, 0))).await
+}
+
 /// The member that is returned is the only sound one. It is stopped, and far behind.
 async fn group_that_has_left_its_good_copy_behind() -> Result<(Cluster, TempDir, usize)> {
     let (options, gates) = guards_held_at(&["guard.read_own", "guard.read_leader"])?;
