@@ -1,11 +1,12 @@
-//! Puts right what one etcd group says of another, after that one has lost writes.
+//! Puts right what one etcd group says of another, after that one has lost writes, and what
+//! `verify` has said, after files are lost.
 //!
 //! A backup copies the partitions in an order that keeps them in step. A group that comes back from
 //! old disks is in step with nothing.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Catalog, Kind, Repository};
-use tessera_metadata::Key;
+use tessera_metadata::{Key, Metadata};
 use tessera_store::Store;
 
 use crate::control::{Control, HOME};
@@ -29,6 +30,20 @@ pub async fn mend_after_loss(store: &Store, catalog: &Catalog) -> Result<bool> {
     let was_verified = withdraw_verdict(store).await?;
     // The loss may have undone switches, and no node without the hub can serve those repositories.
     Ok(Attachment::undo_detach(store.metadata()).await? || was_verified)
+}
+
+/// Stops saying that the legacy hub can be turned off, since it may have the only copy of a file that
+/// is given up. Nodes may still go without it. Call it while none runs. Returns whether it was said.
+pub async fn withdraw_release(metadata: &Metadata) -> Result<bool> {
+    if Attachment::is_detached(metadata).await? {
+        return Ok(false);
+    }
+    let (key, mut was_released) = (Key::<Control>::new(HOME), false);
+    while let Some(seen) = metadata.get(&key).await?.filter(|it| it.value.hub_is_released()) {
+        let control = Control { is_released: false, ..seen.value };
+        was_released |= metadata.put_if(&key, Some(seen.version), &control).await?.is_committed();
+    }
+    Ok(was_released)
 }
 
 /// A tombstone is indexed too, since a name that has one is not indexed when it is used again.

@@ -104,7 +104,7 @@ use tessera_store::{RepositoryId, Store};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-pub use after_loss::mend_after_loss;
+pub use after_loss::{mend_after_loss, withdraw_release};
 pub use attachment::Attachment;
 pub use control::{Goal, Selection};
 pub use error::{Error, Result};

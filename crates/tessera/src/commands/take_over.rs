@@ -10,7 +10,7 @@ use tessera_catalog::Catalog;
 use tessera_chunking::Sha256;
 use tessera_collector::{Collector, DamagedFile, TakeoverProgress, relink};
 use tessera_metadata::Candidate;
-use tessera_migration::mend_after_loss;
+use tessera_migration::{mend_after_loss, withdraw_release};
 use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner};
 use tessera_ownership::Takeover;
 use tessera_runtime::ErrorKind;
@@ -75,6 +75,9 @@ pub(super) async fn run(
     let (lost, code) = (&files.lost, code_of(&files.lost));
     if !lost.is_empty() && options.give_up.as_ref() != Some(&code) {
         return Err(refusal(lost, &code));
+    }
+    if !lost.is_empty() && withdraw_release(store.metadata()).await? {
+        output.note("The legacy hub may have these files. Keep it until `tessera migrate verify` has passed again, or start the nodes without it if it is gone.");
     }
     collector.give_up(&files).await?;
     // A store with one group has gone back as a whole.

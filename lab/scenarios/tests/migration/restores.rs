@@ -248,6 +248,18 @@ async fn a_gateway_that_is_held_through_a_restore_makes_no_branch() -> Result<()
     Ok(())
 }
 
+/// Gives the file up, once a first attempt has listed it as lost.
+async fn restore_without_the_weights(world: &World) -> Result<()> {
+    let data = world.gateway.data();
+    let refusal = backup(world, "restore", &data).await.err().context("the file was purged")?;
+    let refusal = format!("{refusal:#}");
+    ensure!(refusal.contains(WEIGHTS), "{refusal}");
+    let code = refusal.split_whitespace().last().context("no code")?;
+    let (file, data) = (data.join("backup").display().to_string(), data.display().to_string());
+    let giving_up = ["backup", "restore", &file, "--data", &data, "--give-up", code];
+    world.gateway.operator.run(&giving_up).await.map(drop)
+}
+
 #[tokio::test]
 async fn a_restore_does_not_purge_the_files_of_a_copy_that_was_dropped() -> Result<()> {
     let (mut world, liar) = World::with_liar(Setup::default()).await?;
@@ -261,19 +273,32 @@ async fn a_restore_does_not_purge_the_files_of_a_copy_that_was_dropped() -> Resu
 
     lose_metadata(&mut world)?;
     lying.end();
-    let data = world.gateway.data();
-    let refusal = backup(&world, "restore", &data).await.err().context("the file was purged")?;
-    let refusal = format!("{refusal:#}");
-    ensure!(refusal.contains(WEIGHTS), "{refusal}");
-    let code = refusal.split_whitespace().last().context("no code")?;
-    let (file, data) = (data.join("backup").display().to_string(), data.display().to_string());
-    let giving_up = ["backup", "restore", &file, "--data", &data, "--give-up", code];
-    world.gateway.operator.run(&giving_up).await?;
+    restore_without_the_weights(&world).await?;
     world.gateway.process.restart().await?;
     start(&mut world).await?;
     world.wait().await?;
     ensure_refused(world.migrate(&["verify"]).await, &["upload the file again"])?;
     model.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+    world.turn_off().await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn the_legacy_hub_is_needed_again_once_a_restore_has_given_up_its_files() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.switch_all().await?;
+    world.migrate(&["verify"]).await?;
+    assert_eq!(world.migrate(&["status"]).await?["phase"], "verified");
+    back_up(&world).await?;
+    lose_metadata(&mut world)?;
+    world.gateway.objects()?.into_iter().try_for_each(|(path, _)| std::fs::remove_file(path))?;
+    restore_without_the_weights(&world).await?;
+    world.gateway.process.restart().await?;
+    world.worker.process.restart().await?;
+    assert_eq!(world.migrate(&["status"]).await?["phase"], "switched");
+
+    ensure_refused(world.migrate(&["verify"]).await, &["has now been copied again"])?;
     world.turn_off().await?;
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
 }
