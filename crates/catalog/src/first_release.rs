@@ -4,8 +4,9 @@
 
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Partition, Record};
+use tessera_store::RepositoryId;
 
-use crate::{Catalog, Result};
+use crate::{Catalog, IndexedFromStart, Result};
 
 /// Who has ever served this store, as version 0.1 recorded it. A purge through one of its gateways
 /// outwaits what the others remember only if there are several.
@@ -24,6 +25,12 @@ fn key() -> Key<Gateways> {
 }
 
 impl Catalog {
+    /// Whether version 0.1 stored this repository's first commit, if it has any.
+    pub async fn was_made_by_first_release(&self, repository: RepositoryId) -> Result<bool> {
+        Ok(self.was_served_by_first_release().await?
+            && self.metadata.get(&repository.key::<IndexedFromStart>()).await?.is_none())
+    }
+
     /// Makes the gateway of this name known to any others of version 0.1, and returns whether there
     /// may be some. Call it before the gateway serves clients.
     pub async fn enlist_with_first_release(&self, node: &str) -> Result<bool> {

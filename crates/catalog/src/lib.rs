@@ -94,7 +94,7 @@ struct Memory {
     nodes: tree::NodeCache,
     heads: Cache<(RepositoryId, Option<Version>, CommitId), Head>,
     names: Cache<RepositoryId, RepositoryName>,
-    conventions: Cache<RepositoryId, Conventions>,
+    conventions: Cache<(RepositoryId, Option<Version>), Conventions>,
     /// The id that a name had when last read. Only ever a guess, checked by the read that uses it.
     likely_ids: Cache<RepositoryName, RepositoryId>,
     /// Roots seen while their repository's record of purges had that version.

@@ -96,14 +96,14 @@ impl Catalog {
             if repository.deleted || !repository.authority.is_switched() {
                 return Ok(Some(Located { repository, snapshot: None }));
             }
+            let purges = purges.map(|purges| purges.version);
             if means_default {
-                let default = self.conventions_of(&repository).await?.default_branch();
+                let default = self.conventions_of(&repository, purges).await?.default_branch();
                 if default != first {
                     (first, second) = (default.clone(), default);
                     continue;
                 }
             }
-            let purges = purges.map(|purges| purges.version);
             let pinned = match commit {
                 Some(commit) => self.head_by_id(id, purges, commit).await?,
                 None => None,
@@ -112,7 +112,7 @@ impl Catalog {
             let is_by_ref = pinned.is_none() && named.iter().any(Option::is_some);
             let head = match (pinned, named) {
                 (None, [Some(branch), Some(tag)]) if branch != tag => {
-                    Some(if self.conventions_of(&repository).await?.tags_first {
+                    Some(if self.conventions_of(&repository, purges).await?.tags_first {
                         tag
                     } else {
                         branch

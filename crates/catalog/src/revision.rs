@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Record};
+use tessera_metadata::{Key, Record, Version};
 use tessera_store::RepositoryId;
 
 use crate::{Authority, Catalog, Commit, CommitId, Head, RefName, Repository, Result};
@@ -80,13 +80,17 @@ impl Catalog {
         Ok(found.map(|found| found.value).unwrap_or_default())
     }
 
-    /// The same, for a repository whose record has just been read. They are final once it has
-    /// switched, and so can be cached.
-    pub(crate) async fn conventions_of(&self, repository: &Repository) -> Result<Conventions> {
+    /// The same, for a repository whose record has just been read. Once it has switched, they
+    /// change only with the version of its `purges`, and so can be cached.
+    pub(crate) async fn conventions_of(
+        &self,
+        repository: &Repository,
+        purges: Option<Version>,
+    ) -> Result<Conventions> {
         match repository.authority {
             Authority::Switched { legacy_id: Some(_) } => {
                 let read = self.conventions(repository.id);
-                self.memory.conventions.get_or_insert_async(&repository.id, read).await
+                self.memory.conventions.get_or_insert_async(&(repository.id, purges), read).await
             }
             // A duplicate is given its source's conventions after it has been made.
             _ => self.conventions(repository.id).await,

@@ -12,7 +12,8 @@
 //! nothing by itself. Where a listing disagrees with one, the record holds unless the hub shows that
 //! the write was really undone: for a branch by the way in which it refuses a commit
 //! (`true_head.rs`), and for a tag by the way in which it refuses a branch (`early_tags.rs`).
-//! A record from before a restore is doubted in the same way (`restored.rs`).
+//! A record from before a restore is doubted in the same way (`restored.rs`). So is an import by
+//! version 0.1, which kept no record of the deletions that it forwarded.
 //!
 //! Invariant (kept): refs are imported only from a listing that agrees with every record that
 //! still holds, unless the operator waives the difference (`models/switch.pml`).
@@ -21,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use tessera_catalog::{
-    Acknowledged, CommitId, Head, RefChange, RefName, Repository, RepositoryName,
+    Acknowledged, CommitId, Head, RefChange, RefName, RefsWritten, Repository, RepositoryName,
 };
 use tessera_legacy::{Absent, Credential};
 use tessera_metadata::{Key, MAX_OPERATIONS, Transaction};
@@ -188,6 +189,16 @@ impl Migration {
         Ok(())
     }
 
+    /// Imports the acknowledged commits, as the switch will, whether or not a ref still reaches them.
+    pub(crate) async fn import_acknowledged(&self, seen: &Repository) -> Result<()> {
+        let records = self.metadata.scan_all(seen.id.key::<Acknowledged>());
+        let commits: BTreeSet<_> = records.map_ok(|(_, it)| it.value.commit).try_collect().await?;
+        for commit in commits {
+            self.import_by_id(seen, Occasion::Late, commit).await?;
+        }
+        Ok(())
+    }
+
     /// Imports a commit with its history, unless we have it. False if the legacy hub denies it.
     pub(crate) async fn import_by_id(
         &self,
@@ -277,6 +288,12 @@ impl Migration {
         }
         for (name, commits) in &owed {
             let missing = self.unreached(repository, heads.get(name).copied(), commits).await?;
+            if !missing.is_empty()
+                && self.only_first_release_knew(seen, listing, name).await?
+                && !Box::pin(self.outlasts_restore(seen, &heads, (name, commits), changes)).await?
+            {
+                continue;
+            }
             found.extend(missing.first().map(|newest| match missing.len() {
                 1 => format!("{name} no longer has commit {newest}"),
                 count => format!("{name} no longer has {count} commits, the newest being {newest}"),
@@ -307,6 +324,18 @@ impl Migration {
             }
         }
         Ok(found.into_iter().collect())
+    }
+
+    /// Whether all that is known of a ref was imported by version 0.1.
+    async fn only_first_release_knew(
+        &self,
+        seen: &Repository,
+        listing: &Listing,
+        name: &RefName,
+    ) -> Result<bool> {
+        Ok(listing.acknowledged.iter().all(|(_, it)| it.name != *name)
+            && self.metadata.get(&seen.id.key::<RefsWritten>()).await?.is_none()
+            && self.catalog.was_made_by_first_release(seen.id).await?)
     }
 
     /// Those of these commits from before the start that a ref lacks in the listing, unless the hub

@@ -152,8 +152,9 @@ impl Migration {
         let notes = self.metadata.scan_all(id.key()).map_ok(|(_, found)| {
             let DroppedCommit(name, commit) = found.value;
             format!(
-                "{name} had commit {commit} before a restore or takeover, and lacked it afterwards. \
-                 Unless its owner deleted that ref, the commit must be put back. It can be read by its id"
+                "{name} had commit {commit} before a restore, a takeover or the upgrade from 0.1, and \
+                 lacked it afterwards. Unless its owner deleted that ref, the commit must be put back. \
+                 It can be read by its id"
             )
         });
         Ok(notes.try_collect().await?)

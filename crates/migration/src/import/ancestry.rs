@@ -72,6 +72,7 @@ pub(super) struct Ancestry<'a> {
     listings: BTreeMap<CommitId, Listing>,
     /// Commits that have yet to be stored, each after all its ancestors.
     new: Vec<(legacy::Commit, Lineage)>,
+    ignores_stored: bool,
 }
 
 impl<'a> Ancestry<'a> {
@@ -81,7 +82,21 @@ impl<'a> Ancestry<'a> {
         repository: &'a Repository,
     ) -> Self {
         let (known, looked_up, listings, new) = Default::default();
-        Self { legacy, metadata, repository, known, looked_up, listings, new }
+        Self {
+            legacy,
+            metadata,
+            repository,
+            known,
+            looked_up,
+            listings,
+            new,
+            ignores_stored: false,
+        }
+    }
+
+    /// Takes every commit for a new one, and so learns its history from the hub alone.
+    pub(super) fn afresh(self) -> Self {
+        Self { ignores_stored: true, ..self }
     }
 
     /// The commits to store, each after its ancestors; and the stored ones that were met.
@@ -101,7 +116,11 @@ impl<'a> Ancestry<'a> {
         for batch in unasked.chunks(MAX_OPERATIONS) {
             let keys: Vec<_> =
                 batch.iter().map(|id| Commit::key(self.repository.id, **id)).collect();
-            for (&&id, found) in batch.iter().zip(self.metadata.get_many(&keys).await?) {
+            let stored = match self.ignores_stored {
+                true => vec![None; keys.len()],
+                false => self.metadata.get_many(&keys).await?,
+            };
+            for (&&id, found) in batch.iter().zip(stored) {
                 self.looked_up.insert(id, found.as_ref().map(|found| found.value.head(id)));
                 if let Some(Commit { parent, height, merge, .. }) = found.map(|found| found.value) {
                     self.known.insert(id, Lineage { parent, height, merge });

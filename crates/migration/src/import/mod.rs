@@ -11,6 +11,7 @@ mod ancestry;
 mod conventions;
 mod copy;
 mod correction;
+mod flattened;
 mod history;
 mod order;
 mod oversized;

@@ -66,6 +66,9 @@ impl Migration {
             judged.standing.extend(judged.waived.extract_if(.., |it| it.reason == Reason::Gated));
         }
         verdict.add(judged);
+        if self.catalog.was_made_by_first_release(ours.id).await? {
+            Box::pin(self.correct_first_release(&ours, verdict)).await?;
+        }
         let broken = if verdict.is_unswitched {
             // Its users have gone on writing since it was copied, and that is not late.
             let mut import = Import::new(self, &ours, Occasion::Late);
@@ -88,6 +91,9 @@ impl Migration {
         }
         refs.retain(|(name, _)| !broken.contains(name));
         let mut contents = self.compare_history(&ours, &refs, verdict).await?;
+        if verdict.is_unswitched {
+            self.import_acknowledged(&ours).await?;
+        }
         let pinned = self.lacking_pinned(&ours, &old_copies).await?;
         verdict.add(self.apply_waivers(&name.to_string(), pinned).await?);
         for legacy::StoredObject { object: Object { sha256, size }, .. } in objects {
@@ -121,8 +127,17 @@ impl Migration {
             && !ours.private
             && ours.authority.is_switched()
             && !self.progress(&theirs.name).await?.is_some_and(|it| it.was_private);
-        let detail = "it is private on the legacy hub and public here: make it private here too";
-        Ok(is_exposed.then(|| Obstacle::new(Reason::Hidden, detail)))
+        if !is_exposed {
+            return Ok(None);
+        }
+        let advice = match self.catalog.was_made_by_first_release(ours.id).await? {
+            true => {
+                "ask its owner, since version 0.1 did not record on which side that was changed"
+            }
+            false => "make it private here too",
+        };
+        let detail = format!("it is private on the legacy hub and public here: {advice}");
+        Ok(Some(Obstacle::new(Reason::Hidden, detail)))
     }
 
     /// The legacy hub says that it has no such repository. That is believed only if its listing

@@ -4,6 +4,7 @@ mod census;
 mod compare;
 mod figures;
 mod file_reader;
+mod first_release;
 mod impostor;
 mod inventory;
 mod last_reading;

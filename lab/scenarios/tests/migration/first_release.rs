@@ -1,15 +1,21 @@
-//! A gateway beside one of version 0.1, which is known only by the record that it leaves.
+//! Nodes beside or after those of version 0.1, which are known only by the records that they leave.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use futures::TryStreamExt;
+use lab_cluster::Node;
 use lab_driver::Edit;
+use lab_legacy_hub::Quirks;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Partition, Record};
+use tessera_catalog::{Commit, Conventions, IndexedFromStart, RefsWritten};
+use tessera_metadata::{Key, Metadata, Partition, Record};
 
-use crate::kept_tokens::metadata_of;
+use crate::kept_tokens::{metadata_at, metadata_of};
+use crate::real_hub::{ID, Site};
 use crate::salvage::legacy_id;
-use crate::world::{World, ensure_refused, first_large_file};
+use crate::visibility::hidden;
+use crate::world::{Setup, World, ensure_file, ensure_refused, first_large_file};
 
 #[derive(Serialize, Deserialize)]
 enum Gateways {
@@ -89,4 +95,92 @@ async fn the_operator_is_told_the_truth_about_a_purge_of_version_0_1() -> Result
     let is_named = notes.contains(&format!("{sha256} was purged before the start"));
     ensure!(is_named && status.contains("forwarded by version 0.1"), "{status} {notes}");
     Ok(())
+}
+
+/// Leaves only those records of a copy that version 0.1 would have written.
+async fn as_if_copied_by_first_release(node: &Node) -> Result<Metadata> {
+    let metadata = metadata_at(node).await?;
+    metadata.put(&Key::new(Partition(0)), &Gateways::Only("older".to_owned())).await?;
+    for partition in metadata.partitions() {
+        metadata.delete_all(Key::<Conventions>::new(partition)).await?;
+        metadata.delete_all(Key::<IndexedFromStart>::new(partition)).await?;
+        metadata.delete_all(Key::<RefsWritten>::new(partition)).await?;
+    }
+    Ok(metadata)
+}
+
+#[tokio::test]
+async fn verify_finds_the_default_branch_of_what_version_0_1_switched() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::default()).await?;
+    git.set_ref("refs/heads/master", &git.commit("main").text("a", "old").make()?)?;
+    git.set_default_branch("master")?;
+    git.commit("master").text("a", "new").make()?;
+    site.migrate(&["start"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    as_if_copied_by_first_release(&site.node).await?;
+    site.node.process.restart().await?;
+    // The node now remembers the wrong default.
+    ensure_file(&site.model, "HEAD", "a", b"old").await?;
+
+    site.migrate(&["verify"]).await?;
+    site.hub.turn_off();
+    ensure_file(&site.model, "HEAD", "a", b"new").await
+}
+
+#[tokio::test]
+async fn verify_corrects_a_history_that_version_0_1_stored_as_one_chain() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::default()).await?;
+    git.set_ref("refs/heads/side", &git.commit("main").date(100).make()?)?;
+    for step in 1..4 {
+        git.commit("side").date(100 + 10 * step).make()?;
+        git.commit("main").date(105 + 10 * step).make()?;
+    }
+    git.commit("main").merge("side").make()?;
+    site.migrate(&["start", "--no-switch"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    let (metadata, chain) = (as_if_copied_by_first_release(&site.node).await?, git.log("main")?);
+    for partition in metadata.partitions() {
+        let commits: Vec<_> =
+            metadata.scan_all(Key::<Commit>::new(partition)).try_collect().await?;
+        for (key, stored) in commits {
+            let id = Commit::id_in(&key).to_string();
+            let below = Vec::from_iter(chain.iter().skip_while(|it| **it != id).skip(1));
+            let (parent, height) =
+                (below.first().map(|it| it.parse()).transpose()?, below.len() as u64);
+            metadata.put(&key, &Commit { parent, height, merge: None, ..stored.value }).await?;
+        }
+    }
+
+    site.finish_migrating().await?;
+    for id in &chain {
+        ensure!(site.log(id, 1000).await? == git.log(id)?, "the log of {id}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_branch_that_was_deleted_through_version_0_1_does_not_block_the_switch() -> Result<()> {
+    let mut world = World::start().await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    direct.create_branch("try", "main").await?;
+    let tried = direct.commit("try", &[Edit::Inline("a", b"tried")]).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    as_if_copied_by_first_release(&world.gateway).await?;
+    // That version forwarded a deletion without a trace.
+    direct.delete_branch("try").await?;
+
+    world.switch_all().await?;
+    ensure!(world.turn_off().await?.concat().contains(&format!("try had commit {tried}")));
+    ensure_file(&model, &tried, "a", b"tried").await
+}
+
+#[tokio::test]
+async fn verify_does_not_advise_hiding_what_version_0_1_may_have_published() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    as_if_copied_by_first_release(&world.gateway).await?;
+    let _hidden = liar.tell(hidden());
+    ensure_refused(world.migrate(&["verify"]).await, &["hidden: ", "ask its owner"])
 }

@@ -298,6 +298,19 @@ async fn a_drop_makes_no_direct_push_of_a_commit_that_was_forwarded_under_the_ol
     world.switch_all().await
 }
 
+#[tokio::test]
+async fn verify_before_the_switch_does_not_miss_a_commit_that_was_acknowledged() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    model.create_branch("brief", "main").await?;
+    let pinned = model.commit("brief", &[Edit::Inline("a", b"pinned")]).await?;
+    model.resolve(&pinned, "a").await?;
+    model.delete_branch("brief").await?;
+    world.migrate(&["verify"]).await.map(drop)
+}
+
 /// Makes a commit with the file `a`, which no ref reaches.
 fn squashed_commit(git: &GitRepository) -> Result<String> {
     let kept = git.commit("main").text("a", "kept").make()?;

@@ -26,7 +26,11 @@ impl Record for Kept {
 }
 
 pub(crate) async fn metadata_of(world: &World) -> Result<Metadata> {
-    let engine = SqliteEngine::open(world.gateway.data().join("metadata.sqlite"))?;
+    metadata_at(&world.gateway).await
+}
+
+pub(crate) async fn metadata_at(node: &lab_cluster::Node) -> Result<Metadata> {
+    let engine = SqliteEngine::open(node.data().join("metadata.sqlite"))?;
     Ok(Metadata::open(Arc::new(engine), 16).await?.0)
 }
 

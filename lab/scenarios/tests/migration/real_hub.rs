@@ -62,7 +62,7 @@ impl Site {
         check(self).await.context("after the switch")
     }
 
-    async fn log(&self, revision: &str, page_items: usize) -> Result<Vec<String>> {
+    pub(crate) async fn log(&self, revision: &str, page_items: usize) -> Result<Vec<String>> {
         let path = format!("/api/models/{ID}/commits/{revision}?limit={page_items}");
         Ok(texts(&self.ada.list(&path).await?.into(), "id"))
     }

@@ -25,7 +25,7 @@ fn describes_it(_: &Method, path: &str) -> bool {
     path.ends_with(ID)
 }
 
-fn hidden() -> Lie {
+pub(crate) fn hidden() -> Lie {
     Lie::edit(describes_it, |model| model["private"] = json!(true))
 }
 
