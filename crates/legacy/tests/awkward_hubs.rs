@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -124,6 +124,24 @@ async fn pages_may_be_empty_and_may_link_to_the_hostname_that_we_took_over() {
                 format!("<http://hub.invalid{}?cursor=a%2Fb>; rel=\"next\"", request.uri().path());
             ([("link", format!("<http://hub.invalid/>; rel=\"first\", {next}"))], "[]")
                 .into_response()
+        }
+    })
+    .await;
+    let name = name();
+    let objects: Vec<_> =
+        all_pages(|cursor| hub.objects(&name, cursor)).try_collect().await.unwrap();
+    assert_eq!(objects.len(), 1);
+}
+
+#[tokio::test]
+async fn a_link_to_the_next_page_need_not_be_ascii() {
+    let (hub, _) = hub(|_, request, _| match request.uri().query() {
+        Some("after=caf%C3%A9") => {
+            axum::Json(json!([{ "fileOid": object().sha256, "size": 20 }])).into_response()
+        }
+        _ => {
+            let next = HeaderValue::from_bytes("<?after=café>; rel=next".as_bytes()).unwrap();
+            ([("link", next)], "[]").into_response()
         }
     })
     .await;

@@ -113,7 +113,7 @@ impl HttpHub {
             let reply = transport::succeeded(reply)?;
             // The hub may name itself by the hostname that gateways have taken over, so only the
             // path and query of a link are kept.
-            let next = transport::next_link(&reply).map(|link| reply.url().join(link));
+            let next = transport::next_link(&reply).map(|link| reply.url().join(&link));
             let next = next.transpose().map_err(Error::unknown)?;
             let next =
                 next.map(|url| Cursor(format!("{}?{}", url.path(), url.query().unwrap_or(""))));

@@ -5,7 +5,8 @@
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use reqwest::header::{HeaderMap, LINK};
+use percent_encoding::{CONTROLS, percent_encode};
+use reqwest::header::{HeaderMap, HeaderValue, LINK};
 use reqwest::redirect::Policy;
 use reqwest::{Client, ClientBuilder, RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
@@ -196,11 +197,13 @@ pub(super) fn header<'a>(reply: &'a Response, name: &str) -> Option<&'a str> {
 }
 
 /// The target of `Link: <URL>; rel="next"`.
-pub(super) fn next_link(reply: &Response) -> Option<&str> {
-    let values = reply.headers().get_all(LINK).into_iter().filter_map(|value| value.to_str().ok());
-    values.flat_map(|value| value.split('<')).find_map(|link| {
+pub(super) fn next_link(reply: &Response) -> Option<String> {
+    // A link that was passed over for not being ASCII would end its listing early.
+    let escaped = |value: &HeaderValue| percent_encode(value.as_bytes(), CONTROLS).to_string();
+    let values: Vec<_> = reply.headers().get_all(LINK).into_iter().map(escaped).collect();
+    values.iter().flat_map(|value| value.split('<')).find_map(|link| {
         let (target, parameters) = link.split_once('>')?;
-        parameters.replace('"', "").contains("rel=next").then_some(target)
+        parameters.replace('"', "").contains("rel=next").then(|| target.to_owned())
     })
 }
 
