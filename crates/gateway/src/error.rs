@@ -3,10 +3,10 @@
 //! `huggingface_hub` reads `X-Error-Code`, `X-Error-Message` and the body's `error`; git-lfs reads
 //! the body's `message`. Each reply carries all four.
 
-use axum::Json;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use serde::Serialize;
 use tessera_catalog::{CommitId, Error as CatalogError};
 use tessera_hub::{Absent, Error as HubError, LegacyError};
@@ -31,12 +31,18 @@ pub(crate) struct Error {
     url: Option<String>,
     /// The size of a file that was asked for with another.
     pub(crate) true_size: Option<u64>,
+    unexplained: Option<Unexplained>,
 }
+
+/// Marks a reply that passes on a refusal for which the legacy hub gave no reason.
+#[derive(Clone, Debug)]
+pub(crate) struct Unexplained;
 
 impl Error {
     pub(crate) fn new(status: StatusCode, message: impl ToString) -> Self {
         let message = message.to_string().chars().take(MAX_MESSAGE_CHARACTERS).collect();
-        Self { status, message, code: None, commit: None, url: None, true_size: None }
+        let (code, commit, url, true_size, unexplained) = Default::default();
+        Self { status, message, code, commit, url, true_size, unexplained }
     }
 
     pub(crate) fn invalid(message: impl ToString) -> Self {
@@ -81,6 +87,7 @@ impl From<HubError> for Error {
         match error {
             HubError::Legacy(LegacyError::Refused(refusal)) => {
                 reply.status = StatusCode::from_u16(refusal.status).unwrap_or(reply.status);
+                reply.unexplained = refusal.is_unexplained().then_some(Unexplained);
                 reply.code = match refusal.absent {
                     Some(Absent::Repository) => Some("RepoNotFound"),
                     Some(Absent::Revision) => Some("RevisionNotFound"),
@@ -140,12 +147,12 @@ struct Body<'a> {
 
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
-        let Self { status, message, code, commit, url, .. } = self;
+        let Self { status, message, code, commit, url, unexplained, .. } = self;
         if status.is_server_error() {
             tracing::warn!(%status, message, "a request failed");
         }
         let body = Body { error: &message, message: &message, url: url.as_deref() };
-        let mut response = (status, Json(body)).into_response();
+        let mut response = (status, unexplained.map(Extension), Json(body)).into_response();
         let headers = response.headers_mut();
         let printable = message.replace(|letter| !matches!(letter, ' '..='~'), "?");
         let texts = [

@@ -50,6 +50,25 @@ pub struct Refusal {
     pub message: String,
 }
 
+impl Refusal {
+    /// Whether it may be a proxy's, and so says nothing of the repository or of the caller's rights.
+    pub fn is_unexplained(&self) -> bool {
+        match self.status {
+            _ if self.absent.is_some() => false,
+            // It asks for a token.
+            401 => false,
+            // The hub names what is absent, whereas a proxy without a route may have words of its own.
+            404 => true,
+            status => self.message == bare_message(status),
+        }
+    }
+}
+
+/// The words for a reply that gives no reason.
+pub(crate) fn bare_message(status: u16) -> String {
+    format!("the legacy hub answered with status {status}")
+}
+
 /// What a request named that the hub does not have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Absent {

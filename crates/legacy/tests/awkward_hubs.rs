@@ -165,6 +165,29 @@ async fn only_a_plain_denial_means_that_a_repository_does_not_exist() {
 }
 
 #[tokio::test]
+async fn a_refusal_is_explained_by_a_code_or_a_message_but_a_404_only_by_an_absence() {
+    const CASES: [(u16, (&str, &str), bool); 7] = [
+        (404, ("x-error-code", "RepoNotFound"), false),
+        (403, ("x-error-code", "GatedRepo"), false),
+        (403, ("x-error-message", "it is not yours"), false),
+        (401, ("server", "proxy"), false),
+        (403, ("server", "proxy"), true),
+        (404, ("server", "proxy"), true),
+        (404, ("x-error-message", "no route"), true),
+    ];
+    let (hub, _) = hub(|_, _, before| {
+        let (status, header, _) = CASES[before];
+        (StatusCode::from_u16(status).unwrap(), [header]).into_response()
+    })
+    .await;
+    for (_, _, is_unexplained) in CASES {
+        let answer = hub.refs(&Credential::Anonymous, &name()).await;
+        let Err(Error::Refused(refusal)) = answer else { panic!("{answer:?}") };
+        assert_eq!(refusal.is_unexplained(), is_unexplained, "{refusal:?}");
+    }
+}
+
+#[tokio::test]
 async fn only_a_redirect_to_the_same_route_of_another_name_is_a_rename() {
     let (hub, _) = hub(|_, request, before| {
         let to =

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::late::LateAnswers;
 use crate::client::{Client, library_release};
-use crate::error::Error;
+use crate::error::{Error, Unexplained};
 
 /// Goes before the path of a HEAD that is sent again. Old releases drop a redirect's query.
 pub(super) const AGAIN: &str = "/~/{round}";
@@ -67,8 +67,7 @@ async fn guard(State(guard): State<Arc<Guard>>, request: Request, next: Next) ->
                 return spoil_file(unknown_version());
             }
             // It may also be about to break a seal, which the next round would wait for anew.
-            let rest =
-                async { timeout(ROUND, answer).await.ok().filter(|it| !is_failure(it.status())) };
+            let rest = async { timeout(ROUND, answer).await.ok().filter(|it| !is_failure(it)) };
             match key {
                 Some(key) => guard.late.keep(key, began, rest),
                 None => drop(tokio::spawn(rest)),
@@ -129,14 +128,16 @@ fn unknown_version() -> Response {
 }
 
 /// Whether it says only that we cannot answer, and nothing of the file or of the caller's rights.
-fn is_failure(status: StatusCode) -> bool {
-    status.is_server_error() || matches!(status.as_u16(), 408 | 409 | 413 | 429)
+fn is_failure(response: &Response) -> bool {
+    response.status().is_server_error()
+        || matches!(response.status().as_u16(), 408 | 409 | 413 | 429)
+        || response.extensions().get::<Unexplained>().is_some()
 }
 
 /// Turns a failure into a redirect that cannot be followed. The only errors that the client does not
 /// swallow say that something is absent, which would be another wrong answer.
 fn spoil_file(mut response: Response) -> Response {
-    if is_failure(response.status()) {
+    if is_failure(&response) {
         *response.status_mut() = StatusCode::TEMPORARY_REDIRECT;
         response.headers_mut().insert(LOCATION, HeaderValue::from_static(NOWHERE));
     }
@@ -145,7 +146,7 @@ fn spoil_file(mut response: Response) -> Response {
 
 /// The client then fails to parse the body, where an error in JSON would pass for a listing.
 fn spoil_snapshot(response: Response) -> Response {
-    if !is_failure(response.status()) {
+    if !is_failure(&response) {
         return response;
     }
     let (mut head, _) = response.into_parts();

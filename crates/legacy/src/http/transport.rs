@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use tessera_runtime::phase::{Phase, timed};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::error::bare_message;
 use crate::{Absent, Error, Refusal, Result, pacing};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -152,9 +153,10 @@ pub(super) async fn accept(reply: Response, silence: Duration) -> Result<Respons
         _ => None,
     };
     let in_header = header(&reply, "x-error-message").map(str::to_owned);
+    let code = header(&reply, "x-error-code").map(|code| format!(" ({code})")).unwrap_or_default();
     let complaint: Complaint = json(reply, silence).await.unwrap_or_default();
     let message = (complaint.error.or(complaint.message).or(in_header))
-        .unwrap_or_else(|| format!("the legacy hub answered with status {status}"));
+        .unwrap_or_else(|| bare_message(status) + &code);
     Err(match status {
         408 | 429 => Error::NotSent { reason: format!("status {status}: {message}") },
         500.. => Error::of_server(status, &message),

@@ -1,5 +1,6 @@
 //! `huggingface_hub` has an older file in its cache, and the gateway cannot say which is current.
 
+use std::future::ready;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +13,7 @@ use reqwest::redirect::Policy;
 use reqwest::{Method, StatusCode};
 use serde_json::json;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 const FILE: &str = "print(open(hub.hf_hub_download('ada/model', 'note')).read(), end='')";
 const SNAPSHOT: &str = "print(open(hub.snapshot_download('ada/model') + '/note').read(), end='')";
@@ -84,6 +86,22 @@ async fn no_release_hides_a_gateways_error_behind_its_cache() -> Result<()> {
     }
     ensure_all_fail(&clients, FILE, "Invalid IPv6 URL").await?;
     ensure_all_fail(&clients, SNAPSHOT, "JSONDecodeError").await
+}
+
+#[tokio::test]
+async fn no_release_hides_a_refusal_by_the_legacy_hubs_proxy_behind_its_cache() -> Result<()> {
+    let (mut legacy, node, clients) = overtaken().await?;
+    legacy.process.kill();
+    let (status, answer) = watch::channel(StatusCode::NOT_FOUND);
+    let proxy = axum::Router::new().fallback(move || ready((*answer.borrow(), "no route")));
+    tokio::spawn(axum::serve(TcpListener::bind(legacy.address).await?, proxy).into_future());
+    ensure_all_fail(&clients, FILE, "Invalid IPv6 URL").await?;
+    ensure_all_fail(&clients, SNAPSHOT, "JSONDecodeError").await?;
+    for refusal in [StatusCode::BAD_REQUEST, StatusCode::FORBIDDEN] {
+        status.send(refusal)?;
+        assert_eq!(head(&node.url, "ada/model").await?, "http://[");
+    }
+    Ok(())
 }
 
 #[tokio::test]
