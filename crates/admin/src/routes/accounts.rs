@@ -91,8 +91,8 @@ async fn add(
         false => prepare(&admin, &user, Account::shared_user(), same_accounts).await?,
     }
     admin.accounts.add_member(&organisation, &user, role.unwrap_or(Access::Write)).await?;
-    if let Some(migration) = admin.migration.as_ref().filter(|_| role == Some(Access::Read)) {
-        migration.notice_rename(&organisation, &user).await;
+    if role == Some(Access::Read) {
+        notice_rename(&admin, &organisation, &user).await;
     }
     Ok(Json(()))
 }
@@ -142,8 +142,15 @@ async fn remove(
     Path((organisation, user)): Path<(String, String)>,
 ) -> Result<Json<()>> {
     admin.accounts.remove_member(&organisation, &user).await?;
-    if let Some(migration) = &admin.migration {
-        migration.notice_rename(&organisation, &user).await;
-    }
+    notice_rename(&admin, &organisation, &user).await;
     Ok(Json(()))
+}
+
+/// This shows users' tokens to the node's legacy hub, so that must be the store's.
+async fn notice_rename(admin: &Admin, organisation: &str, user: &str) {
+    if let Some(migration) = &admin.migration
+        && admin.attachment.objection().is_none()
+    {
+        migration.notice_rename(organisation, user).await;
+    }
 }

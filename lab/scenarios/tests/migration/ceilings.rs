@@ -1,10 +1,11 @@
 //! What the operator has taken from a legacy token, neither the hub nor an import gives back.
 
 use anyhow::{Result, ensure};
-use lab_cluster::{Liar, Lie, Lying};
+use lab_cluster::{LEGACY_TOKEN, LegacyHub, Liar, Lie, Lying};
 use lab_scenarios::eventually;
 use serde_json::json;
 
+use crate::attachment::restart_with;
 use crate::rights::{
     SHORT_MEMORY, ensure_closed, ensure_readable, import, is_refused, secret, through,
 };
@@ -88,6 +89,18 @@ async fn a_removal_under_a_name_that_no_gateway_has_heard_yet_takes_effect() -> 
     world.gateway.operator.run(&["org", "remove", "lab", "kitty"]).await?;
     let model = through(&world, CAT, "lab/one");
     eventually("Cat is out", async || Ok(is_refused(model.refs().await))).await
+}
+
+#[tokio::test]
+async fn a_removal_shows_no_users_token_to_a_hub_that_is_not_the_stores() -> Result<()> {
+    let (mut world, _liar) = with_known_cat().await?;
+    let other = LegacyHub::start_with(&["--user=cat:hf_cat:lab"]).await?;
+    let stranger = Liar::in_front_of(&other.url).await?;
+    let shown = stranger.tell(Lie::edit(is_whoami, |_| {}).sparing(LEGACY_TOKEN));
+    restart_with(&mut world.gateway, Some(&stranger.url)).await?;
+    world.gateway.operator.run(&["org", "remove", "lab", "kitty"]).await?;
+    assert_eq!(shown.times(), 0);
+    Ok(())
 }
 
 #[tokio::test]
