@@ -12,7 +12,8 @@ and the one with which the hub's id for the user was last seen. A command may al
 kept tokens are. If it does not answer in five seconds, or `verify` has passed, a token gets the new name and its limits when it is next examined.
 
 **What remains.** A new token has the hub's role if nothing ties it to the old name. That is so if the hub's `whoami` gives no ids and none of the older tokens has been examined since the rename,
-or if no token of the user's was ever examined under the name that the operator used. No fix is possible. If Bob is renamed to Robert and replaces his token, the hub ends one token and vouches for another,
+or if no token of the user's has been examined under the name that the operator used since this release began to record ids. An idle token that only 0.1 saw could be
+examined again for that, which was not tried. For the rest, no fix is possible. If Bob is renamed to Robert and replaces his token, the hub ends one token and vouches for another,
 whose user is in `lab`. If Bob leaves and a Robert joins, it gives exactly the same answers. To refuse the first is to refuse every new member.
 
 **Test.** `crates/accounts/tests/renames.rs`, `what_the_operator_took_from_a_user_outlasts_a_rename_on_the_legacy_hub`, `a_removed_member_does_not_return_with_a_new_name_and_a_new_token` and

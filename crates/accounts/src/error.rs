@@ -27,6 +27,10 @@ pub enum Error {
         "the legacy hub has an account named {0}: choose another name, or add --same-accounts if you mean that one. With `org add` that goes for the user too, so first make somebody new with `token create --new-user`"
     )]
     NameOfLegacyHub(String),
+    #[error(
+        "{0} owns repositories that were made here, and has no account yet. Make one with `org create` or `token create`, and give that command --same-accounts if the legacy hub's {0} is the same"
+    )]
+    NameKept(String),
     #[error("{0} is the name of an account already: choose another for a new user")]
     NameTaken(String),
     #[error("there is no token {0}: see `tessera token list`")]
@@ -51,6 +55,7 @@ impl Error {
             Self::NotAUser(_)
             | Self::NotAnOrganisation(_)
             | Self::NameOfLegacyHub(_)
+            | Self::NameKept(_)
             | Self::NameTaken(_) => ErrorKind::Conflict,
             Self::TokenNotFound(_) => ErrorKind::NotFound,
             Self::BadSignature | Self::Expired => ErrorKind::Denied,

@@ -84,6 +84,12 @@ async fn add(
     Path((organisation, user)): Path<(String, String)>,
     Query(Joining { role, same_accounts }): Query<Joining>,
 ) -> Result<Json<()>> {
+    for name in [&organisation, &user] {
+        // An account that was made for it now would be ours alone, and its role would bind no legacy token.
+        if same_accounts && is_kept_without_account(&admin, name).await? {
+            return Err(AccountsError::NameKept(name.clone()).into());
+        }
+    }
     prepare(&admin, &organisation, SHARED_ORGANISATION, same_accounts).await?;
     // Most of the hub's members own nothing there, so it may take the operator's word to know of them.
     match same_accounts && !admin.accounts.is_our_name(&user).await? {
@@ -95,6 +101,14 @@ async fn add(
         notice_rename(&admin, &organisation, &user).await;
     }
     Ok(Json(()))
+}
+
+async fn is_kept_without_account(admin: &Admin, name: &str) -> Result<bool> {
+    if admin.accounts.account(name).await?.is_some() || admin.accounts.is_shared_name(name).await? {
+        return Ok(false);
+    }
+    let Some(migration) = &admin.migration else { return Ok(false) };
+    Ok(admin.accounts.is_our_name(name).await? || migration.is_ours_first(name).await?)
 }
 
 /// If only the legacy hub has this name, makes its account `shared`, provided that the operator means

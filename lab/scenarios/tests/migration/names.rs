@@ -173,6 +173,28 @@ async fn nor_to_one_who_has_made_a_repository_there_when_the_name_gets_a_token()
 }
 
 #[tokio::test]
+async fn a_role_under_a_kept_name_waits_for_the_operators_word_and_then_binds() -> Result<()> {
+    let world =
+        World::with(Setup { legacy: &["--user=cat:hf_cat:acme"], ..Setup::default() }).await?;
+    secret(&world, "lab/one").await?;
+    world.switch_all().await?;
+    let operator = &world.gateway.operator;
+    for id in ["acme/one", "cat/one"] {
+        through(&world, ADMIN_TOKEN, id).create(true).await?;
+    }
+    let add = ["org", "add", "acme", "cat", "--role=read", "--same-accounts"];
+    for (kind, name) in [("org", "acme"), ("token", "cat")] {
+        ensure_refused(operator.run(&add).await, &[&format!("{name} owns repositories")])?;
+        operator.run(&[kind, "create", name, "--same-accounts"]).await?;
+    }
+    operator.run(&add).await?;
+    let model = through(&world, "hf_cat", "acme/one");
+    model.refs().await?;
+    ensure!(is_refused(model.delete().await), "the reader may write");
+    Ok(())
+}
+
+#[tokio::test]
 async fn verify_lists_the_owners_whose_known_tokens_cannot_write() -> Result<()> {
     let legacy =
         &["--user=dan:hf_dan:acme", "--user=dan:hf_reader:acme", "--read-only-tokens=hf_reader"];
