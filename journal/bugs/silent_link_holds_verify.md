@@ -13,3 +13,5 @@ Counting the retries from the read's start would have been simpler, but then no 
 **Test.** `a_worker_whose_link_goes_silent_hands_its_jobs_of_verify_back`. With 150 repositories and two workers, `verify` now took 33 s.
 
 **Cost.** One request in ten seconds from each worker that has such a job. If the hub answers nothing for 20 s, the jobs of `verify` that are running may be begun again, once.
+A tester of the fix measured what that costs. If the whole hub stands still for 100 s, `verify` now gives up after 93 s and must be resumed, where it passed. Pauses of 70 s pass.
+If every answer takes 11 s, it took 121 s and not 57.

@@ -34,6 +34,10 @@ pub enum Error {
     )]
     OtherIncarnation(RepositoryName),
     #[error(
+        "the legacy hub has that repository as {0}, a name that another copy still reserves, so a drop would lose its commits: first run `tessera migrate waive {0} denied`"
+    )]
+    HeirHasNoCopy(RepositoryName),
+    #[error(
         "the legacy hub had a repository named {0}, and may have it again: choose another name, or ask the operator to run `tessera migrate set-aside`"
     )]
     NameSetAside(RepositoryName),
@@ -100,7 +104,7 @@ impl Error {
                 ErrorKind::Corrupt
             }
             Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
-            Self::Blocked(_) | Self::StillNeeded(_) => ErrorKind::Conflict,
+            Self::Blocked(_) | Self::StillNeeded(_) | Self::HeirHasNoCopy(_) => ErrorKind::Conflict,
             Self::BadWaiver(_) | Self::UnfitHub(_) => ErrorKind::Invalid,
             Self::NotShown
             | Self::NotServed(..)

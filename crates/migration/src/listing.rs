@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{Listed, Repository};
+use tessera_runtime::ErrorKind;
 
 use crate::sightings::Sighting;
 use crate::{Migration, Result};
@@ -101,7 +102,10 @@ pub(crate) async fn listed_name(
     id: &str,
 ) -> Result<Option<RepositoryName>> {
     let anyones = migration.list_all(former.kind(), None).take(MAX_SEARCHED);
-    let mut items = migration.list_all(former.kind(), Some(former.owner())).chain(anyones);
+    // That owner may have left the hub.
+    let is_owner_gone = |it: &Result<_>| matches!(it, Err(it) if it.kind() == ErrorKind::NotFound);
+    let owners = migration.list_all(former.kind(), Some(former.owner()));
+    let mut items = owners.take_while(|it| std::future::ready(!is_owner_gone(it))).chain(anyones);
     while let Some(listed) = items.try_next().await? {
         if let Listed::Repository(theirs) = listed
             && theirs.id == id

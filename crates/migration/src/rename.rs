@@ -61,8 +61,8 @@ impl Migration {
             && let Some(name) = listed_name(self, &old.name, legacy_id).await?
         {
             match self.reconcile(&name).await {
-                Ok(_) | Err(Error::OtherIncarnation(_)) => {}
-                Err(error) => return Err(error),
+                Err(Error::OtherIncarnation(_)) => return Err(Error::HeirHasNoCopy(name)),
+                adopted => drop(adopted?),
             }
         }
         let Some(new) = self.renamed_copy(old).await?.filter(is_legacy) else { return Ok(()) };
@@ -87,7 +87,7 @@ impl Migration {
     }
 
     /// The live repository that has a copy's `_id` under another name.
-    async fn renamed_copy(&self, old: &Former) -> Result<Option<Repository>> {
+    pub(crate) async fn renamed_copy(&self, old: &Former) -> Result<Option<Repository>> {
         let (copies, legacy_id) = (OldCopies::new(&self.store, &self.catalog), old.legacy_id());
         for name in copies.other_names(legacy_id, &old.name).await? {
             let now = self.catalog.lookup(&name).await?;

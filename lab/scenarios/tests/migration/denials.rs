@@ -258,6 +258,22 @@ async fn an_unanswered_deletion_frees_the_name_only_if_no_commit_has_followed_it
 }
 
 #[tokio::test]
+async fn the_commits_of_a_renamed_repository_do_not_keep_its_successors_name() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let model = used_model(&world).await?;
+    let names = serde_json::json!({ "fromRepo": ID, "toRepo": "ada/old" });
+    world.direct(ID).client().post("/api/repos/move", &names).await?;
+    world.model("ada/old").push(Protocol::WholeFile, "main", "later.bin", weights(3)).await?;
+    model.create(false).await?;
+
+    let unanswered = liar.tell(Lie::disown(|method, _| method == Method::DELETE, 500));
+    ensure!(status(model.delete().await) == 503);
+    unanswered.end();
+    world.switch_all().await?;
+    Ok(model.create(false).await?)
+}
+
+#[tokio::test]
 async fn no_repository_is_born_over_one_that_the_hub_falsely_denies() -> Result<()> {
     let lies = [
         (Lie::no_repository(ID), false),

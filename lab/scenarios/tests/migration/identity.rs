@@ -284,6 +284,29 @@ async fn a_drop_loses_nothing_of_a_renamed_repository_whose_name_was_used_again(
 }
 
 #[tokio::test]
+async fn a_drop_waits_until_a_repository_that_has_swapped_names_has_a_copy() -> Result<()> {
+    let mut world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let (model, swapped) = (world.old_model(ID).await?, world.old_model("ada/other").await?);
+    let old = legacy_id(&model).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    model.create_branch("brief", "main").await?;
+    let commit = model.commit("brief", &[Edit::Inline("a", b"kept")]).await?;
+    model.delete_branch("brief").await?;
+    for (from, to) in [(ID, "ada/spare"), ("ada/other", ID), ("ada/spare", "ada/other")] {
+        let names = json!({ "fromRepo": from, "toRepo": to });
+        world.direct(from).client().post("/api/repos/move", &names).await?;
+    }
+
+    ensure_refused(world.migrate(&["drop", ID, &old]).await, &["waive", "ada/other"])?;
+    world.migrate(&["waive", "ada/other", "denied"]).await?;
+    world.migrate(&["drop", ID, &old]).await?;
+    world.switch_all().await?;
+    world.turn_off().await?;
+    ensure_file(&swapped, &commit, "a", b"kept").await
+}
+
+#[tokio::test]
 async fn a_drop_makes_no_direct_push_of_a_commit_that_was_forwarded_under_the_old_name()
 -> Result<()> {
     let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
