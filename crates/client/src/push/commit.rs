@@ -189,12 +189,13 @@ pub(super) async fn commit(
 
         let is_lacking = |change: &&Change| present.get(&*change.path) != Some(&change.content_id);
         let lacking: Vec<&Change> = changes.iter().filter(is_lacking).collect();
-        let (url, sent) = if lacking.is_empty() {
-            (&unless_unchanged, doubts((large, inline), changes))
+        let (url, sent, expected) = if lacking.is_empty() {
+            // The few files that are sent do not tell this commit from another with its title.
+            (&unless_unchanged, doubts((large, inline), changes), changes.iter().collect())
         } else {
             lacked_at_first.get_or_init(|| lacking.len());
             client.progress().transfer(lacking.iter().map(|change| change.inline_bytes).sum());
-            (&url, lacking)
+            (&url, lacking.clone(), lacking)
         };
         if sent.is_empty() {
             return Ok((parent, changed()));
@@ -202,7 +203,7 @@ pub(super) async fn commit(
         let (title, body) = spell(push, &parent, &sent);
         let answer: Result<Answer> = send(client, url, &body).await;
         if answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry) {
-            *unanswered.lock() = Some(Unanswered { parent, title, changes: sent });
+            *unanswered.lock() = Some(Unanswered { parent, title, changes: expected });
         }
         Ok((answer?.id, changed()))
     };

@@ -1,7 +1,7 @@
 //! `tessera push` to the kinds of repository that only a legacy hub makes.
 
 use anyhow::{Result, ensure};
-use lab_cluster::{Lie, Node};
+use lab_cluster::{Liar, Lie, Node};
 use lab_driver::Protocol;
 use lab_legacy_hub::Quirks;
 use serde_json::json;
@@ -62,12 +62,49 @@ async fn a_push_is_not_up_to_date_on_the_word_of_a_stale_replica() -> Result<()>
     push(&world.gateway, ID, &weights(0)).await?;
     ensure!(direct.commits("main").await?[0]["id"] == old, "it made an empty commit");
 
-    let log = json!([{ "id": old, "title": "Save", "message": "", "authors": [], "date": "2027-01-01T00:00:00.000Z" }]);
-    let log = Lie::answer("", log).only(|_, path| path.contains("/commits/"));
-    let _stale = [Lie::refs(ID, direct.refs().await?), log].map(|lie| liar.tell(lie));
+    let _stale = [Lie::refs(ID, direct.refs().await?), log_of(&old)].map(|lie| liar.tell(lie));
     direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
     match push(&world.gateway, ID, &weights(0)).await {
         Ok(()) => ensure_file(&direct, "main", WEIGHTS, &weights(0)).await,
         Err(_) => ensure_file(&direct, "main", WEIGHTS, &weights(1)).await,
     }
+}
+
+/// Every list of commits has this one alone.
+fn log_of(commit: &str) -> Lie {
+    let log = json!([{ "id": commit, "title": "Save", "message": "", "authors": [], "date": "2027-01-01T00:00:00.000Z" }]);
+    Lie::answer("", log).only(|_, path| path.contains("/commits/"))
+}
+
+#[tokio::test]
+async fn a_push_does_not_take_a_hidden_commit_with_its_title_for_its_own() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (direct, balancer) = (world.direct(ID), Liar::in_front_of(&world.gateway.url).await?);
+    let (folder, cache) = (TempDir::new()?, TempDir::new()?);
+    std::fs::write(folder.path().join("a"), "notes")?;
+    let sync = async |url: &str, seed| {
+        std::fs::write(folder.path().join(WEIGHTS), weights(seed))?;
+        let mut command = Command::new(lab_cluster::binary("tessera")?);
+        command.args(["push", ID, ".", "-m", "Nightly"]).current_dir(folder.path());
+        command.env("TESSERA_URL", url).env("TESSERA_TOKEN", ADA);
+        let output = command.env("XDG_CACHE_HOME", cache.path()).output().await?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    };
+    direct.create(false).await?;
+    sync(&world.gateway.url, 0).await?;
+    let old = direct.info("main").await?["sha"].as_str().unwrap_or_default().to_owned();
+    let stale = [Lie::refs(ID, direct.refs().await?), log_of(&old)];
+    sync(&world.gateway.url, 1).await?;
+
+    let stale = stale.map(|lie| liar.tell(lie));
+    let busy = balancer.tell(Lie::refuse(|_, path| path.contains("/commit/"), 503, ""));
+    let catch_up = async {
+        busy.told(1).await?;
+        drop(stale);
+        drop(busy);
+        Ok(())
+    };
+    tokio::try_join!(sync(&balancer.url, 0), catch_up)?;
+    ensure_file(&direct, "main", WEIGHTS, &weights(0)).await
 }
