@@ -18,5 +18,6 @@ Such a deletion can still land at any time, so it still keeps a denial from bloc
 **Test.** `a_deletion_that_was_refused_frees_no_name_whichever_call_fails` and `an_unanswered_deletion_frees_the_name_only_if_no_commit_has_followed_it`.
 
 **Cost.** The records in `migration-deletion` gain a field. A forwarded deletion of a repository first reads the records of its forwarded commits, and a creation after the start makes one more read.
-If a deletion lands and loses its answer, its name gets a 503 until the operator runs `migrate drop` in three cases: a commit overlapped it, an earlier release sent it after any commit,
-or a later drop has handed commits to its copy. A tester of the fix found a fourth, a renamed copy under that name, which no longer counts.
+If a deletion lands and loses its answer, its name gets a 503 until the operator runs `migrate drop` in four cases: a commit overlapped it, an earlier release sent it after any commit,
+a later drop has handed commits to its copy, or an earlier repository of that name took a commit and was renamed. To exempt the last was tried and undone: a tester showed that a repository
+which had been renamed and renamed back could then be shadowed (`nor_does_a_copy_under_a_name_that_the_repository_had_for_a_while`).

@@ -87,7 +87,7 @@ impl Migration {
     }
 
     /// The live repository that has a copy's `_id` under another name.
-    pub(crate) async fn renamed_copy(&self, old: &Former) -> Result<Option<Repository>> {
+    async fn renamed_copy(&self, old: &Former) -> Result<Option<Repository>> {
         let (copies, legacy_id) = (OldCopies::new(&self.store, &self.catalog), old.legacy_id());
         for name in copies.other_names(legacy_id, &old.name).await? {
             let now = self.catalog.lookup(&name).await?;

@@ -354,9 +354,7 @@ impl Migration {
             let copy = former.value.record.id;
             let counts = deletions.iter().filter_map(|it| it.follows).filter(|it| it.0 == copy);
             let before = counts.map(|(_, commits)| commits).max().unwrap_or(0);
-            if self.count_forwarded_commits(copy).await? > before
-                && self.renamed_copy(&former.value).await?.is_none()
-            {
+            if self.count_forwarded_commits(copy).await? > before {
                 return Ok(true);
             }
         }

@@ -107,8 +107,11 @@ async fn is_kept_without_account(admin: &Admin, name: &str) -> Result<bool> {
     if admin.accounts.account(name).await?.is_some() || admin.accounts.is_shared_name(name).await? {
         return Ok(false);
     }
-    let Some(migration) = &admin.migration else { return Ok(false) };
-    Ok(admin.accounts.is_our_name(name).await? || migration.is_ours_first(name).await?)
+    match &admin.migration {
+        _ if admin.accounts.is_our_name(name).await? => Ok(true),
+        Some(migration) => Ok(migration.is_ours_first(name).await?),
+        None => Ok(false),
+    }
 }
 
 /// If only the legacy hub has this name, makes its account `shared`, provided that the operator means

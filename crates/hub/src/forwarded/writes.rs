@@ -14,7 +14,7 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Absent, Credential, NewCommit, Write};
 use tessera_metadata::Error::Unsettled;
 use tessera_migration::{Condition, Error as MigrationError, Forwarded};
-use tessera_runtime::{ErrorKind, charge};
+use tessera_runtime::{ErrorKind, charge, fault};
 use tessera_store::Error as StoreError;
 use tokio::time::{Instant, sleep};
 
@@ -371,9 +371,17 @@ impl Hub {
         let (migration, credential) = (&forwarding.migration, credential_of(caller));
         let (began, told) = (Instant::now(), |error| as_told_to(caller, to, error));
         while let Some(attempt) = migration.prepare_attempt(to, write, began).await.map_err(told)? {
-            if let Err(error) = Box::pin(self.heed_purges(forwarding, draft, write)).await {
-                migration.call_off(attempt).await;
-                return Err(error);
+            let may_send = async {
+                self.heed_purges(forwarding, draft, write).await?;
+                // To note purged files can take long enough for a switch.
+                Ok(draft.purged.is_empty() || !hold(|| migration.has_switched(to)).await?)
+            };
+            match Box::pin(may_send).await {
+                Ok(true) => {}
+                stopped => {
+                    migration.call_off(attempt).await;
+                    return stopped.map(|_| Forwarded::Ours);
+                }
             }
             let sent = migration.send(attempt, &credential, write, condition).await;
             if let Some(outcome) = sent.map_err(told)? {
@@ -396,6 +404,7 @@ impl Hub {
             new.mark = Some(draft.proposal.id);
             self.store_purged(draft).await?;
             forwarding.hold_before_writing(|| forwarding.expect_returns(draft)).await?;
+            fault::gate("commit-notes-purged-files").await;
         }
         Ok(())
     }

@@ -258,19 +258,25 @@ async fn an_unanswered_deletion_frees_the_name_only_if_no_commit_has_followed_it
 }
 
 #[tokio::test]
-async fn the_commits_of_a_renamed_repository_do_not_keep_its_successors_name() -> Result<()> {
+async fn nor_does_a_copy_under_a_name_that_the_repository_had_for_a_while() -> Result<()> {
     let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
     let model = used_model(&world).await?;
-    let names = serde_json::json!({ "fromRepo": ID, "toRepo": "ada/old" });
-    world.direct(ID).client().post("/api/repos/move", &names).await?;
-    world.model("ada/old").push(Protocol::WholeFile, "main", "later.bin", weights(3)).await?;
-    model.create(false).await?;
-
-    let unanswered = liar.tell(Lie::disown(|method, _| method == Method::DELETE, 500));
+    world.old_model("ada/other").await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    world.migrate(&["pause"]).await?;
+    let _unanswered = liar.tell(Lie::refuse(|method, _| method == Method::DELETE, 500, ""));
     ensure!(status(model.delete().await) == 503);
-    unanswered.end();
-    world.switch_all().await?;
-    Ok(model.create(false).await?)
+    for (from, to) in [(ID, "ada/brief"), ("ada/brief", ID)] {
+        world.model(from).push(Protocol::WholeFile, "main", from, weights(3)).await?;
+        let names = serde_json::json!({ "fromRepo": from, "toRepo": to });
+        world.direct(from).client().post("/api/repos/move", &names).await?;
+    }
+
+    let _lies = [liar.tell(Lie::no_repository(ID)), liar.tell(Lie::unlisted(ID))];
+    let Err(refusal) = model.create(false).await else { anyhow::bail!("it was shadowed") };
+    ensure!(refusal.to_string().contains("set-aside"), "{refusal}");
+    Ok(())
 }
 
 #[tokio::test]

@@ -47,6 +47,19 @@ async fn a_commit_that_is_applied_anew_brings_its_file_back_only_then() -> Resul
 }
 
 #[tokio::test]
+async fn a_commit_is_not_sent_if_the_switch_comes_while_it_notes_a_purged_file() -> Result<()> {
+    let world = World::start().await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let (before, text) = (direct.refs().await?, weights(7));
+    model.purge(&Content::from(text.clone()).pointer().await.sha256).await?;
+    let noting = world.gateway.gates.close("commit-notes-purged-files")?;
+    let edits = [Edit::Inline(NOTE, &text)];
+    overtake(noting, model.commit("main", &edits), world.switch_all()).await?.0?;
+    ensure!(direct.refs().await? == before, "the legacy hub was sent the commit");
+    ensure_file(&model, "main", NOTE, &text).await
+}
+
+#[tokio::test]
 async fn a_commit_that_is_sent_again_heeds_a_purge_that_has_come_meanwhile() -> Result<()> {
     let world = World::start().await?;
     let (model, other) = (world.old_model(ID).await?, world.another_gateway().await?);

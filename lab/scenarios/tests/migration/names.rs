@@ -172,16 +172,33 @@ async fn nor_to_one_who_has_made_a_repository_there_when_the_name_gets_a_token()
     Ok(())
 }
 
-#[tokio::test]
-async fn a_role_under_a_kept_name_waits_for_the_operators_word_and_then_binds() -> Result<()> {
+/// The operator has repositories under `acme` and `cat`, which the hub knows too.
+async fn with_kept_names() -> Result<World> {
     let world =
         World::with(Setup { legacy: &["--user=cat:hf_cat:acme"], ..Setup::default() }).await?;
     secret(&world, "lab/one").await?;
     world.switch_all().await?;
-    let operator = &world.gateway.operator;
     for id in ["acme/one", "cat/one"] {
         through(&world, ADMIN_TOKEN, id).create(true).await?;
     }
+    Ok(world)
+}
+
+#[tokio::test]
+async fn a_node_without_the_hub_gives_no_role_under_a_kept_name() -> Result<()> {
+    let mut world = with_kept_names().await?;
+    world.turn_off().await?;
+    world.worker.process.kill();
+    world.gateway.process.kill();
+    let node = lab_cluster::Node::options().beside(&world.gateway).start().await?;
+    let added = node.operator.run(&["org", "add", "acme", "cat", "--same-accounts"]).await;
+    ensure_refused(added, &["acme owns repositories"])
+}
+
+#[tokio::test]
+async fn a_role_under_a_kept_name_waits_for_the_operators_word_and_then_binds() -> Result<()> {
+    let world = with_kept_names().await?;
+    let operator = &world.gateway.operator;
     let add = ["org", "add", "acme", "cat", "--role=read", "--same-accounts"];
     for (kind, name) in [("org", "acme"), ("token", "cat")] {
         ensure_refused(operator.run(&add).await, &[&format!("{name} owns repositories")])?;
