@@ -7,7 +7,7 @@
 **Cause.** Only [a loss of metadata](accepted_loss_keeps_the_verdict.md) withdrew the verdict.
 
 **Fix.** A restore or takeover that gives any file up withdraws the hub's release, and says so (`migration/src/after_loss.rs`). The next `verify` copies the files again. Nodes may still start without the hub,
-since it may be gone. Nothing is withdrawn in a store that is detached.
+since it may be gone.
 
 **Test.** `the_legacy_hub_is_needed_again_once_a_restore_has_given_up_its_files`.
 

@@ -7,9 +7,10 @@
 **Cause.** That version kept no record of a deletion, so the ref that it had imported still counted as owed.
 
 **Fix.** Until this release has written any of a copy's refs, those that 0.1 imported are doubted [as after a restore](restore_forgets_remade_branch.md), which forgets deletions in the same way (`migration/src/backwards.rs`).
-The hub must show by a refusal that the ref is really gone, and must still have its commit. `verify` names it. The default branch is never excused, nor a ref that this release has acknowledged a write to.
+The hub must show by a refusal that the ref is really gone, and must still have its commit. `verify` names it. The default branch is never excused, nor [a tag that is still listed](upgrade_takes_a_stale_tag.md), nor a ref that this release has acknowledged a write to.
 A deletion that a gateway of 0.1 forwards after this release has written the copy's refs still needs a waiver, since it looks exactly like a direct one.
 
-**Test.** `a_branch_that_was_deleted_through_version_0_1_does_not_block_the_switch` in `lab/scenarios/tests/migration/first_release.rs`.
+**Test.** `a_branch_that_was_deleted_through_version_0_1_does_not_block_the_switch` in `lab/scenarios/tests/migration/first_release.rs`. The script `upgrade_blames_forwarded_deletion` shows a tag that was moved back.
+It needs a binary of version 0.1, and is expected to fail.
 
 **Cost.** In such a copy, a side branch or tag that was deleted on the hub directly is only named by `verify`, and no longer blocks the switch.

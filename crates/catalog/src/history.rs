@@ -17,8 +17,7 @@ use tessera_store::RepositoryId;
 use crate::{Catalog, CommitId, Error, Head, Result, TreeId};
 
 /// One version of a repository. A commit never changes, except that `migrate verify` may correct
-/// the order in [`Self::merge`], a history that version 0.1 had flattened, or the tree of a commit
-/// that the legacy hub had listed wrongly.
+/// the order in [`Self::merge`], or the tree of a commit that the legacy hub had listed wrongly.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     /// The commit after it in its history. That is one of its parents, but a merge has others, so

@@ -35,9 +35,6 @@ pub async fn mend_after_loss(store: &Store, catalog: &Catalog) -> Result<bool> {
 /// Stops saying that the legacy hub can be turned off, since it may have the only copy of a file that
 /// is given up. Nodes may still go without it. Call it while none runs. Returns whether it was said.
 pub async fn withdraw_release(metadata: &Metadata) -> Result<bool> {
-    if Attachment::is_detached(metadata).await? {
-        return Ok(false);
-    }
     let (key, mut was_released) = (Key::<Control>::new(HOME), false);
     while let Some(seen) = metadata.get(&key).await?.filter(|it| it.value.hub_is_released()) {
         let control = Control { is_released: false, ..seen.value };

@@ -95,11 +95,6 @@ impl Attachment {
         Ok(Seen::read(metadata).await?.is_needed())
     }
 
-    /// Whether a node or the operator has said that the store goes without its hub.
-    pub(crate) async fn is_detached(metadata: &Metadata) -> Result<bool> {
-        Ok(Seen::read(metadata).await?.attached.is_some_and(|it| it.is_detached))
-    }
-
     /// Has the store need its hub again, unless that is verified. Returns whether it had been detached.
     pub(crate) async fn undo_detach(metadata: &Metadata) -> Result<bool> {
         let Seen { attached, version, .. } = Seen::read(metadata).await?;

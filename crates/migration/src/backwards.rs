@@ -288,7 +288,10 @@ impl Migration {
         }
         for (name, commits) in &owed {
             let missing = self.unreached(repository, heads.get(name).copied(), commits).await?;
+            // Nothing tells a tag that was moved from one that a stale replica shows where it stood.
+            let is_listed_tag = matches!(name, RefName::Tag(_)) && heads.contains_key(name);
             if !missing.is_empty()
+                && !is_listed_tag
                 && self.only_first_release_knew(seen, listing, name).await?
                 && !Box::pin(self.outlasts_restore(seen, &heads, (name, commits), changes)).await?
             {

@@ -28,49 +28,30 @@ impl Migration {
         keep_conventions(self, ours, &theirs.ok_or(Error::Overtaken)?, heads).await
     }
 
-    /// Stores the conventions of a repository that version 0.1 may have switched, since it knew of
-    /// none. Returns what the operator should know.
-    pub(crate) async fn keep_missed_conventions(&self, ours: &Repository) -> Result<Vec<String>> {
+    /// Makes a branch the default of a repository that version 0.1 has switched, which knew of none
+    /// but `main`. Returns what the operator should know.
+    pub(crate) async fn keep_missed_default(
+        &self,
+        ours: &Repository,
+        branch: String,
+    ) -> Result<String> {
+        let name = RefName::Branch(branch.clone());
+        let here = self.metadata.get(&name.key(ours.id)).await?;
+        if here.is_none_or(|it| it.value.0.is_none()) {
+            return Ok(format!(
+                "{name} is the default branch on the legacy hub, but has been deleted here"
+            ));
+        }
         let key = ours.id.key::<Conventions>();
-        if self.metadata.get(&key).await?.is_some() {
-            return Ok(Vec::new());
-        }
-        let heads = Vec::from_iter(self.imported_refs(ours.id).await?);
-        let theirs = self.incarnation_there(&ours.name).await?;
-        let theirs = theirs.filter(|it| ours.authority.legacy_id() == Some(&it.id));
-        let theirs = theirs.ok_or(Error::Overtaken)?;
-        let (mut conventions, mut notes) = (Conventions::default(), Vec::new());
-        if let Some(branch) = default_branch(self, &theirs, &heads).await? {
-            // The description may be stale, and show a commit at which another branch stands.
-            if self.legacy.default_branch(&ours.name).await?.is_some_and(|it| it != branch) {
-                return Err(Error::Overtaken);
-            }
-            let name = RefName::Branch(branch.clone());
-            let here = self.metadata.get(&name.key(ours.id)).await?;
-            if here.is_some_and(|it| it.value.0.is_some()) {
-                notes.push(format!("made {name} the default branch, as it is on the legacy hub"));
-                conventions.default_branch = Some(branch);
-            } else {
-                notes.push(format!(
-                    "{name} is the default branch on the legacy hub, but has been deleted here"
-                ));
-            }
-        }
-        conventions.tags_first = tags_come_first(&*self.legacy, &theirs, &heads).await?;
-        if conventions.tags_first {
-            notes.push("a name that is both a tag and a branch now means the tag".to_owned());
-        }
-        if conventions == Conventions::default() {
-            return Ok(notes);
-        }
         let mut transaction = Transaction::new(ours.id.partition());
         self.store.require_alive(&mut transaction, ours.id);
         transaction.require(&key, None);
-        transaction.put(&key, &conventions);
+        transaction.put(&key, &Conventions { default_branch: Some(branch), tags_first: false });
         // Nodes cache them only for as long as this record keeps its version.
         transaction.put(&ours.id.key(), &Purges);
+        let note = format!("made {name} the default branch, as it is on the legacy hub");
         let outcome = self.metadata.commit(transaction).await?;
-        outcome.is_committed().then_some(notes).ok_or(Error::Contended)
+        outcome.is_committed().then_some(note).ok_or(Error::Contended)
     }
 }
 

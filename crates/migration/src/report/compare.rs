@@ -67,7 +67,7 @@ impl Migration {
         }
         verdict.add(judged);
         if self.catalog.was_made_by_first_release(ours.id).await? {
-            Box::pin(self.correct_first_release(&ours, verdict)).await?;
+            Box::pin(self.check_first_release(&ours, theirs.commit, &refs, verdict)).await?;
         }
         let broken = if verdict.is_unswitched {
             // Its users have gone on writing since it was copied, and that is not late.

@@ -1,31 +1,68 @@
-//! Gives a repository that version 0.1 copied what that version did not learn from the legacy hub.
+//! Looks for what version 0.1 did not learn from the legacy hub when it copied a repository.
+//!
+//! Invariant (kept): nothing is stored that was only inferred from the hub's answers, since one may
+//! be stale. A doubt is an obstacle, and its waiver changes nothing.
 
-use tessera_catalog::Repository;
+use tessera_catalog::{CommitId, Conventions, RefName, Repository};
 
 use super::verdict::Verdict;
 use crate::{Migration, Obstacle, Reason, Result};
 
 impl Migration {
-    pub(super) async fn correct_first_release(
+    /// `head` is the commit in the hub's description, and `refs` are those that it lists now.
+    pub(super) async fn check_first_release(
         &self,
         ours: &Repository,
+        head: Option<CommitId>,
+        refs: &[(RefName, CommitId)],
         verdict: &mut Verdict,
     ) -> Result<()> {
-        match self.correct_flattened(ours).await? {
-            Some(0) => {}
-            Some(count) => verdict.notes.push(format!(
-                "corrected the histories of {count} commits, which version 0.1 had stored as one chain"
-            )),
-            None => {
-                let detail = "version 0.1 has stored some of its commits without all their ancestors";
-                let obstacles = vec![Obstacle::new(Reason::HistoryDiffers, detail)];
-                verdict.add(self.apply_waivers(&ours.name.to_string(), obstacles).await?);
-            }
+        let mut obstacles = Vec::new();
+        if self.is_flattened(ours).await? {
+            let detail = "the legacy hub lists other ancestors for some commits than version 0.1 has \
+                          stored. That version stored a history with merges as one chain";
+            obstacles.push(Obstacle::new(Reason::HistoryDiffers, detail));
         }
-        // A switch that is still to come finds them for itself.
-        if !verdict.is_unswitched {
-            verdict.notes.extend(self.keep_missed_conventions(ours).await?);
+        // A switch that is still to come finds the default for itself.
+        if !verdict.is_unswitched
+            && self.metadata.get(&ours.id.key::<Conventions>()).await?.is_none()
+        {
+            let standing = refs.iter().filter_map(|(name, commit)| match name {
+                RefName::Branch(branch) if Some(*commit) == head => Some(branch.as_str()),
+                _ => None,
+            });
+            obstacles.extend(self.check_default(ours, &Vec::from_iter(standing), verdict).await?);
         }
+        verdict.add(self.apply_waivers(&ours.name.to_string(), obstacles).await?);
         Ok(())
+    }
+
+    /// Takes the default that git names twice, if it is one of the branches `standing` at the head.
+    async fn check_default(
+        &self,
+        ours: &Repository,
+        standing: &[&str],
+        verdict: &mut Verdict,
+    ) -> Result<Option<Obstacle>> {
+        let main = RefName::main();
+        let likely = match self.legacy.default_branch(&ours.name).await? {
+            Some(named) if named == main.short() => return Ok(None),
+            Some(named) => {
+                if standing.contains(&named.as_str())
+                    && self.legacy.default_branch(&ours.name).await?.as_ref() == Some(&named)
+                {
+                    verdict.notes.push(self.keep_missed_default(ours, named).await?);
+                    return Ok(None);
+                }
+                named
+            }
+            None if standing.is_empty() || standing.contains(&main.short()) => return Ok(None),
+            None => standing.join(" or "),
+        };
+        let detail = format!(
+            "its default branch on the legacy hub seems to be {likely}, but that is not certain. \
+             Our guess is still main"
+        );
+        Ok(Some(Obstacle::new(Reason::DefaultBranch, detail)))
     }
 }

@@ -4,10 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::TryStreamExt;
-use lab_cluster::Node;
+use lab_cluster::{Lie, Node};
 use lab_driver::Edit;
 use lab_legacy_hub::Quirks;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tessera_catalog::{Commit, Conventions, IndexedFromStart, RefsWritten};
 use tessera_metadata::{Key, Metadata, Partition, Record};
 
@@ -15,7 +16,9 @@ use crate::kept_tokens::{metadata_at, metadata_of};
 use crate::real_hub::{ID, Site};
 use crate::salvage::legacy_id;
 use crate::visibility::hidden;
-use crate::world::{Setup, World, ensure_file, ensure_refused, first_large_file};
+use crate::world::{
+    Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, weights, write_note,
+};
 
 #[derive(Serialize, Deserialize)]
 enum Gateways {
@@ -128,7 +131,7 @@ async fn verify_finds_the_default_branch_of_what_version_0_1_switched() -> Resul
 }
 
 #[tokio::test]
-async fn verify_corrects_a_history_that_version_0_1_stored_as_one_chain() -> Result<()> {
+async fn verify_reports_a_history_that_version_0_1_stored_as_one_chain() -> Result<()> {
     let (mut site, git) = Site::start(Quirks::default()).await?;
     git.set_ref("refs/heads/side", &git.commit("main").date(100).make()?)?;
     for step in 1..4 {
@@ -151,11 +154,90 @@ async fn verify_corrects_a_history_that_version_0_1_stored_as_one_chain() -> Res
         }
     }
 
+    ensure_refused(site.migrate(&["verify"]).await, &["history-differs: ", "as one chain"])?;
+    site.migrate(&["waive", ID, "history-differs"]).await?;
     site.finish_migrating().await?;
-    for id in &chain {
-        ensure!(site.log(id, 1000).await? == git.log(id)?, "the log of {id}");
-    }
+    ensure!(site.log("main", 1000).await? == chain);
     Ok(())
+}
+
+#[tokio::test]
+async fn false_lists_do_not_shorten_a_history_that_version_0_1_copied() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let omitted = write_note(&direct, "omitted").await?;
+    write_note(&direct, "newest").await?;
+    world.switch_all().await?;
+    as_if_copied_by_first_release(&world.gateway).await?;
+    let id = omitted.clone();
+    let lying = liar.tell(Lie::edit(
+        |_, path| path.contains("/commits/"),
+        move |page| page.as_array_mut().into_iter().for_each(|all| all.retain(|it| it["id"] != id)),
+    ));
+    ensure_refused(world.migrate(&["verify"]).await, &["history-differs: "])?;
+
+    lying.end();
+    world.turn_off().await?;
+    ensure_file(&model, &omitted, WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn a_stale_description_does_not_change_the_default_branch() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let old = direct.commit("main", &[Edit::Inline("a", b"old")]).await?;
+    direct.create_branch("backup", "main").await?;
+    direct.commit("main", &[Edit::Inline("a", b"new")]).await?;
+    world.switch_all().await?;
+    as_if_copied_by_first_release(&world.gateway).await?;
+    let _stale =
+        liar.tell(Lie::edit(|_, path| path.ends_with(ID), move |it| it["sha"] = json!(old)));
+    ensure_refused(world.migrate(&["verify"]).await, &["default-branch: ", "backup"])?;
+
+    world.migrate(&["waive", ID, "default-branch"]).await?;
+    world.turn_off().await?;
+    ensure_file(&model, "HEAD", "a", b"new").await
+}
+
+#[tokio::test]
+async fn verify_passes_after_a_late_fast_forward_of_what_version_0_1_switched() -> Result<()> {
+    let (site, git) = Site::start(Quirks::default()).await?;
+    git.set_ref("refs/heads/dev", &git.commit("main").text("a", "main").make()?)?;
+    let ahead = git.commit("dev").text("a", "dev").make()?;
+    site.migrate(&["start"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    as_if_copied_by_first_release(&site.node).await?;
+    site.model.commit("main", &[Edit::Inline("a", b"newest")]).await?;
+    git.set_ref("refs/heads/main", &ahead)?;
+
+    site.migrate(&["verify"]).await?;
+    ensure_file(&site.model, "HEAD", "a", b"newest").await
+}
+
+#[tokio::test]
+async fn a_stale_hub_does_not_move_back_a_tag_that_version_0_1_copied() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let old = direct.commit("main", &[Edit::Inline("a", b"old")]).await?;
+    direct.commit("main", &[Edit::Inline("a", b"new")]).await?;
+    direct.create_tag("v1", "main").await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+    as_if_copied_by_first_release(&world.gateway).await?;
+    let stale = liar.tell(Lie::edit(
+        |_, path| path.ends_with("/refs") || path.ends_with("v1"),
+        move |answer| match answer.get_mut("tags").filter(|tags| tags[0].is_object()) {
+            Some(tags) => tags[0]["targetCommit"] = json!(old),
+            None => answer["sha"] = json!(old),
+        },
+    ));
+    world.migrate(&["start"]).await?;
+    world.blocked_by("went-backwards").await?;
+
+    stale.end();
+    world.migrate(&["start"]).await?;
+    world.wait().await?;
+    ensure_file(&model, "v1", "a", b"new").await
 }
 
 #[tokio::test]

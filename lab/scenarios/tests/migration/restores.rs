@@ -303,6 +303,22 @@ async fn the_legacy_hub_is_needed_again_once_a_restore_has_given_up_its_files() 
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
 }
 
+#[tokio::test]
+async fn giving_files_up_withdraws_the_release_of_a_hub_that_was_once_detached() -> Result<()> {
+    let mut world = World::start().await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    world.migrate(&["verify"]).await?;
+    world.migrate(&["detach"]).await?;
+    back_up(&world).await?;
+    lose_metadata(&mut world)?;
+    world.gateway.objects()?.into_iter().try_for_each(|(path, _)| std::fs::remove_file(path))?;
+    restore_without_the_weights(&world).await?;
+    world.gateway.process.restart().await?;
+    assert_eq!(world.migrate(&["status"]).await?["phase"], "switched");
+    Ok(())
+}
+
 /// A backup copies the first partition before the others, and rounds of `verify` may begin in between.
 #[tokio::test]
 async fn the_verdicts_of_rounds_that_a_restore_forgets_hide_no_repository() -> Result<()> {
