@@ -6,7 +6,7 @@
 
 **Cause.** A commit that is sent with `unless_unchanged` may move the branch, but it was not remembered as unanswered, so the next attempt did not look for it.
 
-**Fix.** Both kinds of commit are sent and remembered by the same lines (`client/src/push/commit.rs`).
+**Fix.** It is remembered like any other (`client/src/push/commit.rs`), unless it [only confirms its parent](idle_push_takes_anothers_commit.md).
 
 **Test.** `a_purged_file_is_not_pushed_over_a_later_one_although_the_answer_was_lost` in `lab/scenarios/tests/transfers/trouble.rs`.
 

@@ -189,13 +189,17 @@ pub(super) async fn commit(
 
         let is_lacking = |change: &&Change| present.get(&*change.path) != Some(&change.content_id);
         let lacking: Vec<&Change> = changes.iter().filter(is_lacking).collect();
-        let (url, sent, expected) = if lacking.is_empty() {
-            // The few files that are sent do not tell this commit from another with its title.
-            (&unless_unchanged, doubts((large, inline), changes), changes.iter().collect())
-        } else {
+        let returned = returned(large, changes);
+        // `expected` is what the commit is known by, if its answer is lost.
+        let (url, sent, expected) = if !lacking.is_empty() {
             lacked_at_first.get_or_init(|| lacking.len());
             client.progress().transfer(lacking.iter().map(|change| change.inline_bytes).sum());
-            (&url, lacking.clone(), lacking)
+            (&url, lacking.clone(), Some(lacking))
+        } else if !returned.is_empty() {
+            (&unless_unchanged, returned, Some(changes.iter().collect()))
+        } else {
+            // This one changes nothing, so any commit with its title would look like it.
+            (&unless_unchanged, to_confirm_parent((large, inline), changes), None)
         };
         if sent.is_empty() {
             return Ok((parent, changed()));
@@ -203,24 +207,25 @@ pub(super) async fn commit(
         let (title, body) = spell(push, &parent, &sent);
         let answer: Result<Answer> = send(client, url, &body).await;
         if answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry) {
-            *unanswered.lock() = Some(Unanswered { parent, title, changes: expected });
+            *unanswered.lock() = expected.map(|changes| Unanswered { parent, title, changes });
         }
         Ok((answer?.id, changed()))
     };
     transport.retry("committing", attempt).await
 }
 
-/// What to commit although the branch seems to have all of `changes`, so that the hub decides.
-fn doubts<'a>(
+/// The files that only the upload has put on the branch. They may have been purged, and then readers
+/// need a new commit, so the hub decides.
+fn returned<'a>(large: &[LocalFile], changes: &'a [Change]) -> Vec<&'a Change> {
+    let held: HashMap<_, _> = large.iter().map(|file| (&file.path, file.held.as_ref())).collect();
+    changes.iter().filter(|change| held.get(&change.path).is_some_and(Option::is_none)).collect()
+}
+
+/// What to commit if the branch seems to have all of `changes`, but may have been read from a stale replica.
+fn to_confirm_parent<'a>(
     (large, inline): (&[LocalFile], &[LocalFile]),
     changes: &'a [Change],
 ) -> Vec<&'a Change> {
-    // Only the upload has put these there, so they may have been purged, and readers need a new commit.
-    let held: HashMap<_, _> = large.iter().map(|file| (&file.path, file.held.as_ref())).collect();
-    let has_appeared = |change: &&Change| held.get(&change.path).is_some_and(Option::is_none);
-    if changes.iter().any(|change| has_appeared(&change)) {
-        return changes.iter().filter(has_appeared).collect();
-    }
     // Any one will do, since it is the parent that the hub must confirm.
     let may_be_stale = large.iter().chain(inline).any(|file| file.may_be_stale);
     Vec::from_iter(changes.iter().min_by_key(|change| change.line.len()).filter(|_| may_be_stale))

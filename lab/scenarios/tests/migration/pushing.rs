@@ -95,6 +95,9 @@ async fn a_push_does_not_take_a_hidden_commit_with_its_title_for_its_own() -> Re
     sync(&world.gateway.url, 0).await?;
     let old = direct.info("main").await?["sha"].as_str().unwrap_or_default().to_owned();
     let stale = [Lie::refs(ID, direct.refs().await?), log_of(&old)];
+    std::fs::write(folder.path().join("b"), "unrelated")?;
+    sync(&world.gateway.url, 0).await?;
+    std::fs::remove_file(folder.path().join("b"))?;
     sync(&world.gateway.url, 1).await?;
 
     let stale = stale.map(|lie| liar.tell(lie));
