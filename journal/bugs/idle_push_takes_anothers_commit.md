@@ -7,7 +7,7 @@
 **Cause.** A commit that only confirms its parent holds the smallest file alone. Once such commits were looked for in the history, that file and the title were all that was compared.
 
 **Fix.** Such a commit is not looked for, as before. To compare all of the push's files was not enough, as a second tester showed: a hidden commit that leaves them alone matches too.
-A commit that brings purged files back is still looked for, by all of the push's files. By reading, a hidden commit with its title that has them all would be taken for it, as it would for any other push.
+A commit that brings files back is still looked for, by all of the push's files. Before the switch, [a match leaves it in doubt](returning_push_takes_a_hidden_commit.md).
 
 **Test.** `a_push_does_not_take_a_hidden_commit_with_its_title_for_its_own`.
 

@@ -108,6 +108,8 @@ struct Unanswered<'a> {
     parent: String,
     title: String,
     changes: Vec<&'a Change>,
+    /// Whether its parent had them all already, and may have been stale. An older commit can then look like it.
+    has_lookalikes: bool,
 }
 
 impl Unanswered<'_> {
@@ -138,7 +140,7 @@ impl Unanswered<'_> {
             return Ok(None);
         }
         // A file that is missing was either never there, or has been purged since.
-        if present.len() < paths.len() {
+        if present.len() < paths.len() || self.has_lookalikes {
             return Err(Error::CommitInDoubt);
         }
         Ok(Some(child.id.clone()))
@@ -166,6 +168,7 @@ pub(super) async fn commit(
     let paths: Vec<&str> = changes.iter().map(|change| change.path.as_str()).collect();
     let lacked_at_first = std::sync::OnceLock::new();
     let changed = || lacked_at_first.get().copied().unwrap_or(0);
+    let may_be_stale = large.iter().chain(inline).any(|file| file.may_be_stale);
     let unanswered = Mutex::new(None::<Unanswered<'_>>);
     let attempt = || async {
         let parent = head(client, repository, &push.branch).await?;
@@ -190,6 +193,7 @@ pub(super) async fn commit(
         let is_lacking = |change: &&Change| present.get(&*change.path) != Some(&change.content_id);
         let lacking: Vec<&Change> = changes.iter().filter(is_lacking).collect();
         let returned = returned(large, changes);
+        let has_lookalikes = lacking.is_empty() && may_be_stale;
         // `expected` is what the commit is known by, if its answer is lost.
         let (url, sent, expected) = if !lacking.is_empty() {
             lacked_at_first.get_or_init(|| lacking.len());
@@ -198,8 +202,9 @@ pub(super) async fn commit(
         } else if !returned.is_empty() {
             (&unless_unchanged, returned, Some(changes.iter().collect()))
         } else {
-            // This one changes nothing, so any commit with its title would look like it.
-            (&unless_unchanged, to_confirm_parent((large, inline), changes), None)
+            // Any file will do to have the hub confirm the parent. That changes nothing, so it is not looked for.
+            let smallest = changes.iter().min_by_key(|change| change.line.len());
+            (&unless_unchanged, Vec::from_iter(smallest.filter(|_| may_be_stale)), None)
         };
         if sent.is_empty() {
             return Ok((parent, changed()));
@@ -207,7 +212,8 @@ pub(super) async fn commit(
         let (title, body) = spell(push, &parent, &sent);
         let answer: Result<Answer> = send(client, url, &body).await;
         if answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry) {
-            *unanswered.lock() = expected.map(|changes| Unanswered { parent, title, changes });
+            *unanswered.lock() =
+                expected.map(|changes| Unanswered { parent, title, changes, has_lookalikes });
         }
         Ok((answer?.id, changed()))
     };
@@ -219,16 +225,6 @@ pub(super) async fn commit(
 fn returned<'a>(large: &[LocalFile], changes: &'a [Change]) -> Vec<&'a Change> {
     let held: HashMap<_, _> = large.iter().map(|file| (&file.path, file.held.as_ref())).collect();
     changes.iter().filter(|change| held.get(&change.path).is_some_and(Option::is_none)).collect()
-}
-
-/// What to commit if the branch seems to have all of `changes`, but may have been read from a stale replica.
-fn to_confirm_parent<'a>(
-    (large, inline): (&[LocalFile], &[LocalFile]),
-    changes: &'a [Change],
-) -> Vec<&'a Change> {
-    // Any one will do, since it is the parent that the hub must confirm.
-    let may_be_stale = large.iter().chain(inline).any(|file| file.may_be_stale);
-    Vec::from_iter(changes.iter().min_by_key(|change| change.line.len()).filter(|_| may_be_stale))
 }
 
 /// The title and the lines of a commit.

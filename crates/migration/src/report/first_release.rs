@@ -45,9 +45,12 @@ impl Migration {
         verdict: &mut Verdict,
     ) -> Result<Option<Obstacle>> {
         let main = RefName::main();
-        let likely = match self.legacy.default_branch(&ours.name).await? {
-            Some(named) if named == main.short() => return Ok(None),
-            Some(named) => {
+        if standing == [main.short()] {
+            return Ok(None);
+        }
+        let likely = match self.legacy.default_branch(&ours.name).await {
+            Ok(Some(named)) if named == main.short() => return Ok(None),
+            Ok(Some(named)) => {
                 if standing.contains(&named.as_str())
                     && self.legacy.default_branch(&ours.name).await?.as_ref() == Some(&named)
                 {
@@ -56,8 +59,11 @@ impl Migration {
                 }
                 named
             }
-            None if standing.is_empty() || standing.contains(&main.short()) => return Ok(None),
-            None => standing.join(" or "),
+            Ok(None) if standing.contains(&main.short()) => return Ok(None),
+            Err(error) if error.absent().is_some() => return Err(error.into()),
+            Ok(None) | Err(_) if standing.is_empty() => return Ok(None),
+            // A git that always fails must leave something to waive.
+            Ok(None) | Err(_) => standing.join(" or "),
         };
         let detail = format!(
             "its default branch on the legacy hub seems to be {likely}, but that is not certain. \

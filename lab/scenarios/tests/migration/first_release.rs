@@ -200,6 +200,16 @@ async fn a_stale_description_does_not_change_the_default_branch() -> Result<()> 
 }
 
 #[tokio::test]
+async fn a_git_that_always_fails_does_not_stop_verify_after_an_upgrade() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    as_if_copied_by_first_release(&world.gateway).await?;
+    let _broken = liar.tell(Lie::refuse(|_, path| path.ends_with("/info/refs"), 501, ""));
+    world.turn_off().await.map(drop)
+}
+
+#[tokio::test]
 async fn verify_passes_after_a_late_fast_forward_of_what_version_0_1_switched() -> Result<()> {
     let (site, git) = Site::start(Quirks::default()).await?;
     git.set_ref("refs/heads/dev", &git.commit("main").text("a", "main").make()?)?;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use lab_cluster::{Liar, Lie, Node};
-use lab_driver::Protocol;
+use lab_driver::{Edit, Protocol};
 use lab_legacy_hub::Quirks;
 use serde_json::json;
 use tempfile::TempDir;
@@ -76,29 +76,32 @@ fn log_of(commit: &str) -> Lie {
     Lie::answer("", log).only(|_, path| path.contains("/commits/"))
 }
 
-#[tokio::test]
-async fn a_push_does_not_take_a_hidden_commit_with_its_title_for_its_own() -> Result<()> {
+/// Pushes a folder with the title that every such push has.
+async fn sync(url: &str, files: &[(&str, &[u8])]) -> Result<()> {
+    let (folder, cache) = (TempDir::new()?, TempDir::new()?);
+    for (path, bytes) in files {
+        std::fs::write(folder.path().join(path), bytes)?;
+    }
+    let mut command = Command::new(lab_cluster::binary("tessera")?);
+    command.args(["push", ID, ".", "-m", "Nightly"]).current_dir(folder.path());
+    command.env("TESSERA_URL", url).env("TESSERA_TOKEN", ADA);
+    let output = command.env("XDG_CACHE_HOME", cache.path()).output().await?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+/// A replica hides a commit with the push's title, and then `later`. The push's first try gets a 503.
+async fn push_over_hidden_commits(later: Edit<'_>) -> Result<(World, Result<()>)> {
     let (world, liar) = World::with_liar(Setup::default()).await?;
     let (direct, balancer) = (world.direct(ID), Liar::in_front_of(&world.gateway.url).await?);
-    let (folder, cache) = (TempDir::new()?, TempDir::new()?);
-    std::fs::write(folder.path().join("a"), "notes")?;
-    let sync = async |url: &str, seed| {
-        std::fs::write(folder.path().join(WEIGHTS), weights(seed))?;
-        let mut command = Command::new(lab_cluster::binary("tessera")?);
-        command.args(["push", ID, ".", "-m", "Nightly"]).current_dir(folder.path());
-        command.env("TESSERA_URL", url).env("TESSERA_TOKEN", ADA);
-        let output = command.env("XDG_CACHE_HOME", cache.path()).output().await?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        Ok(())
-    };
+    let wanted = weights(0);
+    let files = [("a", &b"notes"[..]), (WEIGHTS, &wanted)];
     direct.create(false).await?;
-    sync(&world.gateway.url, 0).await?;
+    sync(&world.gateway.url, &files).await?;
     let old = direct.info("main").await?["sha"].as_str().unwrap_or_default().to_owned();
     let stale = [Lie::refs(ID, direct.refs().await?), log_of(&old)];
-    std::fs::write(folder.path().join("b"), "unrelated")?;
-    sync(&world.gateway.url, 0).await?;
-    std::fs::remove_file(folder.path().join("b"))?;
-    sync(&world.gateway.url, 1).await?;
+    sync(&world.gateway.url, &[("b", b"unrelated")]).await?;
+    direct.commit("main", &[later]).await?;
 
     let stale = stale.map(|lie| liar.tell(lie));
     let busy = balancer.tell(Lie::refuse(|_, path| path.contains("/commit/"), 503, ""));
@@ -106,8 +109,25 @@ async fn a_push_does_not_take_a_hidden_commit_with_its_title_for_its_own() -> Re
         busy.told(1).await?;
         drop(stale);
         drop(busy);
-        Ok(())
+        anyhow::Ok(())
     };
-    tokio::try_join!(sync(&balancer.url, 0), catch_up)?;
-    ensure_file(&direct, "main", WEIGHTS, &weights(0)).await
+    let (pushed, caught_up) = tokio::join!(sync(&balancer.url, &files), catch_up);
+    caught_up.map(|()| (world, pushed))
+}
+
+#[tokio::test]
+async fn a_push_does_not_take_a_hidden_commit_with_its_title_for_its_own() -> Result<()> {
+    let (world, pushed) = push_over_hidden_commits(Edit::Inline(WEIGHTS, b"other")).await?;
+    pushed?;
+    ensure_file(&world.direct(ID), "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn nor_does_one_that_puts_a_deleted_file_back() -> Result<()> {
+    let (world, pushed) = push_over_hidden_commits(Edit::Delete(WEIGHTS)).await?;
+    match pushed {
+        Ok(()) => ensure_file(&world.direct(ID), "main", WEIGHTS, &weights(0)).await,
+        Err(doubt) if doubt.to_string().contains("may or may not have been made") => Ok(()),
+        failed => failed,
+    }
 }
