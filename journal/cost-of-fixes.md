@@ -67,4 +67,29 @@ Every migration was slower than the slowest of its kind on 89b5310. A node that 
 Two ratios are lower than those of acebe437: that for each busy core in the main job (0.84, against 0.94 at 24 Gb/s), and that of a shared migration
 (0.77, against 0.86). The two commits did not run side by side, so this does not show that the later fixes are the cause.
 
-The fixes after 21932a5 touch purges, tags, duplicates, salvage, names and `tessera push`, and were not timed.
+## After the last fixes
+
+89b5310 and 3200dbb ran in turn in the same way, three times each. **The embedded main job is still just late at 12 Gb/s.** Of its 707 pulls, 11, 8 and 8
+were late, all of files that are still on the legacy hub. None failed. Higher loads and the cluster were not timed again.
+
+| `tessera-lab bench --gbps 12 --seconds 10 --seed 7` | 89b5310 | 3200dbb | Ratio |
+|---|---|---|---|
+| Pulls on time by the worse protocol | 100, 100, 100% | 98.3, 98.9, 98.9% | |
+| Ranges of files that have not switched, on time | 100, 100, 100% | 94.9, 94.9, 94.9% | |
+| Their time at p99, ms | 31, 33, 24 | 287, 264, 265 | **8.6** |
+| Gb/s for each busy core | 4.10, 3.95, 4.11 | 3.24, 3.09, 3.12 | **0.76** |
+
+| `tessera-lab measure stream --size 2GB` | 89b5310 | 3200dbb | Ratio | For each busy core |
+|---|---|---|---|---|
+| Pushed, all new | 0.71, 0.62, 0.63 | 0.64, 0.62, 0.64 | 1.01, within the noise | 0.92 |
+| Pushed, 75% shared | 0.66, 0.63, 0.54 | 0.64, 0.60, 0.61 | 0.96, within the noise | 0.95 |
+| Migrated, all new | 0.62, 0.55, 0.55 | 0.53, 0.47, 0.47 | 0.86 | 0.90 |
+| Migrated, 75% shared | 0.68, 0.70, 0.64 | 0.57, 0.47, 0.54 | **0.79** | 0.72 |
+| The same, by a node that has one core | 0.32, 0.31, 0.32 | 0.25, 0.25, 0.26 | **0.78** | |
+
+Every migration was again slower than the slowest of its kind on 89b5310, and a node that has one core still misses its target of 0.3, which 89b5310 met in all three runs.
+
+The migrations' ratios are about those of 21932a5. That for each busy core in the main job is lower (0.76, against 0.84). The two commits did not run
+side by side, and the median of 89b5310 itself moved from 3.90 to 4.10, so this does not show that the last fixes are the cause.
+
+Two small fixes after 3200dbb, to `tessera push` and to `verify` after an upgrade, were not timed.
