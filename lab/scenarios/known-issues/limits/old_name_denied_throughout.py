@@ -1,7 +1,5 @@
 """An old name was used through a gateway. From before `migrate start` until it is off, the hub falsely denies that name, and no other.
 It would answer the same had the name been used again and deleted there, so the old name ends."""
-class GitLegacy(Legacy):
-    def start(s): s.p = spawn([BIN + "/tessera-lab", "legacy-hub", "--listen", f"127.0.0.1:{s.port}", "--operator-token", "op", "--user", "ada:ada", "--data", s.data, "--git"], s.url + "/api/models")
 hub = GitLegacy(); assert hub.create("ada/old") == 200; hub.commit("ada/old", inline={"a": b"a"})
 assert call("POST", hub.url + "/api/repos/move", {"fromRepo": "ada/old", "toRepo": "ada/new"}, "ada")[0] == 200
 proxy = Proxy(hub.url); node = Node(proxy.url); assert node.get("ada/old", "a") == (200, b"a"), "control"

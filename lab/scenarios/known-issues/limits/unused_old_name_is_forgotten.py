@@ -1,7 +1,5 @@
 """A repository is renamed on the legacy hub, which redirects its old name. Nobody uses that name through a gateway until the hub is off.
 It is then a 404, since no route of the hub lists old names."""
-class GitLegacy(Legacy):
-    def start(s): s.p = spawn([BIN + "/tessera-lab", "legacy-hub", "--listen", f"127.0.0.1:{s.port}", "--operator-token", "op", "--user", "ada:ada", "--data", s.data, "--git"], s.url + "/api/models")
 hub = GitLegacy(); assert hub.create("ada/old") == 200; hub.commit("ada/old", inline={"a": b"a"})
 assert call("POST", hub.url + "/api/repos/move", {"fromRepo": "ada/old", "toRepo": "ada/new", "type": "model"}, "ada")[0] == 200
 assert hub.get("ada/old", "a") == (200, b"a"), "control: the hub redirects it"

@@ -1,6 +1,5 @@
 """Version 0.1 purges a file before `migrate start`, and then forwards a commit of another file. After an upgrade that repository is blocked as `pushed-after-purge`,
 although nobody has pushed directly. In its twin the same commit is made on the legacy hub and names the purged file again, so that one must be blocked."""
-NEW, OLD = BIN, os.environ.get("TESSERA_0_1", BIN + "-0.1")                           # a folder with the `tessera` of version 0.1
 hub = Legacy(); weights = rnd(9000, 1)
 for repo in ("ada/m", "ada/twin"): hub.create(repo); hub.commit(repo, {"w.bin": weights})
 time.sleep(1)                                                                         # the hub's dates are whole seconds

@@ -1,5 +1,4 @@
 """Version 0.1 copies a tag, and then forwards its deletion and its creation at an older commit. After the upgrade the repository is blocked as `went-backwards`. With CONTROL=1 this release does it all."""
-NEW, OLD = BIN, os.environ.get("TESSERA_0_1", BIN + "-0.1")                           # a folder with the `tessera` of version 0.1
 if os.environ.get("CONTROL"): OLD = NEW
 hub = Legacy(); hub.create("bob/other", "bob"); hub.create("ada/m"); older = hub.commit("ada/m", inline={"a.txt": b"old"}); hub.commit("ada/m", inline={"a.txt": b"new"})
 BIN = OLD; node = Node(hub.url)

@@ -1,5 +1,4 @@
 """Version 0.1 switches a private repository, and its owner then makes it public. After the upgrade `verify` fails with `hidden`, although nobody has hidden it. With CONTROL=1 this release does it all."""
-NEW, OLD = BIN, os.environ.get("TESSERA_0_1", BIN + "-0.1")                           # a folder with the `tessera` of version 0.1
 if os.environ.get("CONTROL"): OLD = NEW
 hub = Legacy(); hub.create("bob/other", "bob"); hub.create("ada/m", private=True); BIN = OLD; node = Node(hub.url); assert node.migrate() == 0
 assert call("PUT", node.api("ada/m") + "/settings", {"private": False}, "ada")[0] == 200; stop(node.p); BIN = NEW; node.start(hub.url)

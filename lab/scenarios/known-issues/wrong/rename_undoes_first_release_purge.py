@@ -1,9 +1,6 @@
 """In the middle of an upgrade, a node of version 0.1 purges a file in a repository that has not switched. Before any other node starts, the repository is renamed on the legacy hub.
 An upgraded node then serves the file under the new name. With CONTROL=1 that node is restarted before the rename."""
-NEW, OLD = BIN, os.environ.get("TESSERA_0_1", BIN + "-0.1")                           # a folder with the `tessera` of version 0.1
-class Git(Legacy):
-    def start(s): s.p = spawn([NEW + "/tessera-lab", "legacy-hub", "--listen", f"127.0.0.1:{s.port}", "--operator-token", "op", "--data", s.data, "--user", "ada:ada", "--git"], s.url + "/api/models")
-hub = Git(); secret = rnd(100_000, 1); hub.create("ada/m"); hub.create("ada/other"); hub.commit("ada/m", {"leak.bin": secret}); hub.commit("ada/other", inline={"a": b"a"})
+hub = GitLegacy(); secret = rnd(100_000, 1); hub.create("ada/m"); hub.create("ada/other"); hub.commit("ada/m", {"leak.bin": secret}); hub.commit("ada/other", inline={"a": b"a"})
 BIN = OLD; old = Node(hub.url); BIN = NEW; new = Node(hub.url); assert new.get("ada/other", "a")[0] == 200
 old.purge("ada/m", secret)
 if os.environ.get("CONTROL"): stop(new.p); new.start(hub.url); time.sleep(3)
