@@ -91,6 +91,8 @@ pub struct Placement {
     pub current: Option<FileInfo>,
     /// Whether that is the word of a legacy hub, whose replicas can lag.
     pub may_be_stale: bool,
+    /// Whether the repository seems to have no commit. A replica that lags can say that too.
+    pub is_unborn: bool,
 }
 
 /// Signed, it lets its holder upload one file, for as long as the token may.
@@ -142,8 +144,9 @@ impl Hub {
         if matches!(found, Err(Error::Catalog(CatalogError::RevisionNotFound(_)))) {
             found = read_anew(|| read_at(revision)).await;
         }
+        let is_unborn = found.as_ref().is_err_and(|error| error.is_unborn(revision));
         let (repository, current, may_be_stale) = match found {
-            Err(error) if error.is_unborn(revision) => {
+            Err(_) if is_unborn => {
                 self.require_no_commit(caller, name, revision).await?;
                 (self.open(caller, name, Access::Write).await?.id, vec![None; files.len()], false)
             }
@@ -151,7 +154,8 @@ impl Hub {
         };
         let (mut placements, mut expected) = (Vec::new(), Vec::new());
         for (file, current) in files.iter().zip(current) {
-            let placement = Placement { lfs: file.suits_lfs(current), current, may_be_stale };
+            let placement =
+                Placement { lfs: file.suits_lfs(current), current, may_be_stale, is_unborn };
             expected.extend(
                 placement.lfs.then(|| (file.size, placement.current.and_then(|info| info.lfs))),
             );

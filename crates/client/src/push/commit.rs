@@ -7,7 +7,9 @@
 //! Invariant: an attempt whose answer was lost is looked for in the history before another is made.
 //! So a push takes effect once, and does not undo a commit or a purge that came after it.
 //!
-//! Invariant: no commit is left out on the word of a legacy hub's replica, which may be stale.
+//! Invariant: no commit is left out on the word of a legacy hub's replica, which may be stale. So
+//! a commit that is found in the history counts only if it has every file of the push, and its parent
+//! is known to have been the head while the push ran.
 
 use std::collections::HashMap;
 
@@ -107,8 +109,9 @@ async fn send<T: DeserializeOwned>(client: &Client, url: &Url, lines: &[Bytes]) 
 struct Unanswered<'a> {
     parent: String,
     title: String,
+    /// Another commit is told from it by these.
     changes: Vec<&'a Change>,
-    /// Whether its parent had them all already, and may have been stale. An older commit can then look like it.
+    /// Whether its parent may have been stale. A commit from before the push can then look just like it.
     has_lookalikes: bool,
 }
 
@@ -119,6 +122,7 @@ impl Unanswered<'_> {
         client: &Client,
         repository: &Repository,
         head: &str,
+        whole_push: &[Change],
     ) -> Result<Option<String>> {
         if head == self.parent {
             return Ok(None);
@@ -129,7 +133,7 @@ impl Unanswered<'_> {
         if child.title.trim() != self.title.trim() {
             return Ok(None);
         }
-        let paths: Vec<&str> = self.changes.iter().map(|change| change.path.as_str()).collect();
+        let paths: Vec<&str> = whole_push.iter().map(|change| change.path.as_str()).collect();
         let entries = client.entries(repository, &child.id, &paths).await?;
         let present: HashMap<&str, String> =
             entries.iter().map(|it| (&*it.path, it.content_id())).collect();
@@ -140,7 +144,8 @@ impl Unanswered<'_> {
             return Ok(None);
         }
         // A file that is missing was either never there, or has been purged since.
-        if present.len() < paths.len() || self.has_lookalikes {
+        let is_present = |change: &Change| present.get(&*change.path) == Some(&change.content_id);
+        if !whole_push.iter().all(is_present) || self.has_lookalikes {
             return Err(Error::CommitInDoubt);
         }
         Ok(Some(child.id.clone()))
@@ -174,7 +179,7 @@ pub(super) async fn commit(
         let parent = head(client, repository, &push.branch).await?;
         let earlier = unanswered.lock().clone();
         if let Some(earlier) = earlier
-            && let Some(commit) = earlier.find(client, repository, &parent).await?
+            && let Some(commit) = earlier.find(client, repository, &parent, changes).await?
         {
             return Ok((commit, changed()));
         }
@@ -193,7 +198,6 @@ pub(super) async fn commit(
         let is_lacking = |change: &&Change| present.get(&*change.path) != Some(&change.content_id);
         let lacking: Vec<&Change> = changes.iter().filter(is_lacking).collect();
         let returned = returned(large, changes);
-        let has_lookalikes = lacking.is_empty() && may_be_stale;
         // `expected` is what the commit is known by, if its answer is lost.
         let (url, sent, expected) = if !lacking.is_empty() {
             lacked_at_first.get_or_init(|| lacking.len());
@@ -212,6 +216,7 @@ pub(super) async fn commit(
         let (title, body) = spell(push, &parent, &sent);
         let answer: Result<Answer> = send(client, url, &body).await;
         if answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry) {
+            let has_lookalikes = may_be_stale;
             *unanswered.lock() =
                 expected.map(|changes| Unanswered { parent, title, changes, has_lookalikes });
         }

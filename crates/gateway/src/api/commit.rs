@@ -90,7 +90,7 @@ pub(super) async fn preupload(
         {
             answer["oid"] = current.etag().into();
         }
-        if placement.is_some_and(|it| it.may_be_stale) && is_our_client(&headers) {
+        if placement.is_some_and(|it| it.may_be_stale || it.is_unborn) && is_our_client(&headers) {
             answer["mayBeStale"] = true.into();
         }
         answer

@@ -2,9 +2,10 @@
 
 use anyhow::{Result, ensure};
 use lab_cluster::{Liar, Lie, Node};
-use lab_driver::{Edit, Protocol};
+use lab_driver::{Client, Edit, Protocol};
 use lab_legacy_hub::Quirks;
-use serde_json::json;
+use reqwest::Method;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::process::Command;
 
@@ -130,4 +131,68 @@ async fn nor_does_one_that_puts_a_deleted_file_back() -> Result<()> {
         Err(doubt) if doubt.to_string().contains("may or may not have been made") => Ok(()),
         failed => failed,
     }
+}
+
+/// A push adds `log` and leaves the weights alone. Its first try gets a 503, by which time the
+/// branch has had the commits of `others`, each with the push's title.
+async fn push_past_lookalikes(
+    world: &World,
+    others: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let (balancer, wanted) = (Liar::in_front_of(&world.gateway.url).await?, weights(0));
+    let busy = balancer.tell(Lie::refuse(|_, path| path.contains("/commit/"), 503, ""));
+    let meanwhile = async {
+        busy.told(1).await?;
+        others.await.map(|()| busy.end())
+    };
+    let files = [("log", &b"done"[..]), (WEIGHTS, &wanted)];
+    let (pushed, ended) = tokio::join!(sync(&balancer.url, &files), meanwhile);
+    ended?;
+    match pushed {
+        Ok(()) => ensure_file(&world.model(ID), "main", WEIGHTS, &wanted).await,
+        Err(doubt) if doubt.to_string().contains("may or may not have been made") => Ok(()),
+        failed => failed,
+    }
+}
+
+#[tokio::test]
+async fn nor_does_one_whose_new_files_a_hidden_commit_has() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let direct = world.direct(ID);
+    direct.create(false).await?;
+    let old = direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?.commit;
+    let stale = [Lie::refs(ID, direct.refs().await?), log_of(&old)];
+    // This commit has all of the push's files, so only the next shows that it is not the push's own.
+    sync(&world.gateway.url, &[("log", b"done")]).await?;
+    direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+
+    let stale = stale.map(|lie| liar.tell(lie));
+    let catch_up = async {
+        drop(stale);
+        Ok(())
+    };
+    push_past_lookalikes(&world, catch_up).await
+}
+
+#[tokio::test]
+async fn a_push_does_not_take_a_rivals_commit_that_changes_another_of_its_files() -> Result<()> {
+    let world = World::start().await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    sync(&world.gateway.url, &[(WEIGHTS, &weights(0))]).await?;
+    let rivals = [("log", &b"done"[..]), (WEIGHTS, &weights(1))];
+    push_past_lookalikes(&world, sync(&world.gateway.url, &rivals)).await
+}
+
+#[tokio::test]
+async fn a_push_is_warned_that_a_repository_with_no_commit_may_be_a_stale_one() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--born-empty"], ..Setup::default() }).await?;
+    world.direct(ID).create(false).await?;
+    let ada = Client::new(&world.gateway.url).token(ADA);
+    let request = ada.request(Method::POST, &world.model(ID).api("preupload/main"));
+    let files = json!({ "files": [{ "path": "notes", "size": 1, "sample": "QQ==" }] });
+    let reply = request.header("user-agent", "tessera/0.2.0").json(&files).send().await?;
+    let advice: Value = reply.error_for_status()?.json().await?;
+    ensure!(advice["files"][0]["mayBeStale"] == true, "{advice}");
+    Ok(())
 }
