@@ -11,4 +11,4 @@
 
 **Test.** `a_source_that_is_hidden_meanwhile_gives_away_nothing_that_is_committed_then` in `lab/scenarios/tests/store/duplicates.rs`.
 
-**Cost.** A duplicate opens its source twice. If the source's settings change during each of three tries, [a stranger's gets a 503](settings_starve_a_duplicate.md). Not measured.
+**Cost.** A duplicate opens its source twice. If the source is hidden during each of three tries, [a stranger's gets a 503](settings_starve_a_duplicate.md). Not measured.

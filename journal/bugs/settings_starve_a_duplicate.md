@@ -1,4 +1,4 @@
-# Changes of its source's settings made a duplicate fail (partly open)
+# Changes of its source's settings made a duplicate fail
 
 **How it showed.** In the recorder's act `load` (embedded, seed 7153, on 42e02f26), before any fault, an owner's duplicate got a 503. She had changed its source's settings five times meanwhile.
 
@@ -11,10 +11,9 @@ That copy may hold what was never public, so it is private unless the request sa
 
 **What was tried.** In cf0b02ba the copy was private only if the source was at its start or its end. That was undone, since it [could publish a hidden branch](duplicate_publishes_a_hidden_branch.md).
 
-**What remains.** A stranger, who may read the source only because it is public, still gets the 503. That is right if it was hidden during each try. But its record does not tell that from
-settings that were saved unchanged. A count of hidings in the record would, which is a change of format and has not been tried.
+**The rest of the fix.** A stranger, who may read the source only because it is public, still got the 503 if its settings were saved unchanged. To publish what is public now writes nothing
+(`catalog/src/repository.rs`). A stranger still gets the 503 if the source is hidden during each try, which is right.
 
-**Test.** `no_change_of_visibility_starves_a_duplicate_of_one_who_may_read_it_hidden` in `lab/scenarios/tests/store/duplicates.rs`.
-What remains is shown by `lab/scenarios/known-issues/stuck/settings_starve_a_duplicate.py`, which is expected to fail.
+**Test.** `no_change_of_visibility_starves_a_duplicate_of_one_who_may_read_it_hidden` and `settings_that_are_saved_unchanged_do_not_starve_a_strangers_duplicate` in `lab/scenarios/tests/store/duplicates.rs`.
 
-**Cost.** Such a copy of a public source is private, and its owner must publish it.
+**Cost.** A copy whose third try stands despite a change is private, and its owner must publish it. To publish a repository takes one more read.

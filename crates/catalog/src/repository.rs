@@ -308,7 +308,14 @@ impl Catalog {
     }
 
     /// Hides or publishes this incarnation.
+    ///
+    /// To publish what is public writes nothing, since a duplicate takes any write for a hiding. To hide
+    /// always writes, so that no publication that is still on its way can land afterwards.
     pub async fn set_private(&self, repository: &Repository, private: bool) -> Result<()> {
+        let is_public = |it: Repository| it.id == repository.id && !it.deleted && !it.private;
+        if !private && self.lookup(&repository.name).await?.is_some_and(is_public) {
+            return Ok(());
+        }
         self.change(repository, |record| record.private = private).await
     }
 

@@ -195,13 +195,25 @@ async fn duplicate_while_flickering(
     options: Value,
     tries: usize,
 ) -> Result<u16> {
+    duplicate_while_saving(scene, client, options, tries, &[true, false]).await
+}
+
+/// Duplicates a source whose `private` is set to each of `settings` during each of the first `tries`.
+async fn duplicate_while_saving(
+    scene: &Scene,
+    client: &Client,
+    options: Value,
+    tries: usize,
+    settings: &[bool],
+) -> Result<u16> {
     let gates = &scene.node.gates;
     let mut begun = gates.close("copy-after-source")?;
     let flicker = async {
         for _ in 0..tries {
             begun.reached().await?;
-            set_private(scene, true).await?;
-            set_private(scene, false).await?;
+            for private in settings {
+                set_private(scene, *private).await?;
+            }
             let filled = gates.close("duplicate-after-roots")?;
             begun.open();
             filled.reached().await?;
@@ -239,6 +251,16 @@ async fn no_change_of_visibility_starves_a_duplicate_of_one_who_may_read_it_hidd
     assert_eq!(duplicate_while_flickering(&scene, &stranger, options, usize::MAX).await?, 503);
     assert_refused(stranger.model("bob/copy").refs().await, 404, "RepoNotFound");
     Ok(())
+}
+
+#[tokio::test]
+async fn settings_that_are_saved_unchanged_do_not_starve_a_strangers_duplicate() -> Result<()> {
+    let (scene, _) = start().await?;
+    set_private(&scene, false).await?;
+    let (stranger, options) = (scene.client(&["bob"]).await?, json!({ "repository": "bob/copy" }));
+    let status = duplicate_while_saving(&scene, &stranger, options, usize::MAX, &[false]).await?;
+    assert_eq!(status, 200);
+    ensure_file(&stranger.model("bob/copy"), "main", "weights", &noise(1, MIB)).await
 }
 
 #[tokio::test]
