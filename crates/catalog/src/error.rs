@@ -25,7 +25,7 @@ pub enum Error {
     InvalidPath { path: String, reason: &'static str },
     #[error("a commit or blob id is 40 hex digits")]
     InvalidId,
-    #[error("this cursor is not one that a listing gave out: list again from the start")]
+    #[error("no listing can go on from this cursor: list again from the start")]
     InvalidCursor,
     #[error(
         "{0:?} would be both a file and a folder: delete the one that is in the way, even if it has been purged"

@@ -36,7 +36,7 @@ impl Migration {
 
     /// The answer to `question`, or `None` if `verify` has passed and the legacy hub answers nothing
     /// at all. A hub that is slow with this one question, or fails it, is still there.
-    pub(crate) async fn unless_silent<T>(
+    pub async fn unless_silent<T>(
         &self,
         question: impl Future<Output = Result<T>>,
     ) -> Result<Option<T>> {

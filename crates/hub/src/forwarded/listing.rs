@@ -9,13 +9,14 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::{Caller, Origin};
 use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_legacy as legacy;
+use tessera_migration::Migration;
 use tessera_runtime::Timestamp;
 
 use super::bookmark::Bookmark;
 use super::reads::summarise;
 use super::their_list::{TheirList, TheirPage};
 use crate::access::origin_of;
-use crate::{Filter, Hub, Page, Result, Summary};
+use crate::{Error, Filter, Hub, Page, Result, Summary};
 
 const PURPOSE: &str = "listing";
 /// No name, and so no local cursor, starts with this.
@@ -80,7 +81,8 @@ impl Hub {
             place = match place {
                 Place::There { page, after } => {
                     let list = TheirList { migration: &forwarding.migration, filter };
-                    self.list_there(&list, caller, (page, after), limit, &mut items).await?
+                    let listed = self.list_there(&list, caller, (page, after), limit, &mut items);
+                    unless_turned_off(list.migration, Box::pin(listed)).await?
                 }
                 Place::Here(cursor) => {
                     let born_here =
@@ -193,4 +195,18 @@ impl Hub {
         }
         Ok(None)
     }
+}
+
+/// Only the legacy hub knows its order, so no waiting brings the rest of its list once it is off.
+async fn unless_turned_off(
+    migration: &Migration,
+    listed: impl Future<Output = Result<Place>>,
+) -> Result<Place> {
+    let asked = async {
+        match listed.await {
+            Err(Error::Legacy(failure)) => Err(failure.into()),
+            listed => Ok(listed),
+        }
+    };
+    migration.unless_silent(asked).await?.ok_or(CatalogError::InvalidCursor)?
 }

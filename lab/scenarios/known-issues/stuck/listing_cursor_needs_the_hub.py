@@ -1,5 +1,5 @@
 """P10 and P52: a listing of repositories that began before `verify` passed cannot go on once the legacy hub is off, as `verify` allows.
-Its next page is held for two minutes and gets a 503, however often it is asked for. A node without --legacy answers 400."""
+Its next page gets a 400, which tells it to list again from the start."""
 hub = Legacy(); names = [f"ada/r{i}" for i in range(6)]
 for name in names: hub.create(name)
 node = Node(hub.url); assert node.migrate() == 0

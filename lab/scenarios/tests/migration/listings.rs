@@ -1,6 +1,6 @@
 //! A list of repositories meets each of its conditions, or is refused.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use lab_cluster::Lie;
 use lab_driver::Client;
 use reqwest::Method;
@@ -98,4 +98,23 @@ async fn list_and_delete(ada: &Client, limit: usize, kept: usize) -> Result<Vec<
         shown.extend(page);
     }
     Ok(shown)
+}
+
+#[tokio::test]
+async fn a_listing_that_outlives_the_legacy_hub_is_told_to_begin_again() -> Result<()> {
+    let (mut world, all) = (World::start().await?, ["ada/a", "ada/b"]);
+    for id in all {
+        world.old_model(id).await?;
+    }
+    let ada = Client::new(&world.gateway.url).token(ADA);
+    let first = ada.request(Method::GET, "/api/models?author=ada&limit=1").send().await?;
+    let next = first.headers()["link"].to_str()?.split(['<', '>']).nth(1).context("no link")?;
+    world.switch_all().await?;
+    world.turn_off().await?;
+
+    let refusal = ada.request(Method::GET, next).send().await?;
+    assert_eq!(refusal.status(), 400);
+    assert!(refusal.text().await?.contains("list again from the start"));
+    assert_eq!(listed(&ada, "limit=1").await?, all);
+    Ok(())
 }
