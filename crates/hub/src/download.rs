@@ -79,6 +79,8 @@ impl ContentTicket {
 /// What a path named at one instant.
 #[derive(Clone, Debug)]
 pub struct Resolved {
+    /// The incarnation that the name stood for.
+    pub repository: RepositoryId,
     /// What the revision meant.
     pub commit: CommitId,
     /// The file.
@@ -151,7 +153,7 @@ impl Hub {
             holder: None,
             unrecorded: None,
         });
-        Ok(Resolved { commit, file: info, ticket, receipt: None })
+        Ok(Resolved { repository: repository.id, commit, file: info, ticket, receipt: None })
     }
 
     /// For each object that the repository has, its size and a signed [`ContentTicket`]. The sizes

@@ -54,14 +54,18 @@ pub(super) async fn resolve(
         Verdict::Serve { cookies } => set_cookies(cookies),
         Verdict::Refuse(refusal) => return Ok(refusal),
     };
-    let Resolved { commit, file, ticket, receipt } = resolved;
+    let Resolved { repository, commit, file, ticket, receipt } = resolved;
     let always = [
         ("x-repo-commit", commit.to_string()),
         ("x-linked-etag", etag),
         ("x-linked-size", file.size.to_string()),
     ];
     let chunked = file.xet_hash.map(|hash| {
-        let query = receipt.map(|receipt| format!("?receipt={receipt}")).unwrap_or_default();
+        // Some clients keep a pass for each URL, and a duplicate can bring a name and its commits back.
+        let query = match receipt {
+            Some(receipt) => format!("?receipt={receipt}"),
+            None => format!("?incarnation={repository}"),
+        };
         let token_url = format!("{}/api/{name}/xet-read-token/{commit}{query}", base.0);
         [("x-xet-hash", hash.to_string()), ("link", format!("<{token_url}>; rel=\"xet-auth\""))]
     });

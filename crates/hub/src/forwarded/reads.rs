@@ -98,7 +98,8 @@ impl Hub {
             holder: None,
             unrecorded: if_unrecorded(&repository),
         });
-        Ok((repository, Resolved { commit, file, ticket, receipt: None }, legacy_url))
+        let resolved = Resolved { repository: repository.id, commit, file, ticket, receipt: None };
+        Ok((repository, resolved, legacy_url))
     }
 }
 

@@ -1,8 +1,8 @@
 """huggingface_hub 2.9 keeps the read pass of a commit. A repository is deleted and put back from a duplicate, which has the same commits.
-Each further Xet download of that commit in the same process gets a 403. With CONTROL=1 the release is 1.23, which keeps none."""
+Each further snapshot of that commit in the same process gets a 403. With CONTROL=1 the release is 1.23, which keeps none."""
 DOWNLOADS = """import sys, huggingface_hub as H
 for name in sys.stdin:
-    try: H.hf_hub_download("ada/m", name.strip()); print("served", flush=True)
+    try: H.snapshot_download("ada/m", allow_patterns=name.strip()); print("served", flush=True)
     except Exception as error: print(" ".join(str(error).split())[:150], flush=True)"""
 node = Node(None); token = node.cli("token", "create", "ada", show=False)[1].strip(); release = "1.23.0" if os.environ.get("CONTROL") else "2.9.0"
 node.create("ada/m", token); node.commit("ada/m", {"a.bin": rnd(300_000, 1), "b.bin": rnd(300_000, 2)}, tok=token)

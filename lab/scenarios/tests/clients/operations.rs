@@ -33,6 +33,24 @@ async fn the_newest_python_duplicates_a_repository_and_copies_between_two() -> R
 }
 
 #[tokio::test]
+async fn one_process_goes_on_downloading_from_a_repository_that_was_put_back() -> Result<()> {
+    const PROGRAM: &str = "\
+hub.hf_hub_download(arguments, 'first')
+for old, new in [(arguments, arguments + '-spare'), (arguments + '-spare', arguments)]:
+    api.duplicate_repo(old, new)
+    api.delete_repo(old)
+hub.hf_hub_download(arguments, 'second')
+";
+    let deployment = Deployment::embedded().await?;
+    let user = deployment.user().await?;
+    let model = user.model(&user.create_repository("model").await?);
+    for (seed, path) in [(1, "first"), (2, "second")] {
+        model.push(Protocol::WholeFile, "main", path, noise(seed, MIB)).await?;
+    }
+    RealClient::new(Kind::NEW, &user)?.python(PROGRAM, json!(model.id())).await.map(drop)
+}
+
+#[tokio::test]
 async fn a_release_that_needs_counts_and_tags_takes_a_snapshot_and_lists_models() -> Result<()> {
     const PROGRAM: &str = "hub.snapshot_download(arguments)\nassert list(api.list_models())";
     let deployment = Deployment::embedded().await?;
