@@ -50,10 +50,11 @@ pub(crate) fn skips_unchanged_commits(request: &HeaderMap) -> bool {
     library_release(request).is_some_and(|release| release >= (0, 24))
 }
 
-/// Whether this is a release of `huggingface_hub` that leaves an unchanged file out of a commit, even
-/// if that commit deletes the file first. Release 1.8 sends all files or none, and 1.23 does not.
+/// Whether this is a release of `huggingface_hub` that leaves an unchanged file out of a commit, which
+/// then lacks it if someone overwrites it meanwhile. Before 2.9 it does so even if that commit deletes
+/// the file first. Release 1.8 sends all files or none, and 1.23 does not.
 pub(crate) fn drops_unchanged_files(request: &HeaderMap) -> bool {
-    library_release(request).is_some_and(|release| ((1, 9)..(2, 9)).contains(&release))
+    library_release(request).is_some_and(|release| release > (1, 8))
 }
 
 /// Whether this is a release of `huggingface_hub` that may send a commit again if it gets no reply.

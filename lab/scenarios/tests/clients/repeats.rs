@@ -77,6 +77,24 @@ assert save() == save() == api.repo_info(id).sha
     run_in(&SKIPPING, on, PROGRAM).await
 }
 
+#[tokio::test]
+async fn a_commit_has_an_unchanged_file_that_was_overwritten_during_its_upload() -> Result<()> {
+    const PROGRAM: &str = "\
+commit(Add('config.json', b'mine'))
+client = type(hub.utils.get_session())
+send = client.send
+def overwrite_first(self, request, **options):
+    if '/commit/' in request.url.path:
+        client.send = send
+        api.upload_file(path_or_fileobj=b'theirs', path_in_repo='config.json', repo_id=id)
+    return send(self, request, **options)
+client.send = overwrite_first
+commit(Add('config.json', b'mine'), Add('step.txt', b'2'))
+assert read('config.json') == b'mine', 'it was left out'
+";
+    run_in(&RETRYING, &Deployment::embedded().await?, PROGRAM).await
+}
+
 /// These releases leave out all files or none, and so can safely be told what the branch has.
 #[tokio::test]
 async fn an_older_release_need_not_send_an_unchanged_folder() -> Result<()> {
