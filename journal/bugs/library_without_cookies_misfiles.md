@@ -12,7 +12,7 @@ the new bytes under the old hash and commit if its GET has lost [the HEAD's cook
 any gateway then refuses once a GET of other content that has no cookies. `HfFileSystem` asks the API first, and is given a cookie there. We had feared that readers could fill the store
 with such notes, so memos have a fixed room: 256 boards of 32 in each partition (`catalog/src/memos.rs`). While the metadata is full, reads go on, and each node keeps its own.
 
-A HEAD whose cookie names other content is sent no Xet headers, and leaves that cookie alone (`follows_older_head` in `gateway/src/api/resume.rs`). The second thread then
+From 1.8 on ([earlier releases need them](xet_holes_are_cached.md)), a HEAD whose cookie names other content is sent no Xet headers, and leaves that cookie alone (`follows_older_head` in `gateway/src/api/resume.rs`). The second thread then
 goes on at the signed URL, so a GET that comes back to the path is the first thread's, and is refused. Release 2.9 says in its `Accept` header whether `HF_HUB_DISABLE_XET` is set,
 and is then never sent those headers.
 
@@ -25,5 +25,5 @@ and for a second overtaken download in one process, since the first one's refusa
 `lab/scenarios/tests/clients/overwrites.rs`. `nor_does_it_when_it_has_no_cookies_and_its_token_has_been_told_of_the_newer_version` is expected to fail.
 
 **Cost.** A new table, `memos`, of at most about 400 KB in each partition. A HEAD of a large file on a branch by releases 0.30 to 0.36 costs one more read, and a write unless the same was written in the
-last minute. One GET without cookies may be refused although it is honest: that of a new thread which reuses an `HfFileSystem`. A process that has asked about a path
+last minute. One GET without cookies may be refused although it is honest: that of a new thread which reuses an `HfFileSystem`. From 1.8 on, a process that has asked about a path
 downloads its later versions without Xet, until 36 other paths have pushed the cookie out, and its next stream of that path is refused once. Not measured.

@@ -44,6 +44,12 @@ pub(crate) fn follows_every_redirect(request: &HeaderMap) -> bool {
     library_release(request).is_some_and(|release| ((1, 30)..(2, 6)).contains(&release))
 }
 
+/// Whether this is a release of `huggingface_hub` that may run hf_xet 1.2 or older, whose partial files
+/// have holes. Without Xet's headers it would take such a file for a true start. Release 1.8 needs 1.4.
+pub(crate) fn may_leave_holes(request: &HeaderMap) -> bool {
+    library_release(request).is_some_and(|release| release < (1, 8))
+}
+
 /// Whether this is a release of `huggingface_hub` that reports success, and sends no commit, if it is
 /// told that the branch has its files.
 pub(crate) fn skips_unchanged_commits(request: &HeaderMap) -> bool {

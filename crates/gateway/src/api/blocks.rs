@@ -2,11 +2,12 @@
 //!
 //! Each block is a range at the branch's path, and names no version. But a file takes its size from
 //! a listing, which the library keeps. So a process that has read one version, and asks for the
-//! middle of another which no listing has shown it, still goes by the older one.
+//! middle of another which no listing has shown it, still goes by the older one. So does one whose
+//! block ends just where the older version did, and it would take that for the end of the file.
 
 use axum::http::HeaderMap;
 use axum::http::header::{COOKIE, RANGE};
-use tessera_hub::{Item, TreeEntry};
+use tessera_hub::{FileInfo, Item, TreeEntry};
 
 use super::jar::{cookies_in, shorten};
 use super::slot::Slot;
@@ -16,22 +17,40 @@ use crate::request::Target;
 /// The cookie of a thread that has been sent a listing.
 const LISTED: &str = "tl=1";
 
-/// The cookie that says of which content a process last read a block at `path`, and where that ended.
+/// What a cookie says of the last block that a process read at a path.
+struct LastBlock<'a> {
+    content: &'a str,
+    end: Option<u64>,
+    /// The file's size when the process first read it since a listing. It goes by that one still.
+    known_size: Option<u64>,
+}
+
 fn slot(Target { name, revision, .. }: &Target, path: &str) -> Slot {
     Slot::new("tb", &format!("{name}\0{revision}\0{path}"))
 }
 
 /// The value of `Set-Cookie` for a block that may be served, or else for one that must be refused.
-pub(super) fn judge_block(get: &HeaderMap, target: &Target, etag: &str) -> Result<String, String> {
-    let (slot, content) = (slot(target, &target.path), shorten(etag));
-    let (start, end) = bounds(get).unzip();
+pub(super) fn judge_block(
+    get: &HeaderMap,
+    target: &Target,
+    file: &FileInfo,
+) -> Result<String, String> {
+    let (slot, content) = (slot(target, &target.path), shorten(&file.etag()));
+    let ((start, end), last) = (bounds(get).unzip(), last_block(&slot, get));
     let may_read_on = |last_end| {
         // A thread that never lists, as in pyarrow's pool, cannot show that the file was opened anew.
         start != Some(0) && (!is_unlisted_thread(get) || start == last_end)
     };
-    match last_block(&slot, get) {
-        Some((read, last_end)) if read != content && may_read_on(last_end) => Err(slot.erase()),
-        _ => Ok(slot.write(&format!("{content}.{}", end.unwrap_or(0)))),
+    if last.as_ref().is_some_and(|last| last.content != content && may_read_on(last.end)) {
+        return Err(slot.erase());
+    }
+    let known_size = last.and_then(|last| last.known_size).unwrap_or(file.size);
+    let cookie = slot.write(&format!("{content}.{}.{known_size}", end.unwrap_or(0)));
+    match end == Some(known_size) && known_size < file.size {
+        false => Ok(cookie),
+        true if is_unlisted_thread(get) => Err(slot.erase()),
+        // The cookie stays until a listing, or the next try would be cut off here.
+        true => Err(cookie),
     }
 }
 
@@ -41,9 +60,11 @@ fn bounds(get: &HeaderMap) -> Option<(u64, u64)> {
     Some((first.parse().ok()?, last.parse::<u64>().ok()?.saturating_add(1)))
 }
 
-fn last_block<'a>(slot: &Slot, request: &'a HeaderMap) -> Option<(&'a str, Option<u64>)> {
-    let (content, end) = slot.read(request)?.split_once('.')?;
-    Some((content, end.parse().ok()))
+fn last_block<'a>(slot: &Slot, request: &'a HeaderMap) -> Option<LastBlock<'a>> {
+    let mut parts = slot.read(request)?.split('.');
+    let content = parts.next()?;
+    let mut number = || parts.next()?.parse().ok();
+    Some(LastBlock { content, end: number(), known_size: number() })
 }
 
 /// Before 1.0, each thread has its own cookies.
@@ -61,7 +82,9 @@ pub(super) fn after_listing(
         Vec::from_iter(is_unlisted_thread(request).then(|| format!("{LISTED}; Path=/")));
     let erase_older = |TreeEntry { path, item }: &TreeEntry| {
         let (Item::File(file), slot) = (item, slot(target, path)) else { return None };
-        (last_block(&slot, request)?.0 != shorten(&file.etag())).then(|| slot.erase())
+        let last = last_block(&slot, request)?;
+        (last.content != shorten(&file.etag()) || last.known_size != Some(file.size))
+            .then(|| slot.erase())
     };
     if request.contains_key(COOKIE) {
         cookies.extend(entries.iter().filter_map(erase_older));

@@ -18,7 +18,7 @@ use super::blocks::judge_block;
 use super::forgetful::LastHead;
 use super::jar::{Jar, Note, set_cookies};
 use crate::bridge::Extent;
-use crate::client::{Client, follows_every_redirect, only_streams_retry};
+use crate::client::{Client, follows_every_redirect, may_leave_holes, only_streams_retry};
 use crate::error::{Error, Result};
 use crate::request::Target;
 
@@ -105,7 +105,7 @@ impl Asked<'_> {
     }
 
     fn judge_block(&self) -> Verdict {
-        match judge_block(self.headers, self.target, &self.resolved.file.etag()) {
+        match judge_block(self.headers, self.target, &self.resolved.file) {
             _ if self.names_its_version() => Verdict::Serve { cookies: Vec::new() },
             Ok(cookie) => Verdict::Serve { cookies: vec![cookie] },
             Err(cookie) => {
@@ -156,10 +156,12 @@ impl Asked<'_> {
 /// Whether this process was told of other content at the path, and may still be about to ask for it.
 ///
 /// If this HEAD's download came back to the path too, nothing would tell their two GETs apart. So it
-/// is sent to the signed URL, and the cookie goes on speaking for the older one.
+/// is sent to the signed URL, and the cookie goes on speaking for the older one. That takes Xet from
+/// it, so it is not done to a release that would then finish a file with holes.
 pub(super) fn follows_older_head(head: &HeaderMap, target: &Target, file: &FileInfo) -> bool {
     file.size <= LARGEST_PLAIN_DOWNLOAD_BYTES
         && Client::of(head) == Some(Client::Library)
+        && !may_leave_holes(head)
         && Jar::new(head, target, &file.etag()).agrees(Note::Named) == Some(false)
 }
 

@@ -202,7 +202,11 @@ async fn nor_do_the_later_releases_that_lose_their_cookies() -> Result<()> {
     Ok(())
 }
 
-const ASK: &str = "meanwhile = lambda: hub.get_hf_file_metadata(hub.hf_hub_url(id, path))\n";
+const ASK: &str = "\
+from concurrent.futures import ThreadPoolExecutor
+ask = lambda: hub.get_hf_file_metadata(hub.hf_hub_url(id, path))
+meanwhile = lambda: ThreadPoolExecutor(1).submit(ask).result()
+";
 
 #[tokio::test]
 async fn a_release_that_says_that_xet_is_off_is_not_misled_by_another_thread() -> Result<()> {
@@ -324,6 +328,27 @@ ensure_new(9)
     run_in_every_release_without_xet(&format!("{OPEN_FILE}{PROGRAM}")).await
 }
 
+#[tokio::test]
+async fn a_file_that_has_grown_is_not_cut_off_where_it_used_to_end() -> Result<()> {
+    const PROGRAM: &str = "\
+files = hub.HfFileSystem()
+def read(block):
+    with files.open(f'{id}/{path}', block_size=block) as file:
+        return b''.join(iter(lambda: file.read(block), b''))
+for block in 16 << 20, 1 << 20:
+    new = os.urandom(len(read(block)) + 1000)
+    hub.HfApi().upload_file(path_or_fileobj=new, path_in_repo=path, repo_id=id)
+    for _ in range(2):
+        try:
+            assert read(block) == new, 'it was cut off'
+        except hub.utils.HfHubHTTPError as error:
+            assert 'open it again' in str(error), error
+    files.invalidate_cache()
+    assert read(block) == new
+";
+    run_in_every_release_without_xet(PROGRAM).await
+}
+
 /// It is how pyarrow reads.
 #[tokio::test]
 async fn a_pool_of_threads_reads_a_file_that_is_opened_anew_and_does_not_read_on() -> Result<()> {
@@ -341,20 +366,37 @@ pool.submit(ensure_refused).result()
     run_in_every_release_without_xet(&format!("{OPEN_FILE}{PROGRAM}")).await
 }
 
-/// A known issue, and expected to fail: `journal/bugs/honest_request_is_refused_once.md`.
 #[tokio::test]
-#[should_panic = "run the download again"]
-async fn a_stream_is_served_after_downloads_of_two_versions() {
+async fn a_stream_is_served_after_downloads_of_two_versions() -> Result<()> {
     const PROGRAM: &str = "\
 hub.hf_hub_download(id, path)
 new = overwrite()
 hub.hf_hub_download(id, path)
 assert hub.HfFileSystem().open(f'{id}/{path}', block_size=0).read() == new
 ";
-    let on = Deployment::embedded().await.unwrap();
-    let (user, model) = with_first_version(&on).await.unwrap();
-    let client = RealClient::new(Kind::Python(XET_1_2), &user).unwrap();
-    client.python(&format!("{PRELUDE}{PROGRAM}"), json!({ "id": model.id() })).await.unwrap();
+    let on = Deployment::embedded().await?;
+    let (user, model) = with_first_version(&on).await?;
+    let client = RealClient::new(Kind::Python(XET_1_2), &user)?;
+    client.python(&format!("{PRELUDE}{PROGRAM}"), json!({ "id": model.id() })).await.map(drop)
+}
+
+/// A download by hf_xet 1.2 that is killed leaves such a file.
+#[tokio::test]
+async fn a_process_that_has_the_older_version_does_not_finish_a_file_with_holes() -> Result<()> {
+    const PROGRAM: &str = "\
+import hashlib, os
+id, path, new = arguments['id'], 'weights.bin', os.urandom(4 << 20)
+blobs = os.path.dirname(os.path.realpath(hub.hf_hub_download(id, path)))
+api.upload_file(path_or_fileobj=new, path_in_repo=path, repo_id=id)
+with open(f'{blobs}/{hashlib.sha256(new).hexdigest()}.incomplete', 'wb') as partial:
+    partial.seek(2 << 20)
+    partial.write(new[2 << 20:3 << 20])
+assert open(hub.hf_hub_download(id, path), 'rb').read() == new, 'it has holes'
+";
+    let on = Deployment::embedded().await?;
+    let (user, model) = with_first_version(&on).await?;
+    let client = RealClient::new(Kind::Python(XET_1_2), &user)?;
+    client.python(PROGRAM, json!({ "id": model.id() })).await.map(drop)
 }
 
 #[tokio::test]

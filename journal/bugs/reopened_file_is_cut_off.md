@@ -1,0 +1,18 @@
+# HfFileSystem reads a file that has grown only up to its older size (open, in a narrower form)
+
+**How it showed.** A process read a file and closed it. Someone committed a longer one. The process opened it again, and got 1,000 of its 3,000 rows and no error. Every release from 0.16 to 2.9 did so.
+
+**Found by.** A tester of the clients.
+
+**Cause.** The library keeps its listing, and reads up to the size in it. A block that starts a file [was always served](file_system_read_mixes.md).
+
+**Fix.** In part (`gateway/src/api/blocks.rs`). The cookie also says how long the file was when the process first read it since a listing. A block that ends just there, in a file that is now longer, gets the 412
+that names `invalidate_cache`, until a listing shows the new size.
+
+**What remains, and why.** A process that has listed the file and never read it has no such cookie, and its request is the same as that of any reader of a file's start. A cookie for each listed file would not fit in a header.
+The cookie can also be lost: other files push it out, a refusal in the middle of a file erases it, and before 1.0 each thread has its own.
+
+**Test.** `a_file_that_has_grown_is_not_cut_off_where_it_used_to_end` in `lab/scenarios/tests/clients/overwrites.rs`.
+What remains is shown by `lab/scenarios/known-issues/wrong/reopened_file_is_cut_off.py`, which is expected to fail.
+
+**Cost.** Each of those cookies is a few bytes longer. Before 1.0, a thread is refused an honest block that happens to end at the older size, if only another thread has listed the newer.
