@@ -6,7 +6,9 @@
 
 **Cause.** Before the switch, a batch says that an object exists only if both stores have it. That is a rule of the design. So the gateway asks for bytes that the clone does not hold.
 
-**Fix.** None has been tried. A gateway would have to copy the file while it holds the batch, which only workers can do, and git-lfs would not wait for a large one.
+**Fix.** None has been tried. A batch does not say whether its client holds the bytes, so any other answer would go to every push. To say "exists" would acknowledge a file that no switch is bound to copy,
+and would keep an upload from healing a damaged one. To copy the file while the batch is held would help only what the hub can send within git-lfs's 30 seconds, and would pass by the migration's pause and its rate limit.
+Run `git lfs fetch --all` first, or wait until the file has been copied.
 
 **Test.** `lab/scenarios/known-issues/stuck/git_lfs_push_needs_unfetched_object.py`, which is expected to fail.
 
