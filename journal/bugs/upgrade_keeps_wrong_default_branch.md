@@ -11,7 +11,8 @@ but `HEAD` and the description showed `main`, and no command could change that.
 shows its commit (`migration/src/report/first_release.rs`). If the owner has deleted that branch here, the default stays, and the note says so. Nodes cache conventions by the version of the repository's purges,
 which the correction raises.
 
-**What remains.** Without git's word, `verify` only reports `default-branch`, and `main` stays the default. A name that is both a branch and a tag goes on meaning the branch, and nothing is reported.
+**What remains.** Without git's word, `verify` only reports `default-branch`, and `main` stays the default. If git is absent or closed, a stale description at whose commit `main` stands prevents that report.
+A name that is both a branch and a tag goes on meaning the branch, and nothing is reported.
 To infer both from the hub's answers was tried and undone, since [one stale answer was then stored for good](verify_takes_a_stale_default.md). A copy by 0.1 that is salvaged without ever being compared with the hub keeps `main`, since nothing is left to ask.
 
 **Test.** `verify_finds_the_default_branch_of_what_version_0_1_switched` in `lab/scenarios/tests/migration/first_release.rs`. The script `upgrade_keeps_wrong_default_branch` shows a hub whose git is closed.

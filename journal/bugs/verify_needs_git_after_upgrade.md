@@ -6,8 +6,8 @@
 
 **Cause.** Git was asked about each such repository, and its error was passed on.
 
-**Fix.** It is not asked if only `main` stands at the head. Otherwise its failure is reported as `default-branch`, which can be waived.
+**Fix.** It is not asked if [`main` is the only branch](verify_skips_git_on_a_stale_description.md). Otherwise its failure is reported as `default-branch`, which can be waived.
 
-**Test.** `a_git_that_always_fails_does_not_stop_verify_after_an_upgrade` covers the first. The second has no test.
+**Test.** `a_git_that_always_fails_does_not_stop_verify_after_an_upgrade` and `a_git_that_fails_for_several_branches_leaves_a_doubt_to_waive`.
 
 **Cost.** None.

@@ -1,14 +1,14 @@
-# One stale description lets `verify` pass a wrong default branch (open)
+# One stale description let `verify` pass a wrong default branch
 
 **How it showed.** Version 0.1 had switched a repository whose default is `master`. The legacy hub described it by an old commit, at which `main` stands. `verify` said that the hub could be turned off, while `HEAD` still meant `main`.
-Nothing is stored, and the next `verify` corrects it if the hub is still on.
 
-**Found by.** A tester of the fix for [a git that always fails](verify_needs_git_after_upgrade.md), which caused it. Before these corrections, no such default was ever put right.
+**Found by.** A tester of the fix for [a git that always fails](verify_needs_git_after_upgrade.md), which caused it. No release had it.
 
-**Cause.** Git is not asked if only `main` stands at the described commit. Its failure is also ignored if no branch stands there.
+**Cause.** Git was not asked if only `main` stood at the described commit. Its failure was also ignored if no branch stood there.
 
-**Fix.** None has been tried. Either shortcut could be taken only if `main` is the only branch. Until then, run `verify` twice after an upgrade from 0.1.
+**Fix.** Git is spared only if `main` is the only branch, and stands at that commit. Otherwise `verify` reports `default-branch` if git fails, or if git and the description disagree.
+On a hub whose git is absent or closed, [the description is still the only witness](upgrade_keeps_wrong_default_branch.md).
 
-**Test.** `lab/scenarios/known-issues/wrong/verify_skips_git_on_a_stale_description.py`, which is expected to fail.
+**Test.** `a_stale_description_does_not_let_verify_pass_a_wrong_default_branch` in `lab/scenarios/tests/migration/first_release.rs`.
 
-**Cost.** None.
+**Cost.** One request to git for each repository that 0.1 switched and that has a second branch. If git always fails, each of those takes about half a minute of retries, and needs a waiver.

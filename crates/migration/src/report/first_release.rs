@@ -27,47 +27,48 @@ impl Migration {
         if !verdict.is_unswitched
             && self.metadata.get(&ours.id.key::<Conventions>()).await?.is_none()
         {
-            let standing = refs.iter().filter_map(|(name, commit)| match name {
-                RefName::Branch(branch) if Some(*commit) == head => Some(branch.as_str()),
-                _ => None,
-            });
-            obstacles.extend(self.check_default(ours, &Vec::from_iter(standing), verdict).await?);
+            obstacles.extend(self.check_default(ours, head, refs, verdict).await?);
         }
         verdict.add(self.apply_waivers(&ours.name.to_string(), obstacles).await?);
         Ok(())
     }
 
-    /// Takes the default that git names twice, if it is one of the branches `standing` at the head.
+    /// Takes the default that git names twice, if that branch stands at the `head`.
     async fn check_default(
         &self,
         ours: &Repository,
-        standing: &[&str],
+        head: Option<CommitId>,
+        refs: &[(RefName, CommitId)],
         verdict: &mut Verdict,
     ) -> Result<Option<Obstacle>> {
         let main = RefName::main();
-        if standing == [main.short()] {
+        let branches = || refs.iter().filter(|(name, _)| matches!(name, RefName::Branch(_)));
+        let standing = branches().filter(|(_, commit)| Some(*commit) == head);
+        let standing = Vec::from_iter(standing.map(|(name, _)| name.short()));
+        let may_be_main = head.is_none() || standing.contains(&main.short());
+        // The description may be stale, so beside any other branch it does not do without git.
+        if may_be_main && branches().all(|(name, _)| *name == main) {
             return Ok(None);
         }
-        let likely = match self.legacy.default_branch(&ours.name).await {
-            Ok(Some(named)) if named == main.short() => return Ok(None),
-            Ok(Some(named)) => {
+        let doubt = match self.legacy.default_branch(&ours.name).await {
+            Ok(Some(named)) if named != main.short() => {
                 if standing.contains(&named.as_str())
                     && self.legacy.default_branch(&ours.name).await?.as_ref() == Some(&named)
                 {
                     verdict.notes.push(self.keep_missed_default(ours, named).await?);
                     return Ok(None);
                 }
-                named
+                format!("it seems to be {named}")
             }
-            Ok(None) if standing.contains(&main.short()) => return Ok(None),
+            Ok(_) if may_be_main => return Ok(None),
+            Ok(_) if standing.is_empty() => "no branch stands at its default commit".to_owned(),
+            Ok(_) => format!("it seems to be {}", standing.join(" or ")),
             Err(error) if error.absent().is_some() => return Err(error.into()),
-            Ok(None) | Err(_) if standing.is_empty() => return Ok(None),
             // A git that always fails must leave something to waive.
-            Ok(None) | Err(_) => standing.join(" or "),
+            Err(error) => format!("git did not say ({error})"),
         };
         let detail = format!(
-            "its default branch on the legacy hub seems to be {likely}, but that is not certain. \
-             Our guess is still main"
+            "its default branch on the legacy hub is not certain: {doubt}. Our guess is still main"
         );
         Ok(Some(Obstacle::new(Reason::DefaultBranch, detail)))
     }

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::TryStreamExt;
-use lab_cluster::{Lie, Node};
+use lab_cluster::{LEGACY_TOKEN, Liar, Lie, Node};
 use lab_driver::Edit;
-use lab_legacy_hub::Quirks;
+use lab_legacy_hub::{GitBackedHub, Quirks};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tessera_catalog::{Commit, Conventions, IndexedFromStart, RefsWritten};
@@ -207,6 +207,49 @@ async fn a_git_that_always_fails_does_not_stop_verify_after_an_upgrade() -> Resu
     as_if_copied_by_first_release(&world.gateway).await?;
     let _broken = liar.tell(Lie::refuse(|_, path| path.ends_with("/info/refs"), 501, ""));
     world.turn_off().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_git_that_fails_for_several_branches_leaves_a_doubt_to_waive() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    world.direct(ID).create_branch("side", "main").await?;
+    world.switch_all().await?;
+    as_if_copied_by_first_release(&world.gateway).await?;
+    let _broken = liar.tell(Lie::refuse(|_, path| path.ends_with("/info/refs"), 501, ""));
+    ensure_refused(world.migrate(&["verify"]).await, &["default-branch: "])?;
+
+    world.migrate(&["waive", ID, "default-branch"]).await?;
+    world.turn_off().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_stale_description_does_not_let_verify_pass_a_wrong_default_branch() -> Result<()> {
+    let hub = GitBackedHub::start(LEGACY_TOKEN, Quirks::default())?;
+    let (git, liar) = (hub.create(ID)?, Liar::in_front_of(&hub.url).await?);
+    let site = Site::through(&liar.url, hub).await?;
+    let at_main = git.commit("main").text("a", "old").make()?;
+    git.set_ref("refs/heads/master", &at_main)?;
+    git.set_default_branch("master")?;
+    let at_no_branch = git.commit("master").text("a", "middle").make()?;
+    git.commit("master").text("a", "new").make()?;
+    site.migrate(&["start"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    as_if_copied_by_first_release(&site.node).await?;
+    for (commit, git_fails) in [(&at_main, false), (&at_main, true), (&at_no_branch, true)] {
+        let commit = json!(commit);
+        let _stale = liar
+            .tell(Lie::edit(|_, path| path.ends_with(ID), move |it| it["sha"] = commit.clone()));
+        let _broken = liar.tell(Lie::refuse(
+            move |_, path| git_fails && path.ends_with("/info/refs"),
+            501,
+            "",
+        ));
+        ensure_refused(site.migrate(&["verify"]).await, &["default-branch: "])?;
+    }
+
+    site.migrate(&["verify"]).await?;
+    ensure_file(&site.model, "HEAD", "a", b"new").await
 }
 
 #[tokio::test]
