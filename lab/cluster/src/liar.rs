@@ -30,6 +30,8 @@ pub struct Lie {
     most_times: u64,
     /// The `Authorization` header of those who are told the truth.
     spared: Option<String>,
+    /// A parameter that a request's query must have, as `NAME=VALUE`.
+    parameter: Option<String>,
 }
 
 enum Falsehood {
@@ -138,6 +140,12 @@ impl Lie {
         )
     }
 
+    /// The list of this owner's models gets a 404, as if the owner had left the hub.
+    pub fn no_owner(owner: &str) -> Self {
+        let lie = Self::refuse(|_, path| path == "/api/models", 404, "");
+        Self { parameter: Some(format!("author={owner}")), ..lie }
+    }
+
     /// `token` has lost its role, and has only the rights of the token `lesser`.
     pub fn demoted(token: &str, lesser: &str) -> Self {
         let bearer = |token| format!("Bearer {token}");
@@ -165,7 +173,7 @@ impl Lie {
     }
 
     fn new(covers: Covers, falsehood: Falsehood) -> Self {
-        Self { covers, falsehood, most_times: u64::MAX, spared: None }
+        Self { covers, falsehood, most_times: u64::MAX, spared: None, parameter: None }
     }
 }
 
@@ -258,8 +266,14 @@ impl Drop for Lying {
 
 async fn answer(State(shared): State<Arc<Shared>>, mut request: Request) -> Response {
     let shown = request.headers().get(header::AUTHORIZATION);
+    let query = request.uri().query().unwrap_or_default();
     let applies = |standing: &&Arc<Standing>| {
         (standing.lie.covers)(request.method(), request.uri().path())
+            && standing
+                .lie
+                .parameter
+                .as_ref()
+                .is_none_or(|it| query.split('&').any(|each| each == it))
             && standing.lie.spared.as_ref().is_none_or(|it| shown.is_none_or(|shown| shown != it))
             && standing.times.fetch_add(1, Ordering::SeqCst) < standing.lie.most_times
     };

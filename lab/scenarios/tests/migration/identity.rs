@@ -284,6 +284,30 @@ async fn a_drop_loses_nothing_of_a_renamed_repository_whose_name_was_used_again(
 }
 
 #[tokio::test]
+async fn a_drop_finds_a_moved_repository_whose_former_owner_has_left_the_hub() -> Result<()> {
+    let (mut world, liar) =
+        World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let old = legacy_id(&model).await?;
+    model.create_branch("brief", "main").await?;
+    let commit = model.commit("brief", &[Edit::Inline("a", b"kept")]).await?;
+    model.delete_branch("brief").await?;
+    let names = json!({ "fromRepo": ID, "toRepo": "lab/new" });
+    direct.client().post("/api/repos/move", &names).await?;
+    // This ends the redirect.
+    direct.create(false).await?;
+    direct.delete().await?;
+
+    let gone = liar.tell(Lie::no_owner("ada"));
+    world.migrate(&["drop", ID, &old]).await?;
+    ensure!(gone.times() > 0, "the former owner's list was not asked for");
+    gone.end();
+    world.switch_all().await?;
+    world.turn_off().await?;
+    ensure_file(&world.model("lab/new"), &commit, "a", b"kept").await
+}
+
+#[tokio::test]
 async fn a_drop_waits_until_a_repository_that_has_swapped_names_has_a_copy() -> Result<()> {
     let mut world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
     let (model, swapped) = (world.old_model(ID).await?, world.old_model("ada/other").await?);
