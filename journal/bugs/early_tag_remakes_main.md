@@ -18,6 +18,13 @@ The script `early_tag_remakes_main` shows the second.
 
 We tried to do without the short name. The script then holds, but its repository does not switch, and the test below fails: a tag that its owner had deleted on the hub before the start
 blocks as `went-backwards`. On such a hub two stale routes could also bring any deleted early tag back, which is likelier than this race. So that was undone.
+
+We then tried to do without this write altogether, and to doubt every tag that gets no verdict, which closes both races. The script held, but honest work was refused: a tag that had only been deleted and made again through a gateway
+blocked its repository as `went-backwards`, because a second branch stood at the commit of `main`. The test below failed too. The waiver for that believes all of the hub's refs, and so risks more than one tag. That was undone as well.
+
+Last, we looked for a write that can never succeed and still tells. The stand-in without full names makes a tag of any name, even an empty one or `a..b`. It gives one answer for a tag that it has and one that it lacks
+if the request has no name, if it starts at `tags/NAME` or `NAME^{tag}`, or if it is a commit to the tag. So on that hub only the making of a ref tells, and only the default branch is sure to be refused.
+
 Deleting the tag again was not tried: a hub may answer 200 for a tag that it has already, and a deletion that lands late would take a user's tag. No lock among gateways can help,
 since the request may land after any timer, and the script's branch is made on the hub directly.
 
