@@ -19,7 +19,8 @@ pub(crate) struct Progress {
     pub(crate) bytes: u64,
     /// Whether everything was copied, and it was then left unswitched.
     pub(crate) parked: bool,
-    /// Whether it was private then. If so, only its owner can have made it public since the switch.
+    /// Whether it was private then, or gated at its switch. If so, only its owner can have made it
+    /// public since the switch.
     pub(crate) was_private: bool,
 }
 
@@ -34,6 +35,17 @@ impl Migration {
 
     pub(crate) async fn progress(&self, name: &RepositoryName) -> Result<Option<Progress>> {
         Ok(self.metadata.get(&self.progress_key(name)).await?.map(|found| found.value))
+    }
+
+    /// Whether a repository has switched as a private one, whatever its owner has made it since.
+    pub(crate) async fn switched_as_private(&self, ours: &Repository) -> Result<bool> {
+        Ok(ours.authority.is_switched()
+            && self.progress(&ours.name).await?.is_some_and(|it| it.was_private))
+    }
+
+    pub(crate) async fn note_switch_as_private(&self, sealed: &Repository) -> Result<()> {
+        let Some(progress) = self.progress(&sealed.name).await? else { return Ok(()) };
+        self.note_progress(sealed, &Progress { was_private: true, ..progress }).await
     }
 
     pub(crate) async fn note_progress(&self, seen: &Repository, progress: &Progress) -> Result<()> {

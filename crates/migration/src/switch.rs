@@ -314,6 +314,9 @@ impl Migration {
         self.settle_returns_for_good(sealed, &heads).await?;
         keep_conventions(self, sealed, &there, &heads).await?;
         self.write_refs(sealed, &listing, heads).await?;
+        if there.gated {
+            self.note_switch_as_private(sealed).await?;
+        }
         fault::gate("worker-before-switch").await;
         self.take_authority(seal, there.private || there.gated).await?;
         Ok(Left::Finished)

@@ -99,6 +99,7 @@ impl Migration {
             && let Some(ours) = self.catalog.lookup(&name).await?
             && ours.authority.is_switched()
             && !ours.deleted
+            && !self.switched_as_private(&ours).await?
         {
             self.catalog.set_private(&ours, true).await?;
         }

@@ -55,7 +55,9 @@ impl Migration {
         let (mut refs, objects) = (self.legacy_refs(name).await?, self.legacy_objects(name).await?);
         self.doubt_empty_lists(&ours, refs.is_empty(), objects.is_empty(), verdict).await?;
         let mut obstacles = unsupported(&theirs, &refs, &self.legacy.other_refs(name).await?);
-        obstacles.retain(|obstacle| obstacle.reason != Reason::Gated || !ours.private);
+        if theirs.gated && (ours.private || self.switched_as_private(&ours).await?) {
+            obstacles.retain(|obstacle| obstacle.reason != Reason::Gated);
+        }
         obstacles.extend(self.hidden_since_switch(&ours, &theirs).await?);
         if !verdict.is_unswitched {
             obstacles.extend(Box::pin(self.try_tokens(name)).await?);

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use lab_cluster::{Liar, Lie};
 use lab_driver::Client;
 use lab_scenarios::eventually;
+use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::world::{BOB, Setup, WEIGHTS, World, ensure_file, ensure_refused, weights};
@@ -54,6 +55,21 @@ async fn a_gated_repository_switches_only_on_the_operators_word_and_as_private()
     let outsider = Client::new(&world.gateway.url).token(BOB).model(ID);
     ensure!(outsider.resolve("main", WEIGHTS).await.is_err());
     ensure_file(&world.model(ID), "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn an_owner_may_publish_a_repository_that_was_gated() -> Result<()> {
+    let (mut world, liar) = world_with_a_model().await?;
+    let (_gated, model) = (liar.tell(gate()), world.model(ID));
+    world.migrate(&["waive", "*", "gated"]).await?;
+    world.switch_all().await?;
+    let publish = model.client().request(Method::PUT, &model.api("settings"));
+    publish.json(&json!({ "private": false })).send().await?.error_for_status()?;
+
+    world.migrate(&["verify"]).await?;
+    world.migrate(&["waive", ID, "gated"]).await?;
+    world.turn_off().await?;
+    ensure_file(&Client::new(&world.gateway.url).model(ID), "main", WEIGHTS, &weights(0)).await
 }
 
 #[tokio::test]
