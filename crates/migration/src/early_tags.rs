@@ -26,12 +26,7 @@ impl Migration {
         (tag, commits): (&RefName, &BTreeSet<CommitId>),
         changes: &[RefChange],
     ) -> Result<Option<String>> {
-        let is_still_owed = |commit: &&CommitId| {
-            let here = changes.iter().filter(|it| it.name == *tag && it.commit == Some(**commit));
-            let (creations, deletions): (Vec<_>, Vec<_>) = here.partition(|it| it.creates);
-            deletions.is_empty() || creations.iter().filter(|it| it.ended).count() > deletions.len()
-        };
-        let mut owed = commits.iter().filter(is_still_owed);
+        let mut owed = commits.iter().filter(|commit| is_still_owed(tag, **commit, changes));
         if let Some(listed) = heads.get(tag) {
             let left = owed.find(|commit| **commit != listed.commit);
             return Ok(left.map(|commit| format!("{tag} has moved from commit {commit}")));
@@ -133,4 +128,11 @@ impl Migration {
             }
         }
     }
+}
+
+/// Whether gateways have left a tag at a commit where they once saw it.
+pub(crate) fn is_still_owed(tag: &RefName, commit: CommitId, changes: &[RefChange]) -> bool {
+    let here = changes.iter().filter(|it| it.name == *tag && it.commit == Some(commit));
+    let (creations, deletions): (Vec<_>, Vec<_>) = here.partition(|it| it.creates);
+    deletions.is_empty() || creations.iter().filter(|it| it.ended).count() > deletions.len()
 }

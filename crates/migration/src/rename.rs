@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
 use tessera_catalog::{
-    Acknowledged, Catalog, Commit, CommitId, ForwardedCommit, Repository, RepositoryName,
+    Acknowledged, Catalog, Commit, CommitId, ForwardedCommit, RefName, Repository, RepositoryName,
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction};
@@ -20,6 +20,7 @@ use tessera_store::{RepositoryId, Store};
 
 use crate::authority::is_legacy;
 use crate::backwards::label;
+use crate::early_tags::is_still_owed;
 use crate::listing::listed_name;
 use crate::set_aside::Former;
 use crate::{Error, Migration, OldCopies, Result, SetAside};
@@ -106,11 +107,7 @@ impl Migration {
         let commits = BTreeSet::from_iter(self.commits_to_carry(old, new).await?);
         // A commit keeps the refs that had it, so that a stale listing cannot take it from them.
         let mut records = BTreeSet::from_iter(commits.iter().map(|it| (*it, label(*it))));
-        let mut acknowledged = self.metadata.scan_all(old.key::<Acknowledged>());
-        while let Some((_, found)) = acknowledged.try_next().await? {
-            let Acknowledged { name, commit, .. } = found.value;
-            records.extend(commits.contains(&commit).then_some((commit, name)));
-        }
+        records.extend(self.refs_to_carry(old).await?.filter(|it| commits.contains(&it.0)));
         for batch in Vec::from_iter(records).chunks(MAX_OPERATIONS) {
             let mut transaction = Transaction::new(new.id.partition());
             self.store.require_alive(&mut transaction, new.id);
@@ -123,6 +120,25 @@ impl Migration {
             let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
         }
         Ok(())
+    }
+
+    /// Where gateways have seen an old copy's refs, but for the places from which they have moved a
+    /// tag. The new copy has no record of that move, and would hold the tag to both places.
+    async fn refs_to_carry(
+        &self,
+        old: RepositoryId,
+    ) -> Result<impl Iterator<Item = (CommitId, RefName)> + use<>> {
+        let seen = self.metadata.scan_all(old.key::<Acknowledged>());
+        let seen: Vec<_> =
+            seen.map_ok(|(_, it)| (it.value.commit, it.value.name)).try_collect().await?;
+        let has_tags = seen.iter().any(|(_, name)| matches!(name, RefName::Tag(_)));
+        let changes = if has_tags { self.ref_changes(old, None).await? } else { Vec::new() };
+        let (mut left, kept): (Vec<_>, Vec<_>) = seen.into_iter().partition(|(commit, name)| {
+            matches!(name, RefName::Tag(_)) && !is_still_owed(name, *commit, &changes)
+        });
+        // A tag that has no other place must still be tested, since its deletion may have failed.
+        left.retain(|(_, tag)| kept.iter().all(|(_, name)| name != tag));
+        Ok(kept.into_iter().chain(left))
     }
 
     /// The newest of an old copy's commits that `new` has not stored.

@@ -320,6 +320,28 @@ async fn a_rename_does_not_let_a_stale_listing_undo_an_early_commit() -> Result<
 }
 
 #[tokio::test]
+async fn a_tag_that_a_gateway_has_moved_is_owed_only_its_last_place_after_a_rename() -> Result<()> {
+    const NEW: &str = "ada/new";
+    let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    model.create_tag("latest", "main").await?;
+    let older = direct.refs().await?["tags"].clone();
+    write_note(&model, "second").await?;
+    model.delete_tag("latest").await?;
+    model.create_tag("latest", "main").await?;
+    let mut stale = direct.refs().await?;
+    stale["tags"] = older;
+    direct.client().post("/api/repos/move", &json!({ "fromRepo": ID, "toRepo": NEW })).await?;
+    let lying = liar.tell(Lie::refs(NEW, stale));
+    world.migrate(&["start"]).await?;
+    world.blocked_by("went-backwards").await?;
+
+    lying.end();
+    world.wait().await?;
+    ensure_file(&world.model(NEW), "latest", NOTE, b"second").await
+}
+
+#[tokio::test]
 async fn a_hub_that_is_stale_on_every_route_drops_no_early_tag() -> Result<()> {
     for write in ["creation", "deletion", "move back", "creation again"] {
         let (world, liar) = World::with_liar(Setup::default()).await?;
