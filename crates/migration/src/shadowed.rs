@@ -125,7 +125,7 @@ impl Migration {
     }
 
     /// Gives a recovered repository one of its legacy refs, unless someone has used that name there.
-    /// Returns whether it did. A new repository's `main`, with its one empty commit, is unused.
+    /// Returns whether it did.
     pub(crate) async fn recover_ref(
         &self,
         repository: RepositoryId,
@@ -134,7 +134,6 @@ impl Migration {
     ) -> Result<bool> {
         let key = name.key(repository);
         let seen = self.metadata.get(&key).await?;
-        let is_unused = |it: Head| it.height == 0 && it.tree == TreeId::default();
         if seen.as_ref().is_some_and(|seen| !seen.value.0.is_some_and(is_unused)) {
             return Ok(false);
         }
@@ -153,7 +152,28 @@ impl Migration {
             .ok_or(Error::Contended)
     }
 
+    /// Removes the `main` that a recovered repository was made with, unless it is used or the default.
+    /// No tombstone is left, so `main` can still be recovered if the hub's list was stale.
+    pub(crate) async fn remove_unused_main(&self, repository: RepositoryId) -> Result<()> {
+        let key = RefName::main().key(repository);
+        let seen = self.metadata.get(&key).await?.filter(|it| it.value.0.is_some_and(is_unused));
+        let Some(seen) = seen else { return Ok(()) };
+        if self.catalog.conventions(repository).await?.default_branch() == RefName::main() {
+            return Ok(());
+        }
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, Some(seen.version));
+        transaction.delete(&key);
+        let _used_if_it_conflicts = self.metadata.commit(transaction).await?;
+        Ok(())
+    }
+
     fn recovery_key(&self, legacy_id: &str) -> Key<RecoveredAs> {
         by_legacy_id(&self.store, legacy_id)
     }
+}
+
+/// A new repository's `main`, with its one empty commit, is unused.
+fn is_unused(head: Head) -> bool {
+    head.height == 0 && head.tree == TreeId::default()
 }

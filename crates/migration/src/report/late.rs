@@ -98,6 +98,9 @@ impl Migration {
         let (mut at_switch, listed) = (self.imported_refs(ours.id).await?, by_name(&heads));
         if verdict.is_recovered && at_switch.is_empty() {
             self.keep_conventions_so_far(ours, &heads).await?;
+            if !listed.contains_key(&RefName::main()) {
+                self.remove_unused_main(ours.id).await?;
+            }
         }
         for (name, head) in &heads {
             let (before, commit) = (at_switch.remove(name), head.commit);

@@ -7,6 +7,7 @@ use lab_legacy_hub::{GitBackedHub, Quirks};
 use lab_scenarios::eventually;
 
 use crate::real_hub::{ID, Site};
+use crate::world::{ensure_file, texts};
 
 /// A hub on which a repository's default branch and one other stand at the same commit.
 async fn twins(quirks: Quirks, default: &str, other: &str) -> Result<Site> {
@@ -87,6 +88,23 @@ async fn a_copy_that_is_salvaged_or_recovered_keeps_its_default_branch() -> Resu
         ensure!(site.ada.get(&format!("/api/models/{id}")).await?["sha"] == head, "{id}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_recovered_repository_gains_no_main() -> Result<()> {
+    let (site, other) = Site::start(Quirks::default()).await?;
+    other.commit("main").make()?;
+    site.migrate(&["start"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    site.ada.model("ada/hidden").create(false).await?;
+    let git = site.hub.create("ada/hidden")?;
+    git.commit("master").text("a", "on master").make()?;
+    git.set_default_branch("master")?;
+
+    site.migrate(&["recover", "ada/hidden", "ada/found"]).await?;
+    let found = site.ada.model("ada/found");
+    ensure!(texts(&found.refs().await?["branches"], "name") == ["master"]);
+    ensure_file(&found, "HEAD", "a", b"on master").await
 }
 
 #[tokio::test]
